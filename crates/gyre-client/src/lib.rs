@@ -1,0 +1,1 @@
+//! Rust client of the Gyre HTTP API.

@@ -1,0 +1,1 @@
+//! Runs a dataflow job on a cluster: transport, placement, checkpoints and recovery.

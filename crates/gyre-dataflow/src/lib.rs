@@ -1,0 +1,1 @@
+//! A deterministic timely dataflow runtime that advances in sealed rounds.

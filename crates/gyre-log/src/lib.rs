@@ -1,0 +1,1 @@
+//! Replicated input log: Raft groups, sealing and producer deduplication.

@@ -1,0 +1,1 @@
+//! Events, job settings and result types of the social job.

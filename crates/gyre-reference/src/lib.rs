@@ -1,0 +1,1 @@
+//! The from-scratch single-machine run that defines the expected results.

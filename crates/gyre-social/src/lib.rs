@@ -1,0 +1,1 @@
+//! Incremental communities, rank and trending topics.

@@ -1,0 +1,1 @@
+//! File system abstraction with a real and a fault-injecting implementation.

@@ -1,0 +1,1 @@
+//! Commands that use a cluster as a client or need no cluster.

@@ -1,0 +1,1 @@
+//! The synthetic standard load.

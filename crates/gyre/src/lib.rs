@@ -1,0 +1,1 @@
+//! A distributed stream processor that keeps iterative graph results exact.
