@@ -1,0 +1,91 @@
+//! Identifiers of nodes and of the services on them.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Identifies a node together with its data directory.
+///
+/// Founders are numbered from 0. A node that joins, including a wiped one, gets an unused id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u32);
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// Identifies a service within a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum ServiceId {
+    /// The replicas of the input log.
+    Log,
+    /// Membership, placement and announcements.
+    Control,
+    /// The checkpoint store.
+    Store,
+    /// The origin of client requests and the destination of their replies.
+    Gateway,
+    /// This node's instance of the logical worker with the given index.
+    Worker(usize),
+}
+
+impl fmt::Display for ServiceId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Log => formatter.write_str("log"),
+            Self::Control => formatter.write_str("control"),
+            Self::Store => formatter.write_str("store"),
+            Self::Gateway => formatter.write_str("gateway"),
+            Self::Worker(index) => write!(formatter, "worker-{index}"),
+        }
+    }
+}
+
+/// Identifies a service within the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Address {
+    /// The node that runs the service.
+    pub node: NodeId,
+    /// The service on that node.
+    pub service: ServiceId,
+}
+
+impl Address {
+    /// Returns the address of `service` on `node`.
+    pub const fn new(node: NodeId, service: ServiceId) -> Self {
+        Self { node, service }
+    }
+
+    /// Returns the address of the log service on `node`.
+    pub const fn log(node: NodeId) -> Self {
+        Self::new(node, ServiceId::Log)
+    }
+
+    /// Returns the address of the control service on `node`.
+    pub const fn control(node: NodeId) -> Self {
+        Self::new(node, ServiceId::Control)
+    }
+
+    /// Returns the address of the checkpoint store on `node`.
+    pub const fn store(node: NodeId) -> Self {
+        Self::new(node, ServiceId::Store)
+    }
+
+    /// Returns the address of the gateway on `node`.
+    pub const fn gateway(node: NodeId) -> Self {
+        Self::new(node, ServiceId::Gateway)
+    }
+
+    /// Returns the address of the instance of worker `worker_index` on `node`.
+    pub const fn worker(node: NodeId, worker_index: usize) -> Self {
+        Self::new(node, ServiceId::Worker(worker_index))
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "node-{}/{}", self.node, self.service)
+    }
+}

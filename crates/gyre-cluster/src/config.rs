@@ -1,0 +1,93 @@
+//! The configuration that all nodes of a cluster share.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+/// A random number that distinguishes a cluster from all others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterId(pub u64);
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+/// A node's identity and addresses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeDescriptor {
+    /// The node's id.
+    pub id: NodeId,
+    /// The `host:port` on which the node accepts connections from other nodes.
+    pub peer_address: String,
+    /// The `host:port` on which the node serves the HTTP API.
+    pub http_address: String,
+    /// Whether the node starts without workers, in order to take over those of a failed node.
+    pub is_spare: bool,
+}
+
+/// The facts that are fixed when a cluster is created.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterConfig {
+    /// The cluster's id.
+    pub cluster_id: ClusterId,
+    /// The secret that keys the partitioning of records among workers.
+    pub seed: u64,
+    /// The number of logical workers, which is also the number of log partitions.
+    pub worker_count: usize,
+    /// The job's name and the settings that determine its results.
+    pub job_identity: Vec<(String, String)>,
+    /// The initial members, in order of id from 0. They determine the first view.
+    pub founders: Vec<NodeDescriptor>,
+}
+
+impl ClusterConfig {
+    /// Returns whether `node_id` is an initial member, as opposed to a node that joined.
+    pub fn is_founder(&self, node_id: NodeId) -> bool {
+        (node_id.0 as usize) < self.founders.len()
+    }
+}
+
+/// Timers and limits. They never affect results and may differ after a restart.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// The time between seals. Zero means that an epoch is sealed only on request.
+    pub epoch_interval: Duration,
+    /// The time between checkpoints.
+    pub checkpoint_interval: Duration,
+    /// The number of epochs that a worker processes concurrently.
+    pub max_epochs_in_flight: usize,
+    /// The time between heartbeats on an otherwise idle link.
+    pub heartbeat_interval: Duration,
+    /// The silence after which a node is suspected to have failed.
+    pub failure_timeout: Duration,
+    /// The bytes of accepted but incomplete input per partition above which input is refused.
+    pub max_pending_bytes: u64,
+    /// The free disk space below which input is refused.
+    pub min_free_disk_bytes: u64,
+    /// Whether workers are moved off a node that the others keep waiting for.
+    pub move_stragglers: bool,
+    /// Whether every worker permanently has a running copy on a second node.
+    pub hot_standby: bool,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            epoch_interval: Duration::from_millis(100),
+            checkpoint_interval: Duration::from_secs(3),
+            max_epochs_in_flight: 16,
+            heartbeat_interval: Duration::from_millis(200),
+            failure_timeout: Duration::from_millis(1000),
+            max_pending_bytes: 64 << 20,
+            min_free_disk_bytes: 256 << 20,
+            move_stragglers: true,
+            hot_standby: false,
+        }
+    }
+}

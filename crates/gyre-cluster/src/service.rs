@@ -1,0 +1,168 @@
+//! The interface between protocol logic and whatever drives it.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use gyre_storage::FileSystem;
+
+use crate::metrics::Registry;
+use crate::{
+    Address, Clock, ClusterConfig, Instant, Message, NodeId, Notice, Reply, RequestId, Settings,
+};
+
+/// A deterministic state machine that communicates only through messages.
+///
+/// The driver delivers everything in the mailbox, calls [`Service::poll`], and then flushes the
+/// [`Outbox`]. So a message queued in a handler leaves only after the following `poll` has
+/// returned, and `poll` can sync a file on behalf of all of them.
+///
+/// A service never spawns a thread, uses the operating system's randomness or lets the order of a
+/// hash map reach its output. It may block on [`ServiceContext::file_system`].
+pub trait Service {
+    /// Handles `message`, which the service at `from` sent.
+    fn handle_message(
+        &mut self,
+        now: Instant,
+        from: Address,
+        message: Message,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fatal>;
+
+    /// Handles an event on the local node.
+    fn handle_notice(
+        &mut self,
+        now: Instant,
+        notice: Notice,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fatal>;
+
+    /// Does a bounded amount of pending work, and returns when to be polled again at the latest.
+    ///
+    /// It is called after construction, after each run of messages and notices, and at the
+    /// returned deadline. Return `Some(now)` to continue once the outbox has been flushed.
+    fn poll(&mut self, now: Instant, outbox: &mut Outbox) -> Result<Option<Instant>, Fatal>;
+
+    /// Releases a worker service's files when the view no longer places it on this node.
+    ///
+    /// It is not called when the process stops.
+    fn stop(&mut self, _now: Instant, _outbox: &mut Outbox) -> Result<(), Fatal> {
+        Ok(())
+    }
+}
+
+/// Everything that a service's constructor gets from its node.
+#[derive(Clone)]
+pub struct ServiceContext {
+    /// The local node.
+    pub node_id: NodeId,
+    /// A random number that identifies this run of the node's process.
+    pub incarnation: u64,
+    /// A random number that differs for each service instance, to seed its generators and ids.
+    pub random_seed: u64,
+    /// The facts that were fixed when the cluster was created.
+    pub cluster: Arc<ClusterConfig>,
+    /// Timers and limits.
+    pub settings: Arc<Settings>,
+    /// The node's disk.
+    pub file_system: Arc<dyn FileSystem>,
+    /// The node's data directory. Each service creates and uses its own subdirectory.
+    pub data_directory: PathBuf,
+    /// The node's clocks.
+    pub clock: Arc<dyn Clock>,
+    /// The node's counters and gauges.
+    pub metrics: Arc<Registry>,
+}
+
+/// An error after which the node must stop, such as a failed fsync.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Fatal(String);
+
+impl Fatal {
+    /// Creates an error that is displayed as `message`.
+    pub fn new(message: impl fmt::Display) -> Self {
+        Self(message.to_string())
+    }
+}
+
+impl From<std::io::Error> for Fatal {
+    fn from(error: std::io::Error) -> Self {
+        Self::new(error)
+    }
+}
+
+/// The queue that a message to another node waits in.
+///
+/// Messages from one service to one node are FIFO within a lane. The lanes are not ordered with
+/// respect to each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// Latency-sensitive traffic.
+    Normal,
+    /// Large transfers, which yield to the normal lane.
+    Bulk,
+}
+
+/// A message with its destination.
+#[derive(Debug)]
+pub struct Envelope {
+    /// The receiving service.
+    pub to: Address,
+    /// The lane, if the receiver is on another node.
+    pub lane: Lane,
+    /// The message.
+    pub message: Message,
+}
+
+/// An entry of an [`Outbox`].
+#[derive(Debug)]
+pub enum Output {
+    /// A message to one service.
+    Send(Envelope),
+    /// A notice to all other services of the node.
+    Publish(Notice),
+}
+
+/// The outputs of a service since the last flush, in order.
+#[derive(Debug, Default)]
+pub struct Outbox {
+    outputs: Vec<Output>,
+}
+
+impl Outbox {
+    /// Queues `message` for the service at `to`, which may be on this node.
+    ///
+    /// An encoded message may hold 64 MiB, and a connection is closed when 256 MiB wait on it.
+    pub fn send(&mut self, to: Address, message: impl Into<Message>) {
+        self.push(to, Lane::Normal, message.into());
+    }
+
+    /// Queues `message` in the [bulk lane](Lane::Bulk).
+    ///
+    /// The sender limits its unacknowledged bytes to a few MiB per receiver.
+    pub fn send_bulk(&mut self, to: Address, message: impl Into<Message>) {
+        self.push(to, Lane::Bulk, message.into());
+    }
+
+    /// Queues the answer to the request that `to` sent with `request_id`.
+    pub fn reply(&mut self, to: Address, request_id: RequestId, reply: impl Into<Reply>) {
+        let reply = reply.into();
+        self.send(to, Message::Reply { request_id, reply });
+    }
+
+    /// Queues `notice` for all other services of this node.
+    pub fn publish(&mut self, notice: Notice) {
+        self.outputs.push(Output::Publish(notice));
+    }
+
+    /// Removes and returns the queued outputs.
+    pub fn drain(&mut self) -> std::vec::Drain<'_, Output> {
+        self.outputs.drain(..)
+    }
+
+    fn push(&mut self, to: Address, lane: Lane, message: Message) {
+        let envelope = Envelope { to, lane, message };
+        self.outputs.push(Output::Send(envelope));
+    }
+}
