@@ -20,3 +20,6 @@ pub use config::{ClusterConfig, ClusterId, NodeDescriptor, Settings};
 pub use message::{Message, Notice, Reply, RequestId};
 pub use service::{Envelope, Fatal, Lane, Outbox, Output, Service, ServiceContext};
 pub use time::{Clock, Instant};
+
+/// The number of an input epoch.
+pub type Epoch = u64;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::StoreMessage;
-use crate::control::{ClusterView, ControlMessage, ControlReply};
+use crate::control::{ClusterView, ControlMessage, ControlResult};
 use crate::execution::{WorkerMessage, WorkerReply};
 use crate::input::{LogMessage, LogReply};
 use crate::{Address, NodeId};
@@ -42,7 +42,7 @@ pub enum Reply {
     /// An answer from the log service.
     Log(LogReply),
     /// An answer from the control service.
-    Control(ControlReply),
+    Control(ControlResult),
     /// An answer from a worker service.
     Worker(WorkerReply),
 }
@@ -58,7 +58,7 @@ macro_rules! impl_from {
 }
 
 impl_from!(Message: Log(LogMessage), Control(ControlMessage), Worker(WorkerMessage), Store(StoreMessage));
-impl_from!(Reply: Log(LogReply), Control(ControlReply), Worker(WorkerReply));
+impl_from!(Reply: Log(LogReply), Control(ControlResult), Worker(WorkerReply));
 
 /// An event on the local node. Notices are ordered with the messages in a service's mailbox.
 #[derive(Clone, Debug)]

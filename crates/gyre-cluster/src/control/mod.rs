@@ -1,13 +1,19 @@
-//! Membership, placement and announcements.
+//! The control plane: membership, placement, failure handling and announcements.
 
-/// A message to the control service.
-#[derive(Debug, serde::Serialize, serde::Deserialize)]
-pub enum ControlMessage {}
+mod message;
+mod report;
+mod status;
+mod view;
 
-/// An answer from the control service.
-#[derive(Debug, serde::Serialize, serde::Deserialize)]
-pub enum ControlReply {}
-
-/// Membership and placement.
-#[derive(Debug)]
-pub struct ClusterView {}
+pub use message::{
+    AdminCommand, ControlError, ControlMessage, ControlReply, ControlRequest, ControlResult,
+    MAX_SUMMARIES_PER_REPLY, Summary,
+};
+pub use report::{
+    LogReport, NeighborWait, PartitionReport, StoreReport, StoredCheckpoints, WaitCause,
+    WorkerReport, WorkerWait,
+};
+pub use status::{BlockReason, BlockedOn, ClusterStatus, NodeStatus, Redundancy, WorkerStatus};
+pub use view::{
+    ClusterView, CommittedCheckpoint, NodeInfo, NodeState, PartitionPlacement, WorkerPlacement,
+};

@@ -1,0 +1,145 @@
+//! Messages that the Control service receives, and its replies to clients.
+
+use bytes::Bytes;
+
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterStatus, LogReport, StoreReport, WorkerReport};
+use crate::{Epoch, NodeId, RequestId};
+
+/// The most summaries that one [`ControlRequest::GetSummaries`] returns.
+pub const MAX_SUMMARIES_PER_REPLY: usize = 256;
+
+/// A message to the Control service. Other services address only the Control
+/// service of their own node, which forwards what the leader needs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ControlMessage {
+    /// A client request, answered with one [`ControlResult`].
+    Request {
+        /// Identifies the reply.
+        request_id: RequestId,
+        /// What the client asks for.
+        request: ControlRequest,
+    },
+    /// An instance of worker 0 has finished an epoch. One offer per epoch is
+    /// enough: the local Control service retries until the epoch is announced.
+    OfferSummary(Summary),
+    /// The state of a worker instance on this node.
+    WorkerReport(WorkerReport),
+    /// The state of this node's checkpoint store.
+    StoreReport(StoreReport),
+    /// The state of this node's log replicas.
+    LogReport(LogReport),
+}
+
+/// The result of one complete epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// When the epoch was sealed, in milliseconds since the Unix epoch. The
+    /// metadata group raises it to the previous epoch's value if it is lower.
+    pub sealed_at: u64,
+    /// The job's output for the epoch.
+    pub payload: Bytes,
+}
+
+/// A client request. Any node accepts all of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ControlRequest {
+    /// Returns [`ControlReply::Latest`]. Unless `allow_stale` is set, the
+    /// epoch is at least the last one that any node had announced when the
+    /// request was made.
+    GetLatest {
+        /// Answers from this node's own knowledge, without a quorum.
+        allow_stale: bool,
+    },
+    /// Returns [`ControlReply::Summaries`] for epochs `from`, `from + step`,
+    /// ... up to `to`. The reply stops early at the last epoch that this node
+    /// knows to be complete and at [`MAX_SUMMARIES_PER_REPLY`]. To prove an
+    /// epoch incomplete, send [`ControlRequest::GetLatest`] first.
+    GetSummaries {
+        /// The first epoch.
+        from: Epoch,
+        /// The last epoch, inclusive.
+        to: Epoch,
+        /// The distance between epochs; at least 1.
+        step: u64,
+    },
+    /// Returns [`ControlReply::Summaries`] with the last complete epoch sealed
+    /// at or before `time`, or with none.
+    GetSummaryAt {
+        /// Milliseconds since the Unix epoch.
+        time: u64,
+    },
+    /// Returns [`ControlReply::Status`], with or without a quorum.
+    GetStatus,
+    /// Changes the membership or the retained history. Returns
+    /// [`ControlReply::Applied`] once the change is committed.
+    Administer(AdminCommand),
+}
+
+/// A change that an operator requests.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminCommand {
+    /// Adds a node under an unused id. A member with the same `peer_address`
+    /// is removed, which is how a wiped machine returns.
+    Join {
+        /// A random number. A retry with the same value gets the same id.
+        join_token: u64,
+        /// The `host:port` for connections from other nodes.
+        peer_address: String,
+        /// The `host:port` of the HTTP API.
+        http_address: String,
+        /// Keeps the node free of workers until another node fails.
+        is_spare: bool,
+    },
+    /// Starts moving everything off a node.
+    Drain(NodeId),
+    /// Lets a draining node take work again.
+    Undrain(NodeId),
+    /// Forgets a node that is drained or down.
+    Remove(NodeId),
+    /// Deletes the summaries of the epochs before this one.
+    PruneBefore(Epoch),
+}
+
+/// The outcome of a [`ControlRequest`].
+pub type ControlResult = Result<ControlReply, ControlError>;
+
+/// The reply to a successful [`ControlRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ControlReply {
+    /// The last complete epoch's summary; `None` before epoch 0 is complete.
+    Latest(Option<Summary>),
+    /// Summaries by ascending epoch.
+    Summaries(Vec<Summary>),
+    /// The cluster's health.
+    Status(Box<ClusterStatus>),
+    /// An [`AdminCommand`] has been committed.
+    Applied {
+        /// The node that the command concerned; for a join, the assigned id.
+        node: Option<NodeId>,
+        /// A view that includes the change.
+        view: std::sync::Arc<super::ClusterView>,
+    },
+}
+
+/// Why a [`ControlRequest`] failed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ControlError {
+    /// The metadata group did not answer in time. A command may still take effect.
+    #[error("the metadata group is unavailable: {0}")]
+    Unavailable(String),
+    /// The epoch has been pruned.
+    #[error("epoch {epoch} is not retained: oldest_epoch is {oldest_epoch}; request a later epoch")]
+    Pruned {
+        /// The requested epoch.
+        epoch: Epoch,
+        /// The oldest epoch that is retained.
+        oldest_epoch: Epoch,
+    },
+    /// The request is invalid and changed nothing.
+    #[error("{0}")]
+    Invalid(String),
+}

@@ -1,0 +1,118 @@
+//! What the services of a node tell the controller.
+//!
+//! A report describes the sender's whole current state and replaces its
+//! previous report, so a lost report is repaired by the next one. Services send
+//! reports to the Control service of their own node, which costs no packet.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, NodeId};
+
+/// The state of one worker instance.
+///
+/// Sent when the instance starts, when it has restored, and then every 250 ms.
+/// Counters are cumulative since the instance started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerReport {
+    /// The worker index.
+    pub worker: usize,
+    /// The [`generation`](super::ClusterView::generation) of the instance.
+    pub generation: u64,
+    /// Whether the instance is still fetching or loading its checkpoint.
+    pub is_restoring: bool,
+    /// The last epoch that the instance has retired or restored.
+    pub retired_epoch: Option<Epoch>,
+    /// Bytes of checkpoint that the instance has loaded.
+    pub restored_byte_count: u64,
+    /// Wall-clock time spent running the dataflow.
+    pub busy_time: Duration,
+    /// Records that the operators and relays have processed. Together with
+    /// `busy_time` it distinguishes a slow machine from a heavy key.
+    pub record_count: u64,
+    /// Time for which each grid neighbor was the only one whose batch the
+    /// oldest epoch in flight still lacked. Neighbors with zero are omitted.
+    pub neighbor_waits: Vec<NeighborWait>,
+    /// What the oldest epoch in flight is waiting for, if anything.
+    pub wait: Option<WorkerWait>,
+}
+
+/// The time that a worker has spent waiting for one grid neighbor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NeighborWait {
+    /// The neighbor's worker index.
+    pub worker: usize,
+    /// The cumulative waiting time.
+    pub duration: Duration,
+}
+
+/// The position at which a worker's oldest epoch in flight currently stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerWait {
+    /// The oldest epoch that the worker has not retired.
+    pub epoch: Epoch,
+    /// The innermost loop counter, if the epoch is inside a loop.
+    pub iteration: Option<u32>,
+    /// The operator or loop that holds the epoch back, if known.
+    pub operator: Option<String>,
+    /// What has to happen next.
+    pub cause: WaitCause,
+    /// Time since the epoch last advanced on this worker.
+    pub duration: Duration,
+}
+
+/// What a worker is waiting for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WaitCause {
+    /// The worker's partition has not delivered the sealed epoch.
+    Input,
+    /// Batches of these grid neighbors are missing.
+    Neighbors(Vec<usize>),
+    /// The worker's own operators are running.
+    Computation,
+}
+
+/// The checkpoints that one node's Store holds durably.
+///
+/// Sent at startup, even if empty, and after every change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreReport {
+    /// One entry per worker with at least one checkpoint on this node.
+    pub checkpoints: Vec<StoredCheckpoints>,
+}
+
+/// The checkpoints of one worker on one node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredCheckpoints {
+    /// The worker index.
+    pub worker: usize,
+    /// The [`generation`](super::ClusterView::generation) that wrote them.
+    pub generation: u64,
+    /// Every epoch that can be restored from this node alone, ascending.
+    pub epochs: Vec<Epoch>,
+}
+
+/// The log partitions that one node leads.
+///
+/// Sent at startup, even if empty, and after every change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogReport {
+    /// One entry per partition whose leader is on this node.
+    pub led_partitions: Vec<PartitionReport>,
+    /// The highest open epoch among the replicas on this node.
+    pub open_epoch: Option<Epoch>,
+}
+
+/// The health of one partition, according to its leader.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionReport {
+    /// The partition index.
+    pub partition: usize,
+    /// The leader's Raft term, which orders reports from successive leaders.
+    pub term: u64,
+    /// The nodes of all Raft members, voters and learners, ascending.
+    pub members: Vec<NodeId>,
+    /// The nodes of the voters that are reachable and caught up, ascending.
+    pub healthy_voters: Vec<NodeId>,
+}

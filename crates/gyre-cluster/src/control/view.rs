@@ -1,0 +1,147 @@
+//! The cluster's membership and placement, as committed by the metadata group.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, NodeId};
+
+/// Which nodes exist and what each of them runs and stores.
+///
+/// Every node receives every view in order of `version`, possibly skipping
+/// some. A view is a desired state: services converge to it and report what
+/// they have reached. Acting on a stale view costs time but never correctness,
+/// because a second instance of a worker sends the same batches as the first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterView {
+    /// Increases with every change. The initial view has version 0.
+    pub version: u64,
+    /// Increases when some worker's checkpoint is lost on all of its holders.
+    /// Every worker then discards its state and replays the input log from
+    /// epoch 0, and checkpoints of earlier generations are deleted.
+    pub generation: u64,
+    /// The members of the cluster.
+    pub nodes: BTreeMap<NodeId, NodeInfo>,
+    /// The nodes that should hold a replica of the metadata group.
+    pub metadata_replicas: Vec<NodeId>,
+    /// The placement of each logical worker, by worker index.
+    pub workers: Vec<WorkerPlacement>,
+    /// The placement of each log partition. Partition `p` feeds worker `p`.
+    pub partitions: Vec<PartitionPlacement>,
+    /// The checkpoint from which a starting worker restores.
+    pub committed_checkpoint: Option<CommittedCheckpoint>,
+}
+
+/// One member of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    /// The `host:port` on which the node accepts connections from other nodes.
+    pub peer_address: String,
+    /// The `host:port` of the node's HTTP API.
+    pub http_address: String,
+    /// Whether the node may be given work.
+    pub state: NodeState,
+    /// Whether the node is kept free of workers until another node fails.
+    pub is_spare: bool,
+}
+
+/// The controller's classification of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    /// The node is reachable and may be given work.
+    Up,
+    /// The node is a straggler. It receives work only if no other node can.
+    Slow,
+    /// An operator asked to move everything off the node.
+    Draining,
+    /// The node is unreachable.
+    Down,
+    /// The node will never return. It leaves the view once nothing is placed on it.
+    Removed,
+}
+
+impl NodeState {
+    /// Returns whether the node is considered reachable.
+    pub fn is_live(self) -> bool {
+        !matches!(self, Self::Down | Self::Removed)
+    }
+}
+
+/// Where one logical worker runs and where its checkpoints are stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerPlacement {
+    /// The node whose instance feeds the grid neighbors and answers queries.
+    pub primary: NodeId,
+    /// A second instance: the target of a move, or a hot standby.
+    pub copy: Option<NodeId>,
+    /// The nodes that should store this worker's checkpoints, `primary` and
+    /// `copy` included. A node that is listed here but not among the holders
+    /// of the committed checkpoint fetches that checkpoint from one of them.
+    pub checkpoint_holders: Vec<NodeId>,
+}
+
+/// Where one partition of the input log is stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionPlacement {
+    /// The nodes that should hold a replica. The partition's leader changes
+    /// the Raft membership until it matches, adding before it removes.
+    pub replicas: Vec<NodeId>,
+    /// The replica that should lead whenever it is caught up.
+    pub preferred_leader: NodeId,
+}
+
+/// An epoch that every worker has checkpointed durably.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommittedCheckpoint {
+    /// The checkpoint holds the state at all timestamps up to this epoch.
+    pub epoch: Epoch,
+    /// The nodes that have reported storing the checkpoint, by worker index.
+    pub holders: Vec<Vec<NodeId>>,
+}
+
+impl ClusterView {
+    /// Returns the epoch of the committed checkpoint.
+    pub fn checkpoint_epoch(&self) -> Option<Epoch> {
+        self.committed_checkpoint
+            .as_ref()
+            .map(|checkpoint| checkpoint.epoch)
+    }
+
+    /// Returns the nodes that store the committed checkpoint of `worker`.
+    pub fn committed_holders(&self, worker: usize) -> &[NodeId] {
+        self.committed_checkpoint
+            .as_ref()
+            .map_or(&[], |checkpoint| &checkpoint.holders[worker])
+    }
+
+    /// Returns the workers of which `node` runs the primary or the copy.
+    pub fn hosted_workers(&self, node: NodeId) -> impl Iterator<Item = usize> {
+        (0..self.workers.len()).filter(move |&worker| self.workers[worker].is_hosted_on(node))
+    }
+
+    /// Returns the partitions of which `node` should hold a replica.
+    pub fn hosted_partitions(&self, node: NodeId) -> impl Iterator<Item = usize> {
+        (0..self.partitions.len())
+            .filter(move |&partition| self.partitions[partition].replicas.contains(&node))
+    }
+
+    /// Returns whether `node` is a member that has not been declared down.
+    pub fn is_live(&self, node: NodeId) -> bool {
+        self.nodes
+            .get(&node)
+            .is_some_and(|info| info.state.is_live())
+    }
+}
+
+impl WorkerPlacement {
+    /// Returns the nodes that run an instance of the worker, primary first.
+    pub fn instances(&self) -> impl Iterator<Item = NodeId> + use<> {
+        std::iter::once(self.primary).chain(self.copy)
+    }
+
+    /// Returns whether `node` runs the primary or the copy.
+    pub fn is_hosted_on(&self, node: NodeId) -> bool {
+        self.primary == node || self.copy == Some(node)
+    }
+}
