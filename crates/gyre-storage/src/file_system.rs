@@ -1,0 +1,99 @@
+//! The [`FileSystem`] and [`File`] traits.
+
+use std::fmt::{Debug, Display};
+use std::io;
+use std::path::Path;
+
+/// One node's data directory. Paths are relative to it; the empty path is the directory itself.
+///
+/// Durability follows POSIX. File contents survive power loss only after [`File::sync`]. A file's
+/// creation, rename or removal survives only after [`FileSystem::sync_directory`] on its parent.
+pub trait FileSystem: Debug + Send + Sync {
+    /// Creates an empty file for reading and writing, replacing any file at `path`.
+    fn create_file(&self, path: &Path) -> io::Result<Box<dyn File>>;
+
+    /// Opens an existing file for reading and writing.
+    fn open_file(&self, path: &Path) -> io::Result<Box<dyn File>>;
+
+    /// Removes the file at `path`. Open handles stay valid.
+    fn remove_file(&self, path: &Path) -> io::Result<()>;
+
+    /// Atomically renames the file `from` to `to`, replacing any file at `to`.
+    fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()>;
+
+    /// Durably creates the directory `path` and its missing ancestors.
+    fn create_directory(&self, path: &Path) -> io::Result<()>;
+
+    /// Durably removes the directory `path` and its contents. A missing directory is not an error.
+    fn remove_directory(&self, path: &Path) -> io::Result<()>;
+
+    /// Returns the sorted names of the files and directories directly under `path`.
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>>;
+
+    /// Makes earlier creations, renames and removals of files directly under `path` durable.
+    fn sync_directory(&self, path: &Path) -> io::Result<()>;
+
+    /// Returns the capacity and free space of the underlying device.
+    fn get_disk_space(&self) -> io::Result<DiskSpace>;
+
+    /// Returns the whole contents of the file at `path`.
+    fn read_file(&self, path: &Path) -> io::Result<Vec<u8>> {
+        let file = self.open_file(path)?;
+        file.read_range(0, file.get_length()? as usize)
+    }
+}
+
+/// An open file with positional I/O.
+pub trait File: Debug + Send + Sync {
+    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+
+    /// Writes `bytes` at `offset`, extending the file if necessary.
+    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+
+    /// Returns the file's length in bytes.
+    fn get_length(&self) -> io::Result<u64>;
+
+    /// Truncates the file to `length` bytes, or extends it with zeros.
+    fn set_length(&self, length: u64) -> io::Result<()>;
+
+    /// Makes the contents and length durable.
+    ///
+    /// # Errors
+    ///
+    /// After an error the unsynced data may be lost even if a later call succeeds, so the caller
+    /// must stop the process instead of retrying.
+    fn sync(&self) -> io::Result<()>;
+
+    /// Returns the `length` bytes at `offset`.
+    fn read_range(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let mut buffer = vec![0; length];
+        self.read_exact_at(&mut buffer, offset)?;
+        Ok(buffer)
+    }
+}
+
+/// The capacity and free space of a device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskSpace {
+    /// The device's capacity in bytes.
+    pub total_bytes: u64,
+    /// The bytes that this process can still write.
+    pub available_bytes: u64,
+}
+
+/// Returns an error, recognized by [`is_corruption`], that reports invalid contents at `path`.
+pub fn corruption_error(path: &Path, reason: impl Display) -> io::Error {
+    io::Error::new(
+        io::ErrorKind::InvalidData,
+        format!("{} is corrupt: {reason}", path.display()),
+    )
+}
+
+/// Returns whether `error` reports invalid or truncated contents, as opposed to a failed device.
+pub fn is_corruption(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof
+    )
+}

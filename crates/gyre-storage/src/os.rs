@@ -1,0 +1,159 @@
+//! [`FileSystem`] on the operating system's files.
+
+use std::fs;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use crate::{DiskSpace, File, FileSystem};
+
+/// A directory of the operating system's file system.
+#[derive(Clone, Debug)]
+pub struct OsFileSystem {
+    root: PathBuf,
+}
+
+impl OsFileSystem {
+    /// Opens the directory `root`, creating it if necessary.
+    pub fn new(root: impl AsRef<Path>) -> io::Result<Self> {
+        let root = std::path::absolute(root)?;
+        create_directory_durably(&root).map_err(add_context("create directory", &root))?;
+        Ok(Self { root })
+    }
+
+    /// Runs `operation` on the absolute form of `path`, and names both in any error.
+    fn run_operation<T>(
+        &self,
+        name: &'static str,
+        path: &Path,
+        operation: impl FnOnce(&Path) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let path = self.root.join(path);
+        operation(&path).map_err(add_context(name, &path))
+    }
+}
+
+impl FileSystem for OsFileSystem {
+    fn create_file(&self, path: &Path) -> io::Result<Box<dyn File>> {
+        self.run_operation("create", path, |path| OsFile::open(path, true))
+    }
+
+    fn open_file(&self, path: &Path) -> io::Result<Box<dyn File>> {
+        self.run_operation("open", path, |path| OsFile::open(path, false))
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        self.run_operation("remove", path, |path| fs::remove_file(path))
+    }
+
+    fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.run_operation("rename", from, |from| fs::rename(from, self.root.join(to)))
+    }
+
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        self.run_operation("create directory", path, create_directory_durably)
+    }
+
+    fn remove_directory(&self, path: &Path) -> io::Result<()> {
+        self.run_operation("remove directory", path, |path| {
+            match fs::remove_dir_all(path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+                result => result.and_then(|()| sync_parent(path)),
+            }
+        })
+    }
+
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        self.run_operation("list", path, |path| {
+            let mut names = fs::read_dir(path)?
+                .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+                .collect::<io::Result<Vec<_>>>()?;
+            names.sort_unstable();
+            Ok(names)
+        })
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        self.run_operation("sync", path, |path| fs::File::open(path)?.sync_all())
+    }
+
+    fn get_disk_space(&self) -> io::Result<DiskSpace> {
+        self.run_operation("measure free space of", Path::new(""), |path| {
+            let statistics = rustix::fs::statvfs(path)?;
+            Ok(DiskSpace {
+                total_bytes: statistics.f_blocks * statistics.f_frsize,
+                available_bytes: statistics.f_bavail * statistics.f_frsize,
+            })
+        })
+    }
+}
+
+#[derive(Debug)]
+struct OsFile {
+    file: fs::File,
+    path: PathBuf,
+}
+
+impl OsFile {
+    fn open(path: &Path, create: bool) -> io::Result<Box<dyn File>> {
+        let file = fs::OpenOptions::new()
+            .read(true)
+            .write(true)
+            .create(create)
+            .truncate(create)
+            .open(path)?;
+        let path = path.to_owned();
+        Ok(Box::new(Self { file, path }))
+    }
+}
+
+impl File for OsFile {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let result = self.file.read_exact_at(buffer, offset);
+        result.map_err(add_context("read", &self.path))
+    }
+
+    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let result = self.file.write_all_at(bytes, offset);
+        result.map_err(add_context("write", &self.path))
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        let metadata = self.file.metadata();
+        Ok(metadata.map_err(add_context("stat", &self.path))?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        let result = self.file.set_len(length);
+        result.map_err(add_context("resize", &self.path))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let result = self.file.sync_data();
+        result.map_err(add_context("sync", &self.path))
+    }
+}
+
+fn create_directory_durably(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        return Ok(());
+    }
+    if let Some(parent) = path.parent() {
+        create_directory_durably(parent)?;
+    }
+    // Unlike `create_dir`, this succeeds if another thread has just created `path`.
+    fs::create_dir_all(path)?;
+    sync_parent(path)
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    path.parent()
+        .map_or(Ok(()), |parent| fs::File::open(parent)?.sync_all())
+}
+
+fn add_context(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> io::Error {
+    move |error| {
+        let message = format!("cannot {operation} {}: {error}", path.display());
+        io::Error::new(error.kind(), message)
+    }
+}
