@@ -1,9 +1,12 @@
 //! The replicated input log.
 
-/// A message to the log service.
-#[derive(Debug, serde::Serialize, serde::Deserialize)]
-pub enum LogMessage {}
+mod message;
 
-/// An answer from the log service.
-#[derive(Debug, serde::Serialize, serde::Deserialize)]
-pub enum LogReply {}
+pub use gyre_log::partition::{
+    AppendRequest, LogError, MAX_CURSOR_LENGTH, MAX_PAYLOAD_LENGTH, MAX_PRODUCER_NAME_LENGTH,
+    ProducerSequence, ProducerStatus, Receipt, SavedBatch,
+};
+pub use message::{
+    InputDelivery, LogMessage, LogReply, LogRequest, LogResponse, REQUEST_TIMEOUT, ReadPage,
+    ReadRequest,
+};

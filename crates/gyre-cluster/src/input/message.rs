@@ -1,0 +1,116 @@
+//! Messages that the Log service receives, and what it sends to clients and workers.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{AppendRequest, LogError, ProducerStatus, Receipt, SavedBatch};
+use crate::{Epoch, RequestId};
+
+/// The time after which the Log service answers a [`LogRequest`] with an error.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// A message to the Log service. Other services address only the Log service of their own node,
+/// which finds the partition's leader and retries.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum LogMessage {
+    /// A client request, answered with one [`LogReply`] within [`REQUEST_TIMEOUT`].
+    Request {
+        /// Identifies the reply.
+        request_id: RequestId,
+        /// What the client asks for.
+        request: LogRequest,
+    },
+    /// Starts sending the sealed epochs of worker `w`'s partition to the sender, `Worker(w)`, as
+    /// [`InputDelivery`]s. It replaces the sender's previous subscription.
+    ///
+    /// Every epoch is delivered exactly once and in order, across failures of other nodes.
+    Subscribe {
+        /// Returned in each delivery, so that those of a replaced subscription can be dropped.
+        subscription_id: u64,
+        /// The first epoch to deliver.
+        from_epoch: Epoch,
+        /// The last epoch to deliver until a [`LogMessage::Credit`] raises it.
+        through_epoch: Epoch,
+    },
+    /// Raises the `through_epoch` of the sender's subscription.
+    Credit {
+        /// The last epoch to deliver.
+        through_epoch: Epoch,
+    },
+    /// Ends the sender's subscription.
+    Unsubscribe,
+}
+
+/// A client request. Any node accepts all of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LogRequest {
+    /// Saves a batch. Returns [`LogResponse::Appended`] once a quorum has synced it.
+    Append(AppendRequest),
+    /// Seals an epoch on every partition. Returns [`LogResponse::Sealed`].
+    Seal {
+        /// The epoch, which must be open or already sealed. `None` means the open epoch.
+        epoch: Option<Epoch>,
+    },
+    /// Returns [`LogResponse::Producer`], which reflects every acknowledged batch.
+    GetProducer {
+        /// The producer's name.
+        name: String,
+    },
+    /// Returns [`LogResponse::Page`].
+    Read(ReadRequest),
+}
+
+/// Asks for one page of the batches in a range of sealed epochs of one partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadRequest {
+    /// The partition, which is less than the cluster's worker count.
+    pub partition: usize,
+    /// The first epoch.
+    pub from_epoch: Epoch,
+    /// The last epoch, inclusive. The read ends earlier at the last sealed epoch.
+    pub to_epoch: Epoch,
+    /// `None` for the first page, and then the previous page's [`ReadPage::next_cursor`].
+    pub cursor: Option<u64>,
+}
+
+/// About 1 MiB of batches. A page can be empty without being the last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadPage {
+    /// The batches, in order of offset.
+    pub batches: Vec<SavedBatch>,
+    /// The cursor of the next page, or `None` on the last page.
+    pub next_cursor: Option<u64>,
+}
+
+/// The outcome of a [`LogRequest`].
+pub type LogReply = Result<LogResponse, LogError>;
+
+/// The reply to a successful [`LogRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LogResponse {
+    /// The batch is saved, by this request or by an earlier one with the same sequence.
+    Appended(Receipt),
+    /// The epoch is sealed on every partition.
+    Sealed(Epoch),
+    /// The producer's position.
+    Producer(ProducerStatus),
+    /// Saved batches.
+    Page(ReadPage),
+}
+
+/// One committed, sealed epoch of a partition, for the worker that the partition feeds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputDelivery {
+    /// The id given in [`LogMessage::Subscribe`].
+    pub subscription_id: u64,
+    /// The epoch.
+    pub epoch: Epoch,
+    /// When the epoch was sealed, in milliseconds since the Unix epoch. It never decreases.
+    /// Only partition 0 records it; elsewhere it is 0.
+    pub sealed_at: u64,
+    /// Whether workers checkpoint this epoch. Only partition 0 sets it.
+    pub checkpoint: bool,
+    /// The epoch's batches, in order of offset.
+    pub batches: Vec<SavedBatch>,
+}

@@ -1,0 +1,5 @@
+//! One partition of the input log.
+
+mod types;
+
+pub use types::*;

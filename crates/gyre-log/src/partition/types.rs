@@ -1,0 +1,148 @@
+//! The values that clients of a partition send and receive.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Epoch;
+
+/// The longest producer name, in bytes.
+pub const MAX_PRODUCER_NAME_LENGTH: usize = 256;
+
+/// The longest producer cursor, in bytes.
+pub const MAX_CURSOR_LENGTH: usize = 1024;
+
+/// The longest batch payload, in bytes.
+pub const MAX_PAYLOAD_LENGTH: usize = 24 << 20;
+
+/// Events to save atomically, in one epoch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AppendRequest {
+    /// The batch's position in its producer's stream, or `None` for an anonymous batch.
+    pub producer: Option<ProducerSequence>,
+    /// Whether the batch belongs to epoch 0.
+    pub is_initial: bool,
+    /// The number of events in `payload`.
+    pub event_count: u32,
+    /// The encoded events. The log does not interpret them.
+    pub payload: Bytes,
+}
+
+/// Identifies a batch of a named producer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProducerSequence {
+    /// The producer's name.
+    pub name: String,
+    /// The number of batches that the producer saved before this one.
+    pub sequence: u64,
+    /// Replaces the producer's cursor atomically with the batch. `None` keeps the cursor.
+    pub cursor: Option<String>,
+}
+
+/// The position of a saved batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The epoch that holds the batch.
+    pub epoch: Epoch,
+    /// The partition that holds the batch.
+    pub partition: usize,
+    /// The number of events that precede the batch in its partition.
+    pub offset: u64,
+    /// The number of events in the batch.
+    pub event_count: u32,
+}
+
+/// How far a producer has got. An unknown producer has the default value.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProducerStatus {
+    /// The sequence that the producer's next batch must have.
+    pub next_sequence: u64,
+    /// The last cursor that was saved with a batch.
+    pub cursor: Option<String>,
+}
+
+/// A batch as it is read back from the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedBatch {
+    /// The epoch that holds the batch.
+    pub epoch: Epoch,
+    /// The number of events that precede the batch in its partition.
+    pub offset: u64,
+    /// The number of events in `payload`.
+    pub event_count: u32,
+    /// The encoded events.
+    pub payload: Bytes,
+}
+
+/// Why a request to the input log failed.
+///
+/// Except after [`LogError::OutcomeUnknown`], the request saved nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum LogError {
+    /// A parameter is out of range.
+    #[error("{0}")]
+    Invalid(String),
+    /// The producer skipped a sequence.
+    #[error(
+        "sequence {sequence} is ahead of the producer's next_sequence {next_sequence}; send the missing batches first"
+    )]
+    SequenceGap {
+        /// The batch's sequence.
+        sequence: u64,
+        /// The sequence that the log expects.
+        next_sequence: u64,
+    },
+    /// The sequence was saved with different events.
+    #[error(
+        "sequence {sequence} was already saved with a different body; the producer's next_sequence is {next_sequence}"
+    )]
+    SequenceReused {
+        /// The batch's sequence.
+        sequence: u64,
+        /// The sequence that the log expects.
+        next_sequence: u64,
+    },
+    /// The sequence was saved so long ago that its receipt is no longer retained.
+    #[error(
+        "sequence {sequence} was already saved and its receipt has expired; the producer's next_sequence is {next_sequence}"
+    )]
+    SequenceExpired {
+        /// The batch's sequence.
+        sequence: u64,
+        /// The sequence that the log expects.
+        next_sequence: u64,
+    },
+    /// An initial batch arrived after epoch 0 was sealed.
+    #[error("epoch 0 is already sealed; send the batch as stream input instead")]
+    InitialLoadFinished,
+    /// A seal named an epoch that has not been opened.
+    #[error("epoch {epoch} cannot be sealed: open_epoch is {open_epoch}")]
+    EpochNotOpen {
+        /// The requested epoch.
+        epoch: Epoch,
+        /// The highest epoch that is open.
+        open_epoch: Epoch,
+    },
+    /// A read starts before the retained part of the log.
+    #[error("epoch {epoch} has been pruned from the input log; request a later epoch")]
+    Pruned {
+        /// The requested epoch.
+        epoch: Epoch,
+    },
+    /// Too much input is waiting to be replicated or processed.
+    #[error("batch rejected: {reason}; no events were accepted; retry after {} ms", retry_after.as_millis())]
+    Overloaded {
+        /// The limit that was reached.
+        reason: String,
+        /// The suggested delay before a retry.
+        retry_after: Duration,
+    },
+    /// The log cannot serve the request now: it has no leader, a disk is nearly full, or epoch 0
+    /// is still open.
+    #[error("{0}")]
+    Refused(String),
+    /// The request timed out after it may have reached the leader. It may still take effect.
+    #[error("{0}")]
+    OutcomeUnknown(String),
+}
