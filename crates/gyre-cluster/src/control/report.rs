@@ -31,8 +31,9 @@ pub struct WorkerReport {
     /// Records that the operators and relays have processed. Together with
     /// `busy_time` it distinguishes a slow machine from a heavy key.
     pub record_count: u64,
-    /// Time for which each grid neighbor was the only one whose batch the
-    /// oldest epoch in flight still lacked. Neighbors with zero are omitted.
+    /// Time for which the oldest epoch in flight lacked each grid neighbor's
+    /// batch while all missing batches were due from one node, including the
+    /// current wait. Neighbors with zero are omitted.
     pub neighbor_waits: Vec<NeighborWait>,
     /// What the oldest epoch in flight is waiting for, if anything.
     pub wait: Option<WorkerWait>,
@@ -91,6 +92,8 @@ pub struct StoredCheckpoints {
     pub generation: u64,
     /// Every epoch that can be restored from this node alone, ascending.
     pub epochs: Vec<Epoch>,
+    /// The approximate number of bytes that another node would have to fetch.
+    pub byte_count: u64,
 }
 
 /// The log partitions that one node leads.

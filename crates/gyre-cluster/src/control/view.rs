@@ -20,6 +20,10 @@ pub struct ClusterView {
     /// Every worker then discards its state and replays the input log from
     /// epoch 0, and checkpoints of earlier generations are deleted.
     pub generation: u64,
+    /// The oldest epoch that has not been pruned.
+    pub oldest_epoch: Epoch,
+    /// The id that the next joining node receives. Ids are never reused.
+    pub next_node_id: u32,
     /// The members of the cluster.
     pub nodes: BTreeMap<NodeId, NodeInfo>,
     /// The nodes that should hold a replica of the metadata group.
@@ -43,6 +47,10 @@ pub struct NodeInfo {
     pub state: NodeState,
     /// Whether the node is kept free of workers until another node fails.
     pub is_spare: bool,
+    /// The token of the request that added the node; `None` for a founder.
+    pub join_token: Option<u64>,
+    /// The run of the node's process that was asked to drain. A restart ends the drain.
+    pub drained_incarnation: Option<u64>,
 }
 
 /// The controller's classification of a node.
@@ -57,7 +65,7 @@ pub enum NodeState {
     Draining,
     /// The node is unreachable.
     Down,
-    /// The node will never return. It leaves the view once nothing is placed on it.
+    /// An operator declared the node lost for good. It leaves the view once nothing is placed on it.
     Removed,
 }
 
@@ -131,6 +139,23 @@ impl ClusterView {
         self.nodes
             .get(&node)
             .is_some_and(|info| info.state.is_live())
+    }
+
+    /// Returns whether `node` is a member that may be given work.
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.nodes
+            .get(&node)
+            .is_some_and(|info| info.state == NodeState::Up)
+    }
+
+    /// Returns whether the view places a worker, a checkpoint or a replica on `node`.
+    pub fn has_placement_on(&self, node: NodeId) -> bool {
+        self.metadata_replicas.contains(&node)
+            || self.hosted_partitions(node).next().is_some()
+            || self
+                .workers
+                .iter()
+                .any(|worker| worker.checkpoint_holders.contains(&node))
     }
 }
 
