@@ -1,1 +1,38 @@
-//! Events, job settings and result types of the social job.
+//! The data model of the social job, shared by the server, the clients and the reference.
+//!
+//! This crate performs no I/O and contains no graph algorithm.
+//!
+//! ```
+//! use gyre_model::{Batch, GraphEvent, parse_json_lines};
+//!
+//! let writer = parse_json_lines(br#"{"type":"follow","source":1,"target":"2"}"#)?;
+//! let payload = writer.finish();
+//! let events: Vec<_> = Batch::new(&payload)?.graph_events().collect();
+//! assert_eq!(events, [GraphEvent::Follow { source: 1, target: 2 }]);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+pub mod api;
+mod arithmetic;
+mod batch;
+mod event;
+mod json_lines;
+mod settings;
+mod summary;
+pub mod text_format;
+
+pub use arithmetic::{dither, fnv1a_64, mix, normalize_rank, weight};
+pub use batch::{
+    BATCH_CONTENT_TYPE, Batch, BatchError, BatchWriter, GraphEvents, Message, Messages, Topics,
+};
+pub use event::{
+    AccountId, Epoch, Event, GraphEvent, MAX_BATCH_BYTES, MAX_TOPIC_BYTES, MAX_TOPICS_PER_MESSAGE,
+    TopicError,
+};
+pub use json_lines::{JSON_LINES_CONTENT_TYPE, LineError, parse_json_line, parse_json_lines};
+pub use settings::{
+    EpochSettings, JobSettings, RankSettings, RetentionSettings, SettingsError, TrendingSettings,
+};
+pub use summary::{
+    CommunityRow, Digests, RankRow, Summary, SummaryContent, SummaryDecodeError, TopicCount,
+};

@@ -1,0 +1,89 @@
+//! Replies about the input log.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Epoch, Event};
+
+/// The reply to `POST /v1/events`: where a batch was saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Receipt {
+    /// The epoch that holds the whole batch.
+    pub epoch: Epoch,
+    /// The log partition.
+    pub partition: u32,
+    /// The number of events that precede the batch in its partition.
+    pub offset: u64,
+    /// The number of events in the batch.
+    pub event_count: u32,
+}
+
+/// The reply to `GET /v1/producers/{name}`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ProducerReply {
+    /// The sequence of the producer's next batch; 0 for an unknown producer.
+    pub next_sequence: u64,
+    /// The most recently saved cursor.
+    pub cursor: Option<String>,
+}
+
+/// The reply to `POST /v1/epochs/seal`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SealReply {
+    /// The epoch that was sealed.
+    pub epoch: Epoch,
+}
+
+/// One line of the reply to `GET /v1/events`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SavedEvent {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// The log partition.
+    pub partition: u32,
+    /// The number of events that precede this one in its partition.
+    pub offset: u64,
+    /// The event.
+    #[serde(flatten)]
+    pub event: Event,
+}
+
+/// The header of each batch in the reply to `GET /v1/events?format=batches`.
+///
+/// The encoded batch follows its header. A header with `byte_count` 0 ends the reply.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SavedBatchHeader {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// The log partition.
+    pub partition: u32,
+    /// The number of events that precede the batch in its partition.
+    pub offset: u64,
+    /// The length of the encoded batch.
+    pub byte_count: u32,
+}
+
+impl SavedBatchHeader {
+    /// The length of an encoded header.
+    pub const ENCODED_BYTES: usize = 24;
+
+    /// Returns `epoch`, `offset`, `partition` and `byte_count` as little-endian integers.
+    pub fn encode(&self) -> [u8; Self::ENCODED_BYTES] {
+        let last_word = u64::from(self.partition) | u64::from(self.byte_count) << 32;
+        let words = [self.epoch, self.offset, last_word].map(u64::to_le_bytes);
+        std::array::from_fn(|index| words.as_flattened()[index])
+    }
+
+    /// Decodes the result of [`encode`](Self::encode).
+    pub fn decode(bytes: &[u8; Self::ENCODED_BYTES]) -> Self {
+        let (words, _) = bytes.as_chunks();
+        let [epoch, offset, last_word] =
+            std::array::from_fn(|index| u64::from_le_bytes(words[index]));
+        Self {
+            epoch,
+            partition: last_word as u32,
+            offset,
+            byte_count: (last_word >> 32) as u32,
+        }
+    }
+}

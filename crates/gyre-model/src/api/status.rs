@@ -1,0 +1,79 @@
+//! The state of the cluster.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Epoch;
+
+/// The reply to `GET /v1/status`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The node that replied.
+    pub node: u32,
+    /// Whether that node reached the metadata group. If not, the other fields may be stale.
+    pub has_quorum: bool,
+    /// The epoch that receives new events.
+    pub open_epoch: Epoch,
+    /// The latest complete epoch, or null until epoch 0 is complete.
+    pub complete_epoch: Option<Epoch>,
+    /// The oldest epoch that has not been pruned.
+    pub oldest_epoch: Epoch,
+    /// The epoch of the committed checkpoint, or null before the first.
+    pub checkpoint_epoch: Option<Epoch>,
+    /// Whether the cluster would survive the loss of a machine.
+    pub redundancy: Redundancy,
+    /// The number of workers, which is also the number of log partitions.
+    pub worker_count: u32,
+    /// The members, in increasing order of id.
+    pub nodes: Vec<NodeStatus>,
+    /// What the oldest incomplete epoch waits for. It is empty while epochs complete on time.
+    pub blocked_on: Vec<BlockedOn>,
+}
+
+/// Whether the cluster would survive the loss of a machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Redundancy {
+    /// Past failures are healed, and the next one is survivable.
+    Full,
+    /// A log or a checkpoint lacks a copy, or the replying node cannot tell.
+    Degraded,
+    /// The cluster has fewer than three nodes.
+    None,
+}
+
+/// One member of the cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NodeStatus {
+    /// The node id.
+    pub id: u32,
+    /// The `host:port` of its HTTP API.
+    pub http_address: String,
+    /// Its process id, or null if it has never started.
+    pub pid: Option<u32>,
+    /// Its membership state, such as `up`, `down`, `draining` or `drained`.
+    pub state: String,
+    /// The version of its binary, or null if it has never started.
+    pub version: Option<String>,
+    /// The workers that it runs.
+    pub workers: Vec<u32>,
+}
+
+/// A cause of delayed completion.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct BlockedOn {
+    /// The node that others wait for.
+    pub node: u32,
+    /// The worker that others wait for.
+    pub worker: Option<u32>,
+    /// The operator or loop that waits.
+    pub operator: Option<String>,
+    /// The delayed epoch.
+    pub epoch: Epoch,
+    /// The iteration of that loop.
+    pub iteration: Option<u32>,
+    /// The cause, for people.
+    pub reason: String,
+    /// How long the wait has lasted.
+    pub duration_ms: u64,
+}

@@ -1,0 +1,53 @@
+//! The binary encoding of a batch of events, as stored in the input log.
+//!
+//! Graph events and messages lie in separate sections, so that a reader of one kind never touches
+//! the other. All integers are little-endian.
+//!
+//! ```text
+//! header    version: u8 = 1, graph_event_count: u32, message_count: u32, graph_byte_count: u32
+//! order     one bit per event, set for a message; absent unless both counts are nonzero
+//! graph     per event: tag: u8, source, target (edge events only)
+//! messages  per message: source: u64, topic_byte_count: u16, then per topic: length - 1: u8, bytes
+//! ```
+//!
+//! A tag holds the kind in bits 0-1, an index into [`SOURCE_WIDTHS`] in bits 2-4 and the target's
+//! width minus one in bits 5-7. An id is stored without its leading zero bytes, and a source of
+//! width 0 repeats the previous source, so an edge list sorted by source takes at most 9 bytes
+//! per edge.
+
+mod reader;
+mod writer;
+
+pub use reader::{Batch, GraphEvents, Message, Messages, Topics};
+pub use writer::BatchWriter;
+
+/// The media type of an encoded batch in an HTTP request or reply.
+pub const BATCH_CONTENT_TYPE: &str = "application/vnd.gyre.batch";
+
+const FORMAT_VERSION: u8 = 1;
+const HEADER_BYTES: usize = 13;
+const SOURCE_WIDTHS: [usize; 8] = [0, 1, 2, 3, 4, 5, 6, 8];
+
+const FOLLOW: u8 = 0;
+const UNFOLLOW: u8 = 1;
+const ADD_SEED: u8 = 2;
+const REMOVE_SEED: u8 = 3;
+
+/// A payload is not a valid encoded batch.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BatchError {
+    /// The payload has a format version that this build cannot read.
+    #[error("batch format version is {0}, expected {FORMAT_VERSION}")]
+    UnsupportedVersion(u8),
+    /// The payload is truncated or inconsistent.
+    #[error("malformed batch: {0}")]
+    Malformed(&'static str),
+}
+
+fn count_order_bytes(graph_event_count: usize, message_count: usize) -> usize {
+    if graph_event_count == 0 || message_count == 0 {
+        0
+    } else {
+        (graph_event_count + message_count).div_ceil(8)
+    }
+}

@@ -1,0 +1,185 @@
+//! The job file.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The content of a job file. Every key is optional.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct JobSettings {
+    /// When epochs are sealed.
+    pub epochs: EpochSettings,
+    /// Personalized PageRank.
+    pub rank: RankSettings,
+    /// Trending topics, and the length of the lists in a summary.
+    pub trending: TrendingSettings,
+    /// Deletion of old history.
+    pub retention: RetentionSettings,
+}
+
+/// The `[epochs]` table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct EpochSettings {
+    /// The time between seals. With 0, an epoch is sealed only on request.
+    pub interval_ms: u64,
+}
+
+impl Default for EpochSettings {
+    fn default() -> Self {
+        Self { interval_ms: 100 }
+    }
+}
+
+impl EpochSettings {
+    /// Returns the time between seals, or `None` if epochs are sealed only on request.
+    pub fn interval(&self) -> Option<Duration> {
+        (self.interval_ms > 0).then(|| Duration::from_millis(self.interval_ms))
+    }
+}
+
+/// The `[rank]` table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct RankSettings {
+    /// The number of steps that mass travels from the seeds.
+    pub iterations: u32,
+    /// The percentage of its mass that an account passes on.
+    pub damping_percent: u32,
+    /// The initial mass of each seed. If absent, it follows the size of the graph.
+    pub units_per_seed: Option<u64>,
+}
+
+impl Default for RankSettings {
+    fn default() -> Self {
+        Self {
+            iterations: 30,
+            damping_percent: 85,
+            units_per_seed: None,
+        }
+    }
+}
+
+/// The `[trending]` table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct TrendingSettings {
+    /// The number of most recent epochs whose messages count.
+    pub window_epochs: u64,
+    /// The number of topics per community, and of entries in each list of a summary.
+    pub top_k: usize,
+}
+
+impl Default for TrendingSettings {
+    fn default() -> Self {
+        Self {
+            window_epochs: 3000,
+            top_k: 10,
+        }
+    }
+}
+
+/// The `[retention]` table.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct RetentionSettings {
+    /// The age beyond which epochs are deleted, such as `7d`. If absent, everything is kept.
+    #[serde(with = "humantime_serde")]
+    #[schema(value_type = Option<String>)]
+    pub max_age: Option<Duration>,
+}
+
+/// A job file is invalid.
+#[derive(Debug, thiserror::Error)]
+pub enum SettingsError {
+    /// The file is not TOML, or has an unknown key or a value of the wrong type.
+    #[error(transparent)]
+    Syntax(#[from] toml::de::Error),
+    /// A value lies outside its range.
+    #[error("{key} must be between {} and {}, got {value}", range.start(), range.end())]
+    OutOfRange {
+        /// The dotted key.
+        key: &'static str,
+        /// The rejected value.
+        value: u64,
+        /// The accepted values.
+        range: RangeInclusive<u64>,
+    },
+}
+
+impl JobSettings {
+    /// Parses and validates the text of a job file.
+    ///
+    /// # Errors
+    ///
+    /// Returns a [`SettingsError`] that names the offending key.
+    pub fn from_toml(text: &str) -> Result<Self, SettingsError> {
+        let settings: Self = toml::from_str(text)?;
+        settings.validate()?;
+        Ok(settings)
+    }
+
+    /// Returns the text of a job file with these settings.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the settings do not pass [`validate`](Self::validate).
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("valid settings must be representable in TOML")
+    }
+
+    /// Checks the range of every value.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`SettingsError::OutOfRange`] for the first value outside its range.
+    pub fn validate(&self) -> Result<(), SettingsError> {
+        let Self {
+            epochs,
+            rank,
+            trending,
+            retention: _,
+        } = self;
+        let units_per_seed = rank.units_per_seed.unwrap_or(1);
+        let limits = [
+            ("epochs.interval_ms", epochs.interval_ms, 0..=86_400_000),
+            ("rank.iterations", rank.iterations.into(), 1..=200),
+            ("rank.damping_percent", rank.damping_percent.into(), 0..=100),
+            ("rank.units_per_seed", units_per_seed, 1..=1 << 44),
+            (
+                "trending.window_epochs",
+                trending.window_epochs,
+                1..=1 << 32,
+            ),
+            ("trending.top_k", trending.top_k as u64, 1..=1000),
+        ];
+        for (key, value, range) in limits {
+            if !range.contains(&value) {
+                return Err(SettingsError::OutOfRange { key, value, range });
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the dotted key and the value of each setting that determines results.
+    ///
+    /// These settings are fixed when a cluster is created.
+    pub fn list_result_settings(&self) -> Vec<(String, String)> {
+        let Self { rank, trending, .. } = self;
+        let units_per_seed = rank
+            .units_per_seed
+            .map_or("automatic".to_owned(), |units| units.to_string());
+        [
+            ("rank.iterations", rank.iterations.to_string()),
+            ("rank.damping_percent", rank.damping_percent.to_string()),
+            ("rank.units_per_seed", units_per_seed),
+            ("trending.window_epochs", trending.window_epochs.to_string()),
+            ("trending.top_k", trending.top_k.to_string()),
+        ]
+        .map(|(key, value)| (key.to_owned(), value))
+        .into()
+    }
+}

@@ -1,0 +1,158 @@
+//! The summary of a complete epoch.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::api::ResultStatus;
+use crate::text_format::{digest, id};
+use crate::{AccountId, Epoch};
+
+const FORMAT_VERSION: u8 = 1;
+
+/// The summary of a complete epoch, as the API and the reference print it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Summary {
+    /// Always `complete`.
+    pub status: ResultStatus,
+    /// The epoch.
+    pub epoch: Epoch,
+    /// When the epoch was sealed. It never decreases. The reference omits it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub sealed_at: Option<Timestamp>,
+    /// The results.
+    #[serde(flatten)]
+    pub content: SummaryContent,
+}
+
+impl Summary {
+    /// Creates the summary of `epoch`, without `sealed_at`.
+    pub fn new(epoch: Epoch, content: SummaryContent) -> Self {
+        Self {
+            status: ResultStatus::Complete,
+            epoch,
+            sealed_at: None,
+            content,
+        }
+    }
+}
+
+/// The part of a summary that the job computes. It is equal for consecutive idle epochs.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SummaryContent {
+    /// The number of events in this epoch, including those that changed nothing.
+    pub event_count: u64,
+    /// The number of directed edges.
+    pub edge_count: u64,
+    /// The number of accounts with edges.
+    pub account_count: u64,
+    /// The number of communities of accounts with edges.
+    pub community_count: u64,
+    /// The initial mass of each seed, or 0 without seeds.
+    pub units_per_seed: u64,
+    /// The sum of `rank_units` over all accounts.
+    pub total_rank_units: u64,
+    /// Checksums of the three whole results.
+    pub digests: Digests,
+    /// The `top_k` accounts with the highest nonzero rank. Ties go to the smaller id.
+    pub top_ranks: Vec<RankRow>,
+    /// The `top_k` largest communities of accounts with edges. Ties go to the smaller id.
+    pub top_communities: Vec<CommunityRow>,
+}
+
+/// A stored summary cannot be decoded.
+#[derive(Debug, thiserror::Error)]
+pub enum SummaryDecodeError {
+    /// The payload is empty or has a format version that this build cannot read.
+    #[error("summary format version is {0:?}, expected {FORMAT_VERSION}")]
+    UnsupportedVersion(Option<u8>),
+    /// The payload is truncated or corrupt.
+    #[error("malformed summary: {0}")]
+    Malformed(String),
+}
+
+impl SummaryContent {
+    /// Returns the versioned binary payload that the metadata group stores.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_vec(&(FORMAT_VERSION, self)).expect("a summary must be serializable")
+    }
+
+    /// Decodes the result of [`encode`](Self::encode).
+    ///
+    /// # Errors
+    ///
+    /// Returns [`SummaryDecodeError`] if `payload` is corrupt or of another version.
+    pub fn decode(payload: &[u8]) -> Result<Self, SummaryDecodeError> {
+        match payload.split_first() {
+            Some((&FORMAT_VERSION, body)) => postcard::from_bytes(body)
+                .map_err(|error| SummaryDecodeError::Malformed(error.to_string())),
+            _ => Err(SummaryDecodeError::UnsupportedVersion(
+                payload.first().copied(),
+            )),
+        }
+    }
+}
+
+/// Wrapping sums over each whole result, written as 16 hexadecimal digits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Digests {
+    /// The sum of `mix(account) * weight(community)` over accounts with edges.
+    #[serde(with = "digest")]
+    #[schema(value_type = String)]
+    pub communities: u64,
+    /// The sum of `mix(account) * rank_units`.
+    #[serde(with = "digest")]
+    #[schema(value_type = String)]
+    pub rank: u64,
+    /// The sum of `fnv1a_64(topic) * weight(community) * count`.
+    #[serde(with = "digest")]
+    #[schema(value_type = String)]
+    pub trending: u64,
+}
+
+/// An account and its rank.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RankRow {
+    /// The account.
+    #[serde(with = "id")]
+    #[schema(value_type = String)]
+    pub account: AccountId,
+    /// The exact integer rank.
+    pub rank_units: u64,
+    /// `rank_units / total_rank_units`.
+    pub rank: f64,
+}
+
+impl RankRow {
+    /// Creates the row of `account`, normalizing `rank_units` by `total_rank_units`.
+    pub fn new(account: AccountId, rank_units: u64, total_rank_units: u64) -> Self {
+        Self {
+            account,
+            rank_units,
+            rank: crate::normalize_rank(rank_units, total_rank_units),
+        }
+    }
+}
+
+/// A community and its trending topics.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CommunityRow {
+    /// The smallest account id in the community.
+    #[serde(with = "id")]
+    #[schema(value_type = String)]
+    pub community: AccountId,
+    /// The number of members.
+    pub size: u64,
+    /// The `top_k` topics. Ties go to the smaller topic bytes.
+    pub trending: Vec<TopicCount>,
+}
+
+/// A topic and its number of messages in the window.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TopicCount {
+    /// The topic. It is untrusted text.
+    pub topic: String,
+    /// The number of messages.
+    pub count: u64,
+}
