@@ -1,1 +1,62 @@
 //! A deterministic timely dataflow runtime that advances in sealed rounds.
+//!
+//! A [`Job`] builds the same graph of [`Operator`]s on every [`Worker`]. Records carry a
+//! [`Timestamp`]: an epoch and one counter per enclosing loop. Each epoch advances in rounds. In
+//! a round a worker runs the operators whose frontier has passed, then sends one sealed [`Batch`]
+//! to each neighbor along each dimension of the [`Grid`].
+//!
+//! Every batch is a deterministic function of the input, so a worker can be restored from its
+//! checkpoint and replayed while the others keep their state. This crate uses no socket, disk or
+//! clock: a driver moves batches and stores checkpoints. [`testing`] has two in-process drivers.
+//!
+//! ```
+//! use gyre_dataflow::testing::{TestCluster, job_from_fn};
+//! use gyre_dataflow::{Grid, InputBatch, codec};
+//!
+//! // Counts the Collatz steps of every input byte, with one exchange per step.
+//! let job = job_from_fn(|dataflow| {
+//!     let collatz = dataflow.root().new_loop("collatz");
+//!     let (feedback, successors) = collatz.feedback::<u64>();
+//!     let inputs = dataflow.input().flat_map(|batch| batch.payload.into_iter().map(u64::from));
+//!     let active = inputs.enter(&collatz).concat(&successors).filter(|&number| number > 1);
+//!     let next = active.map(|n| if n % 2 == 0 { n / 2 } else { 3 * n + 1 });
+//!     feedback.connect(&next.exchange(|&number| number));
+//!     let step_count = active.leave().map(|_| 1_u64).gather(|sum, count| *sum += count);
+//!     dataflow.output(&step_count.map(|sum| codec::encode(&sum)));
+//! });
+//!
+//! let mut cluster = TestCluster::new(job, Grid::new(&[2, 2]), 7);
+//! cluster.push_epoch(vec![vec![InputBatch::new(0, 2, vec![6, 27])]]);
+//! cluster.run_until_complete();
+//! assert_eq!(codec::decode::<u64>(&cluster.outputs()[0]), Ok(8 + 111));
+//! ```
+
+mod batch;
+pub mod codec;
+mod graph;
+mod grid;
+mod job;
+mod operator;
+mod partition;
+mod progress;
+mod state;
+pub mod testing;
+mod timestamp;
+mod worker;
+
+pub use batch::Batch;
+pub use codec::DecodeError;
+pub use graph::{Dataflow, Feedback, Input, OperatorBuilder, Output, Record, Scope, Stream};
+pub use grid::Grid;
+pub use job::{EpochInput, InputBatch, Job, QueryError, QueryHandler, QueryTransport};
+pub use operator::{Context, Operator};
+pub use partition::Partitioner;
+pub use state::{
+    CheckpointReader, HISTORY_EPOCHS, History, RecordVisitor, StateDelta, StateMap, StateWriter,
+    TableDelta, TableId,
+};
+pub use timestamp::{Epoch, Iteration, MAX_LOOP_DEPTH, Timestamp};
+pub use worker::{
+    EpochProgress, FrontierElement, MAX_EPOCHS_IN_FLIGHT, Waiting, Worker, WorkerConfig,
+    WorkerError, WorkerEvent, WorkerStatistics,
+};

@@ -1,0 +1,123 @@
+//! Construction of one operator.
+
+use std::rc::Rc;
+
+use super::port::{Consumer, RecordQueue};
+use super::{Input, InputPort, Output, OutputPort, Schedule, Scope, Stream, Vertex};
+use crate::Operator;
+use crate::progress::{Edge, Location};
+
+/// Declares an operator's ports and schedule; [`Self::build`] adds it to the graph.
+#[must_use = "an operator must be built"]
+pub struct OperatorBuilder {
+    scope: Scope,
+    name: String,
+    location: Location,
+    schedule: Schedule,
+    runs_every_epoch: bool,
+    inputs: Vec<Rc<dyn InputPort>>,
+    outputs: Vec<Box<dyn OutputPort>>,
+}
+
+impl OperatorBuilder {
+    pub(super) fn new(scope: Scope, name: &str) -> Self {
+        let location = scope.graph().vertices.len();
+        scope.graph().vertices.push(None);
+        Self {
+            scope,
+            name: name.to_owned(),
+            location,
+            schedule: Schedule::Complete,
+            runs_every_epoch: false,
+            inputs: Vec::new(),
+            outputs: Vec::new(),
+        }
+    }
+
+    /// Adds an input that receives this worker's records of `stream`.
+    ///
+    /// # Panics
+    ///
+    /// Panics if `stream` belongs to another scope.
+    pub fn new_input<T: Clone + 'static>(&mut self, stream: &Stream<T>) -> Input<T> {
+        self.scope.assert_same(&stream.scope);
+        let queue = Rc::new(RecordQueue::default());
+        for (producer, summary) in &stream.sources {
+            let (location, summary) = (self.location, *summary);
+            let consumer = Consumer {
+                location,
+                summary,
+                queue: queue.clone(),
+            };
+            producer.consumers.borrow_mut().push(consumer);
+            let edge = Edge {
+                source: producer.location,
+                target: location,
+                summary,
+                is_remote: false,
+            };
+            self.scope.graph().edges.push(edge);
+        }
+        self.inputs.push(queue.clone());
+        Input(queue)
+    }
+
+    /// Adds an output, and returns it with the stream of its records.
+    pub fn new_output<T: Clone + 'static>(&mut self) -> (Output<T>, Stream<T>) {
+        let output = Output::new(self.location);
+        self.outputs.push(Box::new(Output(output.0.clone())));
+        let stream = Stream::new(self.scope.clone(), output.0.clone());
+        (output, stream)
+    }
+
+    /// Runs the operator on every worker at the first iteration of every epoch, with or without
+    /// input.
+    pub fn run_every_epoch(&mut self) {
+        self.runs_every_epoch = true;
+    }
+
+    /// Also runs the operator in each round in which it has input while its frontier has not
+    /// passed, so that input does not accumulate. A complete run always follows.
+    ///
+    /// An early run still follows all runs of earlier epochs at iterations up to its own, but may
+    /// precede runs of its own epoch at earlier iterations.
+    pub fn run_eagerly(&mut self) {
+        self.schedule = Schedule::Eager;
+    }
+
+    /// Adds `operator` to the graph.
+    pub fn build(self, operator: impl Operator) {
+        let mut graph = self.scope.graph();
+        let is_unused = |name: &String| {
+            graph
+                .vertices
+                .iter()
+                .flatten()
+                .all(|vertex| vertex.name != *name)
+        };
+        let name = std::iter::once(self.name.clone())
+            .chain((2..).map(|number| format!("{}#{number}", self.name)))
+            .find(is_unused)
+            .expect("the candidate names are unbounded");
+        graph.vertices[self.location] = Some(Vertex {
+            name,
+            scope: self.scope.path.clone(),
+            schedule: self.schedule,
+            runs_every_epoch: self.runs_every_epoch,
+            inputs: self.inputs,
+            outputs: self.outputs,
+            operator: Box::new(operator),
+        });
+    }
+
+    /// Adds an `operator` that keeps no state between runs. It runs as soon as it has input,
+    /// without waiting for its frontier or for earlier epochs.
+    pub fn build_stateless(mut self, operator: impl Operator) {
+        self.schedule = Schedule::Stateless;
+        self.build(operator);
+    }
+
+    pub(super) fn location(&self) -> Location {
+        self.location
+    }
+}

@@ -1,0 +1,127 @@
+//! Scopes: the root of the graph and the loops nested in it.
+
+use std::rc::Rc;
+
+use super::{OperatorBuilder, Output, Shared, Stream};
+use crate::progress::PathSummary;
+use crate::{Context, MAX_LOOP_DEPTH, Partitioner};
+
+/// A scope's identity and position among the loops.
+pub(crate) struct ScopePath {
+    /// The name of the innermost loop; empty for the root.
+    pub(crate) name: String,
+    pub(crate) depth: u8,
+    parent: Option<Rc<ScopePath>>,
+}
+
+/// The root of a dataflow, or a loop. All timestamps in a scope have the same loop counters.
+#[derive(Clone)]
+pub struct Scope {
+    pub(super) shared: Rc<Shared>,
+    pub(super) path: Rc<ScopePath>,
+}
+
+impl Scope {
+    pub(super) fn new_root(shared: Rc<Shared>) -> Self {
+        Self {
+            shared,
+            path: Rc::new(ScopePath {
+                name: String::new(),
+                depth: 0,
+                parent: None,
+            }),
+        }
+    }
+
+    /// Creates a loop inside this scope. Status reports identify it by `name`.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the loop would be nested deeper than [`MAX_LOOP_DEPTH`].
+    pub fn new_loop(&self, name: &str) -> Self {
+        let depth = self.path.depth + 1;
+        assert!(
+            usize::from(depth) <= MAX_LOOP_DEPTH,
+            "loop {name:?} has depth {depth}, which exceeds MAX_LOOP_DEPTH {MAX_LOOP_DEPTH}",
+        );
+        let path = ScopePath {
+            name: name.to_owned(),
+            depth,
+            parent: Some(self.path.clone()),
+        };
+        Self {
+            shared: self.shared.clone(),
+            path: Rc::new(path),
+        }
+    }
+
+    /// Starts an operator in this scope.
+    ///
+    /// Checkpoints identify its state by `name`; a repeated name gets the suffix `#2`, `#3`, ...
+    pub fn new_operator(&self, name: &str) -> OperatorBuilder {
+        OperatorBuilder::new(self.clone(), name)
+    }
+
+    /// Returns a handle, and the stream of the records connected to it, one iteration later.
+    ///
+    /// # Panics
+    ///
+    /// Panics in the root scope.
+    pub fn feedback<T: Clone + 'static>(&self) -> (Feedback<T>, Stream<T>) {
+        assert!(
+            self.path.depth > 0,
+            "feedback requires a loop; call new_loop first"
+        );
+        let mut builder = self.new_operator("feedback");
+        let (output, stream) = builder.new_output();
+        (Feedback { builder, output }, stream)
+    }
+
+    /// Returns the index of the worker that is being built.
+    pub fn worker_index(&self) -> usize {
+        self.shared.worker_index
+    }
+
+    /// Returns the assignment of keys to workers that [`Stream::exchange`] uses.
+    pub fn partitioner(&self) -> Partitioner {
+        self.shared.partitioner
+    }
+
+    /// Returns the enclosing scope, or `None` for the root.
+    pub fn parent(&self) -> Option<Self> {
+        Some(Self {
+            shared: self.shared.clone(),
+            path: self.path.parent.clone()?,
+        })
+    }
+
+    pub(super) fn assert_same(&self, other: &Self) {
+        assert!(
+            Rc::ptr_eq(&self.path, &other.path),
+            "a stream of scope {:?} cannot be used in scope {:?}; call enter or leave first",
+            other.path.name,
+            self.path.name,
+        );
+    }
+}
+
+/// The open end of a loop's feedback edge.
+#[must_use = "a feedback edge must be connected"]
+pub struct Feedback<T> {
+    builder: OperatorBuilder,
+    output: Output<T>,
+}
+
+impl<T: Clone + 'static> Feedback<T> {
+    /// Sends the records of `stream` around the loop, incrementing its counter.
+    pub fn connect(self, stream: &Stream<T>) {
+        let Self {
+            mut builder,
+            output,
+        } = self;
+        let scope = stream.scope();
+        let delayed = stream.summarize(scope.clone(), PathSummary::feedback(scope.path.depth));
+        let input = builder.new_input(&delayed);
+        builder.build_stateless(move |context: &mut Context| output.send_all(input.take(context)));
+    }
+}

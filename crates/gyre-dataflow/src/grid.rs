@@ -1,0 +1,125 @@
+//! The arrangement of workers that bounds how many peers each one sends to.
+
+use serde::{Deserialize, Serialize};
+
+/// The cost of one more hop, in units of one more neighbor. A hop waits for the slowest neighbor
+/// and carries every record again; a neighbor adds one socket write.
+const HOP_COST: usize = 8;
+
+/// A k-dimensional grid of workers. A record reaches any worker in one hop per dimension.
+///
+/// Hop 0 runs along the least significant digit of the worker index.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grid {
+    dimensions: Vec<usize>,
+}
+
+impl Grid {
+    /// Creates a grid with `dimensions[hop]` workers along each hop.
+    ///
+    /// # Panics
+    ///
+    /// Panics if `dimensions` is empty or contains 0.
+    pub fn new(dimensions: &[usize]) -> Self {
+        assert!(
+            !dimensions.is_empty() && !dimensions.contains(&0),
+            "dimensions {dimensions:?} must be one or more positive lengths",
+        );
+        Self {
+            dimensions: dimensions.to_vec(),
+        }
+    }
+
+    /// Returns the grid of exactly `worker_count` workers with the lowest [`Self::round_cost`].
+    pub fn for_worker_count(worker_count: usize) -> Self {
+        (2..worker_count)
+            .take_while(|length| length * length <= worker_count)
+            .filter(|length| worker_count.is_multiple_of(*length))
+            .map(|length| {
+                let mut grid = Self::for_worker_count(worker_count / length);
+                grid.dimensions.push(length);
+                grid.dimensions
+                    .sort_unstable_by(|left, right| right.cmp(left));
+                grid
+            })
+            .chain([Self::new(&[worker_count])])
+            .min_by_key(|grid| (grid.round_cost(), grid.hop_count()))
+            .expect("the direct grid is always a candidate")
+    }
+
+    /// Returns the modeled cost of one round to one worker, in socket writes.
+    pub fn round_cost(&self) -> usize {
+        self.dimensions
+            .iter()
+            .map(|length| length - 1 + HOP_COST)
+            .sum()
+    }
+
+    /// Returns the number of workers along each hop.
+    pub fn dimensions(&self) -> &[usize] {
+        &self.dimensions
+    }
+
+    /// Returns the number of workers.
+    pub fn worker_count(&self) -> usize {
+        self.dimensions.iter().product()
+    }
+
+    /// Returns the number of hops in a round.
+    pub fn hop_count(&self) -> usize {
+        self.dimensions.len()
+    }
+
+    /// Returns the position of `worker` along `hop`.
+    pub fn coordinate(&self, worker: usize, hop: usize) -> usize {
+        worker / self.stride(hop) % self.dimensions[hop]
+    }
+
+    /// Returns the workers that exchange batches at `hop`, `worker` included, by coordinate.
+    pub fn line(&self, worker: usize, hop: usize) -> impl Iterator<Item = usize> + use<> {
+        let stride = self.stride(hop);
+        let first = worker - self.coordinate(worker, hop) * stride;
+        (0..self.dimensions[hop]).map(move |coordinate| first + coordinate * stride)
+    }
+
+    /// Returns every other worker that `worker` exchanges batches with, hop by hop.
+    pub fn neighbors(&self, worker: usize) -> Vec<usize> {
+        (0..self.hop_count())
+            .flat_map(|hop| self.line(worker, hop))
+            .filter(|&neighbor| neighbor != worker)
+            .collect()
+    }
+
+    fn stride(&self, hop: usize) -> usize {
+        self.dimensions[..hop].iter().product()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hop_count_grows_with_worker_count() {
+        assert_eq!(Grid::for_worker_count(1).dimensions(), [1]);
+        assert_eq!(Grid::for_worker_count(8).dimensions(), [8]);
+        assert_eq!(Grid::for_worker_count(30).dimensions(), [6, 5]);
+        assert_eq!(Grid::for_worker_count(100).dimensions(), [10, 10]);
+        assert_eq!(Grid::for_worker_count(392).dimensions(), [8, 7, 7]);
+    }
+
+    #[test]
+    fn one_hop_per_dimension_reaches_every_worker() {
+        let grid = Grid::new(&[4, 3, 2]);
+        for source in 0..24 {
+            for destination in 0..24 {
+                let reached = (0..3).fold(source, |worker, hop| {
+                    grid.line(worker, hop)
+                        .nth(grid.coordinate(destination, hop))
+                        .unwrap()
+                });
+                assert_eq!(reached, destination);
+            }
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! What a job provides to a cluster, and what it receives.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Dataflow, Epoch, Partitioner};
+
+/// A program that every worker of a cluster runs.
+pub trait Job: Send + Sync + 'static {
+    /// Returns the job's name and every setting that determines results, as key-value pairs.
+    ///
+    /// A cluster stores them when it is created and refuses nodes whose pairs differ.
+    fn identity(&self) -> Vec<(String, String)>;
+
+    /// Builds one worker's operators, on that worker's thread, and returns its query handler.
+    ///
+    /// Every worker must build the same graph in the same order.
+    fn build(&self, dataflow: &Dataflow) -> Box<dyn QueryHandler>;
+}
+
+/// Answers queries from one worker's operator state.
+pub trait QueryHandler {
+    /// Answers `request` as of `epoch`, or provisionally if `epoch` is `None`.
+    ///
+    /// The worker has retired `epoch`, and no operator has run more than
+    /// [`HISTORY_EPOCHS`](crate::HISTORY_EPOCHS) epochs beyond it. The answer must not change
+    /// anything that affects the operators' outputs.
+    fn answer(&mut self, epoch: Option<Epoch>, request: &[u8]) -> Result<Vec<u8>, QueryError>;
+}
+
+/// The handler of a job that answers no queries.
+impl QueryHandler for () {
+    fn answer(&mut self, _: Option<Epoch>, _: &[u8]) -> Result<Vec<u8>, QueryError> {
+        Err(QueryError::Invalid(
+            "this job answers no queries".to_owned(),
+        ))
+    }
+}
+
+/// Carries requests to the [`QueryHandler`]s of a running job.
+pub trait QueryTransport {
+    /// Returns the assignment of keys to workers.
+    fn partitioner(&self) -> Partitioner;
+
+    /// Sends `request` to `worker`, which answers once it has retired `epoch`.
+    fn query(
+        &self,
+        worker: usize,
+        epoch: Option<Epoch>,
+        request: Vec<u8>,
+    ) -> impl Future<Output = Result<Vec<u8>, QueryError>> + Send;
+}
+
+/// Why a query has no answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum QueryError {
+    /// The epoch is older than the versions that the worker keeps.
+    #[error("the epoch is not retained by the workers: oldest_epoch is {oldest_epoch}")]
+    EpochNotRetained {
+        /// The oldest epoch that the worker can answer.
+        oldest_epoch: Epoch,
+    },
+    /// The worker cannot answer now; a retry may succeed.
+    #[error("{0}")]
+    Unavailable(String),
+    /// The request is malformed.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl From<crate::DecodeError> for QueryError {
+    fn from(error: crate::DecodeError) -> Self {
+        Self::Invalid(error.to_string())
+    }
+}
+
+/// One batch of encoded events from a worker's input partition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputBatch {
+    /// The number of events before this batch in its partition.
+    pub offset: u64,
+    /// The number of events in `payload`.
+    pub event_count: u32,
+    /// The events, in the job's encoding.
+    pub payload: Bytes,
+}
+
+impl InputBatch {
+    /// Creates a batch of `event_count` events that starts at `offset`.
+    pub fn new(offset: u64, event_count: u32, payload: impl Into<Bytes>) -> Self {
+        Self {
+            offset,
+            event_count,
+            payload: payload.into(),
+        }
+    }
+}
+
+/// All of one worker's input in one sealed epoch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EpochInput {
+    /// The sealed epoch.
+    pub epoch: Epoch,
+    /// The epoch's batches, in offset order.
+    pub batches: Vec<InputBatch>,
+    /// Whether all workers must checkpoint this epoch. A replay must pass the same value.
+    pub checkpoint: bool,
+}

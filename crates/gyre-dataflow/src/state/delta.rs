@@ -1,0 +1,153 @@
+//! The form in which operator state leaves and enters a worker.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{decode_next, encode_into};
+use crate::{Epoch, Iteration};
+
+/// The name of a table of checkpointed records.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableId {
+    /// The name of the operator that owns the table.
+    pub operator: String,
+    /// The iteration whose state the table holds.
+    pub iteration: Iteration,
+    /// The operator's own number for the table.
+    pub table: u8,
+}
+
+/// The changes to one table between two checkpoints.
+#[derive(Clone, Debug)]
+pub struct TableDelta {
+    /// The changed table.
+    pub id: TableId,
+    /// A sequence of encoded `(key, Option<value>)` pairs.
+    bytes: Vec<u8>,
+    entry_count: usize,
+    scratch: Vec<u8>,
+}
+
+/// A byte string that serializes with one copy instead of byte by byte.
+struct ByteString<'a>(&'a [u8]);
+
+impl Serialize for ByteString<'_> {
+    #[inline]
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
+impl TableDelta {
+    /// Creates a delta without changes.
+    pub fn new(id: TableId) -> Self {
+        Self {
+            id,
+            bytes: Vec::new(),
+            entry_count: 0,
+            scratch: Vec::new(),
+        }
+    }
+
+    /// Sets the record at `key` to `value`.
+    #[inline]
+    pub fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.push_entry(key, Some(value));
+    }
+
+    /// Removes the record at `key`, if there is one.
+    #[inline]
+    pub fn delete(&mut self, key: &[u8]) {
+        self.push_entry(key, None);
+    }
+
+    /// Sets the record at the [encoding](crate::codec) of `key`, or removes it if `value` is `None`.
+    pub fn set_encoded<K, V>(&mut self, key: &K, value: Option<&V>)
+    where
+        K: Serialize + ?Sized,
+        V: Serialize + ?Sized,
+    {
+        let mut scratch = std::mem::take(&mut self.scratch);
+        scratch.clear();
+        encode_into(key, &mut scratch);
+        let key_length = scratch.len();
+        if let Some(value) = value {
+            encode_into(value, &mut scratch);
+        }
+        let (key_bytes, value_bytes) = scratch.split_at(key_length);
+        self.push_entry(key_bytes, value.map(|_| value_bytes));
+        self.scratch = scratch;
+    }
+
+    /// Returns the changes in the order they were made; the last one for a key wins.
+    pub fn entries(&self) -> impl ExactSizeIterator<Item = (&[u8], Option<&[u8]>)> {
+        let mut bytes = &self.bytes[..];
+        (0..self.entry_count)
+            .map(move |_| decode_next(&mut bytes).expect("push_entry wrote this entry"))
+    }
+
+    /// Returns the encoded size of the changes.
+    pub fn byte_count(&self) -> usize {
+        self.bytes.len()
+    }
+
+    #[inline]
+    fn push_entry(&mut self, key: &[u8], value: Option<&[u8]>) {
+        encode_into(&(ByteString(key), value.map(ByteString)), &mut self.bytes);
+        self.entry_count += 1;
+    }
+}
+
+/// The changes to all of one worker's state between two checkpoints.
+#[derive(Clone, Debug)]
+pub struct StateDelta {
+    /// The checkpoint that results from applying the changes.
+    pub epoch: Epoch,
+    /// The checkpoint that the changes apply to, or `None` for the empty state.
+    pub previous_epoch: Option<Epoch>,
+    /// The tables that have changes, each once.
+    pub tables: Vec<TableDelta>,
+}
+
+/// Receives the changes to one iteration of one operator's state.
+pub struct StateWriter<'a> {
+    pub(crate) operator: &'a str,
+    pub(crate) epoch: Epoch,
+    pub(crate) iteration: Iteration,
+    pub(crate) tables: Vec<TableDelta>,
+}
+
+impl StateWriter<'_> {
+    /// Returns the epoch of the checkpoint being written.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Returns the delta of the operator's table number `table`.
+    pub fn table(&mut self, table: u8) -> &mut TableDelta {
+        let index = self.tables.iter().position(|delta| delta.id.table == table);
+        let index = index.unwrap_or_else(|| {
+            let operator = self.operator.to_owned();
+            self.tables.push(TableDelta::new(TableId {
+                operator,
+                iteration: self.iteration,
+                table,
+            }));
+            self.tables.len() - 1
+        });
+        &mut self.tables[index]
+    }
+}
+
+/// Receives the key and value of a checkpointed record.
+pub type RecordVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> io::Result<()> + 'a;
+
+/// One worker's state at one checkpoint: the result of applying its [`StateDelta`]s in order.
+pub trait CheckpointReader {
+    /// Returns the tables that may have records, in any order.
+    fn list_tables(&self) -> Vec<TableId>;
+
+    /// Calls `visitor` for each record of `table`, in the order of the key bytes.
+    fn read_table(&mut self, table: &TableId, visitor: &mut RecordVisitor<'_>) -> io::Result<()>;
+}

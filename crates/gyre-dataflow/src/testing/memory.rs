@@ -1,0 +1,62 @@
+//! A checkpoint held in memory.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use crate::{CheckpointReader, Epoch, RecordVisitor, StateDelta, TableId};
+
+/// One worker's state, built by applying its deltas in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MemoryCheckpoint {
+    epoch: Option<Epoch>,
+    tables: BTreeMap<TableId, BTreeMap<Vec<u8>, Vec<u8>>>,
+}
+
+impl MemoryCheckpoint {
+    /// Returns the epoch of the last delta applied.
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.epoch
+    }
+
+    /// Returns the total size of the keys and values.
+    pub fn byte_count(&self) -> usize {
+        self.tables
+            .values()
+            .flatten()
+            .map(|(key, value)| key.len() + value.len())
+            .sum()
+    }
+
+    /// Applies the `delta` that follows this checkpoint.
+    pub fn apply(&mut self, delta: &StateDelta) {
+        assert_eq!(
+            delta.previous_epoch, self.epoch,
+            "delta {} is out of order",
+            delta.epoch
+        );
+        self.epoch = Some(delta.epoch);
+        for table in &delta.tables {
+            let records = self.tables.entry(table.id.clone()).or_default();
+            for (key, value) in table.entries() {
+                match value {
+                    Some(value) => records.insert(key.to_vec(), value.to_vec()),
+                    None => records.remove(key),
+                };
+            }
+        }
+    }
+}
+
+impl CheckpointReader for MemoryCheckpoint {
+    fn list_tables(&self) -> Vec<TableId> {
+        self.tables.keys().cloned().collect()
+    }
+
+    fn read_table(&mut self, table: &TableId, visitor: &mut RecordVisitor<'_>) -> io::Result<()> {
+        self.tables
+            .get(table)
+            .into_iter()
+            .flatten()
+            .try_for_each(|(key, value)| visitor(key, value))
+    }
+}

@@ -1,0 +1,172 @@
+//! Selective checkpoints: each iteration's state is written as the checkpoint epoch passes it.
+//!
+//! A *stage* is one operator at one iteration. A stage runs its epochs in order, so between its
+//! last run at or before epoch C and its first run after C, its state is exactly as of C.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+
+use crate::graph::Vertex;
+use crate::progress::Location;
+use crate::{CheckpointReader, Epoch, Iteration, StateDelta, StateWriter, Timestamp};
+
+struct Stage {
+    last_epoch: Epoch,
+    /// Whether the stage has run at `last_epoch` for the last time.
+    is_finished: bool,
+}
+
+/// The run history of every stage, and the checkpoints being written.
+pub(super) struct Stages {
+    /// Indexed by location.
+    stages: Vec<BTreeMap<Iteration, Stage>>,
+    /// The stages that ran since they were last written, with the epoch of their last run.
+    dirty_stages: BTreeMap<(Location, Iteration), Epoch>,
+    /// Oldest first.
+    open_checkpoints: VecDeque<StateDelta>,
+    newest_checkpoint: Option<Epoch>,
+}
+
+impl Stages {
+    pub(super) fn new(vertex_count: usize) -> Self {
+        Self {
+            stages: (0..vertex_count).map(|_| BTreeMap::new()).collect(),
+            dirty_stages: BTreeMap::new(),
+            open_checkpoints: VecDeque::new(),
+            newest_checkpoint: None,
+        }
+    }
+
+    /// Starts the checkpoint of `epoch`, before any stage runs at a later epoch.
+    pub(super) fn open_checkpoint(&mut self, epoch: Epoch) {
+        // Rounds of different epochs can end in either order.
+        let index = self
+            .open_checkpoints
+            .partition_point(|delta| delta.epoch < epoch);
+        let delta = StateDelta {
+            epoch,
+            previous_epoch: None,
+            tables: Vec::new(),
+        };
+        self.open_checkpoints.insert(index, delta);
+    }
+
+    pub(super) fn oldest_open_checkpoint(&self) -> Option<Epoch> {
+        self.open_checkpoints.front().map(|delta| delta.epoch)
+    }
+
+    /// Writes a stage's state if its run at `timestamp` would move it past a checkpoint.
+    pub(super) fn prepare_run(
+        &mut self,
+        location: Location,
+        vertex: &mut Vertex,
+        timestamp: Timestamp,
+    ) {
+        let key = (location, timestamp.iteration);
+        if let Some(&last_epoch) = self.dirty_stages.get(&key)
+            && let Some(delta) = (self.open_checkpoints.iter_mut())
+                .find(|delta| (last_epoch..timestamp.epoch).contains(&delta.epoch))
+        {
+            write_stage(vertex, timestamp.iteration, delta);
+        }
+    }
+
+    pub(super) fn record_run(
+        &mut self,
+        location: Location,
+        timestamp: Timestamp,
+        is_finished: bool,
+    ) {
+        let Timestamp { epoch, iteration } = timestamp;
+        self.stages[location].insert(
+            iteration,
+            Stage {
+                last_epoch: epoch,
+                is_finished,
+            },
+        );
+        self.dirty_stages.insert((location, iteration), epoch);
+    }
+
+    /// Asserts progress safety: no record arrives at or before a timestamp that has finished.
+    ///
+    /// It checks the stage of `timestamp` and the next one, so that its cost stays constant.
+    pub(super) fn assert_not_passed(
+        &self,
+        location: Location,
+        vertex: &Vertex,
+        timestamp: Timestamp,
+    ) {
+        for (&iteration, stage) in self.stages[location].range(timestamp.iteration..).take(2) {
+            let last_run = Timestamp {
+                epoch: stage.last_epoch,
+                iteration,
+            };
+            let has_passed = stage.is_finished || last_run.epoch > timestamp.epoch;
+            assert!(
+                !(has_passed && timestamp.less_equal(&last_run)),
+                "operator {} received a record at {timestamp:?} after it ran at {last_run:?}",
+                vertex.name,
+            );
+        }
+    }
+
+    /// Writes one more stage of the oldest open checkpoint, whose epoch must be retired, or
+    /// returns that checkpoint if it is whole.
+    pub(super) fn write_next(&mut self, vertices: &mut [Vertex]) -> Option<StateDelta> {
+        let delta = self.open_checkpoints.front_mut()?;
+        let next_stage = self
+            .dirty_stages
+            .extract_if(.., |_, epoch| *epoch <= delta.epoch)
+            .next();
+        if let Some(((location, iteration), _)) = next_stage {
+            write_stage(&mut vertices[location], iteration, delta);
+            return None;
+        }
+        delta.previous_epoch = self.newest_checkpoint.replace(delta.epoch);
+        self.open_checkpoints.pop_front()
+    }
+
+    pub(super) fn restore(
+        &mut self,
+        epoch: Epoch,
+        vertices: &mut [Vertex],
+        reader: &mut dyn CheckpointReader,
+    ) -> io::Result<()> {
+        let reject = |message: String| io::Error::new(io::ErrorKind::InvalidData, message);
+        let mut tables = reader.list_tables();
+        tables.sort_unstable();
+        for vertex in vertices {
+            for id in tables.extract_if(.., |id| id.operator == vertex.name) {
+                reader.read_table(&id, &mut |key, value| {
+                    (vertex.operator.restore(id.iteration, id.table, key, value))
+                        .map_err(|error| reject(format!("cannot restore {id:?}: {error}")))
+                })?;
+            }
+            vertex.operator.finish_restore(epoch);
+        }
+        if let Some(id) = tables.first() {
+            return Err(reject(format!(
+                "checkpoint {epoch} has {id:?}, which this job lacks"
+            )));
+        }
+        self.newest_checkpoint = Some(epoch);
+        Ok(())
+    }
+}
+
+fn write_stage(vertex: &mut Vertex, iteration: Iteration, delta: &mut StateDelta) {
+    let mut writer = StateWriter {
+        operator: &vertex.name,
+        epoch: delta.epoch,
+        iteration,
+        tables: Vec::new(),
+    };
+    vertex.operator.checkpoint(iteration, &mut writer);
+    delta.tables.extend(
+        writer
+            .tables
+            .into_iter()
+            .filter(|table| table.byte_count() > 0),
+    );
+}

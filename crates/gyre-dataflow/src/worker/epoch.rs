@@ -1,0 +1,152 @@
+//! One worker's progress in one epoch, and the deterministic choice of what runs next.
+
+use std::collections::BTreeMap;
+
+use crate::Epoch;
+use crate::graph::{Schedule, Vertex};
+use crate::progress::{Pointstamp, Reachability};
+
+/// One run of an operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Task {
+    pub(super) pointstamp: Pointstamp,
+    /// False for an early run of an eager operator.
+    pub(super) is_complete: bool,
+}
+
+/// What an epoch does next on this worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    /// Select the round's next task, or end the round.
+    Selecting,
+    /// Run this task as soon as earlier epochs allow.
+    Selected(Task),
+    /// Wait for the neighbors' batches of this hop; ours are sent.
+    Exchanging {
+        hop: usize,
+    },
+    Finished,
+}
+
+#[derive(Default)]
+struct Pending {
+    has_input: bool,
+    /// The operator asked to resume in the next round.
+    is_deferred: bool,
+}
+
+pub(super) struct EpochState {
+    pub(super) epoch: Epoch,
+    pub(super) round: u32,
+    pub(super) phase: Phase,
+    /// Whether any worker heard from so far has requested a checkpoint; final after round 0.
+    pub(super) is_checkpoint: bool,
+    /// The minimal pointstamps of all workers at the start of this round.
+    pub(super) frontier: Vec<Pointstamp>,
+    /// The minimal pointstamps at the end of this round of the workers heard from so far.
+    pub(super) next_frontier: Vec<Pointstamp>,
+    /// This worker's pointstamps.
+    pending: BTreeMap<Pointstamp, Pending>,
+}
+
+impl EpochState {
+    pub(super) fn new(epoch: Epoch, is_checkpoint: bool) -> Self {
+        Self {
+            epoch,
+            round: 0,
+            phase: Phase::Selecting,
+            is_checkpoint,
+            frontier: Vec::new(),
+            next_frontier: Vec::new(),
+            pending: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn add_pending(&mut self, pointstamp: Pointstamp, has_input: bool) {
+        self.pending.entry(pointstamp).or_default().has_input |= has_input;
+    }
+
+    pub(super) fn pending_pointstamps(&self) -> impl Iterator<Item = Pointstamp> {
+        self.pending.keys().copied()
+    }
+
+    /// Returns the round's next task, or `None` if the round has no more.
+    ///
+    /// The choice depends only on this epoch's pointstamps. Earlier epochs can delay the task,
+    /// but never change it, so every batch is independent of timing.
+    pub(super) fn select_task(&self, vertices: &[Vertex], paths: &Reachability) -> Option<Task> {
+        let mut eager_task = None;
+        for (&pointstamp, pending) in self.pending.iter().filter(|(_, all)| !all.is_deferred) {
+            let schedule = vertices[pointstamp.location].schedule;
+            if schedule == Schedule::Stateless || self.has_frontier_passed(&pointstamp, paths) {
+                return Some(Task {
+                    pointstamp,
+                    is_complete: true,
+                });
+            }
+            if schedule == Schedule::Eager && pending.has_input {
+                eager_task.get_or_insert(Task {
+                    pointstamp,
+                    is_complete: false,
+                });
+            }
+        }
+        eager_task
+    }
+
+    /// Drops the pointstamp of `task`, unless the operator must run there again.
+    pub(super) fn finish_task(&mut self, task: Task, resumes: bool) {
+        if task.is_complete && !resumes {
+            self.pending.remove(&task.pointstamp);
+        } else {
+            self.pending.insert(
+                task.pointstamp,
+                Pending {
+                    has_input: resumes,
+                    is_deferred: resumes,
+                },
+            );
+        }
+        self.phase = Phase::Selecting;
+    }
+
+    /// Starts the next round, or finishes the epoch if no work is left or can still arrive.
+    pub(super) fn start_next_round(&mut self, paths: &Reachability) {
+        self.round += 1;
+        self.frontier = std::mem::take(&mut self.next_frontier);
+        self.pending
+            .values_mut()
+            .for_each(|pending| pending.is_deferred = false);
+        let is_finished = self.pending.is_empty() && !self.needs_exchange(paths);
+        self.phase = if is_finished {
+            Phase::Finished
+        } else {
+            Phase::Selecting
+        };
+    }
+
+    /// Returns whether this round ends with an exchange. All workers get the same answer.
+    pub(super) fn needs_exchange(&self, paths: &Reachability) -> bool {
+        self.round == 0
+            || self
+                .frontier
+                .iter()
+                .any(|source| paths.reaches_exchange(source))
+    }
+
+    /// Returns whether this epoch can still run the vertex of `target` on this worker at or
+    /// before its iteration.
+    pub(super) fn could_result_in(&self, target: &Pointstamp, paths: &Reachability) -> bool {
+        self.pending.contains_key(target) || !self.has_frontier_passed(target, paths)
+    }
+
+    /// Returns whether no pointstamp other than `target` itself could result in `target`.
+    fn has_frontier_passed(&self, target: &Pointstamp, paths: &Reachability) -> bool {
+        !self
+            .frontier
+            .iter()
+            .any(|source| paths.reaches_remotely(source, target))
+            && !(self.pending.keys())
+                .any(|source| source != target && paths.reaches_locally(source, target))
+    }
+}

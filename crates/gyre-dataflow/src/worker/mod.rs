@@ -1,0 +1,433 @@
+//! A worker: one copy of the dataflow, driven by its caller.
+
+mod checkpoint;
+mod epoch;
+mod inbox;
+mod round;
+mod status;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::rc::Rc;
+
+use checkpoint::Stages;
+use epoch::{EpochState, Phase, Task};
+use inbox::Inbox;
+pub use status::{EpochProgress, FrontierElement, Waiting, WorkerStatistics};
+
+use crate::graph::{Channel, Schedule, Vertex};
+use crate::progress::{Edge, Location, Pointstamp, Reachability};
+use crate::{
+    Batch, CheckpointReader, Context, Dataflow, DecodeError, Epoch, EpochInput, Grid,
+    HISTORY_EPOCHS, InputBatch, Iteration, Job, Output, Partitioner, QueryError, QueryHandler,
+    StateDelta, Timestamp,
+};
+
+/// The greatest value of [`WorkerConfig::max_epochs_in_flight`].
+pub const MAX_EPOCHS_IN_FLIGHT: usize = 64;
+
+/// The position of a worker in its cluster.
+#[derive(Clone, Debug)]
+pub struct WorkerConfig {
+    /// The worker's index in `grid`.
+    pub index: usize,
+    /// The arrangement of all workers.
+    pub grid: Grid,
+    /// The cluster's secret seed of the [`Partitioner`].
+    pub seed: u64,
+    /// How many epochs may overlap. It affects timing and memory, never a batch's content.
+    pub max_epochs_in_flight: usize,
+}
+
+/// Something that the driver of a worker must act on.
+#[derive(Clone, Debug)]
+pub enum WorkerEvent {
+    /// Deliver the batch to its receiver, and keep it until a later checkpoint is committed.
+    Send(Batch),
+    /// Worker 0's output for a complete epoch. Outputs are in epoch order, without gaps.
+    Output {
+        /// The complete epoch.
+        epoch: Epoch,
+        /// The record that the job passed to [`Dataflow::output`].
+        payload: Vec<u8>,
+    },
+    /// The worker has finished this epoch and all earlier ones, and answers queries about it.
+    Retired(Epoch),
+    /// The changes of the worker's state up to a retired checkpoint epoch.
+    Checkpoint(StateDelta),
+}
+
+/// A fault after which a worker must be discarded.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WorkerError {
+    /// A batch does not follow the wire format or does not belong to this dataflow.
+    #[error("invalid batch from worker {sender} in epoch {epoch}, round {round}: {cause}")]
+    InvalidBatch {
+        /// The worker that sent the batch.
+        sender: usize,
+        /// The batch's epoch.
+        epoch: Epoch,
+        /// The batch's round.
+        round: u32,
+        /// What is wrong with it.
+        cause: DecodeError,
+    },
+    /// Two copies of a worker sent different content for the same batch.
+    #[error(
+        "operator {operator} is nondeterministic: worker {sender} sent two different batches in \
+         epoch {epoch}, round {round}"
+    )]
+    Nondeterministic {
+        /// The names of the stateful operators directly upstream of the difference.
+        operator: String,
+        /// The worker that sent the batches.
+        sender: usize,
+        /// The batches' epoch.
+        epoch: Epoch,
+        /// The batches' round.
+        round: u32,
+    },
+}
+
+/// One worker's operators and progress, as a state machine without I/O.
+///
+/// The driver passes in input and batches, calls [`Self::step`] until it returns `false`, and
+/// acts on [`Self::poll_event`].
+pub struct Worker {
+    config: WorkerConfig,
+    vertices: Vec<Vertex>,
+    edges: Vec<Edge>,
+    channels: Vec<Rc<dyn Channel>>,
+    reachability: Reachability,
+    input: (Location, Output<InputBatch>),
+    outputs: Rc<std::cell::RefCell<BTreeMap<Epoch, Vec<u8>>>>,
+    query_handler: Box<dyn QueryHandler>,
+    /// The oldest epoch that is not retired.
+    oldest_epoch: Epoch,
+    /// The epochs in flight, from `oldest_epoch` on.
+    epochs: VecDeque<EpochState>,
+    /// The input of the epochs after those in flight.
+    queued_inputs: VecDeque<EpochInput>,
+    inbox: Inbox,
+    stages: Stages,
+    events: VecDeque<WorkerEvent>,
+    statistics: WorkerStatistics,
+}
+
+impl Worker {
+    /// Builds `job` with empty state; its first input is epoch 0.
+    ///
+    /// # Panics
+    ///
+    /// Panics if `config` is out of range, an operator or feedback edge was left unfinished, or
+    /// a cycle advances no loop counter.
+    pub fn new(config: WorkerConfig, job: &dyn Job) -> Self {
+        let worker_count = config.grid.worker_count();
+        assert!(
+            config.index < worker_count
+                && (1..=MAX_EPOCHS_IN_FLIGHT).contains(&config.max_epochs_in_flight),
+            "index or max_epochs_in_flight is out of range in {config:?}",
+        );
+        let partitioner = Partitioner::new(config.seed, worker_count);
+        let dataflow = Dataflow::new(config.index, config.grid.clone(), partitioner);
+        let query_handler = job.build(&dataflow);
+        let graph = dataflow.into_graph();
+        let vertices: Vec<Vertex> = (graph.vertices.into_iter())
+            .map(|vertex| {
+                vertex.expect("every operator must be built and every feedback connected")
+            })
+            .collect();
+        let depths: Vec<u8> = vertices.iter().map(|vertex| vertex.scope.depth).collect();
+        let reachability = Reachability::new(&depths, &graph.edges).unwrap_or_else(|location| {
+            panic!(
+                "operator {} is on a cycle that advances no counter",
+                vertices[location].name
+            )
+        });
+        Self {
+            config,
+            stages: Stages::new(vertices.len()),
+            vertices,
+            edges: graph.edges,
+            channels: graph.channels,
+            reachability,
+            input: graph.input.expect("Dataflow::new adds the input"),
+            outputs: graph.output,
+            query_handler,
+            oldest_epoch: 0,
+            epochs: VecDeque::new(),
+            queued_inputs: VecDeque::new(),
+            inbox: Inbox::default(),
+            events: VecDeque::new(),
+            statistics: WorkerStatistics::default(),
+        }
+    }
+
+    /// Loads the checkpoint of `epoch` into a new worker; its first input is then `epoch + 1`.
+    ///
+    /// After an error the worker must be discarded.
+    pub fn restore(&mut self, epoch: Epoch, reader: &mut dyn CheckpointReader) -> io::Result<()> {
+        assert_eq!(
+            self.next_input_epoch(),
+            0,
+            "only a new worker can be restored"
+        );
+        self.stages.restore(epoch, &mut self.vertices, reader)?;
+        self.oldest_epoch = epoch + 1;
+        Ok(())
+    }
+
+    /// Returns the oldest epoch that is not retired. Batches of earlier epochs are not needed.
+    pub fn oldest_unretired_epoch(&self) -> Epoch {
+        self.oldest_epoch
+    }
+
+    /// Returns the epoch that the next call of [`Self::push_input`] must have.
+    pub fn next_input_epoch(&self) -> Epoch {
+        self.oldest_epoch + (self.epochs.len() + self.queued_inputs.len()) as Epoch
+    }
+
+    /// Queues the input of the next epoch.
+    pub fn push_input(&mut self, input: EpochInput) {
+        assert_eq!(
+            input.epoch,
+            self.next_input_epoch(),
+            "input epochs must be consecutive"
+        );
+        self.queued_inputs.push_back(input);
+    }
+
+    /// Accepts a neighbor's batch, in any order. A duplicate is dropped; while its epoch is not
+    /// retired, it is first compared with the original.
+    pub fn handle_batch(&mut self, batch: Batch) -> Result<(), WorkerError> {
+        if batch.epoch < self.oldest_epoch {
+            return Ok(());
+        }
+        self.accept_batch(batch)
+    }
+
+    /// Does one unit of work, such as one operator run, and returns whether there was any.
+    pub fn step(&mut self) -> Result<bool, WorkerError> {
+        if self
+            .epochs
+            .front()
+            .is_some_and(|state| state.phase == Phase::Finished)
+        {
+            self.retire_oldest_epoch();
+            return Ok(true);
+        }
+        for index in 0..self.epochs.len() {
+            if self.advance_epoch(index)? {
+                return Ok(true);
+            }
+        }
+        Ok(self.start_epoch() || self.advance_checkpoint(self.oldest_epoch))
+    }
+
+    /// Returns the next event for the driver.
+    pub fn poll_event(&mut self) -> Option<WorkerEvent> {
+        self.events.pop_front()
+    }
+
+    /// Answers `request` as of a retired `epoch`, or provisionally if `epoch` is `None`.
+    pub fn answer_query(
+        &mut self,
+        epoch: Option<Epoch>,
+        request: &[u8],
+    ) -> Result<Vec<u8>, QueryError> {
+        let started_count = self.oldest_epoch + self.epochs.len() as Epoch;
+        let oldest_epoch = started_count.saturating_sub(HISTORY_EPOCHS + 1);
+        match epoch {
+            Some(epoch) if epoch < oldest_epoch => {
+                Err(QueryError::EpochNotRetained { oldest_epoch })
+            }
+            Some(epoch) if epoch >= self.oldest_epoch => Err(QueryError::Unavailable(format!(
+                "worker {} has not finished epoch {epoch}",
+                self.config.index,
+            ))),
+            _ => self.query_handler.answer(epoch, request),
+        }
+    }
+
+    /// Starts the next queued epoch if the limit allows, and returns whether it did.
+    fn start_epoch(&mut self) -> bool {
+        if self.epochs.len() >= self.config.max_epochs_in_flight {
+            return false;
+        }
+        let Some(input) = self.queued_inputs.pop_front() else {
+            return false;
+        };
+        let mut state = EpochState::new(input.epoch, input.checkpoint);
+        for (location, vertex) in self.vertices.iter().enumerate() {
+            if vertex.runs_every_epoch {
+                let pointstamp = Pointstamp {
+                    iteration: Iteration::zero(vertex.scope.depth),
+                    location,
+                };
+                self.reachability
+                    .insert_into(&mut state.frontier, pointstamp);
+                state.add_pending(pointstamp, false);
+            }
+        }
+        self.epochs.push_back(state);
+        self.input.1.send_all(input.batches);
+        let pointstamp = Pointstamp {
+            iteration: Iteration::ROOT,
+            location: self.input.0,
+        };
+        self.run_task(
+            self.epochs.len() - 1,
+            Task {
+                pointstamp,
+                is_complete: true,
+            },
+        );
+        true
+    }
+
+    /// Does one unit of work for `epochs[index]`, and returns whether there was any.
+    fn advance_epoch(&mut self, index: usize) -> Result<bool, WorkerError> {
+        match self.epochs[index].phase {
+            Phase::Selecting => {
+                match self.epochs[index].select_task(&self.vertices, &self.reachability) {
+                    Some(task) => {
+                        self.epochs[index].phase = Phase::Selected(task);
+                        return self.advance_epoch(index);
+                    }
+                    None => self.end_round(index),
+                }
+                Ok(true)
+            }
+            Phase::Selected(task) => {
+                let is_runnable = self.find_blocking_epoch(index, &task.pointstamp).is_none();
+                if is_runnable {
+                    self.run_task(index, task);
+                }
+                Ok(is_runnable)
+            }
+            Phase::Exchanging { hop } => self.receive_hop(index, hop),
+            Phase::Finished => Ok(false),
+        }
+    }
+
+    /// Returns an epoch before `epochs[index]` that must advance before `pointstamp` can run.
+    fn find_blocking_epoch(&self, index: usize, pointstamp: &Pointstamp) -> Option<Epoch> {
+        if self.vertices[pointstamp.location].schedule == Schedule::Stateless {
+            return None;
+        }
+        // State may move past an epoch only when it is known whether that epoch is checkpointed,
+        // which every worker learns in round 0.
+        let is_blocking = |earlier: &&EpochState| {
+            earlier.round == 0 || earlier.could_result_in(pointstamp, &self.reachability)
+        };
+        self.epochs
+            .range(..index)
+            .rev()
+            .find(is_blocking)
+            .map(|earlier| earlier.epoch)
+    }
+
+    fn run_task(&mut self, index: usize, task: Task) {
+        let Pointstamp {
+            iteration,
+            location,
+        } = task.pointstamp;
+        let timestamp = Timestamp {
+            epoch: self.epochs[index].epoch,
+            iteration,
+        };
+        let vertex = &mut self.vertices[location];
+        let is_stateful = vertex.schedule != Schedule::Stateless;
+        if is_stateful {
+            self.stages.prepare_run(location, vertex, timestamp);
+        }
+        let mut context = Context::new(timestamp, task.is_complete);
+        vertex.operator.run(&mut context);
+        assert!(
+            context.resumes
+                || !vertex
+                    .inputs
+                    .iter()
+                    .any(|input| input.has_records(&timestamp)),
+            "operator {} did not take all of its input at {timestamp:?}",
+            vertex.name,
+        );
+        if is_stateful {
+            self.stages
+                .record_run(location, timestamp, task.is_complete && !context.resumes);
+        }
+        let state = &mut self.epochs[index];
+        state.finish_task(task, context.resumes);
+        for iteration in context.notifications {
+            state.add_pending(
+                Pointstamp {
+                    iteration,
+                    location,
+                },
+                false,
+            );
+        }
+        self.flush_outputs(index, task.pointstamp);
+    }
+
+    /// Delivers the records that the vertex at `source` has sent to their local consumers.
+    fn flush_outputs(&mut self, index: usize, source: Pointstamp) {
+        let state = &mut self.epochs[index];
+        let epoch = state.epoch;
+        let mut activated = Vec::new();
+        for output in &self.vertices[source.location].outputs {
+            output.flush(
+                Timestamp {
+                    epoch,
+                    iteration: source.iteration,
+                },
+                &mut activated,
+            );
+        }
+        for pointstamp in activated {
+            let Pointstamp {
+                iteration,
+                location,
+            } = pointstamp;
+            let timestamp = Timestamp { epoch, iteration };
+            self.stages
+                .assert_not_passed(location, &self.vertices[location], timestamp);
+            state.add_pending(pointstamp, true);
+        }
+    }
+
+    fn retire_oldest_epoch(&mut self) {
+        let epoch = self.oldest_epoch;
+        // A checkpoint is written while the worker is idle, or else one epoch later.
+        while self.advance_checkpoint(epoch) {}
+        self.epochs.pop_front();
+        self.oldest_epoch += 1;
+        self.inbox.remove_through(epoch);
+        for vertex in &mut self.vertices {
+            vertex.operator.retire_epoch(epoch);
+        }
+        let payload = self.outputs.borrow_mut().remove(&epoch).unwrap_or_default();
+        if self.config.index == 0 {
+            self.events
+                .push_back(WorkerEvent::Output { epoch, payload });
+        }
+        self.events.push_back(WorkerEvent::Retired(epoch));
+    }
+
+    /// Writes part of a checkpoint before `end_epoch`, and returns whether one was unfinished.
+    fn advance_checkpoint(&mut self, end_epoch: Epoch) -> bool {
+        if self
+            .stages
+            .oldest_open_checkpoint()
+            .is_none_or(|epoch| epoch >= end_epoch)
+        {
+            return false;
+        }
+        self.events.extend(
+            self.stages
+                .write_next(&mut self.vertices)
+                .map(WorkerEvent::Checkpoint),
+        );
+        true
+    }
+}

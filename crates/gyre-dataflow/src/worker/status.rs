@@ -1,0 +1,134 @@
+//! What a worker reports about itself.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Phase, Worker};
+use crate::graph::Schedule;
+use crate::progress::Pointstamp;
+use crate::{Epoch, Iteration};
+
+/// Totals since the worker was created.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerStatistics {
+    /// Rounds that ended with an exchange.
+    pub round_count: u64,
+    /// Batches sent.
+    pub batch_count: u64,
+    /// Payload bytes sent that carry pointstamps.
+    pub progress_bytes: u64,
+    /// Payload bytes sent that carry records, relayed ones included.
+    pub data_bytes: u64,
+}
+
+/// The earliest outstanding work of all workers in one part of the dataflow.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FrontierElement {
+    /// The name of the innermost enclosing loop; empty outside loops.
+    pub loop_name: String,
+    /// The name of the next stateful operator to run.
+    pub operator: String,
+    /// The iteration that it runs at.
+    pub iteration: Iteration,
+}
+
+/// Why an epoch is not advancing on a worker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Waiting {
+    /// The epoch has work for [`Worker::step`], or is finished.
+    Nothing,
+    /// Neighbors have not yet sent their batches.
+    Batches {
+        /// The hop being exchanged.
+        hop: usize,
+        /// The workers whose batches are missing.
+        senders: Vec<usize>,
+    },
+    /// The next operator must first run for this earlier epoch.
+    EarlierEpoch(Epoch),
+}
+
+/// The state of one epoch in flight on one worker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochProgress {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// Its current round.
+    pub round: u32,
+    /// Its frontier at the start of the round.
+    pub frontier: Vec<FrontierElement>,
+    /// What it waits for.
+    pub waiting: Waiting,
+}
+
+impl Worker {
+    /// Returns the worker's counters.
+    pub fn statistics(&self) -> WorkerStatistics {
+        self.statistics
+    }
+
+    /// Describes the epochs in flight, oldest first.
+    pub fn progress(&self) -> Vec<EpochProgress> {
+        let describe = |(index, state): (usize, &super::EpochState)| EpochProgress {
+            epoch: state.epoch,
+            round: state.round,
+            frontier: state
+                .frontier
+                .iter()
+                .map(|all| self.describe_pointstamp(*all))
+                .collect(),
+            waiting: self.describe_waiting(index),
+        };
+        self.epochs.iter().enumerate().map(describe).collect()
+    }
+
+    /// Returns what the oldest epoch in flight waits for. It is cheaper than [`Self::progress`].
+    pub fn oldest_epoch_waiting(&self) -> Waiting {
+        if self.epochs.is_empty() {
+            Waiting::Nothing
+        } else {
+            self.describe_waiting(0)
+        }
+    }
+
+    fn describe_waiting(&self, index: usize) -> Waiting {
+        let state = &self.epochs[index];
+        match state.phase {
+            Phase::Selecting | Phase::Finished => Waiting::Nothing,
+            Phase::Selected(task) => (self.find_blocking_epoch(index, &task.pointstamp))
+                .map_or(Waiting::Nothing, Waiting::EarlierEpoch),
+            Phase::Exchanging { hop } => {
+                let senders: Vec<usize> = (self.config.grid.line(self.config.index, hop))
+                    .filter(|&sender| sender != self.config.index)
+                    .filter(|&sender| !self.inbox.contains((state.epoch, state.round, hop), sender))
+                    .collect();
+                if senders.is_empty() {
+                    Waiting::Nothing
+                } else {
+                    Waiting::Batches { hop, senders }
+                }
+            }
+        }
+    }
+
+    /// Follows `pointstamp` through stateless vertices to an operator that a user has named.
+    fn describe_pointstamp(&self, pointstamp: Pointstamp) -> FrontierElement {
+        let Pointstamp {
+            mut iteration,
+            mut location,
+        } = pointstamp;
+        for _ in 0..self.vertices.len() {
+            let next_edge = self.edges.iter().find(|edge| edge.source == location);
+            let (Schedule::Stateless, Some(edge)) = (self.vertices[location].schedule, next_edge)
+            else {
+                break;
+            };
+            (iteration, location) = (edge.summary.apply(&iteration), edge.target);
+        }
+        let vertex = &self.vertices[location];
+        FrontierElement {
+            loop_name: vertex.scope.name.clone(),
+            operator: vertex.name.clone(),
+            iteration,
+        }
+    }
+}
