@@ -1,0 +1,144 @@
+//! The operations of [`Groups`] on a single group.
+
+use bytes::Bytes;
+
+use super::{GroupStatus, Groups, NotLeader, ReadError, StateMachine};
+use crate::{GroupId, NodeId};
+
+/// The bytes that one step of a search reads.
+const SEARCH_READ_BYTES: u64 = 4096;
+
+impl<S: StateMachine> Groups<S> {
+    /// Returns the groups of which this node has a replica, ascending.
+    pub fn iterate_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.replicas.keys().copied()
+    }
+
+    /// Returns the local replica's state. It can be arbitrarily old, except after a
+    /// [`GroupEvent::ReadReady`](super::GroupEvent::ReadReady).
+    pub fn get_state(&self, group: GroupId) -> Option<&S> {
+        Some(self.replicas.get(&group)?.state())
+    }
+
+    /// Returns the condition of the local replica.
+    pub fn get_status(&self, group: GroupId) -> Option<GroupStatus> {
+        Some(self.replicas.get(&group)?.get_status(&self.shared))
+    }
+
+    /// Returns the leader that the local replica knows of, which may be this node.
+    pub fn get_leader(&self, group: GroupId) -> Option<NodeId> {
+        self.replicas.get(&group)?.get_leader()
+    }
+
+    /// Returns the term if this node leads `group`, has applied all earlier terms' commands, and
+    /// is not handing the leadership over.
+    ///
+    /// The value changes only together with a
+    /// [`GroupEvent::LeaderChanged`](super::GroupEvent::LeaderChanged).
+    pub fn get_leader_term(&self, group: GroupId) -> Option<u64> {
+        self.replicas.get(&group)?.get_leader_term()
+    }
+
+    /// Appends `command` to the log, and returns its index. Proposals between two polls share
+    /// their messages and their sync.
+    ///
+    /// # Panics
+    ///
+    /// Panics if `command` is empty.
+    pub fn propose(&mut self, group: GroupId, command: Bytes) -> Result<u64, NotLeader> {
+        assert!(!command.is_empty(), "command for group {group} is empty");
+        let replica = self.replicas.get_mut(&group).ok_or(NotLeader)?;
+        replica.propose(command)
+    }
+
+    /// Asks for a [`GroupEvent::ReadReady`](super::GroupEvent::ReadReady) with `token`. Requests
+    /// between two polls share one round of heartbeats.
+    pub fn request_read(&mut self, group: GroupId, token: u64) -> Result<(), NotLeader> {
+        let replica = self.replicas.get_mut(&group).ok_or(NotLeader)?;
+        replica.request_read(token)
+    }
+
+    /// Returns the applied commands from `first_index` on, with their indexes: about `max_bytes` of
+    /// them, and at least one if there is any. Indexes have gaps where Raft has its own entries.
+    pub fn read_entries(
+        &self,
+        group: GroupId,
+        first_index: u64,
+        max_bytes: u64,
+    ) -> Result<Vec<(u64, Bytes)>, ReadError> {
+        let replica = self.replicas.get(&group).ok_or(ReadError::Unavailable)?;
+        let (log, end_index) = (replica.log(), replica.applied_index() + 1);
+        if first_index < log.first_index() {
+            return Err(ReadError::Pruned);
+        }
+        let mut commands = Vec::new();
+        let mut index = first_index;
+        while commands.is_empty() && index < end_index {
+            let entries = log.read_entries(index, end_index, max_bytes);
+            for entry in entries.ok_or(ReadError::Unavailable)? {
+                if !entry.is_membership && !entry.data.is_empty() {
+                    commands.push((index, entry.data));
+                }
+                index += 1;
+            }
+        }
+        Ok(commands)
+    }
+
+    /// Returns the first retained, applied command for which `has_reached` returns `Some(true)`,
+    /// with its index.
+    ///
+    /// `has_reached` must return `Some(false)` for a prefix of the log and `Some(true)` for the
+    /// rest, or `None` for a command that does not tell. The search starts from the end, and reads
+    /// a number of blocks that is logarithmic in the distance from it.
+    pub fn search_entries(
+        &self,
+        group: GroupId,
+        has_reached: impl Fn(&Bytes) -> Option<bool>,
+    ) -> Result<Option<(u64, Bytes)>, ReadError> {
+        let replica = self.replicas.get(&group).ok_or(ReadError::Unavailable)?;
+        let mut low = replica.log().first_index();
+        let mut high = replica.applied_index() + 1;
+        let mut stride = 16_u64;
+        let mut found = None;
+        while low < high {
+            let middle = high - stride.min((high - low).div_ceil(2));
+            stride = stride.saturating_mul(4);
+            match self.find_decisive_entry(group, middle..high, &has_reached)? {
+                Some((index, _, false)) => low = index + 1,
+                Some((index, command, true)) => (high, found) = (middle, Some((index, command))),
+                None => high = middle,
+            }
+        }
+        Ok(found)
+    }
+
+    /// Returns the first command in `range` for which `classify` returns a value.
+    fn find_decisive_entry(
+        &self,
+        group: GroupId,
+        mut range: std::ops::Range<u64>,
+        classify: impl Fn(&Bytes) -> Option<bool>,
+    ) -> Result<Option<(u64, Bytes, bool)>, ReadError> {
+        while !range.is_empty() {
+            let commands = self.read_entries(group, range.start, SEARCH_READ_BYTES)?;
+            range.start = commands.last().map_or(range.end, |(index, _)| index + 1);
+            for (index, command) in commands.into_iter().filter(|(index, _)| *index < range.end) {
+                if let Some(value) = classify(&command) {
+                    return Ok(Some((index, command, value)));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Lets the local replica delete its entries before `index`.
+    ///
+    /// The most recent entries stay, and disk space is released in whole segments. A member that
+    /// needs a deleted entry gets the state and the retained log instead.
+    pub fn prune(&mut self, group: GroupId, index: u64) {
+        if let Some(replica) = self.replicas.get_mut(&group) {
+            self.has_pruned |= replica.log_mut().prune(index);
+        }
+    }
+}

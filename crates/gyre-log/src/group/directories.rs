@@ -1,0 +1,76 @@
+//! The archive directories of a node's replicas.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use gyre_storage::FileSystem;
+
+use crate::GroupId;
+use crate::storage::{Entry, LogImage, Position, ReplicaLog};
+
+/// Names each replica's directory `group-<group>-<number>`. A replica that starts over gets a new
+/// number, and the old directory stays until the new replica has caught up: if the other copies
+/// turn out to be damaged too, an operator still has it.
+pub(super) struct Directories {
+    file_system: Arc<dyn FileSystem>,
+    parent: PathBuf,
+    /// The directories that exist or have been assigned, with their groups.
+    names: Vec<(GroupId, String)>,
+    next_number: u64,
+}
+
+impl Directories {
+    pub fn open(file_system: Arc<dyn FileSystem>, parent: PathBuf) -> io::Result<Self> {
+        file_system.create_directory(&parent)?;
+        let existing_names = file_system.list_directory(&parent)?;
+        let mut directories = Self {
+            file_system,
+            parent,
+            names: Vec::new(),
+            next_number: 0,
+        };
+        for name in existing_names {
+            directories.register_name(name);
+        }
+        Ok(directories)
+    }
+
+    fn register_name(&mut self, name: String) {
+        let parse = || {
+            let (group, number) = name.strip_prefix("group-")?.split_once('-')?;
+            Some((group.parse().ok()?, number.parse::<u64>().ok()?))
+        };
+        if let Some((group, number)) = parse() {
+            self.next_number = self.next_number.max(number + 1);
+            self.names.push((group, name));
+        }
+    }
+
+    pub fn has_directory(&self, group: GroupId) -> bool {
+        self.names.iter().any(|(owner, _)| *owner == group)
+    }
+
+    /// Returns a log for `group` that is empty after `base`.
+    pub fn create_log(&mut self, group: GroupId, base: Position) -> ReplicaLog {
+        let name = format!("group-{group}-{}", self.next_number);
+        self.register_name(name.clone());
+        ReplicaLog::new(Arc::clone(&self.file_system), &self.parent, name, base)
+    }
+
+    pub fn recover_log(&mut self, image: LogImage, entries: Vec<Entry>) -> io::Result<ReplicaLog> {
+        self.register_name(image.directory_name.clone());
+        ReplicaLog::recover(Arc::clone(&self.file_system), &self.parent, image, entries)
+    }
+
+    /// Deletes the directories of `group`, except `kept_name`.
+    pub fn remove_obsolete(&mut self, group: GroupId, kept_name: Option<&str>) -> io::Result<()> {
+        let is_obsolete = |(owner, name): &mut (GroupId, String)| {
+            *owner == group && Some(name.as_str()) != kept_name
+        };
+        for (_, name) in self.names.extract_if(.., is_obsolete) {
+            self.file_system.remove_directory(&self.parent.join(name))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,129 @@
+//! Chooses a leader's next step toward the desired placement of its group.
+
+use crate::NodeId;
+use crate::storage::Membership;
+
+/// The desired members and leader of a group.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Placement {
+    /// The nodes that should be voters.
+    pub replicas: Vec<NodeId>,
+    /// The node that should lead whenever it is a voter and caught up.
+    pub preferred_leader: NodeId,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Step {
+    TransferLeadership(NodeId),
+    /// The new membership differs from the current one in a single node.
+    ChangeMembership(Membership),
+}
+
+/// Returns what `leader` should do next. `is_caught_up` tells whether a follower is responsive and
+/// holds the committed log.
+///
+/// A voter is removed only after its replacement has become one, so the number of copies of the
+/// log never drops below the desired number.
+pub(super) fn choose_step(
+    leader: NodeId,
+    membership: &Membership,
+    placement: &Placement,
+    may_transfer: bool,
+    is_caught_up: impl Fn(NodeId) -> bool,
+) -> Option<Step> {
+    let is_desired = |node: &NodeId| placement.replicas.contains(node);
+    let is_available = |node: &NodeId| *node == leader || is_caught_up(*node);
+    let Membership {
+        voters, learners, ..
+    } = membership;
+
+    // A leader that is to be removed first hands over to any voter that stays.
+    let fallbacks = placement.replicas.iter().filter(|_| !is_desired(&leader));
+    let mut successors = std::iter::once(&placement.preferred_leader).chain(fallbacks);
+    let successor = successors.find(|node| voters.contains(node) && is_available(node));
+    if let Some(&successor) = successor.filter(|&&node| node != leader && may_transfer) {
+        return Some(Step::TransferLeadership(successor));
+    }
+
+    let mut next = membership.clone();
+    if let Some(index) = learners.iter().position(|node| !is_desired(node)) {
+        next.learners.remove(index);
+    } else if let Some(&node) =
+        (placement.replicas.iter()).find(|&&node| !membership.contains(node))
+    {
+        next.learners.push(node);
+    } else if let Some(index) = learners.iter().position(is_available) {
+        next.voters.push(next.learners.remove(index));
+    } else if voters.len() > placement.replicas.len() {
+        let surplus = voters
+            .iter()
+            .filter(|&node| !is_desired(node) && *node != leader);
+        let removed = surplus.min_by_key(|node| is_available(node))?;
+        next.voters.retain(|node| node != removed);
+    } else {
+        return None;
+    }
+    next.voters.sort_unstable();
+    next.learners.sort_unstable();
+    let available_count = next.voters.iter().filter(|node| is_available(node)).count();
+    (next.voters == *voters || available_count >= next.quorum_size())
+        .then_some(Step::ChangeMembership(next))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Follows the steps from voters 0, 1, 2 with leader 0, and returns each state.
+    fn trace_steps(replicas: &[NodeId], down_nodes: &[NodeId]) -> Vec<String> {
+        let placement = Placement {
+            replicas: replicas.to_vec(),
+            preferred_leader: replicas[0],
+        };
+        let mut membership = Membership {
+            voters: vec![0, 1, 2],
+            ..Default::default()
+        };
+        let (mut leader, mut trace) = (0, Vec::new());
+        let is_caught_up = |node| !down_nodes.contains(&node);
+        while let Some(step) = choose_step(leader, &membership, &placement, true, is_caught_up) {
+            match step {
+                Step::TransferLeadership(node) => leader = node,
+                Step::ChangeMembership(next) => membership = next,
+            }
+            trace.push(format!(
+                "{leader} {:?} {:?}",
+                membership.voters, membership.learners
+            ));
+        }
+        trace
+    }
+
+    #[test]
+    fn failed_voter_is_removed_after_its_replacement_is_promoted() {
+        let expected = ["0 [0, 1, 2] [3]", "0 [0, 1, 2, 3] []", "0 [0, 1, 3] []"];
+        assert_eq!(trace_steps(&[0, 1, 3], &[2]), expected);
+    }
+
+    #[test]
+    fn unreachable_replacement_stays_a_learner() {
+        assert_eq!(trace_steps(&[0, 1, 3], &[3]), ["0 [0, 1, 2] [3]"]);
+    }
+
+    #[test]
+    fn leader_hands_over_before_it_is_removed() {
+        let expected = [
+            "1 [0, 1, 2] []",
+            "1 [0, 1, 2] [3]",
+            "1 [0, 1, 2, 3] []",
+            "3 [0, 1, 2, 3] []",
+            "3 [1, 2, 3] []",
+        ];
+        assert_eq!(trace_steps(&[3, 1, 2], &[]), expected);
+    }
+
+    #[test]
+    fn voter_stays_if_the_rest_lacks_a_quorum() {
+        assert!(trace_steps(&[0, 1], &[1]).is_empty());
+    }
+}

@@ -1,0 +1,186 @@
+//! The rule that makes a restart safe even if the disk is old, empty or was discarded as corrupt.
+//!
+//! Raft assumes that a replica remembers its votes and acknowledgements. A node cannot tell that
+//! its disk has been rolled back, so every starting replica assumes that it has been. It ignores
+//! Raft until every other member has answered a probe, and then
+//!
+//! - adopts the highest reported term and casts no new vote in it, because a candidate persists its
+//!   term before it asks for a vote, so no forgotten vote lies in a later term;
+//! - votes and campaigns as though its log ended at the best position that a voter reported, its
+//!   *floor*, because some other voter holds every entry that was committed with its help.
+//!
+//! All members must answer, not just the leader, which may have been deposed with a forgotten vote.
+//! A replica that is itself rejoining answers too, and the one with the best log meets every
+//! floor, so a whole group can restart at once.
+
+use std::collections::BTreeMap;
+
+use super::message::ReplicaSummary;
+use crate::NodeId;
+use crate::storage::{Membership, Position};
+
+/// The answers that a starting replica has collected.
+#[derive(Debug, Default)]
+pub(super) struct Rejoin {
+    /// `None` stands for a node that has no replica.
+    answers: BTreeMap<NodeId, Option<ReplicaSummary>>,
+}
+
+/// The conditions under which a starting replica takes part in Raft.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Admission {
+    /// The replica may have voted in any term up to this one.
+    pub term: u64,
+    /// The replica may have acknowledged entries up to this position.
+    pub floor: Position,
+}
+
+impl Rejoin {
+    pub fn record_answer(&mut self, node: NodeId, mut answer: Option<ReplicaSummary>) {
+        if let (Some(new), Some(Some(old))) = (&mut answer, self.answers.get(&node)) {
+            // Any answer given after the restart is a valid bound. The lowest is reached soonest,
+            // and a higher one may include entries that its sender has since lost in a crash.
+            new.last_position = new.last_position.min(old.last_position);
+            if old.is_confirmed && !new.is_confirmed {
+                return;
+            }
+        }
+        self.answers.insert(node, answer);
+    }
+
+    pub fn has_answer(&self, node: NodeId) -> bool {
+        self.answers.contains_key(&node)
+    }
+
+    /// Returns the newest of `own` and the reported memberships.
+    pub fn find_membership<'a>(&'a self, own: &'a Membership) -> &'a Membership {
+        let reported = self.answers.values().flatten();
+        let memberships = reported.map(|summary| &summary.membership).chain([own]);
+        memberships
+            .max_by_key(|membership| membership.index)
+            .unwrap_or(own)
+    }
+
+    /// Returns the conditions for `node`, whose disk holds `own`, once the answers suffice.
+    ///
+    /// The members in `lost_nodes` need not answer: an operator has declared them gone for good.
+    pub fn evaluate(
+        &self,
+        node: NodeId,
+        own: &ReplicaSummary,
+        lost_nodes: &[NodeId],
+    ) -> Option<Admission> {
+        // No quorum depends on a non-voter, so a current leader's word is enough for one. This lets
+        // a replacement replica start while the member that it replaces is down.
+        let mut summaries = self.answers.values().flatten();
+        if let Some(leader) = summaries
+            .find(|summary| summary.is_confirmed && !summary.membership.voters.contains(&node))
+        {
+            return Some(Admission {
+                term: leader.term,
+                floor: leader.last_position,
+            });
+        }
+
+        let membership = self.find_membership(&own.membership);
+        let mut admission = Admission {
+            term: own.term,
+            floor: Position::default(),
+        };
+        let mut blank_voter_count = 0;
+        let mut is_new_group = true;
+        for member in membership.iterate_members() {
+            let summary = match self.answers.get(&member) {
+                _ if member == node => Some(own),
+                Some(answer) => answer.as_ref(),
+                None if lost_nodes.contains(&member) => continue,
+                None => return None,
+            };
+            let (term, position) = summary.map_or_else(Default::default, |summary| {
+                (summary.term, summary.last_position)
+            });
+            admission.term = admission.term.max(term);
+            is_new_group &= position == Position::INITIAL;
+            if membership.voters.contains(&member) {
+                admission.floor = admission.floor.max(position);
+                blank_voter_count += usize::from(term <= Position::INITIAL.term);
+            }
+        }
+        // If a quorum has lost its data, the remaining logs may lack committed entries.
+        let is_data_intact = is_new_group || blank_voter_count < membership.quorum_size();
+        (is_data_intact && !membership.voters.is_empty()).then_some(admission)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_summary(term: u64, index: u64) -> ReplicaSummary {
+        ReplicaSummary {
+            term,
+            last_position: Position { term, index },
+            membership: Membership {
+                index: 1,
+                voters: vec![0, 1, 2],
+                learners: Vec::new(),
+            },
+            ..Default::default()
+        }
+    }
+
+    fn create_admission(term: u64, index: u64) -> Option<Admission> {
+        let floor = Position { term, index };
+        Some(Admission { term, floor })
+    }
+
+    #[test]
+    fn voter_needs_both_other_members_unless_one_is_lost() {
+        let (mut rejoin, own) = (Rejoin::default(), create_summary(2, 5));
+        let mut leader = create_summary(3, 9);
+        leader.is_confirmed = true;
+        rejoin.record_answer(1, Some(leader));
+        assert_eq!(rejoin.evaluate(0, &own, &[]), None);
+        assert_eq!(rejoin.evaluate(0, &own, &[2]), create_admission(3, 9));
+        rejoin.record_answer(2, Some(create_summary(4, 8)));
+        assert_eq!(rejoin.evaluate(0, &own, &[]), create_admission(4, 8));
+    }
+
+    #[test]
+    fn newer_membership_adds_required_answers() {
+        let (mut rejoin, own) = (Rejoin::default(), create_summary(2, 5));
+        let mut summary = create_summary(3, 9);
+        summary.membership.index = 8;
+        summary.membership.voters = vec![0, 1, 3];
+        rejoin.record_answer(1, Some(summary));
+        rejoin.record_answer(2, None);
+        assert_eq!(rejoin.evaluate(0, &own, &[]), None);
+        rejoin.record_answer(3, Some(create_summary(3, 10)));
+        assert_eq!(rejoin.evaluate(0, &own, &[]), create_admission(3, 10));
+    }
+
+    #[test]
+    fn non_voter_needs_only_a_confirmed_leader() {
+        let (mut rejoin, own) = (Rejoin::default(), ReplicaSummary::default());
+        let mut leader = create_summary(3, 9);
+        leader.membership.learners = vec![5];
+        rejoin.record_answer(1, Some(leader.clone()));
+        assert_eq!(rejoin.evaluate(5, &own, &[]), None);
+        leader.is_confirmed = true;
+        rejoin.record_answer(1, Some(leader));
+        assert_eq!(rejoin.evaluate(5, &own, &[]), create_admission(3, 9));
+    }
+
+    #[test]
+    fn blank_quorum_is_admitted_only_in_a_new_group() {
+        let (mut rejoin, own) = (Rejoin::default(), create_summary(1, 1));
+        rejoin.record_answer(1, Some(create_summary(1, 1)));
+        rejoin.record_answer(2, Some(create_summary(1, 1)));
+        assert_eq!(rejoin.evaluate(0, &own, &[]), create_admission(1, 1));
+
+        let mut rejoin = Rejoin::default();
+        rejoin.record_answer(1, Some(create_summary(1, 1)));
+        rejoin.record_answer(2, Some(create_summary(2, 7)));
+        assert_eq!(rejoin.evaluate(0, &own, &[]), None);
+    }
+}

@@ -1,0 +1,386 @@
+//! What a replica does while it leads: proposals, reads, follower health and reconfiguration.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use raft::eraftpb::{self, MessageType};
+use raft::{ProgressState, ReadState};
+
+use super::Replica;
+use crate::NodeId;
+use crate::codec::encode;
+use crate::group::driver::Shared;
+use crate::group::message::Body;
+use crate::group::raft_adapter::{convert_to_raft_entry, to_node_id, to_raft_id};
+use crate::group::reconfiguration::{Step, choose_step};
+use crate::group::{GroupEvent, HEARTBEAT_TICKS, NotLeader, StateMachine};
+use crate::storage::Entry;
+
+/// The ticks after which a leadership transfer is abandoned. Proposals are refused meanwhile.
+const TRANSFER_TIMEOUT_TICKS: usize = 6;
+/// The election timeouts between two attempts to transfer the leadership.
+const TRANSFER_BACKOFF_TIMEOUTS: usize = 4;
+
+/// The volatile state of one term as leader.
+#[derive(Default)]
+pub(super) struct Leadership {
+    term: u64,
+    /// The ticks since the election.
+    tick_count: usize,
+    followers: BTreeMap<NodeId, Follower>,
+    /// The commit index at the previous tick. A follower that holds it is caught up.
+    previous_commit_index: u64,
+    transfer_started_tick: Option<usize>,
+    queued_proposals: Vec<Entry>,
+    queued_reads: Vec<Read>,
+    /// Reads whose round of heartbeats has started, oldest first.
+    read_rounds: VecDeque<ReadRound>,
+    next_round_id: u64,
+}
+
+#[derive(Default)]
+struct Follower {
+    last_response_tick: usize,
+    last_append_response_tick: Option<usize>,
+    last_caught_up_tick: Option<usize>,
+    /// The nonce of the last restart that has been accounted for.
+    nonce: Option<u64>,
+}
+
+enum Read {
+    Client {
+        token: u64,
+    },
+    /// A rejoining non-voter waits for proof that this leader is current.
+    Probe {
+        node: NodeId,
+        nonce: u64,
+    },
+}
+
+struct ReadRound {
+    id: u64,
+    reads: Vec<Read>,
+    /// Set once a quorum has answered.
+    commit_index: Option<u64>,
+}
+
+impl<S: StateMachine> Replica<S> {
+    /// Creates or drops the [`Leadership`] after Raft may have changed its role.
+    pub(super) fn update_leadership(&mut self) {
+        let term = self.is_leader().then_some(self.raw_node.raft.term);
+        if self.leadership.as_ref().map(|leadership| leadership.term) != term {
+            self.leadership = term.map(|term| Leadership {
+                term,
+                previous_commit_index: self.raw_node.raft.raft_log.last_index(),
+                ..Default::default()
+            });
+        }
+    }
+
+    pub(super) fn announce_leader(&mut self, shared: &mut Shared<S::Output>) {
+        let raft = &self.raw_node.raft;
+        let is_ready =
+            self.is_leader() && raft.apply_to_current_term() && raft.lead_transferee.is_none();
+        let current = (self.get_raft_leader(), is_ready.then_some(raft.term));
+        if current != self.announced_leader {
+            if is_ready {
+                tracing::debug!(group = self.group, term = raft.term, "leading a group");
+            }
+            self.announced_leader = current;
+            let group = self.group;
+            shared.events.push(GroupEvent::LeaderChanged { group });
+        }
+    }
+
+    /// Returns the leadership that the caller of [`crate::Groups`] knows about, if it still holds.
+    fn get_announced_leadership(&mut self) -> Result<&mut Leadership, NotLeader> {
+        let term = self.get_leader_term();
+        let leadership = self.leadership.as_mut();
+        leadership
+            .filter(|leadership| Some(leadership.term) == term)
+            .ok_or(NotLeader)
+    }
+
+    pub fn propose(&mut self, command: Bytes) -> Result<u64, NotLeader> {
+        let last_index = self.raw_node.raft.raft_log.last_index();
+        let proposals = &mut self.get_announced_leadership()?.queued_proposals;
+        proposals.push(Entry {
+            term: 0,
+            is_membership: false,
+            data: command,
+        });
+        Ok(last_index + proposals.len() as u64)
+    }
+
+    pub fn request_read(&mut self, token: u64) -> Result<(), NotLeader> {
+        let leadership = self.get_announced_leadership()?;
+        leadership.queued_reads.push(Read::Client { token });
+        Ok(())
+    }
+
+    pub(super) fn count_queued_proposals(&self) -> u64 {
+        let leadership = self.leadership.as_ref();
+        leadership.map_or(0, |leadership| leadership.queued_proposals.len() as u64)
+    }
+
+    pub(super) fn has_queued_requests(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| {
+            !leadership.queued_proposals.is_empty() || !leadership.queued_reads.is_empty()
+        })
+    }
+
+    /// Hands the queued proposals to Raft in one step, so that they share an append message.
+    pub(super) fn submit_proposals(&mut self) {
+        let Some(leadership) = &mut self.leadership else {
+            return;
+        };
+        if leadership.queued_proposals.is_empty() {
+            return;
+        }
+        let entries = leadership.queued_proposals.drain(..);
+        let message = eraftpb::Message {
+            msg_type: MessageType::MsgPropose,
+            from: to_raft_id(self.node),
+            entries: entries
+                .map(|entry| convert_to_raft_entry(0, entry))
+                .collect(),
+            ..Default::default()
+        };
+        if let Err(error) = self.raw_node.step(message) {
+            panic!(
+                "the leader of group {} dropped a proposal: {error}",
+                self.group
+            );
+        }
+    }
+
+    pub(super) fn submit_reads(&mut self) {
+        if let Some(leadership) = &mut self.leadership
+            && !leadership.queued_reads.is_empty()
+        {
+            let id = leadership.next_round_id;
+            leadership.next_round_id += 1;
+            leadership.read_rounds.push_back(ReadRound {
+                id,
+                reads: std::mem::take(&mut leadership.queued_reads),
+                commit_index: None,
+            });
+            self.raw_node.read_index(encode(&(leadership.term, id)));
+        }
+    }
+
+    pub(super) fn record_read_states(&mut self, read_states: Vec<ReadState>) {
+        let Some(leadership) = &mut self.leadership else {
+            return;
+        };
+        for read_state in read_states {
+            let mut rounds = leadership.read_rounds.iter_mut();
+            if let Some(round) =
+                rounds.find(|round| encode(&(leadership.term, round.id)) == read_state.request_ctx)
+            {
+                round.commit_index = Some(read_state.index);
+            }
+        }
+    }
+
+    /// Answers the reads whose commit index has been confirmed and applied.
+    pub(super) fn release_reads(&mut self, shared: &mut Shared<S::Output>) {
+        let (group, applied_index) = (self.group, self.applied_index());
+        let is_applied = |round: &mut ReadRound| {
+            round
+                .commit_index
+                .is_some_and(|index| index <= applied_index)
+        };
+        while let Some(leadership) = &mut self.leadership
+            && let Some(round) = leadership.read_rounds.pop_front_if(is_applied)
+        {
+            for read in round.reads {
+                match read {
+                    Read::Client { token } => {
+                        shared.events.push(GroupEvent::ReadReady { group, token });
+                    }
+                    Read::Probe { node, nonce } => self.send_probe_reply(node, nonce, true, shared),
+                }
+            }
+        }
+    }
+
+    /// Forgets what `node` has acknowledged, because its disk may no longer hold it.
+    pub(super) fn handle_rejoining_follower(&mut self, node: NodeId, nonce: u64) {
+        let is_non_voter = self.membership.learners.contains(&node);
+        if let Ok(leadership) = self.get_announced_leadership()
+            && is_non_voter
+        {
+            leadership.queued_reads.push(Read::Probe { node, nonce });
+        }
+        let raft = &mut self.raw_node.raft;
+        let next_index = raft.raft_log.last_index() + 1;
+        let Some(leadership) = &mut self.leadership else {
+            return;
+        };
+        let Some(follower) = leadership.followers.get_mut(&node) else {
+            return;
+        };
+        if follower.nonce.replace(nonce) != Some(nonce)
+            && let Some(progress) = raft.mut_prs().get_mut(to_raft_id(node))
+        {
+            follower.last_caught_up_tick = None;
+            progress.matched = 0;
+            progress.become_probe();
+            progress.next_idx = next_index;
+            raft.msgs.retain(|message| message.to != to_raft_id(node));
+        }
+    }
+
+    pub(super) fn record_response(&mut self, message: &eraftpb::Message) {
+        let is_append_response = message.msg_type == MessageType::MsgAppendResponse;
+        if let Some(leadership) = &mut self.leadership
+            && let Some(node) = to_node_id(message.from)
+            && message.term == leadership.term
+            && (is_append_response || message.msg_type == MessageType::MsgHeartbeatResponse)
+        {
+            let follower = leadership.followers.entry(node).or_default();
+            follower.last_response_tick = leadership.tick_count;
+            if is_append_response {
+                follower.last_append_response_tick = Some(leadership.tick_count);
+            }
+        }
+    }
+
+    /// Returns whether appends to `node` already do the work of the periodic `heartbeat`.
+    pub(super) fn is_heartbeat_redundant(
+        &self,
+        node: NodeId,
+        heartbeat: &eraftpb::Message,
+    ) -> bool {
+        let progress = self.raw_node.raft.prs().get(heartbeat.to);
+        let is_recent = |leadership: &Leadership| {
+            let tick = leadership.followers.get(&node)?.last_append_response_tick?;
+            Some(leadership.tick_count - tick < HEARTBEAT_TICKS)
+        };
+        heartbeat.context.is_empty()
+            && progress.is_some_and(|progress| progress.state == ProgressState::Replicate)
+            && self.leadership.as_ref().and_then(is_recent) == Some(true)
+    }
+
+    pub(super) fn list_healthy_voters(&self, shared: &Shared<S::Output>) -> Vec<NodeId> {
+        let Some(leadership) = &self.leadership else {
+            return Vec::new();
+        };
+        let voters = self.membership.voters.iter().copied();
+        voters
+            .filter(|&node| {
+                node == self.node || leadership.was_caught_up(node, shared.election_ticks)
+            })
+            .collect()
+    }
+
+    pub(super) fn tick_leadership(&mut self, shared: &mut Shared<S::Output>) {
+        let Some(leadership) = &mut self.leadership else {
+            return;
+        };
+        let raft = &mut self.raw_node.raft;
+        leadership.tick_count += 1;
+        let now = leadership.tick_count;
+        leadership
+            .followers
+            .retain(|&node, _| self.membership.contains(node));
+        for (&node, follower) in &mut leadership.followers {
+            let is_responsive = now - follower.last_response_tick <= HEARTBEAT_TICKS + 2;
+            let matched_index = raft
+                .prs()
+                .get(to_raft_id(node))
+                .map(|progress| progress.matched);
+            if is_responsive && matched_index >= Some(leadership.previous_commit_index) {
+                follower.last_caught_up_tick = Some(now);
+            }
+        }
+        leadership.previous_commit_index = leadership
+            .previous_commit_index
+            .max(raft.raft_log.committed);
+        if leadership
+            .transfer_started_tick
+            .is_some_and(|tick| now - tick == TRANSFER_TIMEOUT_TICKS)
+        {
+            raft.abort_leader_transfer();
+        }
+
+        let responsive_voters = self.membership.voters.iter().filter(|&node| {
+            let follower = leadership.followers.get(node);
+            let last_response_tick = follower.map_or(0, |follower| follower.last_response_tick);
+            *node == self.node || now - last_response_tick <= shared.election_ticks
+        });
+        if responsive_voters.count() < self.membership.quorum_size() {
+            self.resign(shared);
+        } else {
+            self.reconfigure(shared);
+        }
+    }
+
+    /// Steps down, and says so: behind a one-way partition the followers still hear this leader.
+    pub(super) fn resign(&mut self, shared: &mut Shared<S::Output>) {
+        let term = self.raw_node.raft.term;
+        tracing::info!(group = self.group, term, "stepping down");
+        self.raw_node.raft.become_follower(term, raft::INVALID_ID);
+        self.leadership = None;
+        for &voter in self
+            .membership
+            .voters
+            .iter()
+            .filter(|&&voter| voter != self.node)
+        {
+            shared.send(voter, self.group, Body::Resign { term });
+        }
+    }
+
+    fn reconfigure(&mut self, shared: &Shared<S::Output>) {
+        let raft = &self.raw_node.raft;
+        let (Some(leadership), Some(placement)) =
+            (&mut self.leadership, &shared.placements[self.group])
+        else {
+            return;
+        };
+        if !raft.apply_to_current_term()
+            || raft.has_pending_conf()
+            || raft.lead_transferee.is_some()
+        {
+            return;
+        }
+        let may_transfer = leadership.transfer_started_tick.is_none_or(|tick| {
+            leadership.tick_count - tick > TRANSFER_BACKOFF_TIMEOUTS * shared.election_ticks
+        });
+        let is_caught_up = |node| leadership.was_caught_up(node, 0);
+        match choose_step(
+            self.node,
+            &self.membership,
+            placement,
+            may_transfer,
+            is_caught_up,
+        ) {
+            Some(Step::TransferLeadership(node)) => {
+                leadership.transfer_started_tick = Some(leadership.tick_count);
+                self.raw_node.transfer_leader(to_raft_id(node));
+            }
+            Some(Step::ChangeMembership(membership)) => {
+                leadership.queued_proposals.push(Entry {
+                    term: 0,
+                    is_membership: true,
+                    data: encode(&membership).into(),
+                });
+            }
+            None => {}
+        }
+    }
+}
+
+impl Leadership {
+    /// Returns whether `node` was responsive and caught up at most `max_age_ticks` ago.
+    fn was_caught_up(&self, node: NodeId, max_age_ticks: usize) -> bool {
+        let tick = self
+            .followers
+            .get(&node)
+            .and_then(|follower| follower.last_caught_up_tick);
+        tick.is_some_and(|tick| self.tick_count - tick <= max_age_ticks)
+    }
+}

@@ -1,0 +1,313 @@
+//! One node's replica of one group.
+
+mod elections;
+mod leadership;
+mod probing;
+mod ready;
+
+use std::collections::BTreeSet;
+use std::io;
+
+use bytes::Bytes;
+use raft::eraftpb::{self, MessageType};
+use raft::{RawNode, StateRole};
+
+use super::driver::Shared;
+use super::message::Body;
+use super::raft_adapter::{
+    RaftStorage, build_raft_snapshot, create_raw_node, to_node_id, to_raft_id,
+};
+use super::rejoin::Rejoin;
+use super::{GroupMessage, GroupStatus, Placement, StateMachine};
+use crate::codec::{decode, encode};
+use crate::storage::{
+    HardState, Membership, Position, Record, RecoveredReplica, ReplicaLog, Snapshot,
+};
+use crate::{GroupId, NodeId};
+use leadership::Leadership;
+
+pub(super) struct Replica<S> {
+    group: GroupId,
+    node: NodeId,
+    raw_node: RawNode<RaftStorage>,
+    /// The hard state as of the last processed `Ready`.
+    hard_state: HardState,
+    state: S,
+    membership: Membership,
+    /// `state` and `membership` reflect the entries up to this index. After a snapshot it exceeds
+    /// Raft's applied index until the log has caught up.
+    state_index: u64,
+
+    /// The number of the last `Ready` that waits for a sync, and the messages that wait with it.
+    unsynced_ready: Option<u64>,
+    held_messages: Vec<(NodeId, GroupMessage)>,
+
+    /// Identifies the probes of this start of the replica.
+    nonce: u64,
+    /// Present from the start until the log has reached the floor.
+    rejoin: Option<Rejoin>,
+    /// `None` while the replica ignores Raft. See [`super::rejoin`].
+    floor: Option<Position>,
+    /// Nodes to probe that `membership` may lack.
+    contacts: BTreeSet<NodeId>,
+    ticks_until_probe: usize,
+    is_removed: bool,
+
+    leadership: Option<Leadership>,
+    /// The leader and leader term as of the last `LeaderChanged` event.
+    announced_leader: (Option<NodeId>, Option<u64>),
+    /// The last known leader, which is presumed dead during an election.
+    previous_leader: Option<NodeId>,
+}
+
+impl<S: StateMachine> Replica<S> {
+    /// Creates a founding replica of a new cluster's group.
+    pub fn create_initial(
+        group: GroupId,
+        placement: &Placement,
+        shared: &mut Shared<S::Output>,
+    ) -> Self {
+        let Position { term, index } = Position::INITIAL;
+        let mut membership = Membership {
+            index,
+            voters: placement.replicas.clone(),
+            learners: Vec::new(),
+        };
+        membership.voters.sort_unstable();
+        let hard_state = HardState {
+            term,
+            vote: 0,
+            commit_index: index,
+        };
+        let log = shared.directories.create_log(group, Position::INITIAL);
+        Self::new(group, log, hard_state, membership, index, shared)
+    }
+
+    /// Creates a replica that knows nothing, and asks `contacts` about the group.
+    pub fn create_empty(
+        group: GroupId,
+        contacts: Vec<NodeId>,
+        shared: &mut Shared<S::Output>,
+    ) -> Self {
+        let log = shared.directories.create_log(group, Position::default());
+        let (hard_state, membership) = Default::default();
+        let mut replica = Self::new(group, log, hard_state, membership, 0, shared);
+        replica.contacts.extend(contacts);
+        replica.stage_checkpoint(shared);
+        replica
+    }
+
+    pub fn recover(
+        group: GroupId,
+        recovered: RecoveredReplica,
+        shared: &mut Shared<S::Output>,
+    ) -> io::Result<Self> {
+        let RecoveredReplica {
+            log,
+            applied_index,
+            snapshot,
+            hard_state,
+            entries,
+        } = recovered;
+        let log = shared.directories.recover_log(log, entries)?;
+        let membership = snapshot.membership;
+        let mut replica = Self::new(group, log, hard_state, membership, applied_index, shared);
+        replica.state = decode(&snapshot.state)?;
+        replica.state_index = snapshot.index;
+        Ok(replica)
+    }
+
+    fn new(
+        group: GroupId,
+        log: ReplicaLog,
+        hard_state: HardState,
+        membership: Membership,
+        applied_index: u64,
+        shared: &mut Shared<S::Output>,
+    ) -> Self {
+        let (node, ticks) = (shared.node, shared.election_ticks);
+        let mut replica = Self {
+            group,
+            node,
+            raw_node: create_raw_node(node, log, hard_state, &membership, applied_index, ticks),
+            hard_state,
+            state: S::default(),
+            membership,
+            state_index: applied_index,
+            unsynced_ready: None,
+            held_messages: Vec::new(),
+            nonce: 0,
+            rejoin: None,
+            floor: None,
+            contacts: BTreeSet::new(),
+            ticks_until_probe: 0,
+            is_removed: false,
+            leadership: None,
+            announced_leader: (None, None),
+            previous_leader: None,
+        };
+        replica.start_rejoin(shared);
+        replica
+    }
+
+    pub fn state(&self) -> &S {
+        &self.state
+    }
+
+    pub fn membership(&self) -> &Membership {
+        &self.membership
+    }
+
+    pub fn log(&self) -> &ReplicaLog {
+        &self.raw_node.store().log
+    }
+
+    pub fn log_mut(&mut self) -> &mut ReplicaLog {
+        &mut self.raw_node.mut_store().log
+    }
+
+    pub fn applied_index(&self) -> u64 {
+        self.raw_node.raft.raft_log.applied
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.is_removed
+    }
+
+    /// Returns whether the replica has caught up since it started, and has synced its log.
+    pub fn is_durably_current(&self) -> bool {
+        self.rejoin.is_none() && self.unsynced_ready.is_none()
+    }
+
+    pub fn get_leader(&self) -> Option<NodeId> {
+        self.announced_leader.0
+    }
+
+    pub fn get_leader_term(&self) -> Option<u64> {
+        self.announced_leader.1
+    }
+
+    pub fn get_status(&self, shared: &Shared<S::Output>) -> GroupStatus {
+        GroupStatus {
+            term: self.raw_node.raft.term,
+            leader: self.get_leader(),
+            membership: self.membership.clone(),
+            healthy_voters: self.list_healthy_voters(shared),
+            is_rejoining: self.rejoin.is_some(),
+            awaited_members: self.list_awaited_members(shared),
+            first_index: self.log().first_index(),
+            applied_index: self.applied_index(),
+            last_index: self.get_last_position().index + self.count_queued_proposals(),
+        }
+    }
+
+    pub fn handle_message(&mut self, from: NodeId, body: Body, shared: &mut Shared<S::Output>) {
+        match body {
+            Body::Probe {
+                nonce,
+                is_rejoining,
+            } => self.handle_probe(from, nonce, is_rejoining, shared),
+            Body::ProbeReply(reply) => self.handle_probe_reply(from, reply, shared),
+            _ if self.floor.is_none() => self.add_contact(from, shared),
+            Body::Raft(message) => {
+                if let Some(message) = message.into_raft(from, self.node) {
+                    self.step_raft(message, shared);
+                }
+            }
+            Body::Snapshot {
+                term,
+                base,
+                snapshot,
+            } => {
+                let mut message = eraftpb::Message {
+                    msg_type: MessageType::MsgSnapshot,
+                    from: to_raft_id(from),
+                    to: to_raft_id(self.node),
+                    term,
+                    ..Default::default()
+                };
+                let data = encode(&snapshot).into();
+                message.set_snapshot(build_raft_snapshot(base, &snapshot.membership, data));
+                self.step_raft(message, shared);
+            }
+            Body::Resign { term } if term == self.raw_node.raft.term => {
+                self.suspect_leader(from, shared);
+            }
+            Body::Resign { .. } => {}
+        }
+    }
+
+    fn step_raft(&mut self, message: eraftpb::Message, shared: &mut Shared<S::Output>) {
+        if self.is_message_allowed(&message, shared) {
+            self.record_response(&message);
+            // Raft refuses only responses from nodes that are not members.
+            let _ = self.raw_node.step(message);
+            self.update_leadership();
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, node: NodeId, shared: &Shared<S::Output>) {
+        self.raw_node.report_unreachable(to_raft_id(node));
+        self.suspect_leader(node, shared);
+    }
+
+    pub fn tick(&mut self, shared: &mut Shared<S::Output>) {
+        self.tick_probing(shared);
+        if self.floor.is_some() {
+            self.submit_proposals();
+            self.tick_leadership(shared);
+            self.raw_node.tick();
+            self.campaign_if_due(shared);
+            self.update_leadership();
+        }
+    }
+
+    fn is_leader(&self) -> bool {
+        self.raw_node.raft.state == StateRole::Leader
+    }
+
+    fn get_raft_leader(&self) -> Option<NodeId> {
+        to_node_id(self.raw_node.raft.leader_id)
+    }
+
+    fn get_last_position(&self) -> Position {
+        let raft_log = &self.raw_node.raft.raft_log;
+        Position {
+            term: raft_log.last_term(),
+            index: raft_log.last_index(),
+        }
+    }
+
+    fn capture_snapshot(&self) -> Snapshot {
+        Snapshot {
+            index: self.state_index,
+            membership: self.membership.clone(),
+            state: Bytes::from(encode(&self.state)),
+        }
+    }
+
+    /// Returns the records that describe the replica as of the last processed `Ready`.
+    pub fn build_checkpoint(&self) -> [Record; 2] {
+        let (group, log) = (self.group, self.log());
+        [
+            Record::Open {
+                group,
+                log: log.capture_image(),
+                applied_index: self.applied_index().max(log.base().index),
+                snapshot: self.capture_snapshot(),
+            },
+            Record::Append {
+                group,
+                hard_state: self.hard_state,
+                first_index: log.first_tail_index(),
+                entries: log.tail().iter().cloned().collect(),
+            },
+        ]
+    }
+
+    fn stage_checkpoint(&self, shared: &mut Shared<S::Output>) {
+        for record in self.build_checkpoint() {
+            shared.wal.stage(&record);
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! Sends and answers probes, and enforces the rule in [`crate::group::rejoin`].
+
+use raft::eraftpb::{self, MessageType};
+
+use super::Replica;
+use crate::NodeId;
+use crate::group::driver::Shared;
+use crate::group::message::{Body, ProbeReply, ReplicaSummary};
+use crate::group::rejoin::{Admission, Rejoin};
+use crate::group::{HEARTBEAT_TICKS, StateMachine};
+use crate::storage::Position;
+
+impl<S: StateMachine> Replica<S> {
+    /// Leaves Raft until the other members have answered a new round of probes.
+    pub(super) fn start_rejoin(&mut self, shared: &mut Shared<S::Output>) {
+        self.nonce = shared.next_nonce;
+        shared.next_nonce = shared.next_nonce.wrapping_add(1);
+        self.rejoin = Some(Rejoin::default());
+        self.floor = None;
+        self.ticks_until_probe = 0;
+        #[cfg(feature = "planted-bugs")]
+        if crate::planted_bugs::is_planted(crate::planted_bugs::PlantedBug::OldDiskVotes) {
+            self.floor = Some(Position::default());
+        }
+    }
+
+    pub(super) fn finish_rejoin_if_caught_up(&mut self) {
+        if self.rejoin.is_some() && self.has_reached_floor() {
+            self.rejoin = None;
+            self.contacts.clear();
+        }
+    }
+
+    pub(super) fn has_reached_floor(&self) -> bool {
+        self.floor
+            .is_some_and(|floor| self.get_last_position() >= floor)
+    }
+
+    /// Returns whether Raft may see `message`.
+    pub(super) fn is_message_allowed(
+        &mut self,
+        message: &eraftpb::Message,
+        shared: &mut Shared<S::Output>,
+    ) -> bool {
+        let raft = &self.raw_node.raft;
+        match message.msg_type {
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
+                let (term, index) = (message.log_term, message.index);
+                self.floor
+                    .is_some_and(|floor| Position { term, index } >= floor)
+            }
+            MessageType::MsgTimeoutNow => self.has_reached_floor(),
+            // The leader counts on entries that this replica lacks. A new probe corrects it.
+            MessageType::MsgHeartbeat
+                if message.term >= raft.term && message.commit > raft.raft_log.last_index() =>
+            {
+                self.start_rejoin(shared);
+                false
+            }
+            _ => true,
+        }
+    }
+
+    pub(super) fn tick_probing(&mut self, shared: &mut Shared<S::Output>) {
+        self.evaluate_rejoin(shared);
+        // A leader stops sending to a member that it removes, so such a member has to ask.
+        let placement = shared.placements[self.group].as_ref();
+        let may_be_removed = self.is_undesired(shared) && self.get_raft_leader().is_none();
+        if self.rejoin.is_none() && !may_be_removed {
+            return;
+        }
+        if self.ticks_until_probe > 0 {
+            self.ticks_until_probe -= 1;
+            return;
+        }
+        self.ticks_until_probe = HEARTBEAT_TICKS - 1;
+        let mut targets = self.contacts.clone();
+        targets.extend(self.membership.iterate_members());
+        targets.extend(placement.iter().flat_map(|placement| &placement.replicas));
+        for target in targets {
+            self.send_probe(target, shared);
+        }
+    }
+
+    /// Probes `node` at once, unless it is already among the contacts.
+    pub(super) fn add_contact(&mut self, node: NodeId, shared: &mut Shared<S::Output>) {
+        if self.contacts.insert(node) {
+            self.send_probe(node, shared);
+        }
+    }
+
+    fn send_probe(&self, to: NodeId, shared: &mut Shared<S::Output>) {
+        if to != self.node && !shared.lost_nodes.contains(&to) {
+            let probe = Body::Probe {
+                nonce: self.nonce,
+                is_rejoining: self.floor.is_none(),
+            };
+            shared.send(to, self.group, probe);
+        }
+    }
+
+    pub(super) fn handle_probe(
+        &mut self,
+        from: NodeId,
+        nonce: u64,
+        is_rejoining: bool,
+        shared: &mut Shared<S::Output>,
+    ) {
+        if is_rejoining {
+            self.handle_rejoining_follower(from, nonce);
+        }
+        self.send_probe_reply(from, nonce, false, shared);
+        // The sender is up now, so do not wait for the next round of probes.
+        if self.floor.is_none() {
+            self.add_contact(from, shared);
+        }
+    }
+
+    pub(super) fn send_probe_reply(
+        &self,
+        to: NodeId,
+        nonce: u64,
+        is_confirmed: bool,
+        shared: &mut Shared<S::Output>,
+    ) {
+        let replica = Some(ReplicaSummary {
+            is_confirmed,
+            ..self.summarize()
+        });
+        shared.send(
+            to,
+            self.group,
+            Body::ProbeReply(ProbeReply { nonce, replica }),
+        );
+    }
+
+    pub(super) fn handle_probe_reply(
+        &mut self,
+        from: NodeId,
+        reply: ProbeReply,
+        shared: &mut Shared<S::Output>,
+    ) {
+        if reply.nonce != self.nonce {
+            return;
+        }
+        if let Some(summary) = &reply.replica {
+            self.is_removed |= self.is_undesired(shared)
+                && summary.is_leader
+                && summary.membership.index >= self.membership.index
+                && !summary.membership.contains(self.node);
+        }
+        let Some(rejoin) = &mut self.rejoin else {
+            return;
+        };
+        rejoin.record_answer(from, reply.replica);
+        self.evaluate_rejoin(shared);
+        for member in self.list_awaited_members(shared) {
+            self.add_contact(member, shared);
+        }
+    }
+
+    pub(super) fn list_awaited_members(&self, shared: &Shared<S::Output>) -> Vec<NodeId> {
+        let Some(rejoin) = self.rejoin.as_ref().filter(|_| self.floor.is_none()) else {
+            return Vec::new();
+        };
+        let members = rejoin.find_membership(&self.membership).iterate_members();
+        members
+            .filter(|&member| member != self.node && !rejoin.has_answer(member))
+            .filter(|member| !shared.lost_nodes.contains(member))
+            .collect()
+    }
+
+    fn evaluate_rejoin(&mut self, shared: &Shared<S::Output>) {
+        let Some(rejoin) = &self.rejoin else {
+            return;
+        };
+        let admission = rejoin.evaluate(self.node, &self.summarize(), &shared.lost_nodes);
+        let Some(Admission { term, floor }) = admission else {
+            return;
+        };
+        if let Some(previous_floor) = &mut self.floor {
+            *previous_floor = floor.min(*previous_floor);
+            return;
+        }
+        self.floor = Some(floor);
+        let raft = &mut self.raw_node.raft;
+        raft.become_follower(term.max(raft.term), raft::INVALID_ID);
+        if raft.vote == raft::INVALID_ID {
+            raft.vote = raft.id;
+        }
+        self.expire_election_timer(shared);
+        self.campaign_if_due(shared);
+        self.update_leadership();
+    }
+
+    fn is_undesired(&self, shared: &Shared<S::Output>) -> bool {
+        let placement = shared.placements[self.group].as_ref();
+        placement.is_some_and(|placement| !placement.replicas.contains(&self.node))
+    }
+
+    fn summarize(&self) -> ReplicaSummary {
+        ReplicaSummary {
+            term: self.raw_node.raft.term,
+            last_position: self.get_last_position(),
+            membership: self.membership.clone(),
+            is_leader: self.is_leader(),
+            is_confirmed: false,
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! Turns Raft's `Ready` batches into records, messages and applied commands.
+
+use std::io;
+
+use raft::eraftpb::{self, MessageType};
+use raft::{Ready, SnapshotStatus};
+
+use super::Replica;
+use crate::NodeId;
+use crate::codec::decode;
+use crate::group::driver::Shared;
+use crate::group::message::{Body, RaftMessage};
+use crate::group::raft_adapter::{build_conf_change, convert_from_raft_entry, to_node_id};
+use crate::group::{GroupEvent, GroupMessage, StateMachine};
+use crate::storage::{HardState, Membership, Position, Record, Snapshot};
+
+impl<S: StateMachine> Replica<S> {
+    pub fn has_work(&self) -> bool {
+        self.raw_node.has_ready() || self.has_queued_requests()
+    }
+
+    /// Stages what Raft needs persisted, applies what it has committed, and queues its messages.
+    pub fn process_ready(&mut self, shared: &mut Shared<S::Output>) -> io::Result<()> {
+        self.submit_proposals();
+        self.submit_reads();
+        while self.raw_node.has_ready() {
+            let mut ready = self.raw_node.ready();
+            let has_new_term = ready
+                .hs()
+                .is_some_and(|new| new.term != self.hard_state.term);
+            self.stage_ready(&ready, shared)?;
+            let must_wait = ready.must_sync() || self.unsynced_ready.is_some();
+
+            // A leader's messages do not vouch for its disk, provided that its term is durable.
+            for message in ready.take_messages() {
+                self.queue_message(message, has_new_term, shared);
+            }
+            for message in ready.take_persisted_messages() {
+                self.queue_message(message, must_wait, shared);
+            }
+            self.record_read_states(ready.take_read_states());
+            let committed_entries = ready.take_committed_entries();
+            let number = ready.number();
+            self.raw_node.advance_append_async(ready);
+            if must_wait {
+                self.unsynced_ready = Some(number);
+            } else {
+                self.raw_node.on_persist_ready(number);
+            }
+            for entry in committed_entries {
+                self.apply_entry(&entry, shared)?;
+            }
+        }
+        self.finish_rejoin_if_caught_up();
+        self.announce_leader(shared);
+        self.release_reads(shared);
+        Ok(())
+    }
+
+    /// Reports that everything staged so far is durable.
+    pub fn complete_sync(&mut self, shared: &mut Shared<S::Output>) {
+        if let Some(number) = self.unsynced_ready.take() {
+            let had_snapshot = self.applied_index() < self.log().base().index;
+            self.raw_node.on_persist_ready(number);
+            if had_snapshot {
+                self.raw_node.advance_apply_to(self.log().base().index);
+            }
+            shared.messages.append(&mut self.held_messages);
+        }
+    }
+
+    fn stage_ready(&mut self, ready: &Ready, shared: &mut Shared<S::Output>) -> io::Result<()> {
+        if let Some(hard_state) = ready.hs() {
+            self.hard_state = HardState {
+                term: hard_state.term,
+                vote: hard_state.vote,
+                commit_index: hard_state.commit,
+            };
+        }
+        if !ready.snapshot().is_empty() {
+            self.install_snapshot(ready.snapshot(), shared)?;
+        }
+        // A new commit index alone is not worth a write. It is saved with the next entries.
+        if ready.must_sync() {
+            let first_entry = ready.entries().first();
+            let first_index = first_entry.map_or(self.log().last_index() + 1, |entry| entry.index);
+            let entries: Vec<_> = ready
+                .entries()
+                .iter()
+                .map(convert_from_raft_entry)
+                .collect();
+            self.log_mut().append(first_index, entries.iter().cloned());
+            shared.wal.stage(&Record::Append {
+                group: self.group,
+                hard_state: self.hard_state,
+                first_index,
+                entries,
+            });
+        }
+        Ok(())
+    }
+
+    fn install_snapshot(
+        &mut self,
+        raft_snapshot: &eraftpb::Snapshot,
+        shared: &mut Shared<S::Output>,
+    ) -> io::Result<()> {
+        let metadata = raft_snapshot.get_metadata();
+        let base = Position {
+            term: metadata.term,
+            index: metadata.index,
+        };
+        let snapshot: Snapshot = decode(&raft_snapshot.data)?;
+        self.state = decode(&snapshot.state)?;
+        self.state_index = snapshot.index;
+        self.membership = snapshot.membership;
+        *self.log_mut() = shared.directories.create_log(self.group, base);
+        self.stage_checkpoint(shared);
+        Ok(())
+    }
+
+    fn apply_entry(
+        &mut self,
+        raft_entry: &eraftpb::Entry,
+        shared: &mut Shared<S::Output>,
+    ) -> io::Result<()> {
+        let (group, index, term) = (self.group, raft_entry.index, raft_entry.term);
+        if index > self.state_index {
+            self.state_index = index;
+            let entry = convert_from_raft_entry(raft_entry);
+            if entry.is_membership {
+                let membership = decode(&entry.data)?;
+                self.apply_membership(
+                    Membership {
+                        index,
+                        ..membership
+                    },
+                    shared,
+                );
+            } else if !entry.data.is_empty() {
+                let output = self.state.apply(index, &entry.data)?;
+                shared.events.push(GroupEvent::Applied {
+                    group,
+                    index,
+                    term,
+                    output,
+                });
+            }
+        }
+        self.raw_node.advance_apply_to(index);
+        Ok(())
+    }
+
+    fn apply_membership(&mut self, membership: Membership, shared: &mut Shared<S::Output>) {
+        // A leader never removes itself, but it can inherit its removal from its predecessor.
+        if self.is_leader() && !membership.contains(self.node) {
+            self.resign(shared);
+        }
+        let change = build_conf_change(&self.membership, &membership);
+        if let Err(error) = self.raw_node.apply_conf_change(&change) {
+            panic!("Raft rejected membership {membership:?}: {error}");
+        }
+        if self.is_leader() {
+            tracing::info!(group = self.group, ?membership, "changed the membership");
+        }
+        self.membership = membership;
+    }
+
+    fn queue_message(
+        &mut self,
+        message: eraftpb::Message,
+        must_wait: bool,
+        shared: &mut Shared<S::Output>,
+    ) {
+        let to: NodeId = to_node_id(message.to).expect("Raft addressed a message to id 0");
+        let message_type = message.msg_type;
+        let body = match message_type {
+            MessageType::MsgHeartbeat if self.is_heartbeat_redundant(to, &message) => return,
+            MessageType::MsgSnapshot => {
+                // If the snapshot is lost, the follower rejects the next append and gets another.
+                self.raw_node
+                    .report_snapshot(message.to, SnapshotStatus::Finish);
+                let metadata = message.get_snapshot().get_metadata();
+                Body::Snapshot {
+                    term: message.term,
+                    base: Position {
+                        term: metadata.term,
+                        index: metadata.index,
+                    },
+                    snapshot: self.capture_snapshot(),
+                }
+            }
+            _ => Body::Raft(RaftMessage::from_raft(message)),
+        };
+        let message = GroupMessage {
+            group: self.group,
+            body,
+            is_bulk: message_type == MessageType::MsgAppend
+                && self.membership.learners.contains(&to),
+        };
+        if must_wait {
+            self.held_messages.push((to, message));
+        } else {
+            shared.messages.push((to, message));
+        }
+    }
+}

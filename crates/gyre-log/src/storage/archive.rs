@@ -1,0 +1,173 @@
+//! The applied entries of one replica, in a directory of append-only segment files.
+
+use std::cell::RefCell;
+use std::io;
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use gyre_storage::{FileSystem, corruption_error};
+use serde::{Deserialize, Serialize};
+
+use super::segment::{
+    Block, SegmentReader, build_segment_path, encode_segment_header, parse_segment_name,
+};
+
+/// A segment is closed at this length. Pruning deletes whole segments.
+const MAX_SEGMENT_BYTES: u64 = 64 << 20;
+/// A segment is also closed at this many blocks, which bounds the reads that locate a block.
+const MAX_SEGMENT_BLOCKS: u32 = 256;
+/// A block that has just been written is cached unless it is larger than this.
+const MAX_CACHED_BLOCK_BYTES: usize = 2 << 20;
+
+/// The synced extent of an archive. Files or bytes beyond it are left over from a crash.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ArchiveManifest {
+    pub last_index: u64,
+    last_segment: Option<LastSegment>,
+}
+
+impl ArchiveManifest {
+    /// Describes an archive without entries whose first entry will follow `last_index`.
+    pub fn new(last_index: u64) -> Self {
+        Self {
+            last_index,
+            last_segment: None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct LastSegment {
+    first_index: u64,
+    length: u64,
+    block_count: u32,
+}
+
+pub(super) struct Archive {
+    file_system: Arc<dyn FileSystem>,
+    directory: PathBuf,
+    manifest: ArchiveManifest,
+    /// The first index of each segment, ascending.
+    segments: Vec<u64>,
+    /// The segment and the block that were used last. Reads are mostly sequential.
+    reader: RefCell<Option<SegmentReader>>,
+    cached_block: RefCell<Option<Rc<Block>>>,
+}
+
+impl Archive {
+    /// Returns an archive without entries. Its directory is created with the first block.
+    pub fn new(file_system: Arc<dyn FileSystem>, directory: PathBuf, last_index: u64) -> Self {
+        Self {
+            file_system,
+            directory,
+            manifest: ArchiveManifest::new(last_index),
+            segments: Vec::new(),
+            reader: RefCell::default(),
+            cached_block: RefCell::default(),
+        }
+    }
+
+    /// Cuts the files back to `manifest`, and checks that they reach back to `first_index`.
+    pub fn recover(&mut self, manifest: ArchiveManifest, first_index: u64) -> io::Result<()> {
+        self.manifest = manifest;
+        let Some(last_segment) = manifest.last_segment else {
+            return self.file_system.remove_directory(&self.directory);
+        };
+        for name in self.file_system.list_directory(&self.directory)? {
+            match parse_segment_name(&name) {
+                Some(index) if index <= last_segment.first_index => self.segments.push(index),
+                Some(_) => self.file_system.remove_file(&self.directory.join(name))?,
+                None => {}
+            }
+        }
+        self.file_system.sync_directory(&self.directory)?;
+        let path = build_segment_path(&self.directory, last_segment.first_index);
+        let file = self.file_system.open_file(&path)?;
+        if file.get_length()? < last_segment.length || self.segments[0] > first_index {
+            let reason = format!(
+                "it lacks entries in {first_index}..={}",
+                manifest.last_index
+            );
+            return Err(corruption_error(&self.directory, reason));
+        }
+        file.set_length(last_segment.length)?;
+        file.sync()?;
+        self.remove_segments_before(first_index)
+    }
+
+    pub fn manifest(&self) -> ArchiveManifest {
+        self.manifest
+    }
+
+    /// Durably appends `block`, which must directly follow the last entry.
+    pub fn append_block(&mut self, block: Block) -> io::Result<()> {
+        assert_eq!(
+            block.first_index,
+            self.manifest.last_index + 1,
+            "first_index of a block must follow the archive's last_index"
+        );
+        let open_segment = self.manifest.last_segment.filter(|segment| {
+            segment.length < MAX_SEGMENT_BYTES && segment.block_count < MAX_SEGMENT_BLOCKS
+        });
+        let mut segment = open_segment.unwrap_or(LastSegment {
+            first_index: block.first_index,
+            length: 0,
+            block_count: 0,
+        });
+        let path = build_segment_path(&self.directory, segment.first_index);
+        let mut buffer = Vec::new();
+        let file = if open_segment.is_some() {
+            self.file_system.open_file(&path)?
+        } else {
+            encode_segment_header(&mut buffer);
+            self.file_system.create_directory(&self.directory)?;
+            let file = self.file_system.create_file(&path)?;
+            self.file_system.sync_directory(&self.directory)?;
+            self.segments.push(segment.first_index);
+            file
+        };
+        block.encode_into(&mut buffer);
+        file.write_all_at(&buffer, segment.length)?;
+        file.sync()?;
+
+        segment.length += buffer.len() as u64;
+        segment.block_count += 1;
+        self.manifest.last_segment = Some(segment);
+        self.manifest.last_index += block.entries.len() as u64;
+        let is_small = block.count_data_bytes() <= MAX_CACHED_BLOCK_BYTES;
+        *self.cached_block.get_mut() = is_small.then(|| Rc::new(block));
+        Ok(())
+    }
+
+    /// Returns the block that holds `index`, which must be retained and archived.
+    pub fn read_block(&self, index: u64) -> io::Result<Rc<Block>> {
+        let mut cached_block = self.cached_block.borrow_mut();
+        if let Some(block) = &*cached_block
+            && block.get_entries_from(index).is_some()
+        {
+            return Ok(Rc::clone(block));
+        }
+        let segment_index = self.segments.partition_point(|&first| first <= index) - 1;
+        let path = build_segment_path(&self.directory, self.segments[segment_index]);
+        let mut slot = self.reader.borrow_mut();
+        let reader = match slot.take() {
+            Some(reader) if reader.path() == path => reader,
+            _ => SegmentReader::open(&*self.file_system, path)?,
+        };
+        let block = Rc::new(slot.insert(reader).read_block(index)?);
+        *cached_block = Some(Rc::clone(&block));
+        Ok(block)
+    }
+
+    /// Deletes the segments, except the last, whose entries all precede `index`.
+    pub fn remove_segments_before(&mut self, index: u64) -> io::Result<()> {
+        let started_count = self.segments.partition_point(|&first| first <= index);
+        for first_index in self.segments.drain(..started_count.saturating_sub(1)) {
+            *self.reader.get_mut() = None;
+            let path = build_segment_path(&self.directory, first_index);
+            self.file_system.remove_file(&path)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,114 @@
+//! The durable state of a node's replicas.
+//!
+//! New entries of all groups go to one write-ahead log ([`wal`]), so one sync covers them all.
+//! Applied entries are then moved, in blocks, to an [`archive`] per replica. A restart reads only
+//! the write-ahead log, whose size is bounded.
+
+mod archive;
+mod recovery;
+mod replica_log;
+mod segment;
+mod wal;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use recovery::{RecoveredReplica, replay_records};
+pub(crate) use replica_log::{LogImage, ReplicaLog};
+pub use wal::DiskActivity;
+pub(crate) use wal::Wal;
+
+use crate::{GroupId, NodeId};
+
+/// A Raft log entry. Its index follows from where it is stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub term: u64,
+    /// Whether `data` is an encoded [`Membership`] instead of a command.
+    pub is_membership: bool,
+    /// Empty in the entry with which a leader starts its term.
+    pub data: Bytes,
+}
+
+/// Identifies an entry. The order is Raft's: a greater position ends a more up-to-date log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub term: u64,
+    pub index: u64,
+}
+
+impl Position {
+    /// The position after which the log of a new cluster's group starts.
+    pub const INITIAL: Self = Self { term: 1, index: 1 };
+}
+
+/// The part of Raft's state that must be durable before a replica answers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct HardState {
+    pub term: u64,
+    /// The Raft id that this replica voted for in `term`, or 0.
+    pub vote: u64,
+    pub commit_index: u64,
+}
+
+/// The members of a group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// The index of the entry that established this membership.
+    pub index: u64,
+    /// The members that count toward a quorum, ascending.
+    pub voters: Vec<NodeId>,
+    /// The members that only receive the log, ascending.
+    pub learners: Vec<NodeId>,
+}
+
+impl Membership {
+    /// Returns the voters and then the learners.
+    pub fn iterate_members(&self) -> impl Iterator<Item = NodeId> {
+        self.voters.iter().chain(&self.learners).copied()
+    }
+
+    /// Returns whether `node` is a voter or a learner.
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.iterate_members().any(|member| member == node)
+    }
+
+    /// Returns the number of voters that form a majority.
+    pub fn quorum_size(&self) -> usize {
+        self.voters.len() / 2 + 1
+    }
+}
+
+/// A group's replicated state as of the entry at `index`.
+///
+/// `index` may lie beyond the start of the log that accompanies the snapshot. The receiver then
+/// stores the entries up to `index` without applying them, so it gets the retained history and
+/// nobody has to keep the state as of the start of the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Snapshot {
+    pub index: u64,
+    pub membership: Membership,
+    pub state: Bytes,
+}
+
+/// A record of the write-ahead log.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Record {
+    /// Creates or replaces a replica. An `Append` with its unarchived entries follows.
+    Open {
+        group: GroupId,
+        log: LogImage,
+        /// The last index that Raft has handed out for applying.
+        applied_index: u64,
+        snapshot: Snapshot,
+    },
+    /// Replaces a replica's hard state, and its entries from `first_index` on.
+    Append {
+        group: GroupId,
+        hard_state: HardState,
+        first_index: u64,
+        entries: Vec<Entry>,
+    },
+    /// Deletes a replica.
+    Remove { group: GroupId },
+}

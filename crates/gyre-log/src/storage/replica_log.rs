@@ -1,0 +1,233 @@
+//! The Raft log of one replica: an archive on disk, followed by recent entries in memory.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use gyre_storage::FileSystem;
+use serde::{Deserialize, Serialize};
+
+use super::archive::{Archive, ArchiveManifest};
+use super::segment::Block;
+use super::{Entry, Position};
+
+/// Applied entries move to the archive once they reach one of these limits. Smaller blocks cost
+/// more syncs; larger ones cost memory and make the write-ahead log's checkpoints longer.
+const BLOCK_BYTES: usize = 512 << 10;
+const BLOCK_ENTRIES: usize = 1024;
+
+/// What a checkpoint records about a log, apart from its unarchived entries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LogImage {
+    /// The name of the archive's directory.
+    pub directory_name: String,
+    /// The entry before the first retained one.
+    base: Position,
+    /// The first entry of each term after `base`.
+    term_starts: Vec<Position>,
+    pub(super) archive: ArchiveManifest,
+}
+
+pub(crate) struct ReplicaLog {
+    directory_name: String,
+    base: Position,
+    term_starts: Vec<Position>,
+    archive: Archive,
+    /// The entries after the archive. The write-ahead log makes them durable.
+    tail: VecDeque<Entry>,
+    tail_bytes: usize,
+    /// The first failed read of the archive. Raft's storage interface cannot report it.
+    read_error: Cell<Option<io::Error>>,
+}
+
+impl ReplicaLog {
+    /// Returns a log that is empty after `base`, with its archive in `parent/directory_name`.
+    pub fn new(
+        file_system: Arc<dyn FileSystem>,
+        parent: &Path,
+        directory_name: String,
+        base: Position,
+    ) -> Self {
+        Self {
+            archive: Archive::new(file_system, parent.join(&directory_name), base.index),
+            directory_name,
+            base,
+            term_starts: Vec::new(),
+            tail: VecDeque::new(),
+            tail_bytes: 0,
+            read_error: Cell::new(None),
+        }
+    }
+
+    /// Opens the log that `image` and its unarchived `entries` describe.
+    pub fn recover(
+        file_system: Arc<dyn FileSystem>,
+        parent: &Path,
+        image: LogImage,
+        entries: Vec<Entry>,
+    ) -> io::Result<Self> {
+        let mut log = Self::new(file_system, parent, image.directory_name, image.base);
+        log.term_starts = image.term_starts;
+        log.archive.recover(image.archive, log.first_index())?;
+        log.append(log.first_tail_index(), entries);
+        Ok(log)
+    }
+
+    pub fn capture_image(&self) -> LogImage {
+        LogImage {
+            directory_name: self.directory_name.clone(),
+            base: self.base,
+            term_starts: self.term_starts.clone(),
+            archive: self.archive.manifest(),
+        }
+    }
+
+    pub fn directory_name(&self) -> &str {
+        &self.directory_name
+    }
+
+    pub fn base(&self) -> Position {
+        self.base
+    }
+
+    pub fn first_index(&self) -> u64 {
+        self.base.index + 1
+    }
+
+    pub fn first_tail_index(&self) -> u64 {
+        self.archive.manifest().last_index + 1
+    }
+
+    pub fn last_index(&self) -> u64 {
+        self.archive.manifest().last_index + self.tail.len() as u64
+    }
+
+    pub fn tail(&self) -> &VecDeque<Entry> {
+        &self.tail
+    }
+
+    /// Returns the term of the entry at `index`, which must be in `base.index..=last_index`.
+    pub fn get_term(&self, index: u64) -> u64 {
+        let count = self
+            .term_starts
+            .partition_point(|start| start.index <= index);
+        self.term_starts[..count].last().unwrap_or(&self.base).term
+    }
+
+    /// Replaces the entries from `first_index` on with `entries`.
+    pub fn append(&mut self, first_index: u64, entries: impl IntoIterator<Item = Entry>) {
+        assert!(
+            (self.first_tail_index()..=self.last_index() + 1).contains(&first_index),
+            "first_index {first_index} must be in {}..={}",
+            self.first_tail_index(),
+            self.last_index() + 1,
+        );
+        let kept_count = (first_index - self.first_tail_index()) as usize;
+        let removed = self.tail.drain(kept_count..);
+        self.tail_bytes -= removed.map(|entry| entry.data.len()).sum::<usize>();
+        let count = (self.term_starts).partition_point(|start| start.index < first_index);
+        self.term_starts.truncate(count);
+        for (index, entry) in (first_index..).zip(entries) {
+            let term = entry.term;
+            if self.term_starts.last().unwrap_or(&self.base).term != term {
+                self.term_starts.push(Position { term, index });
+            }
+            self.tail_bytes += entry.data.len();
+            self.tail.push_back(entry);
+        }
+    }
+
+    /// Returns a prefix of the retained entries `first_index..end_index`, which stops before the
+    /// entry that would exceed `max_bytes` but is not empty unless the range is.
+    ///
+    /// Returns `None` if the archive cannot be read; [`Self::take_read_error`] has the cause.
+    pub fn read_entries(
+        &self,
+        first_index: u64,
+        end_index: u64,
+        max_bytes: u64,
+    ) -> Option<Vec<Entry>> {
+        let mut entries = Vec::new();
+        let mut byte_count = 0;
+        let mut index = first_index;
+        while index < end_index && (entries.is_empty() || byte_count < max_bytes) {
+            let block;
+            let available = match index.checked_sub(self.first_tail_index()) {
+                Some(offset) => std::slice::from_ref(&self.tail[offset as usize]),
+                None => {
+                    let result = self.archive.read_block(index);
+                    block = result
+                        .map_err(|error| self.read_error.set(Some(error)))
+                        .ok()?;
+                    block.get_entries_from(index)?
+                }
+            };
+            for entry in available.iter().take((end_index - index) as usize) {
+                byte_count += (size_of::<Entry>() + entry.data.len()) as u64;
+                if byte_count > max_bytes && !entries.is_empty() {
+                    return Some(entries);
+                }
+                entries.push(entry.clone());
+                index += 1;
+            }
+        }
+        Some(entries)
+    }
+
+    pub fn take_read_error(&self) -> Option<io::Error> {
+        self.read_error.take()
+    }
+
+    /// Returns the number of entries in the next block, if those up to `applied_index` fill one.
+    fn find_block_length(&self, applied_index: u64) -> Option<usize> {
+        if self.tail_bytes < BLOCK_BYTES && self.tail.len() < BLOCK_ENTRIES {
+            return None;
+        }
+        let applied_count = (applied_index + 1).saturating_sub(self.first_tail_index()) as usize;
+        let mut byte_count = 0;
+        let mut entries = (1..).zip(self.tail.iter().take(applied_count));
+        entries.find_map(|(length, entry)| {
+            byte_count += entry.data.len();
+            (byte_count >= BLOCK_BYTES || length >= BLOCK_ENTRIES).then_some(length)
+        })
+    }
+
+    /// Returns the bytes in memory if [`Self::archive_entries`] has work to do.
+    pub fn get_archive_backlog(&self, applied_index: u64) -> Option<usize> {
+        self.find_block_length(applied_index)
+            .map(|_| self.tail_bytes)
+    }
+
+    /// Moves the full blocks among the entries up to `applied_index` to the archive.
+    pub fn archive_entries(&mut self, applied_index: u64) -> io::Result<()> {
+        while let Some(length) = self.find_block_length(applied_index) {
+            let block = Block {
+                first_index: self.first_tail_index(),
+                entries: self.tail.drain(..length).collect(),
+            };
+            self.tail_bytes -= block.count_data_bytes();
+            self.archive.append_block(block)?;
+        }
+        Ok(())
+    }
+
+    /// Stops retaining the archived entries before `index`, and returns whether there were any.
+    ///
+    /// Call [`Self::remove_pruned_segments`] once a checkpoint has recorded the change.
+    pub fn prune(&mut self, index: u64) -> bool {
+        let index = index.min(self.first_tail_index()).saturating_sub(1);
+        if index <= self.base.index {
+            return false;
+        }
+        let term = self.get_term(index);
+        self.base = Position { term, index };
+        self.term_starts.retain(|start| start.index > index);
+        true
+    }
+
+    pub fn remove_pruned_segments(&mut self) -> io::Result<()> {
+        self.archive.remove_segments_before(self.first_index())
+    }
+}

@@ -1,0 +1,148 @@
+//! The format of an archive's segment files.
+//!
+//! A segment is a header frame and then blocks. A block is a fixed-size descriptor frame and a
+//! body frame with consecutive entries. A reader finds a block by following the descriptors, so a
+//! segment needs no index and is self-contained.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use gyre_storage::frame::{HEADER_LENGTH, append_frame, append_frame_with, read_frame};
+use gyre_storage::{File, FileFormat, FileSystem, corruption_error};
+use serde::{Deserialize, Serialize};
+
+use super::Entry;
+use crate::codec::{decode, encode, encode_into};
+
+const FORMAT: FileFormat = FileFormat {
+    magic: *b"GYRE_SEG",
+    version: 1,
+};
+
+/// Blocks whose entries are larger than this on average hold bulk input, which compresses too
+/// little to pay for the CPU time. Small entries are mostly seals, which compress well.
+const MAX_COMPRESSED_ENTRY_BYTES: usize = 4096;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct BlockDescriptor {
+    #[serde(with = "postcard::fixint::le")]
+    first_index: u64,
+    #[serde(with = "postcard::fixint::le")]
+    body_length: u32,
+    is_compressed: bool,
+}
+
+const DESCRIPTOR_FRAME_LENGTH: u64 = HEADER_LENGTH as u64 + 13;
+
+/// Consecutive entries.
+pub(super) struct Block {
+    pub first_index: u64,
+    pub entries: Vec<Entry>,
+}
+
+impl Block {
+    /// Returns the entries from `index` on, unless the block lacks `index`.
+    pub fn get_entries_from(&self, index: u64) -> Option<&[Entry]> {
+        let start = index.checked_sub(self.first_index)? as usize;
+        self.entries.get(start..).filter(|rest| !rest.is_empty())
+    }
+
+    pub fn count_data_bytes(&self) -> usize {
+        self.entries.iter().map(|entry| entry.data.len()).sum()
+    }
+
+    /// Appends the block's frames to `buffer`.
+    pub fn encode_into(&self, buffer: &mut Vec<u8>) {
+        let data_bytes = self.count_data_bytes();
+        let is_compressed = data_bytes <= self.entries.len() * MAX_COMPRESSED_ENTRY_BYTES;
+        let descriptor_offset = buffer.len();
+        let body_offset = descriptor_offset + DESCRIPTOR_FRAME_LENGTH as usize;
+        buffer.reserve(data_bytes + self.entries.len() * 16 + 64);
+        buffer.resize(body_offset, 0);
+        append_frame_with(buffer, |buffer| {
+            if is_compressed {
+                buffer.extend(lz4_flex::block::compress_prepend_size(&encode(
+                    &self.entries,
+                )));
+            } else {
+                encode_into(buffer, &self.entries);
+            }
+        });
+        let descriptor = BlockDescriptor {
+            first_index: self.first_index,
+            body_length: (buffer.len() - body_offset) as u32,
+            is_compressed,
+        };
+        let mut descriptor_frame = Vec::new();
+        append_frame(&mut descriptor_frame, &encode(&descriptor));
+        buffer[descriptor_offset..body_offset].copy_from_slice(&descriptor_frame);
+    }
+}
+
+/// Appends the frame with which a segment starts to `buffer`.
+pub(super) fn encode_segment_header(buffer: &mut Vec<u8>) {
+    append_frame_with(buffer, |buffer| FORMAT.append_header(buffer));
+}
+
+pub(super) fn build_segment_path(directory: &Path, first_index: u64) -> PathBuf {
+    directory.join(format!("{first_index:020}.segment"))
+}
+
+pub(super) fn parse_segment_name(name: &str) -> Option<u64> {
+    name.strip_suffix(".segment")?.parse().ok()
+}
+
+/// An open segment and the descriptors that have been read from it.
+pub(super) struct SegmentReader {
+    path: PathBuf,
+    file: Box<dyn File>,
+    /// Each block's descriptor and the offset of its body.
+    blocks: Vec<(BlockDescriptor, u64)>,
+    scanned_length: u64,
+}
+
+impl SegmentReader {
+    pub fn open(file_system: &dyn FileSystem, path: PathBuf) -> io::Result<Self> {
+        let file = file_system.open_file(&path)?;
+        let header = read_frame(&*file, &path, 0, file.get_length()?)?;
+        FORMAT.strip_header(&path, &header)?;
+        Ok(Self {
+            path,
+            file,
+            blocks: Vec::new(),
+            scanned_length: (HEADER_LENGTH + header.len()) as u64,
+        })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Returns the block that holds `index`.
+    pub fn read_block(&mut self, index: u64) -> io::Result<Block> {
+        let length = self.file.get_length()?;
+        let is_before = |(descriptor, _): &(BlockDescriptor, u64)| descriptor.first_index <= index;
+        while self.scanned_length < length && self.blocks.last().is_none_or(is_before) {
+            let frame = read_frame(&*self.file, &self.path, self.scanned_length, length)?;
+            let descriptor: BlockDescriptor = decode(&frame)?;
+            let body_offset = self.scanned_length + DESCRIPTOR_FRAME_LENGTH;
+            self.blocks.push((descriptor, body_offset));
+            self.scanned_length = body_offset + u64::from(descriptor.body_length);
+        }
+        let create_error =
+            || corruption_error(&self.path, format_args!("entry {index} is missing"));
+        let preceding_blocks = &self.blocks[..self.blocks.partition_point(is_before)];
+        let &(descriptor, body_offset) = preceding_blocks.last().ok_or_else(create_error)?;
+        let mut body = read_frame(&*self.file, &self.path, body_offset, length)?;
+        if descriptor.is_compressed {
+            body = lz4_flex::block::decompress_size_prepended(&body)
+                .map_err(|error| corruption_error(&self.path, error))?;
+        }
+        let block = Block {
+            first_index: descriptor.first_index,
+            entries: decode(&body)?,
+        };
+        block.get_entries_from(index).ok_or_else(create_error)?;
+        Ok(block)
+    }
+}

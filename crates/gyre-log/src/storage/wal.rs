@@ -1,0 +1,250 @@
+//! The write-ahead log that all groups of a node share.
+//!
+//! The log alternates between two files. A *generation* starts with a checkpoint frame, which
+//! describes every replica completely, and continues with one frame per sync. A new generation
+//! overwrites the older file, because syncing allocated blocks needs no file system journal commit.
+//!
+//! Every frame starts with its generation's id, which ends the log at a stale frame. The id is a
+//! counter in the high half and a random number in the low half, so that bytes of an old batch
+//! cannot pose as a frame.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use gyre_storage::frame::{self, HEADER_LENGTH};
+use gyre_storage::{File, FileFormat, FileSystem};
+
+use super::Record;
+use crate::codec::{decode_prefix, encode_into};
+
+const FORMAT: FileFormat = FileFormat {
+    magic: *b"GYRE_WAL",
+    version: 1,
+};
+const FILE_NAMES: [&str; 2] = ["wal-0", "wal-1"];
+
+/// The bytes after the checkpoint at which a generation ends, which bounds the work of a restart.
+const MAX_GROWTH_BYTES: u64 = 32 << 20;
+/// A generation that has reached this age ends much earlier, so that a quiet node's log is small.
+const MIN_GENERATION_AGE: Duration = Duration::from_secs(10);
+const MIN_GROWTH_BYTES: u64 = 128 << 10;
+/// The capacity that the write buffer keeps between syncs.
+const RETAINED_BUFFER_BYTES: usize = 1 << 20;
+
+/// Counters of a write-ahead log since it was opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskActivity {
+    /// The number of syncs.
+    pub sync_count: u64,
+    /// The bytes written.
+    pub written_bytes: u64,
+}
+
+pub(crate) struct Wal {
+    files: [Box<dyn File>; 2],
+    active_file: usize,
+    generation: u64,
+    random_seed: u64,
+    started_at: Duration,
+    checkpoint_length: u64,
+    length: u64,
+    /// The encoded records that the next sync writes.
+    staged: Vec<u8>,
+    frame_buffer: Vec<u8>,
+    activity: DiskActivity,
+}
+
+/// What [`Wal::open`] found.
+pub(crate) struct WalContents {
+    /// `None` if there is no valid checkpoint.
+    pub records: Option<Vec<Record>>,
+    /// A file in which a synced frame is corrupt. `records` then describe an earlier state.
+    pub corrupt_path: Option<PathBuf>,
+}
+
+impl Wal {
+    /// Reads the log in `directory`. The caller must [`Wal::rotate`] it before staging records,
+    /// which discards a torn frame and makes everything that was read durable.
+    pub fn open(
+        file_system: &dyn FileSystem,
+        directory: &Path,
+        random_seed: u64,
+    ) -> io::Result<(Self, WalContents)> {
+        let paths = FILE_NAMES.map(|name| directory.join(name));
+        let open_file = |path| match file_system.open_file(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => file_system.create_file(path),
+            result => result,
+        };
+        let files = [open_file(&paths[0])?, open_file(&paths[1])?];
+        file_system.sync_directory(directory)?;
+
+        let contents = [
+            file_system.read_file(&paths[0])?,
+            file_system.read_file(&paths[1])?,
+        ];
+        let scans = [scan_file(&contents[0]), scan_file(&contents[1])];
+        let active_file = usize::from(scans[1].generation >= scans[0].generation);
+        let generation = scans[active_file].generation;
+        let corrupt_file = scans.iter().position(|scan| {
+            scan.generation_after_end
+                .is_some_and(|later| later >= generation)
+        });
+
+        let mut records = Vec::new();
+        for (frame_index, &payload) in scans[active_file].payloads.iter().enumerate() {
+            let mut remaining = match frame_index {
+                0 => FORMAT.strip_header(&paths[active_file], payload)?,
+                _ => payload,
+            };
+            while !remaining.is_empty() {
+                let (record, rest) = decode_prefix(remaining)?;
+                records.push(record);
+                remaining = rest;
+            }
+        }
+        let wal = Self {
+            files,
+            active_file,
+            generation,
+            random_seed,
+            started_at: Duration::ZERO,
+            checkpoint_length: 0,
+            length: 0,
+            staged: Vec::new(),
+            frame_buffer: Vec::new(),
+            activity: DiskActivity::default(),
+        };
+        let corrupt_path = corrupt_file.map(|index| paths[index].clone());
+        let contents = WalContents {
+            records: (generation > 0).then_some(records),
+            corrupt_path,
+        };
+        Ok((wal, contents))
+    }
+
+    pub fn activity(&self) -> DiskActivity {
+        self.activity
+    }
+
+    /// Adds `record` to the next sync.
+    pub fn stage(&mut self, record: &Record) {
+        encode_into(&mut self.staged, record);
+    }
+
+    pub fn has_staged_records(&self) -> bool {
+        !self.staged.is_empty()
+    }
+
+    /// Makes the staged records durable, all or none.
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.write_staged_frame()?;
+        #[cfg(feature = "planted-bugs")]
+        if crate::planted_bugs::is_planted(crate::planted_bugs::PlantedBug::AcknowledgeBeforeSync) {
+            return Ok(());
+        }
+        self.sync_active_file()
+    }
+
+    pub fn is_rotation_due(&self, now: Duration) -> bool {
+        let growth = self.length - self.checkpoint_length;
+        let is_old = now.saturating_sub(self.started_at) >= MIN_GENERATION_AGE;
+        let limit = if is_old {
+            MIN_GROWTH_BYTES
+        } else {
+            MAX_GROWTH_BYTES
+        };
+        growth >= limit.max(2 * self.checkpoint_length)
+    }
+
+    /// Durably starts a generation with `checkpoint`, which supersedes all earlier records,
+    /// including the staged ones.
+    pub fn rotate(
+        &mut self,
+        now: Duration,
+        checkpoint: impl Iterator<Item = Record>,
+    ) -> io::Result<()> {
+        let counter = (self.generation >> 32) + 1;
+        let salt = xxhash_rust::xxh3::xxh3_64_with_seed(&counter.to_le_bytes(), self.random_seed);
+        self.generation = counter << 32 | salt >> 32;
+        self.active_file = 1 - self.active_file;
+
+        // Release the space that a past burst of input needed.
+        let file = &self.files[self.active_file];
+        if file.get_length()? > 4 * self.length.max(MIN_GROWTH_BYTES) {
+            file.set_length(self.length)?;
+        }
+
+        self.length = 0;
+        self.started_at = now;
+        self.staged.clear();
+        FORMAT.append_header(&mut self.staged);
+        checkpoint.for_each(|record| self.stage(&record));
+        self.write_staged_frame()?;
+        self.checkpoint_length = self.length;
+        self.sync_active_file()
+    }
+
+    fn write_staged_frame(&mut self) -> io::Result<()> {
+        frame::append_frame_with(&mut self.frame_buffer, |buffer| {
+            buffer.extend_from_slice(&self.generation.to_le_bytes());
+            buffer.extend_from_slice(&self.staged);
+        });
+        self.files[self.active_file].write_all_at(&self.frame_buffer, self.length)?;
+        self.length += self.frame_buffer.len() as u64;
+        self.activity.written_bytes += self.frame_buffer.len() as u64;
+        for buffer in [&mut self.staged, &mut self.frame_buffer] {
+            buffer.clear();
+            buffer.shrink_to(RETAINED_BUFFER_BYTES);
+        }
+        Ok(())
+    }
+
+    fn sync_active_file(&mut self) -> io::Result<()> {
+        self.activity.sync_count += 1;
+        self.files[self.active_file].sync()
+    }
+}
+
+/// The valid prefix of one file.
+struct FileScan<'a> {
+    /// 0 if the file has no valid checkpoint.
+    generation: u64,
+    payloads: Vec<&'a [u8]>,
+    /// The generation of a valid frame that follows the first invalid one. A frame is written only
+    /// after its predecessor is synced, so a current generation here proves that the invalid frame
+    /// is corrupt and not torn.
+    generation_after_end: Option<u64>,
+}
+
+fn scan_file(mut remaining: &[u8]) -> FileScan<'_> {
+    let generation = split_generation_frame(remaining).map_or(0, |(generation, ..)| generation);
+    let mut payloads = Vec::new();
+    while let Some((frame_generation, payload, rest)) = split_generation_frame(remaining)
+        && frame_generation == generation
+    {
+        payloads.push(payload);
+        remaining = rest;
+    }
+    // The invalid frame's length may itself be corrupt, so look for the next frame by its id.
+    let generation_after_end = remaining.get(HEADER_LENGTH..).and_then(|after_header| {
+        let id = after_header.first_chunk::<8>()?;
+        let candidates = [u64::from_le_bytes(*id), generation].map(u64::to_le_bytes);
+        (after_header.windows(8).enumerate().skip(1))
+            .filter(|(_, window)| *window != [0; 8] && candidates.iter().any(|id| id == window))
+            .find_map(|(offset, _)| split_generation_frame(&remaining[offset..]))
+            .map(|(generation, ..)| generation)
+    });
+    FileScan {
+        generation,
+        payloads,
+        generation_after_end,
+    }
+}
+
+/// Returns the generation and payload of the frame at the start of `bytes`, and the rest.
+fn split_generation_frame(bytes: &[u8]) -> Option<(u64, &[u8], &[u8])> {
+    let (frame, rest) = frame::split_frame(bytes).ok()?;
+    let (generation, payload) = frame.split_first_chunk()?;
+    Some((u64::from_le_bytes(*generation), payload, rest))
+}
