@@ -1,5 +1,25 @@
-//! One partition of the input log.
+//! The input log: partitions of batches, divided into epochs by seal records.
+//!
+//! Each partition is a Raft group. Its leader decides a batch's epoch and offset, and whether it is
+//! a duplicate, against the state that the partition will have at the end of its log. Raft commits
+//! an entry only on top of the log that it was proposed after, so the decision holds under every
+//! later leader. The log therefore contains only accepted batches, each with its own position, and
+//! can be read from anywhere without replaying the deduplication.
 
+mod admission;
+mod leader;
+mod partitions;
+mod protocol;
+mod reader;
+mod record;
+mod state;
 mod types;
 
+pub use admission::{Environment, PartitionsConfig};
+pub use partitions::Partitions;
+pub use protocol::{
+    Outcome, PartitionRequest, PartitionResponse, RecordPage, RecordRange, RequestOrigin,
+    SavedRecord, Seal,
+};
+pub use state::PartitionState;
 pub use types::*;

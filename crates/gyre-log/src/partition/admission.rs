@@ -1,0 +1,132 @@
+//! The limits on new input.
+
+use std::time::Duration;
+
+use super::{
+    AppendRequest, LogError, MAX_CURSOR_LENGTH, MAX_PAYLOAD_LENGTH, MAX_PRODUCER_NAME_LENGTH,
+    PartitionState,
+};
+use crate::{Epoch, NodeId};
+
+/// The bytes that a leader holds in memory while they wait for a quorum.
+const MAX_UNCOMMITTED_BYTES: usize = 32 << 20;
+/// The named producers per partition. It keeps a partition's snapshot within one message.
+const MAX_PRODUCER_COUNT: usize = 20_000;
+/// If epochs are sealed only on request, waiting does not empty the open epoch, so it may be this
+/// many times `max_pending_bytes`.
+const MANUAL_EPOCH_FACTOR: u64 = 16;
+
+/// The settings of a node's partitions.
+#[derive(Clone, Copy, Debug)]
+pub struct PartitionsConfig {
+    /// The payload bytes of incomplete epochs per partition at which batches are refused.
+    pub max_pending_bytes: u64,
+    /// Whether a timer seals epochs.
+    pub has_seal_timer: bool,
+    /// The least time between two seals that ask for a checkpoint.
+    pub checkpoint_interval: Duration,
+}
+
+/// What the partitions need to know about their node and its cluster.
+#[derive(Clone, Debug, Default)]
+pub struct Environment {
+    /// The monotonic clock.
+    pub now: Duration,
+    /// The wall clock, in milliseconds since the Unix epoch.
+    pub unix_time_millis: u64,
+    /// The first epoch that is not known to be complete.
+    pub first_incomplete_epoch: Epoch,
+    /// The nodes whose disks are nearly full.
+    pub full_nodes: Vec<NodeId>,
+}
+
+impl AppendRequest {
+    /// Checks the limits that do not depend on the log's state.
+    pub fn validate(&self) -> Result<(), LogError> {
+        let producer = self.producer.as_ref();
+        let cursor = producer.and_then(|producer| producer.cursor.as_ref());
+        let name_length = producer.map_or(0, |producer| producer.name.len());
+        let lengths = [
+            ("batch", self.payload.len(), MAX_PAYLOAD_LENGTH),
+            ("producer", name_length, MAX_PRODUCER_NAME_LENGTH),
+            ("cursor", cursor.map_or(0, String::len), MAX_CURSOR_LENGTH),
+        ];
+        match lengths.iter().find(|(_, length, limit)| length > limit) {
+            Some((name, length, limit)) => Err(LogError::Invalid(format!(
+                "{name} has {length} bytes, which exceeds the limit of {limit}"
+            ))),
+            None => Ok(()),
+        }
+    }
+}
+
+/// A partition at the moment that a new batch arrives.
+pub(super) struct Load<'a> {
+    /// The state at the end of the leader's log.
+    pub state: &'a PartitionState,
+    pub uncommitted_bytes: usize,
+    /// A member whose disk is nearly full.
+    pub full_member: Option<NodeId>,
+    pub first_incomplete_epoch: Epoch,
+}
+
+/// Decides whether the partition takes `request`, which is not a duplicate.
+pub(super) fn admit_batch(
+    config: &PartitionsConfig,
+    load: &Load,
+    request: &AppendRequest,
+) -> Result<(), LogError> {
+    let state = load.state;
+    match (request.is_initial, state.open_epoch()) {
+        (true, 1..) => return Err(LogError::InitialLoadFinished),
+        (false, 0) => {
+            let message = "epoch 0 is still open; finish the initial load first";
+            return Err(LogError::Refused(message.to_owned()));
+        }
+        _ => {}
+    }
+    if let Some(node) = load.full_member {
+        return Err(LogError::Refused(format!(
+            "the disk of node {node} is nearly full; free space on it or prune old epochs"
+        )));
+    }
+    let is_new_producer = request
+        .producer
+        .as_ref()
+        .is_some_and(|producer| producer.sequence == 0);
+    if is_new_producer && state.count_producers() >= MAX_PRODUCER_COUNT {
+        return Err(LogError::Refused(format!(
+            "the partition already has {MAX_PRODUCER_COUNT} producers; reuse a producer name"
+        )));
+    }
+
+    let check_limit = |name: &str, value: u64, limit: u64, retry_millis| {
+        if value < limit {
+            return Ok(());
+        }
+        Err(LogError::Overloaded {
+            reason: format!("{name} {value} has reached the limit of {limit}"),
+            retry_after: Duration::from_millis(retry_millis),
+        })
+    };
+    let mut pending_bytes = state.count_bytes_from(load.first_incomplete_epoch);
+    if !config.has_seal_timer {
+        let open_bytes = state.count_bytes_from(state.open_epoch());
+        let limit = config.max_pending_bytes.saturating_mul(MANUAL_EPOCH_FACTOR);
+        check_limit("open_epoch_bytes", open_bytes, limit, 1000)?;
+        pending_bytes = pending_bytes.saturating_sub(open_bytes);
+    }
+    check_limit(
+        "pending_bytes",
+        pending_bytes,
+        config.max_pending_bytes,
+        200,
+    )?;
+    let uncommitted_bytes = load.uncommitted_bytes as u64;
+    check_limit(
+        "uncommitted_bytes",
+        uncommitted_bytes,
+        MAX_UNCOMMITTED_BYTES as u64,
+        50,
+    )
+}

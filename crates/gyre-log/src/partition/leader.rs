@@ -1,0 +1,287 @@
+//! The decisions and the pending requests of a partition's leader.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::admission::{Environment, Load, PartitionsConfig, admit_batch};
+use super::reader::read_page;
+use super::record::{Header, Source};
+use super::{
+    AppendRequest, LogError, Outcome, PartitionRequest, PartitionResponse, PartitionState, Receipt,
+    RecordRange, RequestOrigin, Seal,
+};
+use crate::{Epoch, Groups, ReadError};
+
+/// The time after which a blocking read returns an empty page.
+const BLOCKING_READ_TIMEOUT: Duration = Duration::from_secs(4);
+
+type Answer = Result<PartitionResponse, LogError>;
+
+/// What the leaders on a node share. `Ticket` tells the caller where to send an outcome.
+pub(super) struct Context<Ticket> {
+    pub config: PartitionsConfig,
+    pub environment: Environment,
+    pub groups: Groups<PartitionState>,
+    pub outcomes: Vec<(Ticket, Outcome)>,
+    pub next_read_token: u64,
+    pub last_checkpoint_at: Duration,
+}
+
+/// An answer that is valid only once a quorum has confirmed the leadership.
+enum Query {
+    OpenEpoch,
+    Producer(String),
+    Rejection(LogError),
+}
+
+pub(super) struct Leader<Ticket> {
+    partition: usize,
+    term: u64,
+    /// The state after all proposals so far.
+    projected_state: PartitionState,
+    /// The index and length of each proposal that has not been applied.
+    proposals: VecDeque<(u64, usize)>,
+    uncommitted_bytes: usize,
+    /// Answers that become valid when the entry at their index is applied.
+    uncommitted_answers: VecDeque<(u64, Ticket, Answer)>,
+    queries: BTreeMap<u64, (Ticket, Query)>,
+    /// Each with its deadline.
+    blocked_reads: Vec<(Ticket, RecordRange, Duration)>,
+}
+
+impl<Ticket> Leader<Ticket> {
+    /// `state` must reflect the whole log.
+    pub fn new(partition: usize, term: u64, state: PartitionState) -> Self {
+        Self {
+            partition,
+            term,
+            projected_state: state,
+            proposals: VecDeque::new(),
+            uncommitted_bytes: 0,
+            uncommitted_answers: VecDeque::new(),
+            queries: BTreeMap::new(),
+            blocked_reads: Vec::new(),
+        }
+    }
+
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
+    /// Returns the open epoch, counting seals that are not committed yet.
+    pub fn open_epoch(&self) -> Epoch {
+        self.projected_state.open_epoch()
+    }
+
+    /// Ends every pending request with [`Outcome::NotLeader`].
+    pub fn step_down(self, context: &mut Context<Ticket>) {
+        let tickets = (self
+            .uncommitted_answers
+            .into_iter()
+            .map(|(_, ticket, _)| ticket))
+        .chain(self.queries.into_values().map(|(ticket, _)| ticket))
+        .chain(self.blocked_reads.into_iter().map(|(ticket, ..)| ticket));
+        context
+            .outcomes
+            .extend(tickets.map(|ticket| (ticket, Outcome::NotLeader)));
+    }
+
+    pub fn handle_request(
+        &mut self,
+        ticket: Ticket,
+        origin: RequestOrigin,
+        request: PartitionRequest,
+        context: &mut Context<Ticket>,
+    ) {
+        match request {
+            PartitionRequest::Append(request) => match self.append(origin, request, context) {
+                // A deposed leader sees a gap where its successor has saved the missing batches.
+                Err(error @ LogError::SequenceGap { .. }) => {
+                    self.start_query(ticket, Query::Rejection(error), context);
+                }
+                Err(error @ (LogError::Overloaded { .. } | LogError::Refused(_))) => {
+                    context
+                        .outcomes
+                        .push((ticket, Outcome::Answered(Err(error))));
+                }
+                result => {
+                    let answer = result.map(PartitionResponse::Appended);
+                    self.answer_after_commit(ticket, answer, context);
+                }
+            },
+            PartitionRequest::SealThrough(epoch) => {
+                self.seal_through(epoch, context);
+                self.answer_after_commit(ticket, Ok(PartitionResponse::Sealed), context);
+            }
+            PartitionRequest::GetOpenEpoch => self.start_query(ticket, Query::OpenEpoch, context),
+            PartitionRequest::GetProducer(name) => {
+                self.start_query(ticket, Query::Producer(name), context);
+            }
+            PartitionRequest::Read(range) => {
+                let deadline = context.environment.now + BLOCKING_READ_TIMEOUT;
+                self.blocked_reads.push((ticket, range, deadline));
+                self.serve_reads(context);
+            }
+        }
+    }
+
+    fn append(
+        &mut self,
+        origin: RequestOrigin,
+        request: AppendRequest,
+        context: &mut Context<Ticket>,
+    ) -> Result<Receipt, LogError> {
+        let source = match &request.producer {
+            Some(producer) => Source::Producer {
+                producer: producer.clone(),
+                payload_hash: xxhash_rust::xxh3::xxh3_64(&request.payload),
+            },
+            None => Source::Anonymous(origin),
+        };
+        let state = &self.projected_state;
+        if let Some(position) = state.find_batch(&source)? {
+            return Ok(position.into_receipt(self.partition));
+        }
+        let environment = &context.environment;
+        let is_member = |node: &u32| {
+            let status = context.groups.get_status(self.partition);
+            status.is_some_and(|status| status.membership.contains(*node))
+        };
+        let load = Load {
+            state,
+            uncommitted_bytes: self.uncommitted_bytes,
+            full_member: environment.full_nodes.iter().copied().find(is_member),
+            first_incomplete_epoch: environment.first_incomplete_epoch,
+        };
+        admit_batch(&context.config, &load, &request)?;
+
+        let receipt = Receipt {
+            epoch: state.open_epoch(),
+            partition: self.partition,
+            offset: state.next_offset(),
+            event_count: request.event_count,
+        };
+        let header = Header::Batch {
+            epoch: receipt.epoch,
+            offset: receipt.offset,
+            event_count: receipt.event_count,
+            source,
+        };
+        self.propose(header, &request.payload, context);
+        Ok(receipt)
+    }
+
+    /// Proposes a seal for each epoch up to `last_epoch` that has none.
+    pub fn seal_through(&mut self, last_epoch: Epoch, context: &mut Context<Ticket>) {
+        for epoch in self.open_epoch()..=last_epoch {
+            let mut seal = Seal {
+                epoch,
+                sealed_at: 0,
+                checkpoint: false,
+            };
+            if self.partition == 0 {
+                let Environment {
+                    now,
+                    unix_time_millis,
+                    ..
+                } = context.environment;
+                seal.sealed_at = unix_time_millis.max(self.projected_state.last_sealed_at());
+                seal.checkpoint = epoch == 0
+                    || now >= context.last_checkpoint_at + context.config.checkpoint_interval;
+                if seal.checkpoint {
+                    context.last_checkpoint_at = now;
+                }
+            }
+            self.propose(Header::Seal(seal), &Bytes::new(), context);
+        }
+    }
+
+    fn propose(&mut self, header: Header, payload: &Bytes, context: &mut Context<Ticket>) {
+        let command = header.encode(payload);
+        let length = command.len();
+        // If the node has just been deposed, the next poll ends the pending requests.
+        let index = context
+            .groups
+            .propose(self.partition, command)
+            .unwrap_or(u64::MAX);
+        self.projected_state.apply_record(header, payload.len());
+        self.proposals.push_back((index, length));
+        self.uncommitted_bytes += length;
+    }
+
+    /// Sends `answer`, which depends on the projected state, once that state is committed.
+    fn answer_after_commit(
+        &mut self,
+        ticket: Ticket,
+        answer: Answer,
+        context: &mut Context<Ticket>,
+    ) {
+        match self.proposals.back() {
+            Some(&(index, _)) => self.uncommitted_answers.push_back((index, ticket, answer)),
+            None => context.outcomes.push((ticket, Outcome::Answered(answer))),
+        }
+    }
+
+    /// Reports that this leader's proposal at `index` has been committed and applied.
+    pub fn handle_applied(&mut self, index: u64, context: &mut Context<Ticket>) {
+        while let Some((_, length)) = self.proposals.pop_front_if(|proposal| proposal.0 <= index) {
+            self.uncommitted_bytes -= length;
+        }
+        let answers = &mut self.uncommitted_answers;
+        while let Some((_, ticket, answer)) = answers.pop_front_if(|waiter| waiter.0 <= index) {
+            context.outcomes.push((ticket, Outcome::Answered(answer)));
+        }
+    }
+
+    fn start_query(&mut self, ticket: Ticket, query: Query, context: &mut Context<Ticket>) {
+        let token = context.next_read_token;
+        context.next_read_token += 1;
+        match context.groups.request_read(self.partition, token) {
+            Ok(()) => drop(self.queries.insert(token, (ticket, query))),
+            Err(_) => context.outcomes.push((ticket, Outcome::NotLeader)),
+        }
+    }
+
+    pub fn handle_read_ready(&mut self, token: u64, context: &mut Context<Ticket>) {
+        let Some(state) = context.groups.get_state(self.partition) else {
+            return;
+        };
+        let Some((ticket, query)) = self.queries.remove(&token) else {
+            return;
+        };
+        let response = match query {
+            Query::OpenEpoch => PartitionResponse::OpenEpoch(state.open_epoch()),
+            Query::Producer(name) => PartitionResponse::Producer(state.get_producer_status(&name)),
+            // The error names a next_sequence that may count uncommitted batches.
+            Query::Rejection(error) => {
+                return self.answer_after_commit(ticket, Err(error), context);
+            }
+        };
+        context
+            .outcomes
+            .push((ticket, Outcome::Answered(Ok(response))));
+    }
+
+    /// Answers the reads whose first epoch is sealed or whose wait is over.
+    pub fn serve_reads(&mut self, context: &mut Context<Ticket>) {
+        let state = context.groups.get_state(self.partition);
+        let open_epoch = state.map_or(0, PartitionState::open_epoch);
+        let now = context.environment.now;
+        let due_reads = self.blocked_reads.extract_if(.., |(_, range, deadline)| {
+            !range.is_blocking || range.from_epoch < open_epoch || now >= *deadline
+        });
+        for (ticket, range, _) in due_reads {
+            let outcome = match read_page(&context.groups, self.partition, range) {
+                Ok(page) => Outcome::Answered(Ok(PartitionResponse::Records(page))),
+                Err(ReadError::Pruned) => {
+                    let epoch = range.from_epoch;
+                    Outcome::Answered(Err(LogError::Pruned { epoch }))
+                }
+                Err(ReadError::Unavailable) => Outcome::NotLeader,
+            };
+            context.outcomes.push((ticket, outcome));
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! The partitions of which one node holds a replica.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use super::leader::{Context, Leader};
+use super::reader::find_seal;
+use super::{
+    Environment, Outcome, PartitionRequest, PartitionState, PartitionsConfig, RequestOrigin,
+};
+use crate::{Epoch, GroupEvent, Groups};
+
+/// Serves [`PartitionRequest`]s for the partitions that this node leads.
+///
+/// Partition `p` is group `p` of the wrapped [`Groups`]. The caller exchanges that value's messages
+/// but polls it only through [`Partitions::poll`]. A `Ticket` accompanies each request and comes
+/// back with its [`Outcome`].
+pub struct Partitions<Ticket> {
+    context: Context<Ticket>,
+    leaders: BTreeMap<usize, Leader<Ticket>>,
+    /// The last pruning target of each partition: the epoch, and the index of the seal before it.
+    pruned_epochs: BTreeMap<usize, (Epoch, u64)>,
+}
+
+impl<Ticket> Partitions<Ticket> {
+    /// Wraps `groups`.
+    pub fn new(groups: Groups<PartitionState>, config: PartitionsConfig) -> Self {
+        let context = Context {
+            config,
+            environment: Environment::default(),
+            groups,
+            outcomes: Vec::new(),
+            next_read_token: 0,
+            last_checkpoint_at: Duration::ZERO,
+        };
+        Self {
+            context,
+            leaders: BTreeMap::new(),
+            pruned_epochs: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the Raft groups.
+    pub fn groups(&self) -> &Groups<PartitionState> {
+        &self.context.groups
+    }
+
+    /// Returns the Raft groups, for exchanging messages and setting placements.
+    pub fn groups_mut(&mut self) -> &mut Groups<PartitionState> {
+        &mut self.context.groups
+    }
+
+    /// Returns the clocks and conditions, which the caller keeps current.
+    pub fn environment_mut(&mut self) -> &mut Environment {
+        &mut self.context.environment
+    }
+
+    /// Returns the term in which this node serves the requests of `partition`, if it does.
+    pub fn get_leader_term(&self, partition: usize) -> Option<u64> {
+        self.leaders.get(&partition).map(Leader::term)
+    }
+
+    /// Returns the open epoch of a partition that this node leads, counting uncommitted seals.
+    pub fn get_proposed_open_epoch(&self, partition: usize) -> Option<Epoch> {
+        self.leaders.get(&partition).map(Leader::open_epoch)
+    }
+
+    /// Returns the highest open epoch among the local replicas, counting only committed seals.
+    pub fn get_highest_open_epoch(&self) -> Option<Epoch> {
+        let groups = self.groups();
+        let states = groups
+            .iterate_groups()
+            .filter_map(|group| groups.get_state(group));
+        states.map(PartitionState::open_epoch).max()
+    }
+
+    /// Handles `request` if this node leads `partition` in `term`.
+    ///
+    /// Binding a request to a term keeps a delayed copy from taking effect under a later leader,
+    /// after that leader has refused a retry.
+    pub fn handle_request(
+        &mut self,
+        ticket: Ticket,
+        partition: usize,
+        term: u64,
+        origin: RequestOrigin,
+        request: PartitionRequest,
+    ) {
+        match self
+            .leaders
+            .get_mut(&partition)
+            .filter(|leader| leader.term() == term)
+        {
+            Some(leader) => leader.handle_request(ticket, origin, request, &mut self.context),
+            None => self.context.outcomes.push((ticket, Outcome::NotLeader)),
+        }
+    }
+
+    /// Seals every epoch up to `last_epoch` in the partitions that this node leads.
+    pub fn seal_through(&mut self, last_epoch: Epoch) {
+        for leader in self.leaders.values_mut() {
+            leader.seal_through(last_epoch, &mut self.context);
+        }
+    }
+
+    /// Lets the local replicas delete the epochs before `epoch`. Call it periodically: a replica
+    /// deletes records only after it has archived them.
+    pub fn prune_before(&mut self, epoch: Epoch) {
+        let groups = &mut self.context.groups;
+        let has_reached = |partition: &usize| {
+            let state = groups.get_state(*partition);
+            epoch > 0 && state.is_some_and(|state| state.open_epoch() >= epoch)
+        };
+        for partition in groups
+            .iterate_groups()
+            .filter(has_reached)
+            .collect::<Vec<_>>()
+        {
+            // The seal before `epoch` stays, as proof that `epoch` is retained in full.
+            let target = match self.pruned_epochs.get(&partition) {
+                Some(&target) if target.0 == epoch => Some(target),
+                _ => find_seal(groups, partition, epoch - 1)
+                    .ok()
+                    .map(|index| (epoch, index)),
+            };
+            if let Some(target @ (_, index)) = target {
+                self.pruned_epochs.insert(partition, target);
+                groups.prune(partition, index);
+            }
+        }
+    }
+
+    /// Polls the groups and completes the requests that they have committed.
+    ///
+    /// # Errors
+    ///
+    /// See [`Groups::poll`].
+    pub fn poll(&mut self) -> io::Result<()> {
+        let context = &mut self.context;
+        context.groups.poll(context.environment.now)?;
+        for event in context.groups.drain_events() {
+            let (GroupEvent::Applied { group, .. }
+            | GroupEvent::ReadReady { group, .. }
+            | GroupEvent::LeaderChanged { group }) = event;
+            let context = &mut self.context;
+            match (event, self.leaders.get_mut(&group)) {
+                (GroupEvent::Applied { index, term, .. }, Some(leader))
+                    if term == leader.term() =>
+                {
+                    leader.handle_applied(index, context);
+                }
+                (GroupEvent::ReadReady { token, .. }, Some(leader)) => {
+                    leader.handle_read_ready(token, context);
+                }
+                (GroupEvent::LeaderChanged { .. }, Some(_)) => {
+                    if let Some(leader) = self.leaders.remove(&group) {
+                        leader.step_down(context);
+                    }
+                }
+                _ => {}
+            }
+        }
+        self.start_leaders();
+        for leader in self.leaders.values_mut() {
+            leader.serve_reads(&mut self.context);
+        }
+        Ok(())
+    }
+
+    /// Starts serving the partitions whose leader on this node has applied its whole log.
+    fn start_leaders(&mut self) {
+        let groups = &self.context.groups;
+        for partition in groups.iterate_groups() {
+            if let Some(term) = groups.get_leader_term(partition)
+                && !self.leaders.contains_key(&partition)
+                && let Some(status) = groups.get_status(partition)
+                && status.applied_index == status.last_index
+                && let Some(state) = groups.get_state(partition)
+            {
+                self.leaders
+                    .insert(partition, Leader::new(partition, term, state.clone()));
+            }
+        }
+    }
+
+    /// Removes and returns the outcomes of finished requests.
+    pub fn drain_outcomes(&mut self) -> Vec<(Ticket, Outcome)> {
+        std::mem::take(&mut self.context.outcomes)
+    }
+}

@@ -1,0 +1,104 @@
+//! Requests to the leader of a partition, and its responses.
+
+use serde::{Deserialize, Serialize};
+
+use super::{AppendRequest, LogError, ProducerStatus, Receipt, SavedBatch};
+use crate::{Epoch, NodeId};
+
+/// A request to a partition's leader. Repeating one, to the same or a later leader, is safe.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PartitionRequest {
+    /// Returns [`PartitionResponse::Appended`].
+    Append(AppendRequest),
+    /// Returns [`PartitionResponse::Sealed`] once every epoch up to this one is sealed.
+    SealThrough(Epoch),
+    /// Returns [`PartitionResponse::OpenEpoch`].
+    GetOpenEpoch,
+    /// Returns [`PartitionResponse::Producer`] for the named producer.
+    GetProducer(String),
+    /// Returns [`PartitionResponse::Records`].
+    Read(RecordRange),
+}
+
+/// Identifies a request across its retries, which deduplicates anonymous batches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestOrigin {
+    /// The node that received the request from a client.
+    pub node: NodeId,
+    /// Identifies one run of that node's process.
+    pub session: u64,
+    /// Increases with each request of the session.
+    pub number: u64,
+    /// The session has stopped retrying its requests to this partition with lower numbers.
+    pub first_pending_number: u64,
+}
+
+/// The records of a range of sealed epochs.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RecordRange {
+    /// The first epoch.
+    pub from_epoch: Epoch,
+    /// The last epoch, inclusive.
+    pub to_epoch: Epoch,
+    /// Where to continue, from the previous [`RecordPage`]. It is valid on every replica.
+    pub cursor: Option<u64>,
+    /// Whether to wait for a few seconds if `from_epoch` is not sealed yet.
+    pub is_blocking: bool,
+}
+
+/// The record that closes an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// Milliseconds since the Unix epoch, never decreasing. It is 0 except in partition 0.
+    pub sealed_at: u64,
+    /// Whether workers checkpoint the epoch. It is false except in partition 0.
+    pub checkpoint: bool,
+}
+
+/// A committed record of a partition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SavedRecord {
+    /// A batch of the epoch that the next seal closes.
+    Batch(SavedBatch),
+    /// The end of an epoch.
+    Seal(Seal),
+}
+
+/// Consecutive records of sealed epochs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordPage {
+    /// The records, in log order.
+    pub records: Vec<SavedRecord>,
+    /// The position after the records.
+    pub cursor: Option<u64>,
+    /// Whether no further sealed record is in the range.
+    pub is_last: bool,
+}
+
+/// The result of a successful [`PartitionRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PartitionResponse {
+    /// The batch is committed.
+    Appended(Receipt),
+    /// The seal is committed.
+    Sealed,
+    /// An epoch that is at least that of every acknowledged batch.
+    OpenEpoch(Epoch),
+    /// The producer's position, including every acknowledged batch.
+    Producer(ProducerStatus),
+    /// Saved records.
+    Records(RecordPage),
+}
+
+/// How a request ended on the node that it was sent to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The leader's answer. An error also proves that the attempts sent in earlier terms had no
+    /// effect, because the leader's log holds everything from those terms that can commit.
+    Answered(Result<PartitionResponse, LogError>),
+    /// The node does not lead in the requested term, or has stopped leading. The request may still
+    /// take effect.
+    NotLeader,
+}

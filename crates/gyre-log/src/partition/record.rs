@@ -1,0 +1,71 @@
+//! The commands in a partition's Raft log.
+
+use std::io;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{ProducerSequence, RequestOrigin, SavedBatch, SavedRecord, Seal};
+use crate::Epoch;
+use crate::codec::{decode_prefix, encode_into};
+
+/// The start of a command. The rest is a batch's payload, which is read without copying.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Header {
+    Batch {
+        epoch: Epoch,
+        offset: u64,
+        event_count: u32,
+        source: Source,
+    },
+    Seal(Seal),
+}
+
+/// What a retry of a batch is recognized by.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Source {
+    Producer {
+        producer: ProducerSequence,
+        payload_hash: u64,
+    },
+    Anonymous(RequestOrigin),
+}
+
+impl Header {
+    pub fn encode(&self, payload: &[u8]) -> Bytes {
+        let header_length = postcard::serialized_size(self).unwrap_or(0);
+        let mut buffer = Vec::with_capacity(header_length + payload.len());
+        encode_into(&mut buffer, self);
+        buffer.extend_from_slice(payload);
+        buffer.into()
+    }
+
+    /// Returns the header and the payload of `command`.
+    pub fn decode(command: &Bytes) -> io::Result<(Self, Bytes)> {
+        let (header, payload) = decode_prefix(command)?;
+        Ok((header, command.slice_ref(payload)))
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        match self {
+            Self::Batch { epoch, .. } | Self::Seal(Seal { epoch, .. }) => *epoch,
+        }
+    }
+
+    pub fn into_saved_record(self, payload: Bytes) -> SavedRecord {
+        match self {
+            Self::Batch {
+                epoch,
+                offset,
+                event_count,
+                ..
+            } => SavedRecord::Batch(SavedBatch {
+                epoch,
+                offset,
+                event_count,
+                payload,
+            }),
+            Self::Seal(seal) => SavedRecord::Seal(seal),
+        }
+    }
+}
