@@ -74,6 +74,12 @@ pub struct Settings {
     pub move_stragglers: bool,
     /// Whether every worker permanently has a running copy on a second node.
     pub hot_standby: bool,
+    /// Whether the batches of younger epochs wait to share a write with the oldest epoch's.
+    pub shared_tick: bool,
+    /// The bytes of sent batches that a worker retains in memory. The rest goes to disk.
+    pub max_resident_batch_bytes: u64,
+    /// The pause between background verifications of the stored checkpoints.
+    pub checkpoint_scrub_interval: Duration,
 }
 
 impl Default for Settings {
@@ -88,6 +94,9 @@ impl Default for Settings {
             min_free_disk_bytes: 256 << 20,
             move_stragglers: true,
             hot_standby: false,
+            shared_tick: true,
+            max_resident_batch_bytes: 16 << 20,
+            checkpoint_scrub_interval: Duration::from_secs(600),
         }
     }
 }

@@ -1,5 +1,30 @@
-//! The checkpoint store.
+//! The Store service: incremental, checksummed and replicated checkpoints of workers.
+//!
+//! A worker hands over the records that changed since its previous checkpoint. The store sorts
+//! them into an immutable [run](run), which the worker's other holders copy. Each holder merges
+//! runs on its own, so only changes cross the network. The [catalog](catalog::Catalog) explains
+//! how runs add up to checkpoints.
 
-/// A message to the checkpoint store.
-#[derive(Debug, serde::Serialize, serde::Deserialize)]
-pub enum StoreMessage {}
+mod catalog;
+mod client;
+mod compaction;
+mod delta;
+mod directory;
+mod download;
+mod id;
+mod message;
+mod metrics;
+mod replication;
+mod run;
+mod scrub;
+mod service;
+mod session;
+mod worker_store;
+
+pub(crate) use client::StoreClient;
+pub use id::{CheckpointId, RunId, RunInfo};
+pub use message::{LocalRequest, PeerMessage, StoreBody, StoreEvent, StoreMessage};
+pub use service::StoreService;
+
+/// The bytes that one task processes in one poll, which takes a few milliseconds.
+const SLICE_LENGTH: usize = 1 << 20;

@@ -1,9 +1,22 @@
-//! The execution of workers.
+//! The Worker service, which hosts one instance of a logical worker.
+//!
+//! An instance restores the committed checkpoint, then subscribes to its log partition and to the
+//! batches of its grid neighbors from the next epoch on. Every instance retains the batches that
+//! it has produced since the committed checkpoint, and serves any subscriber. Crash recovery,
+//! restarting the whole cluster, moving a worker and hot standby are therefore one mechanism, and
+//! none of them rolls back a healthy worker.
 
-/// A message to a worker service.
-#[derive(Debug, serde::Serialize, serde::Deserialize)]
-pub enum WorkerMessage {}
+mod activity;
+mod batch_log;
+mod feed;
+mod instance;
+mod message;
+mod metrics;
+mod publisher;
+mod queries;
+mod service;
+mod spill;
+mod subscriber;
 
-/// An answer from a worker service.
-#[derive(Debug, serde::Serialize, serde::Deserialize)]
-pub enum WorkerReply {}
+pub use message::{ExchangeMessage, Fragment, Position, WorkerMessage, WorkerReply};
+pub use service::WorkerService;

@@ -83,8 +83,21 @@ impl TableDelta {
     /// Returns the changes in the order they were made; the last one for a key wins.
     pub fn entries(&self) -> impl ExactSizeIterator<Item = (&[u8], Option<&[u8]>)> {
         let mut bytes = &self.bytes[..];
+        (0..self.entry_count).map(move |_| split_entry(&mut bytes))
+    }
+
+    /// Returns each change's key with its offset for [`Self::get_entry`]. Offsets ascend in the
+    /// order the changes were made.
+    pub fn iterate_keys(&self) -> impl ExactSizeIterator<Item = (usize, &[u8])> {
+        let mut bytes = &self.bytes[..];
         (0..self.entry_count)
-            .map(move |_| decode_next(&mut bytes).expect("push_entry wrote this entry"))
+            .map(move |_| (self.bytes.len() - bytes.len(), split_entry(&mut bytes).0))
+    }
+
+    /// Returns the change at an `offset` that [`Self::iterate_keys`] returned.
+    #[inline]
+    pub fn get_entry(&self, offset: usize) -> (&[u8], Option<&[u8]>) {
+        split_entry(&mut &self.bytes[offset..])
     }
 
     /// Returns the encoded size of the changes.
@@ -97,6 +110,11 @@ impl TableDelta {
         encode_into(&(ByteString(key), value.map(ByteString)), &mut self.bytes);
         self.entry_count += 1;
     }
+}
+
+#[inline]
+fn split_entry<'a>(bytes: &mut &'a [u8]) -> (&'a [u8], Option<&'a [u8]>) {
+    decode_next(bytes).expect("push_entry wrote this entry")
 }
 
 /// The changes to all of one worker's state between two checkpoints.

@@ -1,0 +1,109 @@
+//! The location of runs on disk: `checkpoints/<generation>/<worker>/<parent>_<checkpoint>.run`.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use gyre_storage::FileSystem;
+
+use super::run::{PendingFile, RunError, RunReader};
+use super::{RunId, RunInfo};
+use crate::ServiceContext;
+
+const ROOT_DIRECTORY: &str = "checkpoints";
+
+/// Removes the checkpoints of generations before `generation`, and returns the workers that have a
+/// directory in `generation`.
+pub fn open_generation(context: &ServiceContext, generation: u64) -> io::Result<Vec<usize>> {
+    let file_system = &*context.file_system;
+    let root = Path::new(ROOT_DIRECTORY);
+    let directory = root.join(generation.to_string());
+    file_system.create_directory(&directory)?;
+    for name in file_system.list_directory(root)? {
+        if name.parse::<u64>().is_ok_and(|other| other < generation) {
+            file_system.remove_directory(&root.join(name))?;
+        }
+    }
+    let names = file_system.list_directory(&directory)?;
+    let workers = names.iter().filter_map(|name| name.parse().ok());
+    Ok(workers
+        .filter(|&worker| worker < context.cluster.worker_count)
+        .collect())
+}
+
+/// The directory with the runs of one worker in one generation.
+#[derive(Clone)]
+pub struct RunDirectory {
+    file_system: Arc<dyn FileSystem>,
+    path: PathBuf,
+}
+
+impl RunDirectory {
+    /// Refers to the runs of `worker` in `generation`, without accessing the disk.
+    pub fn new(context: &ServiceContext, generation: u64, worker: usize) -> Self {
+        let root = Path::new(ROOT_DIRECTORY);
+        let path = root.join(generation.to_string()).join(worker.to_string());
+        Self {
+            file_system: context.file_system.clone(),
+            path,
+        }
+    }
+
+    /// Returns the directory's path.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Creates the directory if necessary, removes temporary files, and returns the runs.
+    pub fn recover_runs(&self) -> io::Result<Vec<RunInfo>> {
+        self.file_system.create_directory(&self.path)?;
+        let mut runs = Vec::new();
+        for name in self.file_system.list_directory(&self.path)? {
+            let path = self.path.join(&name);
+            if let Some(id) = RunId::parse_file_name(&name) {
+                let byte_count = self.file_system.open_file(&path)?.get_length()?;
+                runs.push(RunInfo { id, byte_count });
+            } else if name.ends_with(".tmp") {
+                self.file_system.remove_file(&path)?;
+            }
+        }
+        // The previous process may have stopped between a rename and the sync that follows it.
+        self.file_system.sync_directory(&self.path)?;
+        Ok(runs)
+    }
+
+    /// Creates a temporary file. `name` distinguishes it from others that exist at the same time.
+    pub fn create_file(&self, name: &str) -> io::Result<PendingFile> {
+        PendingFile::create(self.file_system.clone(), self.path.clone(), name)
+    }
+
+    /// Opens the run `id`.
+    pub fn open_run(&self, id: RunId) -> Result<Arc<RunReader>, RunError> {
+        RunReader::open(&*self.file_system, &self.path, id)
+    }
+
+    /// Opens all of `runs`.
+    pub fn open_runs(&self, runs: &[RunInfo]) -> Result<Vec<Arc<RunReader>>, RunError> {
+        runs.iter().map(|run| self.open_run(run.id)).collect()
+    }
+
+    /// Returns `length` bytes of the file of the run `id`, without verifying them.
+    pub fn read_range(&self, id: RunId, offset: u64, length: usize) -> Result<Vec<u8>, RunError> {
+        let file = self.file_system.open_file(&id.build_path(&self.path));
+        file.and_then(|file| file.read_range(offset, length))
+            .map_err(|error| RunError::new(id, error))
+    }
+
+    /// Removes the run `id`. The removal is not synced: a run that reappears is still valid.
+    pub fn remove_run(&self, id: RunId) -> io::Result<()> {
+        match self.file_system.remove_file(&id.build_path(&self.path)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Returns the bytes that can still be written to the disk.
+    pub fn get_available_bytes(&self) -> io::Result<u64> {
+        Ok(self.file_system.get_disk_space()?.available_bytes)
+    }
+}

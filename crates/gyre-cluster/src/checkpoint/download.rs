@@ -1,0 +1,146 @@
+//! Copies runs from another node's store.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::Duration;
+
+use super::directory::RunDirectory;
+use super::run::{PendingFile, RunError, RunReader, RunVerifier};
+use super::{CheckpointId, PeerMessage, RunId, RunInfo, SLICE_LENGTH};
+use crate::{Instant, NodeId};
+
+/// The length of one read request.
+pub const CHUNK_LENGTH: u64 = 256 << 10;
+
+/// The silence after which a download is abandoned.
+pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A transfer of consecutive runs. The receiver paces it by limiting its outstanding reads.
+pub struct Download {
+    source: NodeId,
+    /// The runs that are not stored yet, oldest first. The first one is in transfer.
+    runs: VecDeque<RunInfo>,
+    file: Option<PendingFile>,
+    requested_length: u64,
+    verifier: Option<RunVerifier>,
+    deadline: Instant,
+}
+
+impl Download {
+    /// Starts to copy `runs`, which are not empty, from `source`.
+    pub fn new(now: Instant, source: NodeId, runs: &[RunInfo]) -> Self {
+        Self {
+            source,
+            runs: runs.iter().copied().collect(),
+            file: None,
+            requested_length: 0,
+            verifier: None,
+            deadline: now + TRANSFER_TIMEOUT,
+        }
+    }
+
+    /// Returns the node that the runs come from.
+    pub fn source(&self) -> NodeId {
+        self.source
+    }
+
+    /// Returns when [`Self::advance`] has work, or else when the download times out.
+    pub fn get_deadline(&self, now: Instant) -> Instant {
+        if self.is_waiting() {
+            self.deadline
+        } else {
+            now
+        }
+    }
+
+    /// Returns whether the source has been silent for [`TRANSFER_TIMEOUT`].
+    pub fn has_timed_out(&self, now: Instant) -> bool {
+        self.is_waiting() && now >= self.deadline
+    }
+
+    fn is_waiting(&self) -> bool {
+        self.file
+            .as_ref()
+            .is_some_and(|file| file.length() < self.runs[0].byte_count)
+    }
+
+    /// Returns whether all runs have been stored.
+    pub fn is_finished(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    /// Returns the checkpoint that the run in transfer applies to.
+    pub fn get_parent(&self) -> Option<CheckpointId> {
+        self.runs.front()?.id.parent
+    }
+
+    /// Stores a chunk if it is the next one. Others belong to an abandoned download.
+    pub fn handle_chunk(
+        &mut self,
+        now: Instant,
+        run: RunId,
+        offset: u64,
+        data: &[u8],
+    ) -> io::Result<()> {
+        if let Some(file) = &mut self.file
+            && (run, offset) == (self.runs[0].id, file.length())
+        {
+            file.append(data)?;
+            self.requested_length = self.requested_length.max(file.length());
+            self.deadline = now + TRANSFER_TIMEOUT;
+        }
+        Ok(())
+    }
+
+    /// Passes reads to `send` until `window` bytes are outstanding, or verifies a slice of a run
+    /// that has arrived. Returns the run once it is stored durably.
+    ///
+    /// # Errors
+    ///
+    /// [`RunError::Corrupt`] concerns the received copy, which has not been stored.
+    pub fn advance(
+        &mut self,
+        now: Instant,
+        directory: &RunDirectory,
+        window: u64,
+        mut send: impl FnMut(PeerMessage),
+    ) -> Result<Option<RunInfo>, RunError> {
+        let run = self.runs[0];
+        let file = match &mut self.file {
+            Some(file) => file,
+            None => {
+                self.deadline = now + TRANSFER_TIMEOUT;
+                self.file.insert(directory.create_file("download")?)
+            }
+        };
+        if file.length() < run.byte_count {
+            while self.requested_length < run.byte_count.min(file.length() + window) {
+                let offset = self.requested_length;
+                let length = CHUNK_LENGTH.min(run.byte_count - offset);
+                send(PeerMessage::Read {
+                    run: run.id,
+                    offset,
+                    length: length as u32,
+                });
+                self.requested_length += length;
+            }
+            return Ok(None);
+        }
+        let verifier = match &mut self.verifier {
+            Some(verifier) => verifier,
+            None => {
+                let path = run.id.build_path(directory.path());
+                let reader = RunReader::new(file.file().clone(), path, run.id)?;
+                self.verifier.insert(RunVerifier::new(reader))
+            }
+        };
+        if !verifier.verify_slice(SLICE_LENGTH)? {
+            return Ok(None);
+        }
+        self.runs.pop_front();
+        self.requested_length = 0;
+        self.verifier = None;
+        let file = self.file.take().expect("the file was created above");
+        Ok(Some(file.commit(run.id)?))
+    }
+}

@@ -1,0 +1,122 @@
+//! Messages that the Store service receives from workers and from other stores.
+
+use bytes::Bytes;
+use gyre_dataflow::{Epoch, StateDelta};
+use serde::{Deserialize, Serialize};
+
+use super::{CheckpointId, RunId, RunInfo};
+
+/// A message to the Store service about the checkpoints of one worker.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StoreMessage {
+    /// The worker index.
+    pub worker: usize,
+    /// The [`generation`](crate::control::ClusterView::generation) of the checkpoints.
+    pub generation: u64,
+    /// The content.
+    pub body: StoreBody,
+}
+
+/// The content of a [`StoreMessage`].
+#[derive(Debug, Serialize, Deserialize)]
+pub enum StoreBody {
+    /// A message from another node's store.
+    Peer(PeerMessage),
+    /// A request of the worker's instance on this node. It never crosses the network.
+    #[serde(skip)]
+    Local(LocalRequest),
+}
+
+/// A request of a worker instance to the store on its node.
+#[derive(Debug)]
+pub enum LocalRequest {
+    /// Starts a session, which replaces the previous one. The store answers with
+    /// [`StoreEvent::Opened`] once it holds the committed checkpoint. Repetitions are ignored.
+    Open {
+        /// A number that no instance on this node has used before.
+        session: u64,
+    },
+    /// Saves the changes since the session's previous checkpoint.
+    Save {
+        /// The session.
+        session: u64,
+        /// The changes.
+        delta: StateDelta,
+    },
+    /// Reports a run that failed verification during a restore.
+    Discard {
+        /// The run.
+        run: RunId,
+    },
+    /// Ends a session, because the instance has stopped.
+    Close {
+        /// The session.
+        session: u64,
+    },
+}
+
+/// A message of the store to the worker instance on its node.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum StoreEvent {
+    /// The session starts from the checkpoint that `runs` add up to.
+    Opened {
+        /// The session.
+        session: u64,
+        /// The runs of the committed checkpoint, oldest first. Empty if there is no checkpoint.
+        runs: Vec<RunInfo>,
+    },
+    /// The session's oldest unsaved delta is durable on this node.
+    Saved {
+        /// The session.
+        session: u64,
+    },
+    /// A run of the session was corrupt, so its deltas no longer add up to a checkpoint. The
+    /// store holds the committed checkpoint again, and the instance must open a new session.
+    Closed {
+        /// The session.
+        session: u64,
+    },
+}
+
+/// The protocol by which one store copies checkpoints from another.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// Asks for an [`PeerMessage::Offer`] of the checkpoint of `epoch`.
+    Request {
+        /// The checkpoint's epoch.
+        epoch: Epoch,
+    },
+    /// Lists the runs of a checkpoint, oldest first. The receiver reads those that it lacks.
+    Offer {
+        /// The runs.
+        runs: Vec<RunInfo>,
+    },
+    /// Asks for a [`PeerMessage::Chunk`].
+    Read {
+        /// The run.
+        run: RunId,
+        /// The first byte.
+        offset: u64,
+        /// The number of bytes.
+        length: u32,
+    },
+    /// Part of a run's file.
+    Chunk {
+        /// The run.
+        run: RunId,
+        /// The first byte.
+        offset: u64,
+        /// The content.
+        data: Bytes,
+    },
+    /// The sender holds `checkpoint` durably.
+    Acknowledge {
+        /// The checkpoint that was offered.
+        checkpoint: CheckpointId,
+    },
+    /// The sender's copy of `run` failed verification, so the receiver should verify its own.
+    Verify {
+        /// The run.
+        run: RunId,
+    },
+}

@@ -1,0 +1,375 @@
+//! One node's checkpoints of one worker.
+
+use std::io;
+use std::time::Duration;
+
+use gyre_dataflow::Epoch;
+
+use super::catalog::Catalog;
+use super::compaction::Compaction;
+use super::directory::RunDirectory;
+use super::metrics::StoreMetrics;
+use super::replication::Replicator;
+use super::run::RunError;
+use super::scrub::Scrubber;
+use super::session::Session;
+use super::{LocalRequest, PeerMessage, RunId, SLICE_LENGTH, StoreBody, StoreEvent};
+use crate::control::{ClusterView, StoredCheckpoints};
+use crate::execution::WorkerMessage;
+use crate::{Address, Instant, NodeId, Outbox, ServiceContext};
+
+/// The pause in writing after the disk was found to be full.
+const FULL_DISK_BACKOFF: Duration = Duration::from_secs(1);
+
+/// The runs of one worker on this node, and the tasks that read and write them.
+pub struct WorkerStore {
+    node: NodeId,
+    worker: usize,
+    directory: RunDirectory,
+    catalog: Catalog,
+    /// A session that opens once the committed checkpoint is here.
+    pending_session: Option<u64>,
+    session: Option<Session>,
+    replicator: Replicator,
+    compaction: Option<Compaction>,
+    scrubber: Scrubber,
+    /// Nothing is written before this time, because the disk was full.
+    write_time: Instant,
+    /// A compaction must leave this much space, so that it never causes input to be refused.
+    min_free_disk_bytes: u64,
+    metrics: StoreMetrics,
+}
+
+impl WorkerStore {
+    /// Opens or creates the directory of `worker` in `generation`.
+    pub fn open(
+        context: &ServiceContext,
+        generation: u64,
+        worker: usize,
+        metrics: StoreMetrics,
+    ) -> io::Result<Self> {
+        let directory = RunDirectory::new(context, generation, worker);
+        let mut catalog = Catalog::default();
+        directory
+            .recover_runs()?
+            .into_iter()
+            .for_each(|run| catalog.insert(run));
+        Ok(Self {
+            node: context.node_id,
+            worker,
+            directory,
+            catalog,
+            pending_session: None,
+            session: None,
+            replicator: Replicator::new(context.node_id, worker, generation),
+            compaction: None,
+            scrubber: Scrubber::new(context.settings.checkpoint_scrub_interval),
+            write_time: Instant::ZERO,
+            min_free_disk_bytes: context.settings.min_free_disk_bytes,
+            metrics,
+        })
+    }
+
+    /// Returns whether the worker's instance is waiting for its checkpoint.
+    pub fn is_restoring(&self) -> bool {
+        self.pending_session.is_some()
+    }
+
+    /// Returns whether a compaction has started and not finished.
+    pub fn is_compacting(&self) -> bool {
+        self.compaction.is_some()
+    }
+
+    /// Returns the length of all runs.
+    pub fn count_stored_bytes(&self) -> u64 {
+        self.catalog.iterate_runs().map(|run| run.byte_count).sum()
+    }
+
+    /// Returns the checkpoints from the committed one on, or `None` if there are none.
+    pub fn build_report(&self, view: &ClusterView) -> Option<StoredCheckpoints> {
+        let epochs = self
+            .catalog
+            .iterate_checkpoints()
+            .map(|checkpoint| checkpoint.epoch);
+        let mut epochs: Vec<_> = epochs
+            .filter(|&epoch| Some(epoch) >= view.checkpoint_epoch())
+            .collect();
+        epochs.dedup();
+        (!epochs.is_empty()).then(|| StoredCheckpoints {
+            worker: self.worker,
+            generation: view.generation,
+            epochs,
+            byte_count: self.count_stored_bytes(),
+        })
+    }
+
+    /// Abandons a download from `node`.
+    pub fn handle_unreachable_node(&mut self, node: NodeId) {
+        self.replicator.handle_unreachable_node(node);
+    }
+
+    /// Handles a message from the node `from`.
+    pub fn handle_message(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        body: StoreBody,
+        outbox: &mut Outbox,
+    ) -> io::Result<()> {
+        match body {
+            StoreBody::Local(request) => self.handle_request(request),
+            StoreBody::Peer(PeerMessage::Verify { run }) => {
+                self.scrubber.prioritize_run(now, run);
+                Ok(())
+            }
+            StoreBody::Peer(message) => {
+                let (catalog, directory) = (&self.catalog, &self.directory);
+                let result = self
+                    .replicator
+                    .handle_message(now, from, message, catalog, directory, outbox);
+                self.recover_from_error(now, result)
+            }
+        }
+    }
+
+    fn handle_request(&mut self, request: LocalRequest) -> io::Result<()> {
+        let current_id = self
+            .session
+            .as_ref()
+            .map(Session::id)
+            .or(self.pending_session);
+        match request {
+            LocalRequest::Open { session } if current_id != Some(session) => {
+                (self.session, self.pending_session) = (None, Some(session));
+            }
+            LocalRequest::Save { session, delta } if current_id == Some(session) => {
+                self.session
+                    .as_mut()
+                    .expect("Save follows Opened")
+                    .push_delta(delta);
+            }
+            LocalRequest::Close { session } if current_id == Some(session) => {
+                (self.session, self.pending_session) = (None, None);
+            }
+            LocalRequest::Discard { run } => self.discard_run(run)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Saves, transfers and verifies a slice each, and returns when to be polled again.
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        view: &ClusterView,
+        outbox: &mut Outbox,
+    ) -> io::Result<Instant> {
+        if now >= self.write_time {
+            let result = self.write_slices(now, outbox);
+            self.recover_from_error(now, result)?;
+        }
+        let result = self
+            .scrubber
+            .verify_slice(now, &self.catalog, &self.directory);
+        self.recover_from_error(now, result)?;
+
+        let is_saving = self
+            .session
+            .as_ref()
+            .is_some_and(Session::has_unsaved_deltas);
+        let write_deadline = if is_saving {
+            Some(now)
+        } else {
+            self.replicator.get_download_deadline(now)
+        };
+        let deadlines = [
+            write_deadline.map(|deadline| deadline.max(self.write_time)),
+            (now < self.write_time).then_some(self.write_time),
+            self.converge_to_view(now, view, outbox),
+            self.collect_garbage(now, view)?,
+        ];
+        Ok(deadlines
+            .into_iter()
+            .flatten()
+            .fold(self.scrubber.deadline(), Instant::min))
+    }
+
+    /// Merges a slice if a compaction is due, and returns whether it did.
+    pub fn compact_slice(&mut self, now: Instant, committed_epoch: Epoch) -> io::Result<bool> {
+        if now < self.write_time {
+            return Ok(false);
+        }
+        match self.try_compact_slice(committed_epoch) {
+            Ok(has_merged) => Ok(has_merged),
+            Err(error) => self.recover_from_error(now, Err(error)).map(|()| true),
+        }
+    }
+
+    fn try_compact_slice(&mut self, committed_epoch: Epoch) -> Result<bool, RunError> {
+        let mut compaction = match self.compaction.take() {
+            Some(compaction) => compaction,
+            None => {
+                let Some(runs) = self.catalog.choose_compaction(committed_epoch) else {
+                    return Ok(false);
+                };
+                let input_bytes: u64 = runs.iter().map(|run| run.byte_count).sum();
+                if self.directory.get_available_bytes()? < input_bytes + self.min_free_disk_bytes {
+                    return Ok(false);
+                }
+                Compaction::new(&self.directory, &runs)?
+            }
+        };
+        if compaction.merge_slice(SLICE_LENGTH)? {
+            let run = compaction.commit()?;
+            self.metrics.compacted_bytes.add(run.byte_count);
+            self.catalog.insert(run);
+        } else {
+            self.compaction = Some(compaction);
+        }
+        Ok(true)
+    }
+
+    fn write_slices(&mut self, now: Instant, outbox: &mut Outbox) -> Result<(), RunError> {
+        if let Some(session) = &mut self.session
+            && let Some(run) = session.save_slice(&self.directory)?
+        {
+            let session = session.id();
+            self.metrics.saved_checkpoints.add(1);
+            self.metrics.saved_bytes.add(run.byte_count);
+            self.catalog.insert(run);
+            self.send_event(StoreEvent::Saved { session }, outbox);
+        }
+        let is_restoring = self.is_restoring();
+        let (catalog, directory) = (&self.catalog, &self.directory);
+        if let Some(run) =
+            self.replicator
+                .advance_download(now, is_restoring, catalog, directory, outbox)?
+        {
+            self.metrics.downloaded_bytes.add(run.byte_count);
+            self.catalog.insert(run);
+        }
+        Ok(())
+    }
+
+    /// Fetches the committed checkpoint, opens or closes the session, and offers its head.
+    fn converge_to_view(
+        &mut self,
+        now: Instant,
+        view: &ClusterView,
+        outbox: &mut Outbox,
+    ) -> Option<Instant> {
+        let committed = view
+            .checkpoint_epoch()
+            .and_then(|epoch| self.catalog.find_checkpoint(epoch));
+        let mut request_deadline = None;
+        if let (Some(epoch), None) = (view.checkpoint_epoch(), committed) {
+            // An instance that lags behind the committed checkpoint either reaches it or restarts.
+            let is_lagging = self.session.as_ref().is_some_and(|session| {
+                let head = session.head();
+                self.catalog.is_restorable(head) && head.map(|head| head.epoch) < Some(epoch)
+            });
+            if self.is_assigned(view) && !is_lagging {
+                request_deadline = self.replicator.request_checkpoint(now, epoch, view, outbox);
+            }
+        } else if let Some(session) = self.pending_session.take() {
+            let runs = committed
+                .map(|id| self.catalog.find_path(id))
+                .unwrap_or_default();
+            self.session = Some(Session::new(session, committed));
+            self.send_event(StoreEvent::Opened { session, runs }, outbox);
+        } else if let Some(session) = self
+            .session
+            .take_if(|s| !self.catalog.is_restorable(s.head()))
+        {
+            self.send_event(
+                StoreEvent::Closed {
+                    session: session.id(),
+                },
+                outbox,
+            );
+        }
+
+        let is_primary = view.workers[self.worker].primary == self.node;
+        let head = self.session.as_ref().and_then(Session::head);
+        let offer_deadline = head
+            .filter(|&head| is_primary && self.catalog.is_restorable(Some(head)))
+            .and_then(|head| {
+                self.replicator
+                    .offer_checkpoint(now, head, view, &self.catalog, outbox)
+            });
+        request_deadline.into_iter().chain(offer_deadline).min()
+    }
+
+    /// Removes unneeded runs, or returns when to retry if another node is reading.
+    ///
+    /// A checkpoint from the committed epoch on is kept whether or not the view assigns it to this
+    /// node, so a stale view never causes the removal of a copy that the controller counts on.
+    fn collect_garbage(&mut self, now: Instant, view: &ClusterView) -> io::Result<Option<Instant>> {
+        let Some(committed_epoch) = view.checkpoint_epoch() else {
+            return Ok(None);
+        };
+        let pinned = [
+            self.session.as_ref().and_then(Session::head),
+            self.replicator.get_download_parent(),
+            // A holder that has fallen behind then needs only the runs after its last checkpoint.
+            self.catalog
+                .iterate_checkpoints()
+                .next_back()
+                .filter(|_| self.is_assigned(view)),
+        ];
+        let garbage = self
+            .catalog
+            .find_garbage(committed_epoch, pinned.into_iter().flatten());
+        if garbage.is_empty() {
+            return Ok(None);
+        }
+        if let Some(expiry) = self.replicator.get_lease_expiry(now) {
+            return Ok(Some(expiry));
+        }
+        for run in garbage {
+            self.catalog.remove(run);
+            self.directory.remove_run(run)?;
+        }
+        Ok(None)
+    }
+
+    fn is_assigned(&self, view: &ClusterView) -> bool {
+        self.is_restoring()
+            || view.workers[self.worker]
+                .checkpoint_holders
+                .contains(&self.node)
+    }
+
+    /// Handles corruption and a full disk. Any other error stops the node.
+    fn recover_from_error(&mut self, now: Instant, result: Result<(), RunError>) -> io::Result<()> {
+        match result {
+            Ok(()) => Ok(()),
+            Err(RunError::Corrupt { run, source }) => {
+                tracing::warn!("{source}; it will be copied again from another holder");
+                self.discard_run(run)
+            }
+            Err(RunError::Io(error)) if error.kind() == io::ErrorKind::StorageFull => {
+                tracing::warn!("checkpoints of worker {} are delayed: {error}", self.worker);
+                self.compaction = None;
+                self.write_time = now + FULL_DISK_BACKOFF;
+                Ok(())
+            }
+            Err(RunError::Io(error)) => Err(error),
+        }
+    }
+
+    fn discard_run(&mut self, run: RunId) -> io::Result<()> {
+        if self.catalog.remove(run) {
+            self.metrics.corrupt_runs.add(1);
+            self.directory.remove_run(run)?;
+        }
+        Ok(())
+    }
+
+    fn send_event(&self, event: StoreEvent, outbox: &mut Outbox) {
+        outbox.send(
+            Address::worker(self.node, self.worker),
+            WorkerMessage::Store(event),
+        );
+    }
+}

@@ -1,0 +1,96 @@
+//! An instance's subscription to its partition of the input log.
+
+use std::collections::BTreeMap;
+
+use gyre_dataflow::{Epoch, EpochInput, InputBatch};
+
+use crate::input::{InputDelivery, LogMessage};
+use crate::{Address, Outbox, ServiceContext};
+
+/// Takes sealed epochs from the local Log service, as many as can be in flight.
+pub struct InputFeed {
+    log: Address,
+    subscription_id: u64,
+    max_epochs_in_flight: Epoch,
+    /// The last epoch that the Log service may deliver.
+    through_epoch: Epoch,
+    /// When each delivered and unretired epoch was sealed.
+    seal_times: BTreeMap<Epoch, u64>,
+}
+
+impl InputFeed {
+    /// Subscribes to the epochs from `from_epoch` on.
+    pub fn subscribe(
+        context: &ServiceContext,
+        subscription_id: u64,
+        from_epoch: Epoch,
+        outbox: &mut Outbox,
+    ) -> Self {
+        let log = Address::log(context.node_id);
+        let max_epochs_in_flight = context.settings.max_epochs_in_flight as Epoch;
+        let through_epoch = from_epoch + max_epochs_in_flight;
+        outbox.send(
+            log,
+            LogMessage::Subscribe {
+                subscription_id,
+                from_epoch,
+                through_epoch,
+            },
+        );
+        Self {
+            log,
+            subscription_id,
+            max_epochs_in_flight,
+            through_epoch,
+            seal_times: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the input in `delivery`, unless it belongs to an earlier subscription.
+    pub fn accept_delivery(&mut self, delivery: InputDelivery) -> Option<EpochInput> {
+        let InputDelivery {
+            subscription_id,
+            epoch,
+            sealed_at,
+            checkpoint,
+            batches,
+        } = delivery;
+        if subscription_id != self.subscription_id {
+            return None;
+        }
+        self.seal_times.insert(epoch, sealed_at);
+        let batches = (batches.into_iter())
+            .map(|batch| InputBatch::new(batch.offset, batch.event_count, batch.payload))
+            .collect();
+        Some(EpochInput {
+            epoch,
+            batches,
+            checkpoint,
+        })
+    }
+
+    /// Returns when `epoch`, which is in flight, was sealed.
+    pub fn get_seal_time(&self, epoch: Epoch) -> u64 {
+        self.seal_times[&epoch]
+    }
+
+    /// Forgets `epoch`.
+    pub fn retire_epoch(&mut self, epoch: Epoch) {
+        self.seal_times.remove(&epoch);
+    }
+
+    /// Allows the epochs that can be in flight together with `oldest_epoch`.
+    ///
+    /// Credit is granted for twice as many at a time, so that few epochs wake the Log service.
+    pub fn grant_credit(&mut self, oldest_epoch: Epoch, outbox: &mut Outbox) {
+        if self.through_epoch < oldest_epoch + self.max_epochs_in_flight {
+            self.through_epoch = oldest_epoch + 2 * self.max_epochs_in_flight;
+            outbox.send(
+                self.log,
+                LogMessage::Credit {
+                    through_epoch: self.through_epoch,
+                },
+            );
+        }
+    }
+}

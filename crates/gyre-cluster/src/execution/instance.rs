@@ -1,0 +1,341 @@
+//! A restored worker, connected to its input, its neighbors and its store.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gyre_dataflow::{Batch, Epoch, Waiting, Worker, WorkerEvent, WorkerStatistics};
+
+use super::activity::Activity;
+use super::batch_log::BatchLog;
+use super::feed::InputFeed;
+use super::metrics::WorkerMetrics;
+use super::publisher::{InstanceId, Publisher};
+use super::spill::SpillFiles;
+use super::subscriber::Subscriber;
+use super::{ExchangeMessage, Position, WorkerMessage, WorkerReply};
+use crate::checkpoint::StoreClient;
+use crate::control::{ClusterView, ControlMessage, Summary, WaitCause, WorkerReport, WorkerWait};
+use crate::input::InputDelivery;
+use crate::{Address, Fatal, Instant, NodeId, Outbox, ServiceContext};
+
+/// The time after which a poll stops running operators, so that its batches and replies leave.
+const MAX_RUN_TIME: Duration = Duration::from_millis(10);
+
+/// The same limit in steps, for a simulated clock that stands still during a poll.
+const MAX_STEP_COUNT: usize = 4096;
+
+/// The wait for a neighbor after which the subscription is repeated, in case it was lost.
+const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// The unsaved checkpoints at which the instance stops taking input, which bounds their memory.
+const MAX_UNSAVED_CHECKPOINTS: usize = 2;
+
+/// One instance of a worker, from its restore until it is stopped or restored again.
+pub struct Instance {
+    context: ServiceContext,
+    index: usize,
+    neighbors: Vec<usize>,
+    store: StoreClient,
+    worker: Worker,
+    feed: InputFeed,
+    publisher: Publisher,
+    subscriber: Subscriber,
+    /// The last round in which each epoch in flight has sent a batch.
+    rounds: BTreeMap<Epoch, u32>,
+    /// The position of the oldest epoch in flight, and when it was reached.
+    position: (Position, Instant),
+    unsaved_checkpoint_count: usize,
+    restored_byte_count: u64,
+    activity: Activity,
+    /// The statistics that `metrics` already include.
+    reported_statistics: WorkerStatistics,
+    metrics: WorkerMetrics,
+}
+
+impl Instance {
+    /// Subscribes `worker`, which was restored in the session of `store`, to its input, and tells
+    /// its neighbors that it has started. [`Self::adopt_view`] must follow.
+    pub fn start(
+        context: &ServiceContext,
+        store: StoreClient,
+        worker: Worker,
+        neighbors: Vec<usize>,
+        restored_byte_count: u64,
+        view: &ClusterView,
+        outbox: &mut Outbox,
+    ) -> Result<Self, Fatal> {
+        let index = store.worker();
+        for &neighbor in &neighbors {
+            for node in view.workers[neighbor]
+                .instances()
+                .filter(|&node| view.is_live(node))
+            {
+                let message = WorkerMessage::Exchange(ExchangeMessage::Started);
+                outbox.send(Address::worker(node, neighbor), message);
+            }
+        }
+        let first_epoch = worker.oldest_unretired_epoch();
+        let spill_files = SpillFiles::open(context.file_system.clone(), index)?;
+        let log = BatchLog::new(spill_files, context.settings.max_resident_batch_bytes);
+        Ok(Self {
+            context: context.clone(),
+            index,
+            neighbors,
+            store,
+            worker,
+            feed: InputFeed::subscribe(context, store.session(), first_epoch, outbox),
+            publisher: Publisher::new(context.node_id, log),
+            subscriber: Subscriber::new(store.session()),
+            rounds: BTreeMap::new(),
+            position: (Position::start_of(first_epoch), context.clock.now()),
+            unsaved_checkpoint_count: 0,
+            restored_byte_count,
+            activity: Activity::default(),
+            reported_statistics: WorkerStatistics::default(),
+            metrics: WorkerMetrics::new(&context.metrics, index),
+        })
+    }
+
+    /// Returns the last epoch that the instance has retired or restored.
+    pub fn get_retired_epoch(&self) -> Option<Epoch> {
+        self.worker.oldest_unretired_epoch().checked_sub(1)
+    }
+
+    /// Answers `request` as of a retired `epoch`, or provisionally.
+    pub fn answer_query(&mut self, epoch: Option<Epoch>, request: &[u8]) -> WorkerReply {
+        self.worker.answer_query(epoch, request)
+    }
+
+    /// Releases the batches that `view`'s checkpoint covers, and follows its placement.
+    ///
+    /// A primary subscribes to its neighbors' copies too and uses whichever batch arrives first,
+    /// so a copy masks a slow or failed primary before any view says so.
+    pub fn adopt_view(&mut self, view: &ClusterView) -> Result<(), Fatal> {
+        if let Some(epoch) = view.checkpoint_epoch() {
+            self.publisher.release_through(epoch)?;
+        }
+        let is_primary = view.workers[self.index].primary == self.context.node_id;
+        let list_instances = |&neighbor: &usize| {
+            let nodes = view.workers[neighbor]
+                .instances()
+                .take(if is_primary { 2 } else { 1 });
+            nodes.map(move |node| (neighbor, node))
+        };
+        self.subscriber
+            .set_sources(self.neighbors.iter().flat_map(list_instances));
+        self.publisher
+            .retain_subscribers(|(worker, node)| view.workers[worker].is_hosted_on(node));
+        Ok(())
+    }
+
+    /// Passes a sealed epoch to the dataflow.
+    pub fn handle_input(&mut self, delivery: InputDelivery) {
+        if let Some(input) = self.feed.accept_delivery(delivery) {
+            self.worker.push_input(input);
+        }
+    }
+
+    /// Records that the oldest unsaved checkpoint is durable on this node.
+    pub fn handle_saved_checkpoint(&mut self) {
+        self.unsaved_checkpoint_count -= 1;
+    }
+
+    /// Handles a message from the instance `from`.
+    ///
+    /// # Errors
+    ///
+    /// Fails if a batch is malformed or differs from another instance's batch.
+    pub fn handle_exchange(
+        &mut self,
+        from: InstanceId,
+        message: ExchangeMessage,
+    ) -> Result<(), Fatal> {
+        match message {
+            ExchangeMessage::Subscribe { session, position } => {
+                self.publisher.subscribe(from, session, position);
+            }
+            ExchangeMessage::Started => {
+                self.subscriber.renew_subscriptions(|source| source == from)
+            }
+            ExchangeMessage::Batches {
+                fragments,
+                needs_credit,
+            } => {
+                if needs_credit {
+                    self.subscriber.handle_credit_request(from);
+                }
+                for fragment in fragments {
+                    let (position, hop) = (fragment.position, usize::from(fragment.hop));
+                    let Some(payload) = self.subscriber.assemble_batch(from, fragment) else {
+                        continue;
+                    };
+                    self.publisher.acknowledge_round(from, position);
+                    let Position { epoch, round } = position;
+                    let (sender, receiver) = (from.0, self.index);
+                    let batch = Batch {
+                        sender,
+                        receiver,
+                        epoch,
+                        round,
+                        hop,
+                        payload,
+                    };
+                    self.worker.handle_batch(batch).map_err(Fatal::new)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Subscribes again to the instances on `node`, which forget subscribers when disconnected.
+    pub fn handle_connection(&mut self, node: NodeId) {
+        self.subscriber
+            .renew_subscriptions(|(_, source)| source == node);
+    }
+
+    /// Forgets the subscribers for which `has_lost_messages` returns `true`.
+    pub fn handle_message_loss(&mut self, has_lost_messages: impl Fn(InstanceId) -> bool) {
+        self.publisher
+            .retain_subscribers(|subscriber| !has_lost_messages(subscriber));
+    }
+
+    /// Runs the dataflow for a bounded time and sends what is due. Returns whether work remains.
+    pub fn run(&mut self, view: &ClusterView, outbox: &mut Outbox) -> Result<bool, Fatal> {
+        let start_time = self.context.clock.now();
+        let mut end_time = start_time;
+        let mut has_work = true;
+        for _ in 0..MAX_STEP_COUNT {
+            has_work = self.worker.step().map_err(Fatal::new)?;
+            if !has_work {
+                break;
+            }
+            end_time = self.context.clock.now();
+            if end_time - start_time >= MAX_RUN_TIME {
+                break;
+            }
+        }
+        while let Some(event) = self.worker.poll_event() {
+            self.handle_event(event, outbox);
+        }
+        self.metrics
+            .busy_microseconds
+            .add((end_time - start_time).as_micros() as u64);
+        self.activity
+            .record_run(start_time, end_time, self.list_missing_neighbors(), view);
+
+        let epoch = self.worker.oldest_unretired_epoch();
+        let position = Position {
+            epoch,
+            round: self.rounds.get(&epoch).copied().unwrap_or(0),
+        };
+        if position != self.position.0 {
+            self.position = (position, end_time);
+        }
+        if self.unsaved_checkpoint_count < MAX_UNSAVED_CHECKPOINTS {
+            self.feed.grant_credit(epoch, outbox);
+        }
+        self.subscriber.send_subscriptions(position, outbox);
+        let tick_epoch = self.context.settings.shared_tick.then_some(epoch);
+        self.metrics
+            .sent_bytes
+            .add(self.publisher.send_batches(tick_epoch, outbox)?);
+        Ok(has_work)
+    }
+
+    /// Repeats the subscriptions to the neighbors that the oldest epoch has long been waiting for.
+    pub fn renew_stalled_subscriptions(&mut self, now: Instant) {
+        if now - self.position.1 >= SUBSCRIPTION_TIMEOUT {
+            let missing_neighbors = self.list_missing_neighbors();
+            self.subscriber
+                .renew_subscriptions(|(worker, _)| missing_neighbors.contains(&worker));
+        }
+    }
+
+    /// Describes the instance to the controller, and updates its metrics.
+    pub fn build_report(&mut self, now: Instant, generation: u64) -> WorkerReport {
+        let statistics = self.worker.statistics();
+        self.metrics
+            .add_statistics(statistics, self.reported_statistics);
+        self.reported_statistics = statistics;
+        self.metrics
+            .resident_batch_bytes
+            .set(self.publisher.log().resident_byte_count());
+        self.metrics
+            .spilled_batch_bytes
+            .set(self.publisher.log().count_spilled_bytes());
+        WorkerReport {
+            worker: self.index,
+            generation,
+            is_restoring: false,
+            retired_epoch: self.get_retired_epoch(),
+            restored_byte_count: self.restored_byte_count,
+            busy_time: self.activity.busy_time(),
+            record_count: statistics.data_bytes,
+            neighbor_waits: self.activity.list_neighbor_waits(),
+            wait: Some(self.describe_wait(now)),
+        }
+    }
+
+    fn describe_wait(&self, now: Instant) -> WorkerWait {
+        let (position, since) = self.position;
+        let progress = self.worker.progress().into_iter().next();
+        let cause = match progress.as_ref().map(|progress| &progress.waiting) {
+            None => WaitCause::Input,
+            Some(Waiting::Batches { senders, .. }) => WaitCause::Neighbors(senders.clone()),
+            Some(Waiting::Nothing | Waiting::EarlierEpoch(_)) => WaitCause::Computation,
+        };
+        let element = progress.and_then(|progress| progress.frontier.into_iter().next());
+        WorkerWait {
+            epoch: position.epoch,
+            iteration: element
+                .as_ref()
+                .and_then(|e| e.iteration.counters().last().copied()),
+            operator: element.map(|element| element.operator),
+            cause,
+            duration: now - since,
+        }
+    }
+
+    fn list_missing_neighbors(&self) -> Vec<usize> {
+        match self.worker.oldest_epoch_waiting() {
+            Waiting::Batches { senders, .. } => senders,
+            Waiting::Nothing | Waiting::EarlierEpoch(_) => Vec::new(),
+        }
+    }
+
+    fn handle_event(&mut self, event: WorkerEvent, outbox: &mut Outbox) {
+        match event {
+            WorkerEvent::Send(Batch {
+                receiver,
+                epoch,
+                round,
+                hop,
+                payload,
+                ..
+            }) => {
+                self.rounds.insert(epoch, round);
+                self.publisher
+                    .publish(receiver, Position { epoch, round }, hop as u8, payload);
+            }
+            WorkerEvent::Output { epoch, payload } => {
+                let sealed_at = self.feed.get_seal_time(epoch);
+                let summary = Summary {
+                    epoch,
+                    sealed_at,
+                    payload: payload.into(),
+                };
+                let control = Address::control(self.context.node_id);
+                outbox.send(control, ControlMessage::OfferSummary(summary));
+            }
+            WorkerEvent::Retired(epoch) => {
+                self.rounds.remove(&epoch);
+                self.feed.retire_epoch(epoch);
+                self.metrics.retired_epochs.add(1);
+            }
+            WorkerEvent::Checkpoint(delta) => {
+                self.unsaved_checkpoint_count += 1;
+                self.store.save_delta(delta, outbox);
+            }
+        }
+    }
+}

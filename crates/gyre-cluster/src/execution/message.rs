@@ -1,0 +1,90 @@
+//! Messages that a Worker service receives, and its replies to clients.
+
+use bytes::Bytes;
+use gyre_dataflow::{Epoch, QueryError};
+use serde::{Deserialize, Serialize};
+
+use crate::RequestId;
+use crate::checkpoint::StoreEvent;
+use crate::input::InputDelivery;
+
+/// A message to a Worker service.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum WorkerMessage {
+    /// A client request, answered with one [`WorkerReply`].
+    Query {
+        /// Identifies the reply.
+        request_id: RequestId,
+        /// The epoch to read, or `None` for provisional values. The reply waits until the worker
+        /// has retired the epoch.
+        epoch: Option<Epoch>,
+        /// The request, in the job's encoding.
+        request: Vec<u8>,
+    },
+    /// Sealed epochs of the worker's log partition.
+    Input(InputDelivery),
+    /// A message from an instance of a grid neighbor.
+    Exchange(ExchangeMessage),
+    /// A message from the local checkpoint store.
+    Store(StoreEvent),
+}
+
+/// The job's answer to a [`WorkerMessage::Query`].
+pub type WorkerReply = Result<Vec<u8>, QueryError>;
+
+/// A round of an epoch. A worker sends each grid neighbor one batch per position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// The round within `epoch`.
+    pub round: u32,
+}
+
+impl Position {
+    /// Returns the first round of `epoch`.
+    pub const fn start_of(epoch: Epoch) -> Self {
+        Self { epoch, round: 0 }
+    }
+}
+
+/// A sealed batch, or part of a large one. Its message's addresses name the sender and receiver.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fragment {
+    /// The batch's epoch and round.
+    pub position: Position,
+    /// The grid dimension along which the batch travels.
+    pub hop: u8,
+    /// The number of payload bytes before `data`.
+    pub offset: u64,
+    /// Whether `data` ends the payload.
+    pub is_last: bool,
+    /// Part of the payload.
+    pub data: Bytes,
+}
+
+/// The protocol by which one worker instance receives the batches of another.
+///
+/// Batches are deterministic, so any batch from any instance is valid at any time, and the
+/// protocol only has to ensure delivery. Messages are lost only with a notice to their sender,
+/// upon which a publisher forgets the subscription. A subscriber that waits for too long repeats
+/// its `Subscribe`, which then starts the subscription again from its current position.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ExchangeMessage {
+    /// Asks for every batch from `position` on. If the subscription exists, it grants credit.
+    Subscribe {
+        /// Distinguishes the subscriber from earlier instances at its address.
+        session: u64,
+        /// The round that the subscriber's oldest epoch in flight has reached.
+        position: Position,
+    },
+    /// Delivers batches.
+    Batches {
+        /// The batches. The fragments of one batch are consecutive.
+        fragments: Vec<Fragment>,
+        /// Asks for another `Subscribe` once the subscriber's position has advanced.
+        needs_credit: bool,
+    },
+    /// The sender has just been restored, and accepts subscriptions.
+    Started,
+}

@@ -1,0 +1,223 @@
+//! Sends retained batches to subscribers, within their credit.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::RangeBounds;
+
+use bytes::Bytes;
+use gyre_dataflow::Epoch;
+
+use super::batch_log::BatchLog;
+use super::{ExchangeMessage, Fragment, Position, WorkerMessage};
+use crate::{Address, NodeId, Outbox};
+
+/// The bytes that a subscriber may have to hold for batches that it cannot process yet.
+const WINDOW_BYTES: u64 = 4 << 20;
+
+/// The bytes that a batch counts as in addition to its payload.
+const BATCH_OVERHEAD: usize = 64;
+
+/// The length of a message to another node. More than that travels in the bulk lane, where it
+/// cannot delay heartbeats and log replication.
+const MESSAGE_LENGTH: usize = 256 << 10;
+
+/// An instance of a worker: the worker's index and the instance's node.
+pub type InstanceId = (usize, NodeId);
+
+struct Subscription {
+    session: u64,
+    /// The subscriber needs no batch before this position.
+    position: Position,
+    unsent: BTreeSet<Position>,
+    /// The size of each batch that was sent and is not known to be consumed.
+    outstanding: BTreeMap<Position, u64>,
+    outstanding_byte_count: u64,
+    has_requested_credit: bool,
+}
+
+impl Subscription {
+    fn acknowledge_range(&mut self, range: impl RangeBounds<Position>) {
+        let consumed = self.outstanding.extract_if(range, |_, _| true);
+        self.outstanding_byte_count -= consumed.map(|(_, size)| size).sum::<u64>();
+    }
+
+    fn advance_position(&mut self, position: Position) {
+        self.position = self.position.max(position);
+        self.unsent = self.unsent.split_off(&self.position);
+        self.acknowledge_range(..self.position);
+    }
+
+    /// The next two rounds of the subscriber's oldest epoch always have credit. That epoch waits
+    /// for no other, so a window that is full of later epochs cannot cause a deadlock.
+    fn has_credit(&self, position: Position) -> bool {
+        let reserved = Position {
+            round: self.position.round.saturating_add(1),
+            ..self.position
+        };
+        position <= reserved || self.outstanding_byte_count < WINDOW_BYTES
+    }
+}
+
+/// The sending side of an instance's exchange with its grid neighbors.
+pub struct Publisher {
+    node: NodeId,
+    log: BatchLog,
+    subscriptions: BTreeMap<InstanceId, Subscription>,
+}
+
+impl Publisher {
+    /// Creates the publisher of an instance on `node`.
+    pub fn new(node: NodeId, log: BatchLog) -> Self {
+        Self {
+            node,
+            log,
+            subscriptions: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the retained batches.
+    pub fn log(&self) -> &BatchLog {
+        &self.log
+    }
+
+    /// Retains a batch and queues it for the subscribed instances of `receiver`.
+    pub fn publish(&mut self, receiver: usize, position: Position, hop: u8, payload: Bytes) {
+        self.log.insert(receiver, position, hop, payload);
+        let instances = (receiver, NodeId(0))..=(receiver, NodeId(u32::MAX));
+        for (_, subscription) in self.subscriptions.range_mut(instances) {
+            if position >= subscription.position {
+                subscription.unsent.insert(position);
+            }
+        }
+    }
+
+    /// Starts a subscription from `position`, or grants credit to an existing one.
+    ///
+    /// Released batches are skipped. A subscriber that needs them is behind the committed
+    /// checkpoint, and restores it as soon as its view says so.
+    pub fn subscribe(&mut self, subscriber: InstanceId, session: u64, position: Position) {
+        if let Some(subscription) = self.subscriptions.get_mut(&subscriber)
+            && subscription.session == session
+        {
+            subscription.advance_position(position);
+            subscription.has_requested_credit = false;
+            return;
+        }
+        let subscription = Subscription {
+            session,
+            position,
+            unsent: self.log.list_positions(subscriber.0, position).collect(),
+            outstanding: BTreeMap::new(),
+            outstanding_byte_count: 0,
+            has_requested_credit: false,
+        };
+        self.subscriptions.insert(subscriber, subscription);
+    }
+
+    /// Records that `subscriber` has sent a batch at `position`, so it has consumed that epoch's
+    /// earlier rounds. Instances that keep pace therefore need no messages for credit.
+    pub fn acknowledge_round(&mut self, subscriber: InstanceId, position: Position) {
+        if let Some(subscription) = self.subscriptions.get_mut(&subscriber) {
+            subscription.acknowledge_range(Position::start_of(position.epoch)..position);
+        }
+    }
+
+    /// Forgets the subscribers for which `is_valid` returns `false`.
+    pub fn retain_subscribers(&mut self, is_valid: impl Fn(InstanceId) -> bool) {
+        self.subscriptions
+            .retain(|&subscriber, _| is_valid(subscriber));
+    }
+
+    /// Discards the batches up to and including `epoch`, which is a committed checkpoint.
+    pub fn release_through(&mut self, epoch: Epoch) -> io::Result<()> {
+        for subscription in self.subscriptions.values_mut() {
+            subscription.advance_position(Position::start_of(epoch + 1));
+        }
+        self.log.release_through(epoch)
+    }
+
+    /// Sends queued batches, oldest first, and returns the payload bytes that left the node.
+    ///
+    /// With `tick_epoch`, the batches for another node wait until one of them belongs to that
+    /// epoch or an earlier one. The caller passes its oldest epoch in flight, so all epochs in
+    /// flight share one write per neighbor and hop. The oldest epoch in the cluster never waits.
+    pub fn send_batches(
+        &mut self,
+        tick_epoch: Option<Epoch>,
+        outbox: &mut Outbox,
+    ) -> io::Result<u64> {
+        let mut remote_byte_count = 0;
+        for (&(worker, node), subscription) in &mut self.subscriptions {
+            let Some(first) = subscription.unsent.first() else {
+                continue;
+            };
+            let is_remote = node != self.node;
+            if is_remote && tick_epoch.is_some_and(|epoch| first.epoch > epoch) {
+                continue;
+            }
+            let mut fragments = Vec::new();
+            while let Some(&position) = subscription.unsent.first()
+                && subscription.has_credit(position)
+            {
+                subscription.unsent.pop_first();
+                let (hop, data) = self.log.read_batch(worker, position)?;
+                let size = (data.len() + BATCH_OVERHEAD) as u64;
+                subscription.outstanding.insert(position, size);
+                subscription.outstanding_byte_count += size;
+                remote_byte_count += if is_remote { data.len() as u64 } else { 0 };
+                fragments.push(Fragment {
+                    position,
+                    hop,
+                    offset: 0,
+                    is_last: true,
+                    data,
+                });
+            }
+            let needs_credit = !subscription.has_requested_credit
+                && subscription.outstanding_byte_count >= WINDOW_BYTES / 2;
+            subscription.has_requested_credit |= needs_credit;
+
+            let to = Address::worker(node, worker);
+            let create_message = |fragments| {
+                WorkerMessage::Exchange(ExchangeMessage::Batches {
+                    fragments,
+                    needs_credit,
+                })
+            };
+            let length: usize = fragments.iter().map(|fragment| fragment.data.len()).sum();
+            if is_remote && length > MESSAGE_LENGTH {
+                for fragments in split_into_messages(fragments) {
+                    outbox.send_bulk(to, create_message(fragments));
+                }
+            } else if needs_credit || !fragments.is_empty() {
+                outbox.send(to, create_message(fragments));
+            }
+        }
+        self.log.spill_excess()?;
+        Ok(remote_byte_count)
+    }
+}
+
+/// Groups whole `batches` into messages of [`MESSAGE_LENGTH`] payload bytes, splitting as needed.
+fn split_into_messages(batches: Vec<Fragment>) -> Vec<Vec<Fragment>> {
+    let mut messages = Vec::new();
+    let mut message = Vec::new();
+    let mut free_length = MESSAGE_LENGTH;
+    for mut rest in batches {
+        while rest.data.len() > free_length {
+            let data = rest.data.split_to(free_length);
+            message.push(Fragment {
+                is_last: false,
+                data,
+                ..rest
+            });
+            messages.push(std::mem::take(&mut message));
+            rest.offset += free_length as u64;
+            free_length = MESSAGE_LENGTH;
+        }
+        free_length -= rest.data.len();
+        message.push(rest);
+    }
+    messages.push(message);
+    messages
+}

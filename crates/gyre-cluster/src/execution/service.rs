@@ -1,0 +1,288 @@
+//! The Worker service, which restores an instance and replaces it when it cannot continue.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gyre_dataflow::{Epoch, Grid, Job, QueryError, Worker, WorkerConfig};
+
+use super::instance::Instance;
+use super::metrics::WorkerMetrics;
+use super::queries::{Query, QueryQueue};
+use super::{WorkerMessage, WorkerReply};
+use crate::checkpoint::{RunInfo, StoreClient, StoreEvent};
+use crate::control::{ClusterView, ControlMessage, WorkerReport};
+use crate::input::LogMessage;
+use crate::{Address, Fatal, Instant, Message, Notice, Outbox, Service, ServiceContext, ServiceId};
+
+/// The time between reports to the Control service, and between retries.
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Hosts this node's instance of one logical worker.
+pub struct WorkerService {
+    context: ServiceContext,
+    index: usize,
+    job: Arc<dyn Job>,
+    /// The runtime delivers a view before anything else.
+    view: Arc<ClusterView>,
+    store: StoreClient,
+    /// `None` while the service waits for its checkpoint.
+    instance: Option<Box<Instance>>,
+    queries: QueryQueue,
+    report_time: Instant,
+}
+
+impl WorkerService {
+    /// Creates the service for the worker `index` of `job`.
+    pub fn new(context: ServiceContext, index: usize, job: Arc<dyn Job>) -> Result<Self, Fatal> {
+        Ok(Self {
+            store: StoreClient::new(context.node_id, index, 0, context.random_seed),
+            context,
+            index,
+            job,
+            view: Arc::default(),
+            instance: None,
+            queries: QueryQueue::default(),
+            report_time: Instant::ZERO,
+        })
+    }
+
+    /// Discards the instance. The next poll asks the store for the committed checkpoint.
+    fn discard_instance(&mut self, outbox: &mut Outbox) {
+        if self.instance.take().is_some() {
+            outbox.send(Address::log(self.context.node_id), LogMessage::Unsubscribe);
+        }
+        let session = self.store.session().wrapping_add(1);
+        self.store = StoreClient::new(
+            self.context.node_id,
+            self.index,
+            self.view.generation,
+            session,
+        );
+        self.report_time = Instant::ZERO;
+    }
+
+    fn adopt_view(&mut self, view: Arc<ClusterView>, outbox: &mut Outbox) -> Result<(), Fatal> {
+        let previous = std::mem::replace(&mut self.view, view);
+        if previous.generation != self.view.generation {
+            self.discard_instance(outbox);
+        }
+        match &mut self.instance {
+            // The neighbors have released the batches that the instance still needs.
+            Some(instance) if instance.get_retired_epoch() < self.view.checkpoint_epoch() => {
+                self.discard_instance(outbox);
+            }
+            Some(instance) => instance.adopt_view(&self.view)?,
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn handle_store_event(&mut self, event: StoreEvent, outbox: &mut Outbox) -> Result<(), Fatal> {
+        let current = self.store.session();
+        match (event, &mut self.instance) {
+            (StoreEvent::Opened { session, runs }, None) if session == current => {
+                self.instance = self.restore_instance(&runs, outbox)?;
+                match self.instance {
+                    Some(_) => self.report_time = Instant::ZERO,
+                    None => self.discard_instance(outbox),
+                }
+            }
+            (StoreEvent::Saved { session }, Some(instance)) if session == current => {
+                instance.handle_saved_checkpoint();
+            }
+            (StoreEvent::Closed { session }, _) if session == current => {
+                self.discard_instance(outbox)
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Returns an instance restored from `runs`, or `None` if they are outdated or corrupt.
+    fn restore_instance(
+        &self,
+        runs: &[RunInfo],
+        outbox: &mut Outbox,
+    ) -> Result<Option<Box<Instance>>, Fatal> {
+        let Self {
+            context,
+            index,
+            store,
+            view,
+            ..
+        } = self;
+        let epoch = runs.last().map(|run| run.id.checkpoint.epoch);
+        if epoch < view.checkpoint_epoch() {
+            return Ok(None);
+        }
+        let start_time = context.clock.now();
+        let grid = Grid::for_worker_count(context.cluster.worker_count);
+        let neighbors = grid.neighbors(*index);
+        let config = WorkerConfig {
+            index: *index,
+            grid,
+            seed: context.cluster.seed,
+            max_epochs_in_flight: context.settings.max_epochs_in_flight,
+        };
+        let mut worker = Worker::new(config, &*self.job);
+        if !store.restore_worker(context, runs, &mut worker, outbox)? {
+            return Ok(None);
+        }
+        let byte_count = runs.iter().map(|run| run.byte_count).sum();
+        let metrics = WorkerMetrics::new(&context.metrics, *index);
+        if let Some(epoch) = epoch {
+            let duration = context.clock.now() - start_time;
+            tracing::info!(
+                "restored worker {index} to epoch {epoch}: {byte_count} bytes in {duration:?}"
+            );
+            metrics.restores.add(1);
+            metrics.restored_bytes.add(byte_count);
+            metrics
+                .restore_microseconds
+                .add(duration.as_micros() as u64);
+        }
+        let mut instance =
+            Instance::start(context, *store, worker, neighbors, byte_count, view, outbox)?;
+        instance.adopt_view(view)?;
+        Ok(Some(Box::new(instance)))
+    }
+
+    /// Answers `request` now, or returns `None` if the query has to wait for its `epoch`.
+    fn answer_query(&mut self, epoch: Option<Epoch>, request: &[u8]) -> Option<WorkerReply> {
+        match &mut self.instance {
+            Some(instance) if epoch <= instance.get_retired_epoch() => {
+                Some(instance.answer_query(epoch, request))
+            }
+            None if epoch.is_none() => Some(Err(QueryError::Unavailable(format!(
+                "worker {} is being restored",
+                self.index
+            )))),
+            _ => None,
+        }
+    }
+
+    fn send_report(&mut self, now: Instant, outbox: &mut Outbox) {
+        let generation = self.view.generation;
+        let report = match &mut self.instance {
+            Some(instance) => instance.build_report(now, generation),
+            None => WorkerReport {
+                worker: self.index,
+                generation,
+                is_restoring: true,
+                ..WorkerReport::default()
+            },
+        };
+        outbox.send(
+            Address::control(self.context.node_id),
+            ControlMessage::WorkerReport(report),
+        );
+    }
+}
+
+impl Service for WorkerService {
+    fn handle_message(
+        &mut self,
+        now: Instant,
+        from: Address,
+        message: Message,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fatal> {
+        let Message::Worker(message) = message else {
+            return Ok(());
+        };
+        match (message, &mut self.instance, from.service) {
+            (WorkerMessage::Exchange(message), Some(instance), ServiceId::Worker(neighbor)) => {
+                instance.handle_exchange((neighbor, from.node), message)?;
+            }
+            (WorkerMessage::Input(delivery), Some(instance), _) => instance.handle_input(delivery),
+            (WorkerMessage::Store(event), ..) => self.handle_store_event(event, outbox)?,
+            (
+                WorkerMessage::Query {
+                    request_id,
+                    epoch,
+                    request,
+                },
+                ..,
+            ) => {
+                if let Some(reply) = self.answer_query(epoch, &request) {
+                    outbox.reply(from, request_id, reply);
+                } else if let Some(epoch) = epoch {
+                    self.queries.push(
+                        now,
+                        Query {
+                            from,
+                            request_id,
+                            epoch,
+                            request,
+                        },
+                        outbox,
+                    );
+                }
+            }
+            (WorkerMessage::Exchange(_) | WorkerMessage::Input(_), ..) => {}
+        }
+        Ok(())
+    }
+
+    fn handle_notice(
+        &mut self,
+        _: Instant,
+        notice: Notice,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fatal> {
+        match (notice, &mut self.instance) {
+            (Notice::View(view), _) => self.adopt_view(view, outbox)?,
+            (Notice::PeerConnected(node), Some(instance)) => instance.handle_connection(node),
+            (Notice::PeerDisconnected(node), Some(instance)) => {
+                instance.handle_message_loss(|(_, subscriber_node)| subscriber_node == node);
+            }
+            (Notice::Undeliverable(address), Some(instance)) => {
+                instance
+                    .handle_message_loss(|(worker, node)| Address::worker(node, worker) == address);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn poll(&mut self, now: Instant, outbox: &mut Outbox) -> Result<Option<Instant>, Fatal> {
+        let is_report_due = now >= self.report_time;
+        let mut has_work = false;
+        if let Some(instance) = &mut self.instance {
+            if is_report_due {
+                instance.renew_stalled_subscriptions(now);
+            }
+            let previous_epoch = instance.get_retired_epoch();
+            has_work = instance.run(&self.view, outbox)?;
+            if let Some(epoch) = instance.get_retired_epoch()
+                && (is_report_due || Some(epoch) > previous_epoch)
+            {
+                let answer = |epoch, request: &[u8]| instance.answer_query(Some(epoch), request);
+                self.queries.answer_queries(epoch, answer, outbox);
+            }
+        } else if is_report_due {
+            self.store.open_session(outbox);
+        }
+        if is_report_due {
+            self.send_report(now, outbox);
+            self.report_time = now + REPORT_INTERVAL;
+        }
+        let deadlines = [
+            has_work.then_some(now),
+            self.queries.expire_queries(now, outbox),
+        ];
+        Ok(Some(
+            deadlines
+                .into_iter()
+                .flatten()
+                .fold(self.report_time, Instant::min),
+        ))
+    }
+
+    fn stop(&mut self, _: Instant, outbox: &mut Outbox) -> Result<(), Fatal> {
+        self.store.close_session(outbox);
+        self.discard_instance(outbox);
+        self.queries.refuse_all(outbox);
+        Ok(())
+    }
+}

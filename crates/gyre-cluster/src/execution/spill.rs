@@ -1,0 +1,144 @@
+//! Temporary files for retained batches that do not fit in memory.
+//!
+//! The files are never synced, because a restarted instance regenerates its batches.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use gyre_dataflow::Epoch;
+use gyre_storage::frame::{append_frame, split_frame};
+use gyre_storage::{File, FileSystem, corruption_error};
+
+/// The length at which a segment is closed. Space is reclaimed a segment at a time.
+const SEGMENT_LENGTH: u64 = 32 << 20;
+
+/// The bytes that are collected for one write call.
+const WRITE_LENGTH: usize = 1 << 20;
+
+/// The checksummed frame that holds one spilled payload.
+#[derive(Clone, Copy, Debug)]
+pub struct SpillLocation {
+    segment: u32,
+    length: u32,
+    offset: u64,
+}
+
+struct Segment {
+    file: Box<dyn File>,
+    length: u64,
+    /// The highest epoch of any payload in the segment.
+    last_epoch: Epoch,
+}
+
+/// The spill files of one worker instance. They are removed when it is dropped.
+pub struct SpillFiles {
+    file_system: Arc<dyn FileSystem>,
+    directory: PathBuf,
+    segments: BTreeMap<u32, Segment>,
+    next_segment: u32,
+}
+
+impl SpillFiles {
+    /// Refers to the spill directory of `worker`, and removes what an earlier process left in it.
+    pub fn open(file_system: Arc<dyn FileSystem>, worker: usize) -> io::Result<Self> {
+        let directory = Path::new("batches").join(worker.to_string());
+        file_system.remove_directory(&directory)?;
+        Ok(Self {
+            file_system,
+            directory,
+            segments: BTreeMap::new(),
+            next_segment: 0,
+        })
+    }
+
+    /// Returns the length of all segments.
+    pub fn count_bytes(&self) -> u64 {
+        self.segments.values().map(|segment| segment.length).sum()
+    }
+
+    /// Writes about [`WRITE_LENGTH`] bytes from the start of `payloads` in one call, and returns
+    /// the locations of those that it wrote.
+    pub fn write_payloads<'a>(
+        &mut self,
+        payloads: impl Iterator<Item = (Epoch, &'a Bytes)>,
+    ) -> io::Result<Vec<SpillLocation>> {
+        if self
+            .segments
+            .values()
+            .next_back()
+            .is_none_or(|last| last.length >= SEGMENT_LENGTH)
+        {
+            self.file_system.create_directory(&self.directory)?;
+            let file = self
+                .file_system
+                .create_file(&self.build_path(self.next_segment))?;
+            self.segments.insert(
+                self.next_segment,
+                Segment {
+                    file,
+                    length: 0,
+                    last_epoch: 0,
+                },
+            );
+            self.next_segment += 1;
+        }
+        let (&index, segment) = self
+            .segments
+            .iter_mut()
+            .next_back()
+            .expect("a segment is open");
+        let mut frames = Vec::with_capacity(WRITE_LENGTH);
+        let mut locations = Vec::new();
+        for (epoch, payload) in payloads {
+            let start = frames.len();
+            append_frame(&mut frames, payload);
+            let (offset, length) = (segment.length + start as u64, (frames.len() - start) as u32);
+            locations.push(SpillLocation {
+                segment: index,
+                length,
+                offset,
+            });
+            segment.last_epoch = segment.last_epoch.max(epoch);
+            if frames.len() >= WRITE_LENGTH {
+                break;
+            }
+        }
+        segment.file.write_all_at(&frames, segment.length)?;
+        segment.length += frames.len() as u64;
+        Ok(locations)
+    }
+
+    /// Reads and verifies the payload at `location`.
+    pub fn read_payload(&self, location: SpillLocation) -> io::Result<Bytes> {
+        let file = &self.segments[&location.segment].file;
+        let frame = Bytes::from(file.read_range(location.offset, location.length as usize)?);
+        let (payload, _) = split_frame(&frame)
+            .map_err(|error| corruption_error(&self.build_path(location.segment), error))?;
+        Ok(frame.slice_ref(payload))
+    }
+
+    /// Removes the segments that hold no payload after `epoch`.
+    pub fn release_through(&mut self, epoch: Epoch) -> io::Result<()> {
+        let released = self
+            .segments
+            .extract_if(.., |_, segment| segment.last_epoch <= epoch);
+        let indexes: Vec<_> = released.map(|(index, _)| index).collect();
+        indexes
+            .into_iter()
+            .try_for_each(|index| self.file_system.remove_file(&self.build_path(index)))
+    }
+
+    fn build_path(&self, segment: u32) -> PathBuf {
+        self.directory.join(format!("{segment}.spill"))
+    }
+}
+
+impl Drop for SpillFiles {
+    fn drop(&mut self) {
+        // Files that cannot be removed now are removed when the worker next starts on this node.
+        let _ = self.release_through(Epoch::MAX);
+    }
+}

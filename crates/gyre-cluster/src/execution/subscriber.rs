@@ -1,0 +1,101 @@
+//! Keeps an instance subscribed to the batches of its grid neighbors.
+
+use std::collections::BTreeMap;
+
+use bytes::{Bytes, BytesMut};
+
+use super::publisher::InstanceId;
+use super::{ExchangeMessage, Fragment, Position, WorkerMessage};
+use crate::{Address, Outbox};
+
+/// The state of the subscription to one instance.
+#[derive(Default)]
+struct Source {
+    /// The position in the last `Subscribe`, or `None` if one has to be sent.
+    subscribed_position: Option<Position>,
+    needs_credit: bool,
+    /// The fragments so far of a batch that has not arrived completely.
+    partial_batch: Option<(Position, BytesMut)>,
+}
+
+/// The receiving side of an instance's exchange with its grid neighbors.
+pub struct Subscriber {
+    session: u64,
+    sources: BTreeMap<InstanceId, Source>,
+}
+
+impl Subscriber {
+    /// Creates the subscriber of the instance `session`, without sources.
+    pub fn new(session: u64) -> Self {
+        Self {
+            session,
+            sources: BTreeMap::new(),
+        }
+    }
+
+    /// Replaces the instances to subscribe to.
+    pub fn set_sources(&mut self, instances: impl Iterator<Item = InstanceId>) {
+        let keep_state = |instance| (instance, self.sources.remove(&instance).unwrap_or_default());
+        self.sources = instances.map(keep_state).collect();
+    }
+
+    /// Repeats the subscription to each source for which `may_be_lost` returns `true`.
+    pub fn renew_subscriptions(&mut self, may_be_lost: impl Fn(InstanceId) -> bool) {
+        for (_, source) in self
+            .sources
+            .iter_mut()
+            .filter(|(instance, _)| may_be_lost(**instance))
+        {
+            source.subscribed_position = None;
+        }
+    }
+
+    /// Records that `instance` has asked for credit.
+    pub fn handle_credit_request(&mut self, instance: InstanceId) {
+        if let Some(source) = self.sources.get_mut(&instance) {
+            source.needs_credit = true;
+        }
+    }
+
+    /// Returns the payload of the batch that `fragment` from `instance` completes.
+    ///
+    /// A fragment whose predecessor was lost is dropped, because the whole batch is sent again.
+    pub fn assemble_batch(&mut self, instance: InstanceId, fragment: Fragment) -> Option<Bytes> {
+        if fragment.offset == 0 && fragment.is_last {
+            return Some(fragment.data);
+        }
+        let partial_batch = &mut self.sources.get_mut(&instance)?.partial_batch;
+        if fragment.offset == 0 {
+            *partial_batch = Some((fragment.position, BytesMut::new()));
+        }
+        let (position, payload) = partial_batch.as_mut()?;
+        if (*position, payload.len() as u64) != (fragment.position, fragment.offset) {
+            return None;
+        }
+        payload.extend_from_slice(&fragment.data);
+        partial_batch
+            .take_if(|_| fragment.is_last)
+            .map(|(_, payload)| payload.freeze())
+    }
+
+    /// Sends the subscriptions and credit that are due, for an instance that is at `position`.
+    pub fn send_subscriptions(&mut self, position: Position, outbox: &mut Outbox) {
+        for (&(worker, node), source) in &mut self.sources {
+            if source
+                .subscribed_position
+                .is_none_or(|last| source.needs_credit && last < position)
+            {
+                let message = ExchangeMessage::Subscribe {
+                    session: self.session,
+                    position,
+                };
+                outbox.send(
+                    Address::worker(node, worker),
+                    WorkerMessage::Exchange(message),
+                );
+                source.subscribed_position = Some(position);
+                source.needs_credit = false;
+            }
+        }
+    }
+}
