@@ -1,0 +1,84 @@
+//! Weakly connected components, by concurrent union-find.
+
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use gyre_model::AccountId;
+use rayon::prelude::*;
+
+use crate::graph::Graph;
+
+pub(crate) struct Communities {
+    /// The member with the smallest id in each vertex's community.
+    roots: Vec<u32>,
+    /// The number of vertices whose root is this vertex.
+    pub member_counts: Vec<u32>,
+}
+
+impl Communities {
+    pub fn compute(graph: &Graph) -> Self {
+        // A parent always has a smaller id than its child, so any stale parent is still an
+        // ancestor and relaxed ordering suffices.
+        let parents: Vec<_> = graph
+            .par_vertices()
+            .map(|vertex| AtomicU32::new(vertex as u32))
+            .collect();
+        graph.par_vertices().for_each(|vertex| {
+            for &follower in graph.get_followers(vertex) {
+                merge_sets(&parents, &graph.ids, vertex as u32, follower);
+            }
+        });
+        let roots: Vec<_> = graph
+            .par_vertices()
+            .map(|vertex| find_root(&parents, vertex as u32))
+            .collect();
+        let mut member_counts = vec![0; roots.len()];
+        roots
+            .iter()
+            .for_each(|&root| member_counts[root as usize] += 1);
+        Self {
+            roots,
+            member_counts,
+        }
+    }
+
+    pub fn get_root(&self, vertex: usize) -> usize {
+        self.roots[vertex] as usize
+    }
+
+    /// Returns the name of the community of `account`, which need not be in `graph`.
+    pub fn get_name(&self, graph: &Graph, account: AccountId) -> AccountId {
+        graph
+            .find_vertex(account)
+            .map_or(account, |vertex| graph.ids[self.get_root(vertex)])
+    }
+}
+
+fn find_root(parents: &[AtomicU32], mut vertex: u32) -> u32 {
+    loop {
+        let parent = parents[vertex as usize].load(Relaxed);
+        let grandparent = parents[parent as usize].load(Relaxed);
+        if grandparent == parent {
+            return parent;
+        }
+        parents[vertex as usize].store(grandparent, Relaxed);
+        vertex = grandparent;
+    }
+}
+
+fn merge_sets(parents: &[AtomicU32], ids: &[AccountId], first: u32, second: u32) {
+    loop {
+        let (mut root, mut child) = (find_root(parents, first), find_root(parents, second));
+        if root == child {
+            return;
+        }
+        if ids[root as usize] > ids[child as usize] {
+            (root, child) = (child, root);
+        }
+        if parents[child as usize]
+            .compare_exchange(child, root, Relaxed, Relaxed)
+            .is_ok()
+        {
+            return;
+        }
+    }
+}
