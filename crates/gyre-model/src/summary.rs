@@ -1,7 +1,7 @@
 //! The summary of a complete epoch.
 
 use jiff::Timestamp;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use utoipa::ToSchema;
 
 use crate::api::ResultStatus;
@@ -18,12 +18,24 @@ pub struct Summary {
     /// The epoch.
     pub epoch: Epoch,
     /// When the epoch was sealed. It never decreases. The reference omits it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        serialize_with = "serialize_time"
+    )]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub sealed_at: Option<Timestamp>,
     /// The results.
     #[serde(flatten)]
     pub content: SummaryContent,
+}
+
+/// Always writes three decimals, so that the order of the strings is the order of the times.
+fn serialize_time<S: Serializer>(
+    time: &Option<Timestamp>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    time.map(|time| format!("{time:.3}")).serialize(serializer)
 }
 
 impl Summary {

@@ -25,6 +25,17 @@ pub struct ProvisionalAccountReply {
     pub results: Vec<Provisional<ProvisionalAccountValue>>,
 }
 
+/// The data of a `provisional` event of `GET /v1/subscribe`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ProvisionalEvent {
+    /// The estimate.
+    #[serde(flatten)]
+    pub estimate: Provisional<ProvisionalResult>,
+    /// The estimates for the accounts that the subscription names, each with its own label.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub accounts: Vec<ProvisionalAccountReply>,
+}
+
 /// An estimate labeled with its epoch and iteration. It may change.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Provisional<T> {

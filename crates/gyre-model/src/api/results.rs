@@ -85,11 +85,11 @@ pub struct FollowerPage {
     #[serde(with = "id")]
     #[schema(value_type = String)]
     pub account: AccountId,
-    /// The followers, in increasing order.
+    /// The followers, in no particular order.
     #[serde(with = "id_list")]
     #[schema(value_type = Vec<String>)]
     pub followers: Vec<AccountId>,
-    /// The value of `after` that requests the next page, or null on the last page.
+    /// The opaque value of `after` that requests the next page, or null on the last page.
     #[serde(default, with = "optional_id")]
     #[schema(value_type = Option<String>)]
     pub next_after: Option<AccountId>,
@@ -102,11 +102,11 @@ pub struct FollowingPage {
     #[serde(with = "id")]
     #[schema(value_type = String)]
     pub account: AccountId,
-    /// The followed accounts, in increasing order.
+    /// The followed accounts, in no particular order.
     #[serde(with = "id_list")]
     #[schema(value_type = Vec<String>)]
     pub following: Vec<AccountId>,
-    /// The value of `after` that requests the next page, or null on the last page.
+    /// The opaque value of `after` that requests the next page, or null on the last page.
     #[serde(default, with = "optional_id")]
     #[schema(value_type = Option<String>)]
     pub next_after: Option<AccountId>,
@@ -121,11 +121,11 @@ pub struct MemberPage {
     pub community: AccountId,
     /// The number of members on all pages.
     pub size: u64,
-    /// The members, in increasing order.
+    /// The members, in no particular order.
     #[serde(with = "id_list")]
     #[schema(value_type = Vec<String>)]
     pub members: Vec<AccountId>,
-    /// The value of `after` that requests the next page, or null on the last page.
+    /// The opaque value of `after` that requests the next page, or null on the last page.
     #[serde(default, with = "optional_id")]
     #[schema(value_type = Option<String>)]
     pub next_after: Option<AccountId>,
@@ -154,9 +154,9 @@ pub struct CommunitySize {
 /// A page of the communities of accounts with edges.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct CommunityPage {
-    /// The communities, in increasing order of id.
+    /// The communities, in no particular order.
     pub communities: Vec<CommunitySize>,
-    /// The value of `after` that requests the next page, or null on the last page.
+    /// The opaque value of `after` that requests the next page, or null on the last page.
     #[serde(default, with = "optional_id")]
     #[schema(value_type = Option<String>)]
     pub next_after: Option<AccountId>,
@@ -164,9 +164,9 @@ pub struct CommunityPage {
 
 /// The reply to `GET /v1/epochs?from=&to=&step=`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct SummarySeries {
+pub struct SummarySeries<S = Summary> {
     /// The summaries, in increasing order of epoch.
-    pub summaries: Vec<Summary>,
+    pub summaries: Vec<S>,
     /// The value of `from` that continues the series, or null at its end.
     pub next_from: Option<Epoch>,
 }

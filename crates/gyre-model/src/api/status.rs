@@ -22,6 +22,8 @@ pub struct Status {
     pub checkpoint_epoch: Option<Epoch>,
     /// Whether the cluster would survive the loss of a machine.
     pub redundancy: Redundancy,
+    /// Why `redundancy` is not `full`. A large cluster lists a sample.
+    pub redundancy_issues: Vec<String>,
     /// The number of workers, which is also the number of log partitions.
     pub worker_count: u32,
     /// The members, in increasing order of id.
@@ -36,10 +38,12 @@ pub struct Status {
 pub enum Redundancy {
     /// Past failures are healed, and the next one is survivable.
     Full,
-    /// A log or a checkpoint lacks a copy, or the replying node cannot tell.
+    /// A log or a checkpoint lacks a copy.
     Degraded,
     /// The cluster has fewer than three nodes.
-    None,
+    Insufficient,
+    /// The replying node cannot reach the metadata group.
+    Unknown,
 }
 
 /// One member of the cluster.
@@ -51,12 +55,22 @@ pub struct NodeStatus {
     pub http_address: String,
     /// Its process id, or null if it has never started.
     pub pid: Option<u32>,
-    /// Its membership state, such as `up`, `down`, `draining` or `drained`.
+    /// One of `up`, `slow`, `draining`, `drained`, `down` and `removed`.
     pub state: String,
+    /// Whether it is kept free of workers until another node fails.
+    pub is_spare: bool,
     /// The version of its binary, or null if it has never started.
     pub version: Option<String>,
     /// The workers that it runs.
     pub workers: Vec<u32>,
+    /// The workers of which it runs a second copy, for a move or as a hot standby.
+    pub worker_copies: Vec<u32>,
+    /// The log partitions of which it holds a replica.
+    pub partitions: Vec<u32>,
+    /// Whether it holds a replica of the metadata group.
+    pub is_metadata_replica: bool,
+    /// The bytes of checkpoint that its current workers loaded when they started.
+    pub restored_bytes: u64,
 }
 
 /// A cause of delayed completion.
@@ -72,8 +86,15 @@ pub struct BlockedOn {
     pub epoch: Epoch,
     /// The iteration of that loop.
     pub iteration: Option<u32>,
-    /// The cause, for people.
+    /// The cause, such as `node_down`, `restoring` or `slow_machine`.
     pub reason: String,
     /// How long the wait has lasted.
     pub duration_ms: u64,
+}
+
+/// The reply to a request that changes a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MembershipReply {
+    /// The node concerned.
+    pub node: u32,
 }
