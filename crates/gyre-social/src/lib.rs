@@ -1,1 +1,5 @@
 //! Incremental communities, rank and trending topics.
+
+pub mod graph;
+pub mod rank;
+pub mod state;

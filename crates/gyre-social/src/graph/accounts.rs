@@ -1,0 +1,97 @@
+//! The assignment of dense local indexes to account ids.
+
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
+
+use foldhash::quality::RandomState;
+use hashbrown::HashTable;
+
+use crate::state::grow_to;
+
+/// A bijection between the ids of one worker's accounts and their local indexes.
+///
+/// A new account gets the smallest unassigned index, so the assignment depends only on the order of
+/// the calls and can be restored from the (index, id) pairs alone.
+#[derive(Debug, Default)]
+pub(super) struct AccountDirectory {
+    ids: Vec<u64>,
+    indexes: HashTable<u32>,
+    /// Keyed per process, so that chosen ids cannot collide. Table order is never observed.
+    hasher: RandomState,
+    free_indexes: BTreeSet<u32>,
+}
+
+impl AccountDirectory {
+    /// Creates the directory in which each index has the id at that position of `ids`, if any.
+    pub fn from_ids(ids: &[Option<u64>]) -> Self {
+        let mut directory = Self {
+            indexes: HashTable::with_capacity(ids.len()),
+            ..Self::default()
+        };
+        grow_to(&mut directory.ids, ids.len());
+        for (index, id) in (0..).zip(ids) {
+            match *id {
+                Some(id) => directory.insert(index, id),
+                None => _ = directory.free_indexes.insert(index),
+            }
+        }
+        directory
+    }
+
+    /// Returns one more than the highest index ever assigned.
+    pub fn index_count(&self) -> usize {
+        self.ids.len()
+    }
+
+    /// Returns the ids by index. The element of an unassigned index is unspecified.
+    #[inline]
+    pub fn ids(&self) -> &[u64] {
+        &self.ids
+    }
+
+    pub fn is_assigned(&self, index: u32) -> bool {
+        (index as usize) < self.ids.len() && !self.free_indexes.contains(&index)
+    }
+
+    #[inline]
+    pub fn find_index(&self, id: u64) -> Option<u32> {
+        let hash = self.hasher.hash_one(id);
+        self.indexes
+            .find(hash, |&index| self.ids[index as usize] == id)
+            .copied()
+    }
+
+    /// Assigns the smallest unassigned index to `id`, which must not have one.
+    pub fn assign_index(&mut self, id: u64) -> u32 {
+        let index = self
+            .free_indexes
+            .pop_first()
+            .unwrap_or(self.ids.len() as u32);
+        grow_to(&mut self.ids, index as usize + 1);
+        self.insert(index, id);
+        index
+    }
+
+    fn insert(&mut self, index: u32, id: u64) {
+        self.ids[index as usize] = id;
+        let Self {
+            ids,
+            indexes,
+            hasher,
+            ..
+        } = self;
+        indexes.insert_unique(hasher.hash_one(id), index, |&it| {
+            hasher.hash_one(ids[it as usize])
+        });
+    }
+
+    /// Makes `index`, which must be assigned, available to another account.
+    pub fn release_index(&mut self, index: u32) {
+        let hash = self.hasher.hash_one(self.ids[index as usize]);
+        let entry = self.indexes.find_entry(hash, |&other| other == index);
+        entry
+            .unwrap_or_else(|_| panic!("index {index} is not assigned"))
+            .remove();
+        self.free_indexes.insert(index);
+    }
+}

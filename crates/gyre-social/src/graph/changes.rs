@@ -1,0 +1,151 @@
+//! The effective changes of one epoch on one worker.
+
+use std::ops::Range;
+
+use super::{Direction, Vertex};
+
+/// The effective changes of one epoch to the accounts of one worker.
+///
+/// Repeated follows, unfollows of absent edges and changes that cancel within the epoch are absent.
+#[derive(Debug, Default)]
+pub struct GraphChanges {
+    pub(super) edges: [EdgeChanges; 2],
+    /// Local indexes of the accounts that became seeds, in ascending order.
+    pub added_seeds: Vec<u32>,
+    /// Local indexes of the accounts that ceased to be seeds, in ascending order.
+    pub removed_seeds: Vec<u32>,
+}
+
+impl GraphChanges {
+    /// Returns the changes to the neighbor lists of `direction`.
+    pub fn edges(&self, direction: Direction) -> &EdgeChanges {
+        &self.edges[direction as usize]
+    }
+
+    /// Returns whether no edge and no seed changed.
+    pub fn is_empty(&self) -> bool {
+        self.edges.iter().all(EdgeChanges::is_empty)
+            && self.added_seeds.is_empty()
+            && self.removed_seeds.is_empty()
+    }
+}
+
+/// The change of one neighbor list in one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ListChange<'a> {
+    /// Local index of the account that owns the list.
+    pub index: u32,
+    /// Length of the list at the end of the previous epoch.
+    pub previous_degree: u32,
+    /// Neighbors that the epoch added, in ascending order.
+    pub added: &'a [Vertex],
+    /// Neighbors that the epoch removed, in ascending order.
+    pub removed: &'a [Vertex],
+}
+
+impl ListChange<'_> {
+    /// Returns the length of the list at the end of the epoch.
+    #[inline]
+    pub fn degree(&self) -> u32 {
+        self.previous_degree + self.added.len() as u32 - self.removed.len() as u32
+    }
+}
+
+#[derive(Debug)]
+struct Entry {
+    index: u32,
+    previous_degree: u32,
+    /// Low 32 bits of the epoch of the list's previous change, which chains the epochs of a list.
+    previous_epoch: u32,
+    added: Range<u32>,
+    removed_end: u32,
+}
+
+/// The changes of one epoch to the neighbor lists of one direction, ordered by local index.
+#[derive(Debug, Default)]
+pub struct EdgeChanges {
+    entries: Vec<Entry>,
+    neighbors: Vec<Vertex>,
+}
+
+impl EdgeChanges {
+    /// Returns the number of lists that changed.
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Returns whether no list changed.
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// Returns the number of neighbors added plus the number removed.
+    pub fn neighbor_count(&self) -> usize {
+        self.neighbors.len()
+    }
+
+    /// Iterates over the changed lists in ascending order of local index.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = ListChange<'_>> + Clone {
+        self.entries.iter().map(|entry| self.view_entry(entry))
+    }
+
+    /// Returns the change at `position` in the order of [`Self::iter`].
+    #[inline]
+    pub fn get(&self, position: usize) -> Option<ListChange<'_>> {
+        self.entries
+            .get(position)
+            .map(|entry| self.view_entry(entry))
+    }
+
+    /// Returns the change to the list of the account at `index`, by binary search.
+    pub fn find(&self, index: u32) -> Option<ListChange<'_>> {
+        self.find_link(index).map(|(change, _)| change)
+    }
+
+    /// Like [`Self::find`], and also returns the low 32 bits of the epoch of the previous change.
+    pub(super) fn find_link(&self, index: u32) -> Option<(ListChange<'_>, u32)> {
+        let position = self
+            .entries
+            .binary_search_by_key(&index, |entry| entry.index)
+            .ok()?;
+        let entry = &self.entries[position];
+        Some((self.view_entry(entry), entry.previous_epoch))
+    }
+
+    /// Appends `change`, whose index must exceed that of every earlier change.
+    pub(super) fn push(&mut self, change: ListChange<'_>, previous_epoch: u32) {
+        let mut append = |neighbors: &[Vertex]| {
+            let start = self.neighbors.len() as u32;
+            self.neighbors.extend_from_slice(neighbors);
+            start..u32::try_from(self.neighbors.len()).expect("neighbor_count exceeds 2^32")
+        };
+        let (added, removed_end) = (append(change.added), append(change.removed).end);
+        let ListChange {
+            index,
+            previous_degree,
+            ..
+        } = change;
+        self.entries.push(Entry {
+            index,
+            previous_degree,
+            previous_epoch,
+            added,
+            removed_end,
+        });
+    }
+
+    pub(super) fn shrink_to_fit(&mut self) {
+        self.entries.shrink_to_fit();
+        self.neighbors.shrink_to_fit();
+    }
+
+    #[inline]
+    fn view_entry(&self, entry: &Entry) -> ListChange<'_> {
+        ListChange {
+            index: entry.index,
+            previous_degree: entry.previous_degree,
+            added: &self.neighbors[entry.added.start as usize..entry.added.end as usize],
+            removed: &self.neighbors[entry.added.end as usize..entry.removed_end as usize],
+        }
+    }
+}

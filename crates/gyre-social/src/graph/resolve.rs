@@ -1,0 +1,181 @@
+//! The operator that assigns handles to accounts, and reclaims them.
+
+use gyre_dataflow::{
+    Context, Dataflow, DecodeError, Epoch, HISTORY_EPOCHS, Input, Iteration, MAX_EPOCHS_IN_FLIGHT,
+    Operator, Output, StateWriter, Stream,
+};
+use gyre_model::AccountId;
+
+use super::accounts::AccountDirectory;
+use super::decode::{AccountEvent, NeighborId};
+use super::{Graph, SharedGraph, Vertex};
+use crate::state::{Decoder, RollingSnapshot, SnapshotRecord, grow_to, write_varint};
+
+/// The number of epochs without an edge or an event after which an account loses its index.
+///
+/// By then no query can see the account's edges, and every operator has long finished the epoch
+/// that removed them, so the decision does not depend on timing.
+const IDLE_EPOCHS: Epoch = 2 * HISTORY_EPOCHS;
+const _: () = assert!(IDLE_EPOCHS > HISTORY_EPOCHS + MAX_EPOCHS_IN_FLIGHT as Epoch);
+
+const ACCOUNTS_TABLE: u8 = 0;
+const BLOCK_LENGTH: usize = 1024;
+
+/// Returns each of `events` on its neighbor's worker, as that neighbor sees it, with the handle of
+/// its account in place of the id.
+pub(super) fn build(
+    dataflow: &Dataflow,
+    graph: &SharedGraph,
+    events: &Stream<AccountEvent<NeighborId>>,
+) -> Stream<AccountEvent<Vertex>> {
+    let mut builder = dataflow.root().new_operator("graph.resolve");
+    let input = builder.new_input(events);
+    let (output, resolved) = builder.new_output();
+    builder.run_eagerly();
+    builder.build(Resolve {
+        input,
+        output,
+        graph: graph.clone(),
+        referenced_epochs: Vec::new(),
+        snapshot: RollingSnapshot::new(2),
+        restored_ids: Vec::new(),
+    });
+    resolved.exchange(|event| event.account)
+}
+
+/// The only operator that modifies the account directory.
+struct Resolve {
+    input: Input<AccountEvent<NeighborId>>,
+    output: Output<AccountEvent<Vertex>>,
+    graph: SharedGraph,
+    /// The newest epoch with an event for each account; 0 if that precedes the last restore.
+    referenced_epochs: Vec<Epoch>,
+    snapshot: RollingSnapshot,
+    restored_ids: Vec<Option<AccountId>>,
+}
+
+impl Resolve {
+    fn release_idle_accounts(&mut self, graph: &mut Graph, epoch: Epoch) {
+        while let Some((idle_epoch, index)) = graph
+            .idle_accounts
+            .pop_front_if(|(idle_epoch, _)| *idle_epoch + IDLE_EPOCHS <= epoch)
+        {
+            if graph.accounts.is_assigned(index)
+                && self.referenced_epochs[index as usize] <= idle_epoch
+            {
+                graph.accounts.release_index(index);
+                self.record_change(&graph.accounts, index);
+            }
+        }
+    }
+
+    fn assign_index(&mut self, graph: &mut Graph, account: AccountId) -> u32 {
+        let index = graph.accounts.assign_index(account);
+        let index_capacity = graph.space().index_capacity();
+        assert!(
+            u64::from(index) < index_capacity,
+            "index {index} exceeds the {index_capacity} accounts that one worker can hold",
+        );
+        grow_to(&mut self.referenced_epochs, index as usize + 1);
+        self.record_change(&graph.accounts, index);
+        index
+    }
+
+    fn record_change(&mut self, accounts: &AccountDirectory, index: u32) {
+        self.snapshot
+            .record_changes(1, accounts.index_count(), |log| {
+                write_varint(log, index.into());
+                encode_id(accounts, index, log);
+            });
+    }
+
+    fn restore_id(&mut self, index: usize, decoder: &mut Decoder) -> Result<(), DecodeError> {
+        grow_to(&mut self.restored_ids, index + 1);
+        let is_assigned = decoder.read_varint()? != 0;
+        self.restored_ids[index] = is_assigned.then(|| decoder.read_varint()).transpose()?;
+        Ok(())
+    }
+}
+
+fn encode_id(accounts: &AccountDirectory, index: u32, buffer: &mut Vec<u8>) {
+    let is_assigned = accounts.is_assigned(index);
+    write_varint(buffer, is_assigned.into());
+    if is_assigned {
+        write_varint(buffer, accounts.ids()[index as usize]);
+    }
+}
+
+impl Operator for Resolve {
+    fn run(&mut self, context: &mut Context) {
+        let shared_graph = self.graph.clone();
+        let graph = &mut *shared_graph.borrow_mut();
+        self.release_idle_accounts(graph, context.epoch());
+
+        let events = self.input.take(context).into_iter();
+        let resolved = events.map(
+            |AccountEvent {
+                 account,
+                 neighbor,
+                 action,
+             }| {
+                let index = graph.find_index(account);
+                let index = index.unwrap_or_else(|| self.assign_index(graph, account));
+                self.referenced_epochs[index as usize] = context.epoch();
+                let action = action.reverse();
+                AccountEvent {
+                    account: neighbor.0,
+                    neighbor: graph.vertex(index),
+                    action,
+                }
+            },
+        );
+        let resolved = resolved.collect();
+        self.output.send_all(resolved);
+    }
+
+    fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter) {
+        let accounts = &self.graph.borrow().accounts;
+        let block_count = accounts.index_count().div_ceil(BLOCK_LENGTH);
+        self.snapshot.write(
+            writer.table(ACCOUNTS_TABLE),
+            block_count,
+            |block, buffer| {
+                for index in (block * BLOCK_LENGTH..accounts.index_count()).take(BLOCK_LENGTH) {
+                    encode_id(accounts, index as u32, buffer);
+                }
+            },
+        );
+    }
+
+    fn restore(
+        &mut self,
+        _: Iteration,
+        _: u8,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<(), DecodeError> {
+        let mut decoder = Decoder::new(value);
+        match self.snapshot.restore(key, value)? {
+            SnapshotRecord::Progress => {}
+            SnapshotRecord::Block(block) => {
+                let mut index = block * BLOCK_LENGTH;
+                while !decoder.is_empty() {
+                    self.restore_id(index, &mut decoder)?;
+                    index += 1;
+                }
+            }
+            SnapshotRecord::Log => {
+                while !decoder.is_empty() {
+                    self.restore_id(decoder.read_u32()? as usize, &mut decoder)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn finish_restore(&mut self, _: Epoch) {
+        let ids = std::mem::take(&mut self.restored_ids);
+        grow_to(&mut self.referenced_epochs, ids.len());
+        self.graph.borrow_mut().accounts = AccountDirectory::from_ids(&ids);
+    }
+}

@@ -1,0 +1,229 @@
+//! The graph of one worker, readable as of any recent epoch.
+
+use std::borrow::Cow;
+use std::collections::{BTreeSet, VecDeque};
+use std::rc::Rc;
+
+use gyre_dataflow::{Epoch, StateMap};
+
+use super::accounts::AccountDirectory;
+use super::adjacency::Adjacency;
+use super::{Direction, GraphChanges, ListChange, Vertex, VertexSpace};
+use crate::state::{EpochLog, prefetch};
+
+/// The accounts of one worker, with their neighbors in both directions, and its seeds.
+///
+/// The store holds the newest version of each list and the changes of recent epochs. A read as of
+/// an older epoch undoes the later changes of that one list, and costs nothing extra for a list
+/// without any. `epoch` may be any epoch whose changes this worker has applied, from
+/// [`HISTORY_EPOCHS`](gyre_dataflow::HISTORY_EPOCHS) before the newest retired epoch.
+///
+/// [`index_count`](Self::index_count) and [`find_index`](Self::find_index) also reflect later
+/// epochs in flight. An account that they report early has no edges as of the earlier epoch, and an
+/// operator's output must not distinguish it from an unknown account.
+#[derive(Debug)]
+pub struct Graph {
+    space: VertexSpace,
+    worker: usize,
+    pub(super) accounts: AccountDirectory,
+    pub(super) adjacency: [Adjacency; 2],
+    pub(super) seeds: StateMap<u32, ()>,
+    pub(super) history: EpochLog<Rc<GraphChanges>>,
+    /// Accounts that an epoch left without edges and outside the seed set, oldest epoch first.
+    pub(super) idle_accounts: VecDeque<(Epoch, u32)>,
+    /// The newest epoch whose events have been applied.
+    pub(super) newest_epoch: Epoch,
+}
+
+impl Graph {
+    pub(super) fn new(worker: usize, worker_count: usize) -> Self {
+        Self {
+            space: VertexSpace::new(worker_count),
+            worker,
+            accounts: AccountDirectory::default(),
+            adjacency: Default::default(),
+            seeds: StateMap::default(),
+            history: EpochLog::default(),
+            idle_accounts: VecDeque::new(),
+            newest_epoch: 0,
+        }
+    }
+
+    /// Returns the layout of this cluster's handles.
+    #[inline]
+    pub fn space(&self) -> VertexSpace {
+        self.space
+    }
+
+    /// Returns the handle of the local account at `index`.
+    #[inline]
+    pub fn vertex(&self, index: u32) -> Vertex {
+        self.space.vertex(self.worker, index)
+    }
+
+    /// Returns an upper bound of the local indexes, for sizing arrays.
+    #[inline]
+    pub fn index_count(&self) -> usize {
+        self.accounts.index_count()
+    }
+
+    /// Returns the local index of `account_id`. Every account that has an edge or is a seed as of
+    /// a readable epoch has one, on the worker that the partitioner gives for its id.
+    #[inline]
+    pub fn find_index(&self, account_id: u64) -> Option<u32> {
+        self.accounts.find_index(account_id)
+    }
+
+    /// Returns the id of the account at `index`.
+    #[inline]
+    pub fn account_id(&self, index: u32) -> u64 {
+        self.accounts.ids()[index as usize]
+    }
+
+    /// Returns the number of neighbors of the account at `index` at the end of `epoch`.
+    #[inline]
+    pub fn degree(&self, direction: Direction, index: u32, epoch: Epoch) -> u32 {
+        let header = self.adjacency[direction as usize].header(index);
+        if self
+            .widen_epoch_after(header.changed_epoch, epoch)
+            .is_none()
+        {
+            return header.degree;
+        }
+        let oldest_change = self.iterate_changes_after(direction, index, epoch).last();
+        oldest_change.map_or(header.degree, |change| change.previous_degree)
+    }
+
+    /// Returns whether the account at `index` has an edge in either direction at the end of `epoch`.
+    pub fn has_edges(&self, index: u32, epoch: Epoch) -> bool {
+        Direction::BOTH
+            .iter()
+            .any(|&direction| self.degree(direction, index, epoch) > 0)
+    }
+
+    /// Returns the neighbors of the account at `index` at the end of `epoch`, in ascending order.
+    ///
+    /// The list is copied only if a later epoch changed it.
+    #[inline]
+    pub fn neighbors(&self, direction: Direction, index: u32, epoch: Epoch) -> Cow<'_, [Vertex]> {
+        let adjacency = &self.adjacency[direction as usize];
+        match self.widen_epoch_after(adjacency.header(index).changed_epoch, epoch) {
+            None => Cow::Borrowed(adjacency.neighbors(index)),
+            Some(_) => self
+                .neighbors_from(direction, index, epoch, Vertex(0))
+                .collect(),
+        }
+    }
+
+    /// Iterates over the elements of [`Self::neighbors`] that are at least `start`, without
+    /// copying the list.
+    pub fn neighbors_from(
+        &self,
+        direction: Direction,
+        index: u32,
+        epoch: Epoch,
+        start: Vertex,
+    ) -> impl Iterator<Item = Vertex> {
+        // Effective changes of one edge alternate, so the list at `epoch` is the symmetric
+        // difference of the newest list and all later changes.
+        let mut toggled: Vec<Vertex> = self
+            .iterate_changes_after(direction, index, epoch)
+            .flat_map(|change| change.added.iter().chain(change.removed))
+            .copied()
+            .filter(|&neighbor| neighbor >= start)
+            .collect();
+        toggled.sort_unstable_by(|left, right| right.cmp(left));
+
+        let newest = self.adjacency[direction as usize].neighbors(index);
+        let mut remaining = &newest[newest.partition_point(|&neighbor| neighbor < start)..];
+        std::iter::from_fn(move || {
+            loop {
+                let Some(&next_toggled) = toggled.last() else {
+                    return remaining.split_off_first().copied();
+                };
+                if remaining.first().is_some_and(|&first| first < next_toggled) {
+                    return remaining.split_off_first().copied();
+                }
+                let mut is_present = remaining.first() == Some(&next_toggled);
+                remaining = &remaining[usize::from(is_present)..];
+                while toggled
+                    .pop_if(|neighbor| *neighbor == next_toggled)
+                    .is_some()
+                {
+                    is_present = !is_present;
+                }
+                if is_present {
+                    return Some(next_toggled);
+                }
+            }
+        })
+    }
+
+    /// Returns the local indexes of the seeds at the end of `epoch`.
+    pub fn seeds(&self, epoch: Epoch) -> BTreeSet<u32> {
+        let mut seeds: BTreeSet<u32> = self.seeds.iter().map(|(&index, ())| index).collect();
+        for changes in self.history.iterate_after(epoch) {
+            seeds.extend(&changes.removed_seeds);
+            for index in &changes.added_seeds {
+                seeds.remove(index);
+            }
+        }
+        seeds
+    }
+
+    /// Returns the changes of `epoch`, or `None` if it changed nothing on this worker.
+    pub fn changes(&self, epoch: Epoch) -> Option<&Rc<GraphChanges>> {
+        self.history.get(epoch)
+    }
+
+    /// Prefetches what [`Self::account_id`] reads.
+    #[inline]
+    pub fn prefetch_account_id(&self, index: u32) {
+        prefetch(self.accounts.ids(), index as usize);
+    }
+
+    /// Prefetches what [`Self::degree`] reads.
+    #[inline]
+    pub fn prefetch_degree(&self, direction: Direction, index: u32) {
+        self.adjacency[direction as usize].prefetch_header(index);
+    }
+
+    /// Prefetches the start of a neighbor list. This reads what [`Self::prefetch_degree`] loads.
+    #[inline]
+    pub fn prefetch_neighbors(&self, direction: Direction, index: u32) {
+        self.adjacency[direction as usize].prefetch_neighbors(index);
+    }
+
+    /// Returns the epoch in `epoch + 1..=newest_epoch` whose low 32 bits are `low_bits`, if any.
+    #[inline]
+    fn widen_epoch_after(&self, low_bits: u32, epoch: Epoch) -> Option<Epoch> {
+        let age = u64::from((self.newest_epoch as u32).wrapping_sub(low_bits));
+        (age < self.newest_epoch.saturating_sub(epoch)).then(|| self.newest_epoch - age)
+    }
+
+    /// Iterates over the changes to one list after `epoch`, newest first.
+    fn iterate_changes_after(
+        &self,
+        direction: Direction,
+        index: u32,
+        epoch: Epoch,
+    ) -> impl Iterator<Item = ListChange<'_>> {
+        let mut link = self.adjacency[direction as usize]
+            .header(index)
+            .changed_epoch;
+        let mut upper_bound = Epoch::MAX;
+        // A link from 2^32 epochs ago, or of a list that never changed, leads to an epoch that has
+        // no entry for the list or is not older, and ends the chain.
+        std::iter::from_fn(move || {
+            upper_bound = self
+                .widen_epoch_after(link, epoch)
+                .filter(|&it| it < upper_bound)?;
+            let change;
+            (change, link) = self
+                .changes(upper_bound)?
+                .edges(direction)
+                .find_link(index)?;
+            Some(change)
+        })
+    }
+}

@@ -1,0 +1,70 @@
+//! Dense cluster-wide handles of accounts.
+
+use serde::{Deserialize, Serialize};
+
+/// The handle of an account: its worker in the high bits and its local index in the low bits.
+///
+/// A handle is a deterministic function of the input log and is checkpointed, so operators may
+/// send it, sort by it and store it. It is reassigned only after its account has had no edge for
+/// longer than the query history.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[repr(transparent)]
+pub struct Vertex(#[serde(with = "postcard::fixint::le")] pub u32);
+
+/// The division of the 32 bits of a [`Vertex`] between the worker and the local index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct VertexSpace {
+    index_bits: u32,
+}
+
+impl VertexSpace {
+    /// Returns the space of a cluster with `worker_count` workers.
+    pub fn new(worker_count: usize) -> Self {
+        Self {
+            index_bits: u32::BITS - worker_count.next_power_of_two().trailing_zeros(),
+        }
+    }
+
+    /// Returns the number of local indexes that one worker can assign.
+    pub fn index_capacity(self) -> u64 {
+        1 << self.index_bits
+    }
+
+    /// Returns the handle of the account at `index` on `worker`.
+    #[inline]
+    pub fn vertex(self, worker: usize, index: u32) -> Vertex {
+        Vertex(((worker as u64) << self.index_bits) as u32 | index)
+    }
+
+    /// Returns the worker that holds `vertex`.
+    #[inline]
+    pub fn worker(self, vertex: Vertex) -> usize {
+        (u64::from(vertex.0) >> self.index_bits) as usize
+    }
+
+    /// Returns the local index of `vertex` on its worker.
+    #[inline]
+    pub fn index(self, vertex: Vertex) -> u32 {
+        vertex.0 & (self.index_capacity() - 1) as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn vertex_round_trips_at_the_limits_of_each_worker_count() {
+        for worker_count in [1, 2, 3, 8, 400, 1000] {
+            let space = VertexSpace::new(worker_count);
+            for worker in [0, worker_count - 1] {
+                for index in [0, (space.index_capacity() - 1) as u32] {
+                    let vertex = space.vertex(worker, index);
+                    assert_eq!((space.worker(vertex), space.index(vertex)), (worker, index));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! The operator inside the rank loop.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use gyre_dataflow::{
+    Context, Dataflow, DecodeError, Epoch, Input, Iteration, Operator, Output, StateWriter, Stream,
+    codec,
+};
+use gyre_model::RankSettings;
+
+use super::accumulator::RankChange;
+use super::masses::MassColumn;
+use super::step::{MassMessage, Step, StepContext};
+use super::units::Units;
+use super::{RankResults, RankSummary};
+use crate::graph::{Direction, EdgeChanges, Graph, SharedGraph};
+use crate::state::grow_to;
+
+const MASSES_TABLE: u8 = 0;
+const HISTORY_TABLE: u8 = 1;
+
+/// Runs the loop in each epoch that has `units`, and returns each worker's part of the summary.
+///
+/// Every worker runs every iteration of such an epoch, so that all of them take equally many
+/// rounds and a later epoch never waits for an earlier one that is slower.
+pub(super) fn build(
+    dataflow: &Dataflow,
+    graph: &SharedGraph,
+    results: &Rc<RefCell<RankResults>>,
+    units: &Stream<Units>,
+    settings: RankSettings,
+) -> Stream<RankSummary> {
+    let scope = dataflow.root().new_loop("rank");
+    let (feedback, received_messages) = scope.feedback();
+    let mut builder = scope.new_operator("rank.propagate");
+    let units = builder.new_input(&units.enter(&scope));
+    let messages = builder.new_input(&received_messages);
+    let (message_output, sent_messages) = builder.new_output();
+    let (summary_output, summaries) = builder.new_output();
+    builder.run_eagerly();
+    builder.build(Propagate {
+        settings,
+        graph: graph.clone(),
+        results: results.clone(),
+        units,
+        messages,
+        message_output,
+        summary_output,
+        stages: (0..=settings.iterations)
+            .map(|_| Stage::default())
+            .collect(),
+        idle_steps: Vec::new(),
+    });
+
+    let space = graph.borrow().space();
+    feedback.connect(&sent_messages.send_to(move |message| space.worker(message.target)));
+    summaries.leave()
+}
+
+/// The state of one iteration. It works on one epoch at a time, in order.
+#[derive(Default)]
+struct Stage {
+    masses: MassColumn,
+    phase: Phase,
+}
+
+#[derive(Default)]
+enum Phase {
+    #[default]
+    Idle,
+    Receiving(Step),
+    Sending(Step),
+}
+
+struct Propagate {
+    settings: RankSettings,
+    graph: SharedGraph,
+    results: Rc<RefCell<RankResults>>,
+    units: Input<Units>,
+    messages: Input<MassMessage>,
+    message_output: Output<MassMessage>,
+    summary_output: Output<RankSummary>,
+    /// Indexed by iteration. The last one also owns `results`.
+    stages: Vec<Stage>,
+    /// Reusing working memory across iterations keeps it in the cache.
+    idle_steps: Vec<Step>,
+}
+
+/// Sets the masses of iteration 0 for the seeds that changed, or for all seeds after a rescale.
+fn assign_seed_masses(
+    step: &mut Step,
+    masses: &mut MassColumn,
+    graph: &Graph,
+    epoch: Epoch,
+    units: Units,
+) {
+    if let Some(changes) = graph.changes(epoch) {
+        for (seeds, mass) in [
+            (&changes.removed_seeds, 0),
+            (&changes.added_seeds, units.current),
+        ] {
+            seeds
+                .iter()
+                .for_each(|&index| step.assign_mass(masses, index, mass));
+        }
+    }
+    if units.current != units.previous {
+        for index in graph.seeds(epoch) {
+            step.assign_mass(masses, index, units.current);
+        }
+    }
+}
+
+impl Operator for Propagate {
+    fn run(&mut self, context: &mut Context) {
+        let (epoch, iteration) = (context.epoch(), context.iteration().counter());
+        let is_last_iteration = iteration == self.settings.iterations;
+        let graph = &*self.graph.borrow();
+        let no_changes = EdgeChanges::default();
+        let edge_changes = graph.changes(epoch).filter(|_| !is_last_iteration);
+        let step_context = StepContext {
+            graph,
+            edge_changes: edge_changes.map_or(&no_changes, |changes| changes.edges(Direction::Out)),
+            epoch,
+            iteration,
+            damping_percent: self.settings.damping_percent,
+        };
+        let stage = &mut self.stages[iteration as usize];
+        let masses = &mut stage.masses;
+        let messages = &mut *self.message_output.buffer();
+
+        if let Phase::Idle = stage.phase {
+            let mut step = self.idle_steps.pop().unwrap_or_default();
+            step.start(&step_context, masses);
+            stage.phase = Phase::Receiving(step);
+        }
+        if let Phase::Receiving(step) = &mut stage.phase {
+            for units in self.units.take(context) {
+                assign_seed_masses(step, masses, graph, epoch, units);
+            }
+            step.receive_messages(graph, masses, &self.messages.take(context));
+            if !context.is_complete() {
+                return;
+            }
+            if !is_last_iteration {
+                step.compare_shares(&step_context, masses, messages);
+                context.notify_at(context.iteration().next());
+            }
+            let results = &mut *self.results.borrow_mut();
+            step.drain_changes(masses, results.finish_iteration(epoch, iteration));
+            if is_last_iteration {
+                self.summary_output.send(results.finish_epoch(epoch, graph));
+            }
+            stage.phase = Phase::Sending(std::mem::take(step));
+        }
+        if let Phase::Sending(step) = &mut stage.phase {
+            if step.send_fan_outs(&step_context, messages) {
+                self.idle_steps.push(std::mem::take(step));
+                stage.phase = Phase::Idle;
+            } else {
+                context.resume_next_round();
+            }
+        }
+    }
+
+    fn checkpoint(&mut self, iteration: Iteration, writer: &mut StateWriter) {
+        let stage = &mut self.stages[iteration.counter() as usize];
+        stage.masses.write(writer.table(MASSES_TABLE));
+        if iteration.counter() == self.settings.iterations {
+            let history = &mut self.results.borrow_mut().history;
+            history.write(writer, HISTORY_TABLE, codec::encode_into);
+        }
+    }
+
+    fn restore(
+        &mut self,
+        iteration: Iteration,
+        table: u8,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<(), DecodeError> {
+        match (table, self.stages.get_mut(iteration.counter() as usize)) {
+            (MASSES_TABLE, Some(stage)) => stage.masses.restore(key, value),
+            (HISTORY_TABLE, _) => self
+                .results
+                .borrow_mut()
+                .history
+                .restore(key, |_| codec::decode(value)),
+            _ => Err(DecodeError::new(format!(
+                "rank has no table {table} at iteration {iteration:?}"
+            ))),
+        }
+    }
+
+    fn finish_restore(&mut self, _: Epoch) {
+        let mut ranks = Vec::<u64>::new();
+        for masses in self.stages.iter().map(|stage| stage.masses.iter()) {
+            grow_to(&mut ranks, masses.len());
+            ranks
+                .iter_mut()
+                .zip(masses)
+                .for_each(|(rank, mass)| *rank = rank.wrapping_add(mass));
+        }
+        let changes = (0..)
+            .zip(ranks)
+            .map(|(index, difference)| RankChange { index, difference });
+        let changes: Vec<_> = changes.collect();
+        self.results
+            .borrow_mut()
+            .apply_changes(&changes, &self.graph.borrow());
+    }
+
+    fn retire_epoch(&mut self, epoch: Epoch) {
+        self.results.borrow_mut().history.retire_epoch(epoch);
+    }
+}

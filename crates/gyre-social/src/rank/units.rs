@@ -1,0 +1,70 @@
+//! The rule that keeps the precision of rank proportional to the size of the graph.
+
+use gyre_dataflow::Stream;
+
+use crate::graph::GraphTotals;
+use crate::state::scan;
+
+/// Graphs with fewer edges get the precision of this many.
+const MIN_EDGE_COUNT: u64 = 1 << 20;
+
+/// The mass of each seed in an epoch, and in the epoch before.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Units {
+    pub previous: u64,
+    pub current: u64,
+}
+
+/// Returns the units for each record of `totals`. `pinned_units` overrides the rule.
+pub(super) fn build(totals: &Stream<GraphTotals>, pinned_units: Option<u64>) -> Stream<Units> {
+    scan(totals, "rank.units", move |units: &mut u64, totals| {
+        let current = select_units(*units, totals, pinned_units);
+        Units {
+            previous: std::mem::replace(units, current),
+            current,
+        }
+    })
+}
+
+fn select_units(previous_units: u64, totals: GraphTotals, pinned_units: Option<u64>) -> u64 {
+    let GraphTotals {
+        edge_count,
+        seed_count,
+    } = totals;
+    let min_total = 4 * edge_count.max(MIN_EDGE_COUNT);
+    if seed_count == 0 {
+        0
+    } else if let Some(units) = pinned_units {
+        units
+    } else if (min_total..4 * min_total).contains(&previous_units.saturating_mul(seed_count)) {
+        previous_units
+    } else {
+        min_total.div_ceil(seed_count).next_power_of_two()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn units_change_only_outside_the_band() {
+        let select = |previous_units, edge_count, seed_count| {
+            select_units(
+                previous_units,
+                GraphTotals {
+                    edge_count,
+                    seed_count,
+                },
+                None,
+            )
+        };
+        assert_eq!(select(0, 5, 1), 1 << 22);
+        assert_eq!(select(1 << 22, 5, 3), 1 << 22);
+        assert_eq!(select(1 << 22, 5, 4), 1 << 20);
+        assert_eq!(select(1 << 22, 1 << 20, 1), 1 << 22);
+        assert_eq!(select(1 << 22, (1 << 20) + 1, 1), 1 << 23);
+        assert_eq!(select(1 << 22, 5, 0), 0);
+        assert_eq!(select(0, 2_000_000_000, 100), 1 << 27);
+    }
+}

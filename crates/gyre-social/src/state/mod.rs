@@ -1,0 +1,18 @@
+//! Building blocks for operator state that is indexed by dense local index.
+//!
+//! Such state has millions of small elements, so it is checkpointed in blocks rather than as one
+//! record per element.
+
+mod bitmap;
+mod codec;
+mod epoch_log;
+mod memory;
+mod rolling_snapshot;
+mod scan;
+
+pub use bitmap::Bitmap;
+pub use codec::{Decoder, write_ascending, write_signed, write_varint};
+pub use epoch_log::EpochLog;
+pub use memory::{PREFETCH_DISTANCE, grow_to, prefetch};
+pub use rolling_snapshot::{RollingSnapshot, SnapshotRecord};
+pub use scan::scan;
