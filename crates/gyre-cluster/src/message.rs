@@ -65,6 +65,8 @@ impl_from!(Reply: Log(LogReply), Control(ControlResult), Worker(WorkerReply));
 pub enum Notice {
     /// The control service adopted this view. A worker service receives the current view first.
     View(Arc<ClusterView>),
+    /// The members have changed. The view may be stale, so only the transport may act on it.
+    Members(Arc<ClusterView>),
     /// Every epoch up to this one is complete. Epochs may be skipped.
     Complete(u64),
     /// A connection to the node was established. It precedes every message on that connection.

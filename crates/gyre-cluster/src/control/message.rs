@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use serde::{Deserialize, Serialize};
 
+use super::protocol::PeerMessage;
 use super::{ClusterStatus, LogReport, StoreReport, WorkerReport};
 use crate::{Epoch, NodeId, RequestId};
 
@@ -30,6 +31,8 @@ pub enum ControlMessage {
     StoreReport(StoreReport),
     /// The state of this node's log replicas.
     LogReport(LogReport),
+    /// A message from the Control service of another node.
+    Peer(PeerMessage),
 }
 
 /// The result of one complete epoch.

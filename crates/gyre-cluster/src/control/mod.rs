@@ -1,10 +1,41 @@
 //! The control plane: membership, placement, failure handling and announcements.
+//!
+//! One Raft group, the metadata group, commits every [`ClusterView`] and every epoch's [`Summary`].
+//! Its leader runs the controller, which turns the nodes' reports into the next view. A fan-out
+//! tree carries reports and requests up and committed results down, so that the leader's packet
+//! rate does not depend on the size of the cluster.
+//!
+//! | Module | Holds |
+//! |---|---|
+//! | `view`, `report`, `status`, `message` | The types that other services use |
+//! | `layout` | The initial placement |
+//! | `metadata` | The Raft group, its commands and the summaries in its log |
+//! | `controller` | The planner: liveness, stragglers, workers, checkpoints, replicas |
+//! | `tree`, `feed`, `reads`, `offers` | The fan-out tree and what travels along it |
+//! | `peer_monitor`, `node_report` | What a node observes and tells the controller |
+//! | `service` | [`ControlService`], which ties these together |
 
+mod controller;
+mod feed;
+mod layout;
 mod message;
+mod metadata;
+mod node_report;
+mod offers;
+mod peer_monitor;
+mod protocol;
+mod reads;
 mod report;
+mod service;
 mod status;
+#[cfg(test)]
+mod testing;
+mod tree;
 mod view;
+mod view_delta;
+mod view_file;
 
+pub use layout::build_initial_view;
 pub use message::{
     AdminCommand, ControlError, ControlMessage, ControlReply, ControlRequest, ControlResult,
     MAX_SUMMARIES_PER_REPLY, Summary,
@@ -13,7 +44,9 @@ pub use report::{
     LogReport, NeighborWait, PartitionReport, StoreReport, StoredCheckpoints, WaitCause,
     WorkerReport, WorkerWait,
 };
+pub use service::ControlService;
 pub use status::{BlockReason, BlockedOn, ClusterStatus, NodeStatus, Redundancy, WorkerStatus};
 pub use view::{
     ClusterView, CommittedCheckpoint, NodeInfo, NodeState, PartitionPlacement, WorkerPlacement,
 };
+pub use view_file::save_view;

@@ -28,9 +28,9 @@ pub struct WorkerReport {
     pub restored_byte_count: u64,
     /// Wall-clock time spent running the dataflow.
     pub busy_time: Duration,
-    /// Records that the operators and relays have processed. Together with
+    /// Bytes of records sent, as a measure of the work done. Together with
     /// `busy_time` it distinguishes a slow machine from a heavy key.
-    pub record_count: u64,
+    pub sent_byte_count: u64,
     /// Time for which the oldest epoch in flight lacked each grid neighbor's
     /// batch while all missing batches were due from one node, including the
     /// current wait. Neighbors with zero are omitted.

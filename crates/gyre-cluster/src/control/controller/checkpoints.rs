@@ -1,0 +1,206 @@
+//! Chooses checkpoint holders, commits checkpoints, and restarts from the log if one is lost.
+
+use std::time::Duration;
+
+use super::draft::Draft;
+use crate::control::CommittedCheckpoint;
+use crate::control::layout::CHECKPOINT_COPY_COUNT;
+use crate::{Epoch, Instant, NodeId};
+
+/// How long to wait for a down node that holds the only copy of a checkpoint. Replaying the whole
+/// log usually takes longer than a reboot.
+const HOLDER_RETURN_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Default)]
+pub(super) struct CheckpointPlanner {
+    /// Since when some worker's committed checkpoint has had no live holder.
+    unavailable_since: Option<Instant>,
+}
+
+impl CheckpointPlanner {
+    pub fn plan(&mut self, draft: &mut Draft) {
+        update_committed_holders(draft);
+        if self.is_checkpoint_lost(draft) {
+            tracing::warn!("a checkpoint is lost on all of its holders; replaying the input log");
+            self.unavailable_since = None;
+            draft.view.generation += 1;
+            draft.view.committed_checkpoint = None;
+        }
+        commit_newest_checkpoint(draft);
+        for worker in 0..draft.view.workers.len() {
+            place_holders(draft, worker);
+        }
+    }
+
+    fn is_checkpoint_lost(&mut self, draft: &Draft) -> bool {
+        let holder_lists = draft
+            .view
+            .committed_checkpoint
+            .iter()
+            .flat_map(|checkpoint| &checkpoint.holders);
+        let timeouts = holder_lists
+            .filter(|holders| !holders.iter().any(|&node| draft.view.is_live(node)))
+            .map(
+                |holders| match holders.iter().all(|&node| draft.is_gone(node)) {
+                    true => draft.settings.failure_timeout * 2,
+                    false => HOLDER_RETURN_TIMEOUT,
+                },
+            );
+        let now = draft.state.now;
+        match timeouts.min() {
+            Some(timeout) => now - *self.unavailable_since.get_or_insert(now) >= timeout,
+            None => {
+                self.unavailable_since = None;
+                false
+            }
+        }
+    }
+}
+
+fn stores_checkpoint(draft: &Draft, node: NodeId, worker: usize, epoch: Epoch) -> bool {
+    let stored = draft
+        .observations
+        .get_checkpoints(&draft.view, node, worker);
+    stored.is_some_and(|stored| stored.epochs.contains(&epoch))
+}
+
+/// Adds the nodes that have fetched the committed checkpoint, and drops those that have lost it.
+fn update_committed_holders(draft: &mut Draft) {
+    let Some(mut checkpoint) = draft.view.committed_checkpoint.take() else {
+        return;
+    };
+    for (worker, holders) in checkpoint.holders.iter_mut().enumerate() {
+        for &node in &draft.view.workers[worker].checkpoint_holders {
+            // A report from before the commit says nothing about this checkpoint.
+            let is_informative = draft
+                .observations
+                .get_last_report(node)
+                .is_some_and(|report| {
+                    report.checkpoints.is_some()
+                        && report.checkpoint_epoch == Some(checkpoint.epoch)
+                });
+            let is_stored = stores_checkpoint(draft, node, worker, checkpoint.epoch);
+            if is_informative && !is_stored {
+                holders.retain(|&holder| holder != node);
+            } else if is_stored && draft.view.is_live(node) && !holders.contains(&node) {
+                holders.push(node);
+            }
+        }
+    }
+    draft.view.committed_checkpoint = Some(checkpoint);
+}
+
+/// Commits the newest epoch from which every worker can recover.
+///
+/// The commit lets senders discard their batches up to that epoch, so every instance must have
+/// passed it. Worker 0 cannot regenerate summaries up to it, so it must be complete.
+fn commit_newest_checkpoint(draft: &mut Draft) {
+    let view = &draft.view;
+    let Some(stored) = draft
+        .observations
+        .get_checkpoints(view, view.workers[0].primary, 0)
+    else {
+        return;
+    };
+    let live_count = view
+        .nodes
+        .values()
+        .filter(|info| info.state.is_live())
+        .count();
+    let list_holders = |worker: usize, epoch: Epoch| {
+        let placement = &view.workers[worker];
+        let holders: Vec<_> = (placement.checkpoint_holders.iter().copied())
+            .filter(|&node| view.is_live(node) && stores_checkpoint(draft, node, worker, epoch))
+            .collect();
+        let have_instances_passed = placement.instances().all(|node| {
+            let instance = draft.get_instance(node, worker);
+            holders.contains(&node)
+                && instance.is_some_and(|instance| instance.retired_epoch >= Some(epoch))
+        });
+        (have_instances_passed && holders.len() >= CHECKPOINT_COPY_COUNT.min(live_count))
+            .then_some(holders)
+    };
+    let newest = (stored.epochs.iter().rev().copied())
+        .filter(|&epoch| {
+            view.checkpoint_epoch() < Some(epoch) && Some(epoch) <= draft.state.complete_epoch
+        })
+        .find_map(|epoch| {
+            let holders = (0..view.workers.len()).map(|worker| list_holders(worker, epoch));
+            Some(CommittedCheckpoint {
+                epoch,
+                holders: holders.collect::<Option<_>>()?,
+            })
+        });
+    if newest.is_some() {
+        draft.view.committed_checkpoint = newest;
+    }
+}
+
+/// Lists the instances' nodes and one backup as holders. A former holder stays listed until they
+/// have fetched enough copies of the committed checkpoint.
+fn place_holders(draft: &mut Draft, worker: usize) {
+    let placement = &draft.view.workers[worker];
+    let committed_holders = draft.view.committed_holders(worker);
+    let mut holders: Vec<_> = placement.instances().collect();
+    if !(draft.settings.hot_standby && placement.copy.is_some()) {
+        holders
+            .extend(choose_backup(draft, worker).filter(|&backup| placement.copy != Some(backup)));
+    }
+    let copy_count = holders
+        .iter()
+        .filter(|&&node| draft.view.is_live(node) && committed_holders.contains(&node))
+        .count();
+    if copy_count < CHECKPOINT_COPY_COUNT {
+        let former_holders = committed_holders
+            .iter()
+            .filter(|&&node| !holders.contains(&node) && !draft.is_gone(node));
+        holders.extend(former_holders.collect::<Vec<_>>());
+    }
+    if holders == placement.checkpoint_holders {
+        return;
+    }
+
+    if let Some(checkpoint) = &mut draft.view.committed_checkpoint {
+        checkpoint.holders[worker].retain(|node| holders.contains(node));
+    }
+    for &node in &holders {
+        draft.get_load_mut(node).checkpoint_count += 1;
+    }
+    for node in std::mem::replace(&mut draft.view.workers[worker].checkpoint_holders, holders) {
+        draft.get_load_mut(node).checkpoint_count -= 1;
+    }
+}
+
+/// Returns the node that stores the second copy, preferably one that would take the worker over.
+fn choose_backup(draft: &Draft, worker: usize) -> Option<NodeId> {
+    let placement = &draft.view.workers[worker];
+    let replicas = &draft.view.partitions[worker].replicas;
+    let current_backup = (placement.checkpoint_holders.iter().copied())
+        .filter(|&node| node != placement.primary && draft.view.is_up(node))
+        .min_by_key(|&node| {
+            let is_stored = draft.view.committed_holders(worker).contains(&node);
+            (
+                placement.copy == Some(node),
+                !is_stored,
+                !replicas.contains(&node),
+            )
+        });
+    if current_backup.is_some() && current_backup != placement.copy {
+        return current_backup;
+    }
+    // If the primary's node is being vacated, the copy will need a backup of its own.
+    let instances: Vec<_> = placement.instances().collect();
+    if placement.copy.is_some() && draft.view.is_up(placement.primary) {
+        return None;
+    }
+    let neighbor_nodes = draft.list_neighbor_nodes(worker);
+    draft.choose_live_node(&instances, |node| {
+        (
+            !placement.checkpoint_holders.contains(&node),
+            draft.is_spare(node),
+            draft.get_load(node).checkpoint_count,
+            !replicas.contains(&node),
+            !neighbor_nodes.contains(&node),
+        )
+    })
+}

@@ -1,0 +1,191 @@
+//! The next view while it is being planned, with the load of every node.
+
+use std::collections::BTreeMap;
+
+use super::LeaderState;
+use super::observations::Observations;
+use crate::control::layout::Layout;
+use crate::control::node_report::InstanceReport;
+use crate::control::{ClusterView, NodeState};
+use crate::{NodeId, Settings};
+
+/// How much is placed on one node.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct NodeLoad {
+    pub primary_count: usize,
+    pub copy_count: usize,
+    pub checkpoint_count: usize,
+    pub replica_count: usize,
+}
+
+impl NodeLoad {
+    pub fn instance_count(self) -> usize {
+        self.primary_count + self.copy_count
+    }
+}
+
+/// The inputs and the output of one planning step.
+pub(super) struct Draft<'a> {
+    /// The next view. It starts as a copy of the committed one.
+    pub view: ClusterView,
+    pub state: &'a LeaderState<'a>,
+    pub layout: &'a Layout,
+    pub settings: &'a Settings,
+    pub observations: &'a Observations,
+    loads: BTreeMap<NodeId, NodeLoad>,
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(
+        state: &'a LeaderState<'a>,
+        layout: &'a Layout,
+        settings: &'a Settings,
+        observations: &'a Observations,
+    ) -> Self {
+        let view = state.view;
+        let mut draft = Self {
+            view: view.clone(),
+            state,
+            layout,
+            settings,
+            observations,
+            loads: BTreeMap::new(),
+        };
+        for worker in &view.workers {
+            draft.get_load_mut(worker.primary).primary_count += 1;
+            if let Some(copy) = worker.copy {
+                draft.get_load_mut(copy).copy_count += 1;
+            }
+            for &holder in &worker.checkpoint_holders {
+                draft.get_load_mut(holder).checkpoint_count += 1;
+            }
+        }
+        for &replica in view
+            .partitions
+            .iter()
+            .flat_map(|partition| &partition.replicas)
+        {
+            draft.get_load_mut(replica).replica_count += 1;
+        }
+        draft
+    }
+
+    pub fn get_load(&self, node: NodeId) -> NodeLoad {
+        self.loads.get(&node).copied().unwrap_or_default()
+    }
+
+    pub fn get_load_mut(&mut self, node: NodeId) -> &mut NodeLoad {
+        self.loads.entry(node).or_default()
+    }
+
+    pub fn get_state(&self, node: NodeId) -> NodeState {
+        self.view.nodes[&node].state
+    }
+
+    /// Changes the state of `node` and logs `reason`.
+    pub fn set_state(&mut self, node: NodeId, state: NodeState, reason: &str) {
+        tracing::info!(%node, ?state, reason, "changing the state of a node");
+        self.view
+            .nodes
+            .get_mut(&node)
+            .expect("node is a member")
+            .state = state;
+    }
+
+    pub fn is_spare(&self, node: NodeId) -> bool {
+        self.view.nodes[&node].is_spare
+    }
+
+    /// Returns whether `node` cannot return, because it was removed or its machine rejoined.
+    pub fn is_gone(&self, node: NodeId) -> bool {
+        let info = &self.view.nodes[&node];
+        let mut later_nodes = self.view.nodes.range(node..).skip(1);
+        match info.state {
+            NodeState::Removed => true,
+            NodeState::Down => {
+                later_nodes.any(|(_, later)| later.peer_address == info.peer_address)
+            }
+            _ => false,
+        }
+    }
+
+    /// Moves the instances of `worker` and updates the loads.
+    pub fn place_worker(&mut self, worker: usize, primary: NodeId, copy: Option<NodeId>) {
+        tracing::info!(worker, %primary, ?copy, "placing a worker");
+        let placement = &mut self.view.workers[worker];
+        let previous_primary = std::mem::replace(&mut placement.primary, primary);
+        let previous_copy = std::mem::replace(&mut placement.copy, copy);
+        self.get_load_mut(previous_primary).primary_count -= 1;
+        self.get_load_mut(primary).primary_count += 1;
+        if let Some(previous_copy) = previous_copy {
+            self.get_load_mut(previous_copy).copy_count -= 1;
+        }
+        if let Some(copy) = copy {
+            self.get_load_mut(copy).copy_count += 1;
+        }
+    }
+
+    /// Returns the reported state of the instance of `worker` on `node`.
+    pub fn get_instance(&self, node: NodeId, worker: usize) -> Option<&'a InstanceReport> {
+        self.observations
+            .get_instance(self.state.now, &self.view, node, worker)
+    }
+
+    pub fn is_caught_up(&self, node: NodeId, worker: usize) -> bool {
+        self.get_instance(node, worker)
+            .is_some_and(|instance| instance.is_caught_up)
+    }
+
+    /// Returns whether no worker is recovering or moving.
+    pub fn is_steady(&self) -> bool {
+        self.view
+            .workers
+            .iter()
+            .enumerate()
+            .all(|(worker, placement)| {
+                (placement.copy.is_none() || self.settings.hot_standby)
+                    && placement
+                        .instances()
+                        .all(|node| self.view.is_live(node) && self.is_caught_up(node, worker))
+            })
+    }
+
+    /// Returns the nodes that run the grid neighbors of `worker`.
+    pub fn list_neighbor_nodes(&self, worker: usize) -> Vec<NodeId> {
+        let neighbors = self.layout.list_neighbors(worker).into_iter();
+        neighbors
+            .map(|neighbor| self.view.workers[neighbor].primary)
+            .collect()
+    }
+
+    /// Returns the node with the smallest `get_cost` among those that are up and not `excluded`.
+    pub fn choose_up_node<Cost: Ord>(
+        &self,
+        excluded: &[NodeId],
+        get_cost: impl Fn(NodeId) -> Cost,
+    ) -> Option<NodeId> {
+        self.choose_live_node(excluded, get_cost)
+            .filter(|&node| self.view.is_up(node))
+    }
+
+    /// Like [`Self::choose_up_node`], but falls back to a slow and then to a draining node.
+    ///
+    /// A node that the leader is probing without an answer comes last within its class.
+    pub fn choose_live_node<Cost: Ord>(
+        &self,
+        excluded: &[NodeId],
+        get_cost: impl Fn(NodeId) -> Cost,
+    ) -> Option<NodeId> {
+        (self.view.nodes.iter())
+            .filter(|(node, info)| info.state.is_live() && !excluded.contains(node))
+            .min_by_key(|&(&node, info)| {
+                let class = (
+                    info.state == NodeState::Draining,
+                    info.state == NodeState::Slow,
+                );
+                let is_suspect = self.state.monitor.is_unreachable(self.state.now, node);
+                (class, is_suspect, get_cost(node))
+            })
+            .map(|(&node, _)| node)
+    }
+}

@@ -1,0 +1,273 @@
+//! Decides which nodes are down, and when they return.
+//!
+//! Declaring a running node down is safe, because its replacement sends the same batches. It only
+//! costs a recovery, so the rules trade that cost against the time for which completion stalls.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::draft::Draft;
+use crate::control::NodeState;
+use crate::{Instant, NodeId};
+
+/// During startup, the leader waits for missing nodes until none has arrived for this long.
+const STARTUP_GRACE_IN_TIMEOUTS: u32 = 10;
+
+/// The factor on all timeouts while epoch 0 is loading, which saturates links and processors,
+/// while over a third of the nodes seem to have failed at once, and for a link that nothing waits on.
+const CAUTION_FACTOR: u32 = 8;
+
+/// A node that goes down again within this time of its return must stay healthy twice as long.
+const FLAP_WINDOW: Duration = Duration::from_secs(30);
+
+/// The most doublings of the time for which a returning node must stay healthy.
+const MAX_FLAP_COUNT: u32 = 4;
+
+/// What the leader has to do besides committing the view.
+#[derive(Default)]
+pub(super) struct LivenessVerdict {
+    pub suspects: Vec<NodeId>,
+    /// The leader is the node to evict, which only another leader can do.
+    pub is_leader_isolated: bool,
+}
+
+struct NodeHistory {
+    is_live: bool,
+    changed_at: Instant,
+    /// Whether `changed_at` is a return, as opposed to the start of the term.
+    has_returned: bool,
+    flap_count: u32,
+    /// Since when a node that is down has looked healthy.
+    healthy_since: Option<Instant>,
+}
+
+pub(super) struct LivenessPlanner {
+    has_started: bool,
+    histories: BTreeMap<NodeId, NodeHistory>,
+    /// Since when a link between two running nodes has been broken.
+    partitioned_since: Option<Instant>,
+}
+
+impl LivenessPlanner {
+    pub fn new(has_started: bool) -> Self {
+        Self {
+            has_started,
+            histories: BTreeMap::new(),
+            partitioned_since: None,
+        }
+    }
+
+    pub fn has_started(&self) -> bool {
+        self.has_started
+    }
+
+    /// Returns for how long `node` has been live, or not live, during this term.
+    pub fn get_stable_time(&self, now: Instant, node: NodeId) -> Duration {
+        self.histories
+            .get(&node)
+            .map_or(Duration::ZERO, |history| now - history.changed_at)
+    }
+
+    pub fn plan(&mut self, draft: &mut Draft) -> LivenessVerdict {
+        let links = draft
+            .observations
+            .list_broken_links(draft.state.now, &draft.view);
+        self.record_transitions(draft);
+        self.readmit_nodes(draft, &links);
+        end_drains_of_restarted_nodes(draft);
+        self.has_started |= is_startup_over(draft);
+        if !self.has_started {
+            return LivenessVerdict::default();
+        }
+        let suspects = list_suspects(draft, &links);
+        evict_unresponsive_nodes(draft, &suspects, &links);
+        let is_leader_isolated = self.resolve_partial_partition(draft, &links);
+        self.record_transitions(draft);
+        LivenessVerdict {
+            suspects,
+            is_leader_isolated,
+        }
+    }
+
+    fn record_transitions(&mut self, draft: &Draft) {
+        let now = draft.state.now;
+        self.histories
+            .retain(|node, _| draft.view.nodes.contains_key(node));
+        for (&node, info) in &draft.view.nodes {
+            let is_live = info.state.is_live();
+            let history = self.histories.entry(node).or_insert(NodeHistory {
+                is_live,
+                changed_at: now,
+                has_returned: false,
+                flap_count: 0,
+                healthy_since: None,
+            });
+            if history.is_live == is_live {
+                continue;
+            }
+            if !is_live {
+                let is_flapping = history.has_returned && now - history.changed_at < FLAP_WINDOW;
+                history.flap_count = if is_flapping {
+                    MAX_FLAP_COUNT.min(history.flap_count + 1)
+                } else {
+                    0
+                };
+            }
+            (history.is_live, history.has_returned) = (is_live, is_live);
+            (history.changed_at, history.healthy_since) = (now, None);
+        }
+    }
+
+    /// Marks a node as up once it reports and no broken link connects it with a live node.
+    fn readmit_nodes(&mut self, draft: &mut Draft, links: &[(NodeId, NodeId)]) {
+        let (now, timeout) = (draft.state.now, draft.settings.failure_timeout);
+        for (&node, history) in &mut self.histories {
+            if draft.get_state(node) != NodeState::Down || draft.is_gone(node) {
+                continue;
+            }
+            let silence = draft.observations.get_silence(now, node);
+            let is_disconnected = links.iter().any(|&(source, target)| {
+                (source == node && draft.view.is_live(target))
+                    || (target == node && draft.view.is_live(source))
+            });
+            if draft.observations.get_report(now, node).is_none()
+                || silence >= now - history.changed_at
+                || is_disconnected
+            {
+                history.healthy_since = None;
+            } else if now - *history.healthy_since.get_or_insert(now)
+                >= timeout * (1 << history.flap_count) / 2
+            {
+                draft.set_state(node, NodeState::Up, "it is reachable again");
+            }
+        }
+    }
+
+    /// Evicts one end of a broken link whose ends both reach the leader, sooner if a worker stalls.
+    ///
+    /// Returns whether that end is the leader itself.
+    fn resolve_partial_partition(&mut self, draft: &mut Draft, links: &[(NodeId, NodeId)]) -> bool {
+        let (now, timeout) = (draft.state.now, get_effective_timeout(draft));
+        let is_running = |node| {
+            draft.view.is_live(node) && draft.observations.get_silence(now, node) < timeout * 3 / 2
+        };
+        let links: BTreeSet<_> = (links.iter())
+            .filter(|&&(source, target)| is_running(source) && is_running(target))
+            .map(|&(source, target)| (source.min(target), source.max(target)))
+            .collect();
+        let mut link_counts = BTreeMap::<NodeId, usize>::new();
+        for node in links.into_iter().flat_map(<[NodeId; 2]>::from) {
+            *link_counts.entry(node).or_default() += 1;
+        }
+        if link_counts.is_empty() {
+            self.partitioned_since = None;
+            return false;
+        }
+        let mut reports = link_counts
+            .keys()
+            .filter_map(|&node| draft.observations.get_report(now, node));
+        let is_stalled = reports.any(|report| {
+            report
+                .instances
+                .iter()
+                .any(|instance| instance.wait.is_some())
+        });
+        let delay = if is_stalled {
+            timeout * 3 / 2
+        } else {
+            timeout * CAUTION_FACTOR
+        };
+        if now - *self.partitioned_since.get_or_insert(now) < delay {
+            return false;
+        }
+        let leader = draft.state.leader;
+        let (victim, _) = (link_counts.into_iter())
+            .max_by_key(|&(node, link_count)| (link_count, node != leader))
+            .expect("link_counts is not empty");
+        if victim != leader {
+            draft.set_state(victim, NodeState::Down, "other nodes cannot reach it");
+        }
+        victim == leader
+    }
+}
+
+fn get_effective_timeout(draft: &Draft) -> Duration {
+    let is_loading = draft.state.complete_epoch.is_none();
+    draft.settings.failure_timeout * if is_loading { CAUTION_FACTOR } else { 1 }
+}
+
+/// Returns whether every live node has reported, or the rest are not worth waiting for.
+fn is_startup_over(draft: &Draft) -> bool {
+    let grace = draft.settings.failure_timeout * STARTUP_GRACE_IN_TIMEOUTS;
+    draft.state.now - draft.observations.last_arrival_at >= grace
+        || (draft.view.nodes.iter()).all(|(&node, info)| {
+            !info.state.is_live() || draft.observations.get_last_report(node).is_some()
+        })
+}
+
+/// Returns the live nodes that another node cannot reach, or that have stopped reporting.
+fn list_suspects(draft: &Draft, links: &[(NodeId, NodeId)]) -> Vec<NodeId> {
+    let max_silence = draft.settings.failure_timeout * 2;
+    let silent_nodes = (draft.view.nodes.keys().copied())
+        .filter(|&node| draft.observations.get_silence(draft.state.now, node) >= max_silence);
+    let suspects: BTreeSet<_> = links
+        .iter()
+        .map(|&(_, target)| target)
+        .chain(silent_nodes)
+        .collect();
+    suspects
+        .into_iter()
+        .filter(|&node| node != draft.state.leader && draft.view.is_live(node))
+        .collect()
+}
+
+/// Marks the suspects that do not answer the leader's probes as down.
+fn evict_unresponsive_nodes(draft: &mut Draft, suspects: &[NodeId], links: &[(NodeId, NodeId)]) {
+    let (now, leader, monitor) = (draft.state.now, draft.state.leader, draft.state.monitor);
+    let unresponsive_nodes: Vec<_> = suspects
+        .iter()
+        .copied()
+        .filter(|&node| monitor.is_unreachable(now, node))
+        .collect();
+    let live_count = draft
+        .view
+        .nodes
+        .values()
+        .filter(|info| info.state.is_live())
+        .count();
+    let is_mass_failure = unresponsive_nodes.len() > (live_count / 3).max(1);
+    let is_cautious = is_mass_failure || draft.state.complete_epoch.is_none();
+    let timeout = draft.settings.failure_timeout * if is_cautious { CAUTION_FACTOR } else { 1 };
+    for node in unresponsive_nodes {
+        let has_witness = links
+            .iter()
+            .any(|&(source, target)| target == node && source != leader);
+        let has_timed_out = monitor.get_unanswered_time(now, node) >= timeout / 2;
+        let is_refusing = !is_cautious && monitor.is_refusing_connections(node);
+        // Without a witness, only the link to the leader may be broken; reports then keep arriving.
+        let is_silent = draft.observations.get_silence(now, node) >= timeout * 2;
+        if (has_witness || is_silent) && (has_timed_out || is_refusing) {
+            draft.set_state(node, NodeState::Down, "it does not answer probes");
+        }
+    }
+}
+
+fn end_drains_of_restarted_nodes(draft: &mut Draft) {
+    for (&node, info) in &mut draft.view.nodes {
+        let (Some(drained), Some(report)) = (
+            info.drained_incarnation,
+            draft.observations.get_last_report(node),
+        ) else {
+            continue;
+        };
+        if report.incarnation != drained {
+            info.drained_incarnation = None;
+            if info.state == NodeState::Draining {
+                info.state = NodeState::Up;
+            }
+        } else if info.state == NodeState::Up {
+            // The node was paused or cut off, and has been readmitted.
+            info.state = NodeState::Draining;
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! The controller: a deterministic planner that runs on the metadata leader.
+//!
+//! [`Controller::plan`] compares the committed view with the nodes' reports and returns the next
+//! view. It performs no I/O, and everything that it remembers is a timer or a report, so a new
+//! leader starts from an empty controller. Each step below edits the same draft, in this order:
+//!
+//! | Module | Decides |
+//! |---|---|
+//! | [`liveness`] | which nodes are down, and when they return |
+//! | [`stragglers`] | which nodes are slow |
+//! | [`workers`] | failover, moves, hot standby and rebalancing |
+//! | [`checkpoints`] | checkpoint holders, the committed checkpoint, restart from the log |
+//! | [`replicas`] | the members and leaders of the Raft groups |
+
+mod admin;
+mod checkpoints;
+mod draft;
+mod liveness;
+mod observations;
+mod replicas;
+mod status;
+mod stragglers;
+#[cfg(test)]
+mod tests;
+mod workers;
+
+use std::sync::Arc;
+
+use self::checkpoints::CheckpointPlanner;
+use self::draft::Draft;
+use self::liveness::LivenessPlanner;
+use self::observations::Observations;
+pub(super) use self::status::build_local_status;
+use self::stragglers::StragglerPlanner;
+use self::workers::WorkerPlanner;
+use super::layout::Layout;
+use super::node_report::NodeReport;
+use super::peer_monitor::PeerMonitor;
+use super::{ClusterView, PartitionReport};
+use crate::{Epoch, Instant, NodeId, Settings};
+
+/// What the metadata leader knows first-hand.
+pub(super) struct LeaderState<'a> {
+    pub now: Instant,
+    pub leader: NodeId,
+    /// The committed view.
+    pub view: &'a ClusterView,
+    pub complete_epoch: Option<Epoch>,
+    /// The leader's own probes.
+    pub monitor: &'a PeerMonitor,
+    /// The health of the metadata group.
+    pub metadata_health: PartitionReport,
+}
+
+/// The outcome of one planning step.
+#[derive(Debug, Default)]
+pub(super) struct Plan {
+    /// The view to commit, if anything changes.
+    pub next_view: Option<ClusterView>,
+    /// The nodes that the leader should probe.
+    pub suspects: Vec<NodeId>,
+    /// The replica to which the leader should transfer the metadata group's leadership.
+    pub next_leader: Option<NodeId>,
+}
+
+/// The planner's state during one term of leadership.
+pub(super) struct Controller {
+    layout: Arc<Layout>,
+    settings: Arc<Settings>,
+    observations: Observations,
+    liveness: LivenessPlanner,
+    stragglers: StragglerPlanner,
+    workers: WorkerPlanner,
+    checkpoints: CheckpointPlanner,
+}
+
+impl Controller {
+    /// Creates the controller of a leader elected at `now`.
+    ///
+    /// `has_started` says that an earlier leader saw the whole cluster running since this process
+    /// started, so that a silent node has failed and is not merely starting late.
+    pub fn new(
+        now: Instant,
+        layout: Arc<Layout>,
+        settings: Arc<Settings>,
+        has_started: bool,
+    ) -> Self {
+        Self {
+            layout,
+            observations: Observations::new(now, &settings),
+            settings,
+            liveness: LivenessPlanner::new(has_started),
+            stragglers: StragglerPlanner::new(now),
+            workers: WorkerPlanner::new(now),
+            checkpoints: CheckpointPlanner::default(),
+        }
+    }
+
+    /// Returns whether `report` is the first of its process to reach this controller.
+    pub fn is_new_incarnation(&self, report: &NodeReport) -> bool {
+        let previous = self.observations.get_last_report(report.node);
+        previous.is_none_or(|previous| previous.incarnation != report.incarnation)
+    }
+
+    /// Records `report`, and returns whether it warrants planning without delay.
+    pub fn record_report(&mut self, now: Instant, report: NodeReport) -> bool {
+        self.observations.record_report(now, report)
+    }
+
+    /// Returns whether the cluster's startup is over.
+    pub fn has_started(&self) -> bool {
+        self.liveness.has_started()
+    }
+
+    /// Decides the next step. The caller commits its view before it plans again.
+    pub fn plan(&mut self, state: &LeaderState<'_>) -> Plan {
+        self.observations.retain_members(state.view);
+        let mut draft = Draft::new(state, &self.layout, &self.settings, &self.observations);
+        let verdict = self.liveness.plan(&mut draft);
+        if self.liveness.has_started() {
+            self.stragglers.plan(&mut draft);
+            self.workers.plan(&mut draft, &self.liveness);
+        }
+        self.checkpoints.plan(&mut draft);
+        replicas::plan(&mut draft, &self.liveness);
+
+        let must_resign = verdict.is_leader_isolated || !draft.view.is_up(state.leader);
+        let next_leader = must_resign
+            .then(|| replicas::choose_metadata_leader(&draft))
+            .flatten();
+        let next_view = (draft.view != *state.view).then_some(draft.view);
+        Plan {
+            next_view,
+            suspects: verdict.suspects,
+            next_leader,
+        }
+    }
+}

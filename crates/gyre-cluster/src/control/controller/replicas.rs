@@ -1,0 +1,226 @@
+//! Chooses the members and leaders of the log partitions and of the metadata group.
+//!
+//! The view names the desired members, and each group's leader reaches them by Raft membership
+//! changes. At most one member of a group is replaced per step, and only while the group has a
+//! leader, so the desired members always overlap the actual ones in a quorum.
+
+use super::draft::Draft;
+use super::liveness::LivenessPlanner;
+use crate::NodeId;
+use crate::control::layout::REPLICA_COUNT;
+use crate::control::{NodeState, PartitionReport};
+
+/// A replica is replaced after its node has been down for this many failure timeouts. A restart
+/// then copies no log, and the copy does not compete with the recovery of the workers.
+const REPLACEMENT_DELAY_IN_TIMEOUTS: u32 = 5;
+
+pub(super) fn plan(draft: &mut Draft, liveness: &LivenessPlanner) {
+    let reports = draft
+        .observations
+        .list_partitions(draft.state.now, &draft.view);
+    for (partition, report) in reports.iter().enumerate() {
+        if let Some(report) = report {
+            place_partition(draft, liveness, partition, report);
+        }
+        choose_partition_leader(draft, partition);
+    }
+
+    let health = &draft.state.metadata_health;
+    let choose_replica = |excluded: &[NodeId]| {
+        draft.choose_up_node(excluded, |node| {
+            (
+                draft.get_load(node).instance_count(),
+                draft.get_load(node).replica_count,
+            )
+        })
+    };
+    if let Some(replicas) = repair_group(
+        draft,
+        liveness,
+        &draft.view.metadata_replicas,
+        health,
+        choose_replica,
+    ) {
+        tracing::info!(?replicas, "placing the metadata group");
+        draft.view.metadata_replicas = replicas;
+    }
+    forget_gone_nodes(draft, &reports);
+}
+
+/// Returns a replica other than the leader that is fit to lead the metadata group.
+pub(super) fn choose_metadata_leader(draft: &Draft) -> Option<NodeId> {
+    draft
+        .state
+        .metadata_health
+        .healthy_voters
+        .iter()
+        .copied()
+        .find(|&node| {
+            node != draft.state.leader
+                && draft.view.is_up(node)
+                && draft.view.metadata_replicas.contains(&node)
+        })
+}
+
+/// Returns whether the group consists of exactly `replicas`, and all of them are healthy.
+pub(super) fn is_settled(replicas: &[NodeId], report: &PartitionReport) -> bool {
+    report.members.len() == replicas.len()
+        && replicas
+            .iter()
+            .all(|node| report.healthy_voters.contains(node))
+}
+
+/// Returns the group's next members if one has to be added, replaced or dropped.
+fn repair_group(
+    draft: &Draft,
+    liveness: &LivenessPlanner,
+    replicas: &[NodeId],
+    report: &PartitionReport,
+    choose_replica: impl FnOnce(&[NodeId]) -> Option<NodeId>,
+) -> Option<Vec<NodeId>> {
+    let replacement_delay = draft.settings.failure_timeout * REPLACEMENT_DELAY_IN_TIMEOUTS;
+    let has_failed = |node| {
+        !draft.view.is_live(node)
+            && (draft.is_gone(node)
+                || liveness.get_stable_time(draft.state.now, node) >= replacement_delay)
+    };
+    let are_others_healthy = |node| {
+        replicas
+            .iter()
+            .all(|other| *other == node || report.healthy_voters.contains(other))
+    };
+    let is_draining =
+        |node| draft.get_state(node) == NodeState::Draining && is_settled(replicas, report);
+    let leaving = replicas
+        .iter()
+        .copied()
+        .find(|&node| (has_failed(node) && are_others_healthy(node)) || is_draining(node));
+    if leaving.is_none() && (replicas.len() >= REPLICA_COUNT || !is_settled(replicas, report)) {
+        return None;
+    }
+    let joining = choose_replica(replicas);
+    // A group shrinks only on an operator's word, since the member may otherwise return.
+    if joining.is_none() && leaving.is_none_or(|node| draft.get_state(node) != NodeState::Removed) {
+        return None;
+    }
+    Some(
+        replicas
+            .iter()
+            .copied()
+            .filter(|&node| Some(node) != leaving)
+            .chain(joining)
+            .collect(),
+    )
+}
+
+fn place_partition(
+    draft: &mut Draft,
+    liveness: &LivenessPlanner,
+    partition: usize,
+    report: &PartitionReport,
+) {
+    let replicas = &draft.view.partitions[partition].replicas;
+    let worker = &draft.view.workers[partition];
+    let choose_replica = |excluded: &[NodeId]| {
+        let neighbor_nodes = draft.list_neighbor_nodes(partition);
+        let replica_limit = (REPLICA_COUNT + 1) * draft.layout.nominal_worker_count;
+        draft.choose_up_node(excluded, |node| {
+            let replica_count = draft.get_load(node).replica_count;
+            let is_convenient = neighbor_nodes.contains(&node) && replica_count < replica_limit;
+            (
+                !worker.is_hosted_on(node),
+                !is_convenient,
+                draft.is_spare(node),
+                replica_count,
+            )
+        })
+    };
+    let next_replicas = repair_group(draft, liveness, replicas, report, choose_replica)
+        .or_else(|| colocate_with_worker(draft, partition, report));
+    let Some(next_replicas) = next_replicas else {
+        return;
+    };
+    tracing::info!(partition, replicas = ?next_replicas, "placing a log partition");
+    for &node in &next_replicas {
+        draft.get_load_mut(node).replica_count += 1;
+    }
+    for node in std::mem::replace(
+        &mut draft.view.partitions[partition].replicas,
+        next_replicas,
+    ) {
+        draft.get_load_mut(node).replica_count -= 1;
+    }
+}
+
+/// Returns members that include the node of the partition's worker, if a healthy group lacks it.
+fn colocate_with_worker(
+    draft: &Draft,
+    partition: usize,
+    report: &PartitionReport,
+) -> Option<Vec<NodeId>> {
+    let replicas = &draft.view.partitions[partition].replicas;
+    let worker = &draft.view.workers[partition];
+    if replicas.contains(&worker.primary)
+        || !draft.view.is_up(worker.primary)
+        || !draft.is_caught_up(worker.primary, partition)
+        || !is_settled(replicas, report)
+        || !replicas.iter().all(|&node| draft.view.is_live(node))
+    {
+        return None;
+    }
+    let leaving = replicas.iter().copied().max_by_key(|&node| {
+        let is_holder = worker.checkpoint_holders.contains(&node);
+        (
+            !draft.view.is_up(node),
+            !is_holder,
+            draft.is_spare(node),
+            draft.get_load(node).replica_count,
+        )
+    })?;
+    Some(
+        replicas
+            .iter()
+            .map(|&node| {
+                if node == leaving {
+                    worker.primary
+                } else {
+                    node
+                }
+            })
+            .collect(),
+    )
+}
+
+/// Prefers the node of the partition's worker, then the current choice, then any healthy replica.
+fn choose_partition_leader(draft: &mut Draft, partition: usize) {
+    let placement = &draft.view.partitions[partition];
+    let primary = draft.view.workers[partition].primary;
+    let leader = placement.replicas.iter().copied().min_by_key(|&node| {
+        let is_unfit = (!draft.view.is_live(node), !draft.view.is_up(node));
+        (
+            is_unfit,
+            node != primary,
+            node != placement.preferred_leader,
+        )
+    });
+    draft.view.partitions[partition].preferred_leader = leader.expect("a partition has a replica");
+}
+
+/// Deletes the nodes that cannot return once neither the view nor a Raft group refers to them.
+fn forget_gone_nodes(draft: &mut Draft, reports: &[Option<&PartitionReport>]) {
+    let is_in_group = |node| {
+        let mut reports = reports
+            .iter()
+            .copied()
+            .chain([Some(&draft.state.metadata_health)]);
+        reports.any(|report| report.is_none_or(|report| report.members.contains(&node)))
+    };
+    let forgotten_nodes: Vec<_> = (draft.view.nodes.keys().copied())
+        .filter(|&node| {
+            draft.is_gone(node) && !draft.view.has_placement_on(node) && !is_in_group(node)
+        })
+        .collect();
+    for node in forgotten_nodes {
+        draft.view.nodes.remove(&node);
+    }
+}

@@ -1,0 +1,301 @@
+//! Describes the cluster's health, with or without a metadata leader.
+
+use std::collections::BTreeMap;
+
+use super::observations::Observations;
+use super::replicas::is_settled;
+use super::{Controller, LeaderState};
+use crate::control::layout::{CHECKPOINT_COPY_COUNT, REPLICA_COUNT};
+use crate::control::node_report::{NodeReport, count_epochs};
+use crate::control::peer_monitor::PeerMonitor;
+use crate::control::{
+    BlockReason, BlockedOn, ClusterStatus, ClusterView, NodeState, NodeStatus, PartitionReport,
+    Redundancy, WaitCause, WorkerStatus, WorkerWait,
+};
+use crate::{Epoch, Instant, NodeId, Settings};
+
+/// The most entries of `redundancy_issues` and of `blocked_on`.
+const MAX_LIST_LENGTH: usize = 32;
+
+impl Controller {
+    /// Returns the status as the metadata leader sees it.
+    pub fn build_status(&self, state: &LeaderState<'_>) -> ClusterStatus {
+        let LeaderState {
+            now,
+            view,
+            complete_epoch,
+            ..
+        } = *state;
+        let mut status = describe_nodes(now, view, complete_epoch, &self.observations);
+        status.metadata_leader = Some(state.leader);
+        status.redundancy_issues = self.list_redundancy_issues(state);
+        let member_count = view
+            .nodes
+            .values()
+            .filter(|info| info.state != NodeState::Removed)
+            .count();
+        status.redundancy = match status.redundancy_issues.is_empty() {
+            _ if member_count < REPLICA_COUNT => Redundancy::Insufficient,
+            true => Redundancy::Full,
+            false => Redundancy::Degraded,
+        };
+        status.blocked_on = list_blocking_workers(now, view, complete_epoch, &self.observations);
+        status
+            .blocked_on
+            .extend(self.stragglers.list_stragglers().map(|(node, straggler)| {
+                let entry = describe_block(
+                    node,
+                    straggler.reason,
+                    complete_epoch,
+                    now - straggler.since,
+                );
+                BlockedOn {
+                    worker: Some(straggler.worker),
+                    ..entry
+                }
+            }));
+        status.redundancy_issues.truncate(MAX_LIST_LENGTH);
+        status.blocked_on.truncate(MAX_LIST_LENGTH);
+        status
+    }
+
+    fn list_redundancy_issues(&self, state: &LeaderState<'_>) -> Vec<String> {
+        let LeaderState { now, view, .. } = *state;
+        let mut issues = Vec::new();
+        let links = self.observations.list_broken_links(now, view);
+        for (source, target) in links {
+            if view.is_live(source) && view.is_live(target) {
+                issues.push(format!("node {source} cannot reach node {target}"));
+            }
+        }
+        let mut check_group = |name: &dyn std::fmt::Display,
+                               replicas: &[NodeId],
+                               report: Option<&PartitionReport>| {
+            let Some(report) = report else {
+                return issues.push(format!("{name} has no known leader"));
+            };
+            let healthy_count = report
+                .healthy_voters
+                .iter()
+                .filter(|&&node| view.is_live(node))
+                .count();
+            if healthy_count < REPLICA_COUNT {
+                issues.push(format!(
+                    "{name} has {healthy_count} of {REPLICA_COUNT} healthy replicas"
+                ));
+            } else if !is_settled(replicas, report) {
+                issues.push(format!("{name} is changing its replicas"));
+            }
+        };
+        check_group(
+            &"the metadata group",
+            &view.metadata_replicas,
+            Some(&state.metadata_health),
+        );
+        for (partition, report) in self
+            .observations
+            .list_partitions(now, view)
+            .into_iter()
+            .enumerate()
+        {
+            check_group(
+                &format_args!("partition {partition}"),
+                &view.partitions[partition].replicas,
+                report,
+            );
+        }
+        for (worker, placement) in view.workers.iter().enumerate() {
+            let instance = self
+                .observations
+                .get_instance(now, view, placement.primary, worker);
+            if !view.is_live(placement.primary)
+                || !instance.is_some_and(|instance| instance.is_caught_up)
+            {
+                issues.push(format!("worker {worker} has not caught up"));
+            }
+            let copy_count = view
+                .committed_holders(worker)
+                .iter()
+                .filter(|&&node| view.is_live(node))
+                .count();
+            if view.committed_checkpoint.is_some() && copy_count < CHECKPOINT_COPY_COUNT {
+                issues.push(format!("the checkpoint of worker {worker} has {copy_count} of {CHECKPOINT_COPY_COUNT} copies"));
+            }
+        }
+        issues
+    }
+}
+
+/// Returns the status as a node sees it that cannot reach a metadata leader.
+pub fn build_local_status(
+    now: Instant,
+    settings: &Settings,
+    view: &ClusterView,
+    complete_epoch: Option<Epoch>,
+    own_report: NodeReport,
+    monitor: &PeerMonitor,
+) -> ClusterStatus {
+    let own_node = own_report.node;
+    let mut observations = Observations::new(now, settings);
+    observations.record_report(now, own_report);
+    let mut status = describe_nodes(now, view, complete_epoch, &observations);
+    status.redundancy_issues.push(format!(
+        "node {own_node} cannot reach a leader of the metadata group"
+    ));
+    for node in &mut status.nodes {
+        if monitor.is_unreachable(now, node.id) && node.state.is_live() {
+            node.state = NodeState::Down;
+        }
+        if node.is_metadata_replica && !node.state.is_live() {
+            let duration = monitor.get_unanswered_time(now, node.id);
+            status.blocked_on.push(describe_block(
+                node.id,
+                BlockReason::NoMetadataQuorum,
+                complete_epoch,
+                duration,
+            ));
+        }
+    }
+    status
+}
+
+fn describe_nodes(
+    now: Instant,
+    view: &ClusterView,
+    complete_epoch: Option<Epoch>,
+    observations: &Observations,
+) -> ClusterStatus {
+    let mut nodes: BTreeMap<_, _> = (view.nodes.iter())
+        .map(|(&id, info)| {
+            let report = observations.get_last_report(id);
+            let status = NodeStatus {
+                id,
+                http_address: info.http_address.clone(),
+                pid: report.map(|report| report.process_id),
+                version: report.map(|report| report.software_version.clone()),
+                state: info.state,
+                is_spare: info.is_spare,
+                is_metadata_replica: view.metadata_replicas.contains(&id),
+                workers: Vec::new(),
+                partitions: Vec::new(),
+                checkpoints: Vec::new(),
+            };
+            (id, status)
+        })
+        .collect();
+    for (worker, placement) in view.workers.iter().enumerate() {
+        for node in placement.instances() {
+            let instance = observations.get_instance(now, view, node, worker);
+            let status = WorkerStatus {
+                worker,
+                is_copy: node != placement.primary,
+                is_restoring: instance.is_none_or(|instance| instance.is_restoring),
+                retired_epoch: instance.and_then(|instance| instance.retired_epoch),
+                restored_byte_count: instance.map_or(0, |instance| instance.restored_byte_count),
+            };
+            nodes
+                .entry(node)
+                .and_modify(|node| node.workers.push(status));
+        }
+        for &holder in &placement.checkpoint_holders {
+            nodes
+                .entry(holder)
+                .and_modify(|node| node.checkpoints.push(worker));
+        }
+        for &replica in &view.partitions[worker].replicas {
+            nodes
+                .entry(replica)
+                .and_modify(|node| node.partitions.push(worker));
+        }
+    }
+    let open_epochs = observations
+        .list_reports(now)
+        .filter_map(|report| report.open_epoch);
+    ClusterStatus {
+        metadata_leader: None,
+        view_version: view.version,
+        open_epoch: open_epochs.chain([count_epochs(complete_epoch)]).max(),
+        complete_epoch,
+        oldest_epoch: view.oldest_epoch,
+        checkpoint_epoch: view.checkpoint_epoch(),
+        redundancy: Redundancy::Unknown,
+        redundancy_issues: Vec::new(),
+        nodes: nodes.into_values().collect(),
+        blocked_on: Vec::new(),
+    }
+}
+
+fn describe_block(
+    node: NodeId,
+    reason: BlockReason,
+    complete_epoch: Option<Epoch>,
+    duration: std::time::Duration,
+) -> BlockedOn {
+    BlockedOn {
+        node,
+        worker: None,
+        operator: None,
+        epoch: count_epochs(complete_epoch),
+        iteration: None,
+        reason,
+        duration_ms: duration.as_millis() as u64,
+    }
+}
+
+/// Returns the workers at which the chains of waiting workers end.
+fn list_blocking_workers(
+    now: Instant,
+    view: &ClusterView,
+    complete_epoch: Option<Epoch>,
+    observations: &Observations,
+) -> Vec<BlockedOn> {
+    let instances: Vec<_> = (view.workers.iter().enumerate())
+        .map(|(worker, placement)| observations.get_instance(now, view, placement.primary, worker))
+        .collect();
+    // The longest wait for each worker's batches.
+    let mut waits_for: Vec<Option<&WorkerWait>> = vec![None; instances.len()];
+    for wait in instances
+        .iter()
+        .flatten()
+        .filter_map(|instance| instance.wait.as_ref())
+    {
+        let WaitCause::Neighbors(neighbors) = &wait.cause else {
+            continue;
+        };
+        for &neighbor in neighbors {
+            if waits_for[neighbor].is_none_or(|longest| longest.duration < wait.duration) {
+                waits_for[neighbor] = Some(wait);
+            }
+        }
+    }
+    let links = observations.list_broken_links(now, view);
+
+    let mut entries = Vec::new();
+    for (worker, instance) in instances.into_iter().enumerate() {
+        let node = view.workers[worker].primary;
+        let own_wait = instance.and_then(|instance| instance.wait.as_ref());
+        let is_awaited = waits_for[worker].is_some();
+        let is_suspect = links
+            .iter()
+            .any(|&(source, target)| target == node && view.is_live(source));
+        let reason = match (instance, own_wait.map(|wait| &wait.cause)) {
+            _ if !view.is_live(node) || (is_suspect && is_awaited) => BlockReason::NodeDown,
+            (None, _) => BlockReason::Restoring,
+            (Some(instance), _) if instance.is_restoring => BlockReason::Restoring,
+            (Some(instance), _) if !instance.is_caught_up => BlockReason::Replaying,
+            (_, Some(WaitCause::Computation)) => BlockReason::Computing,
+            (_, Some(WaitCause::Input)) if is_awaited => BlockReason::WaitingForInput,
+            (_, None) if is_awaited => BlockReason::BatchesMissing,
+            _ => continue,
+        };
+        let wait = waits_for[worker].or(own_wait);
+        let duration = wait.map(|wait| wait.duration).unwrap_or_default();
+        entries.push(BlockedOn {
+            worker: Some(worker),
+            operator: wait.and_then(|wait| wait.operator.clone()),
+            iteration: wait.and_then(|wait| wait.iteration),
+            ..describe_block(node, reason, complete_epoch, duration)
+        });
+    }
+    entries
+}

@@ -1,0 +1,254 @@
+//! Finds the machines that the others keep waiting for.
+//!
+//! Waiting spreads: a slow worker delays its neighbors in one hop, and they delay theirs in the
+//! next. The origin is the worker that is waited for much more than it waits itself, or that
+//! computes for most of the time while the typical worker does not.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::draft::Draft;
+use crate::control::node_report::WorkerLoad;
+use crate::control::{BlockReason, NodeState};
+use crate::{Instant, NodeId};
+
+/// While fewer sealed epochs are incomplete, results are fresh and nothing is a straggler.
+const MIN_BACKLOG_EPOCH_COUNT: u64 = 2;
+
+/// How much longer than it waits a straggler is waited for, as a fraction of the time.
+const MIN_NET_WAIT_FRACTION: f32 = 0.35;
+
+/// The fraction of the time for which a processor-bound straggler computes.
+const MIN_BUSY_FRACTION: f32 = 0.6;
+
+/// How many times the median busy time a processor-bound straggler takes.
+const MIN_BUSY_RATIO: f32 = 2.0;
+
+/// The factor on the thresholds if no node has room, so that a move overloads its target.
+const OVERLOAD_FACTOR: f32 = 1.5;
+
+/// A worker with this many times the median's traffic, at a similar cost per byte, has a heavy key.
+const HEAVY_KEY_RATIO: f32 = 1.5;
+
+/// The time spent as a straggler, less the time not, after which a machine is marked slow.
+const MIN_EVIDENCE: Duration = Duration::from_secs(4);
+
+/// A slow machine may get work again after this time, which doubles with each relapse.
+const INITIAL_QUARANTINE: Duration = Duration::from_secs(120);
+const MAX_QUARANTINE: Duration = Duration::from_secs(3600);
+
+/// A worker that straggles again within this time of a move is itself the cause.
+const MOVE_MEMORY: Duration = Duration::from_secs(300);
+
+/// At most one node in this many is marked slow at a time, and at least one may be.
+const NODES_PER_SLOW_NODE: usize = 10;
+
+/// A worker that delays the others.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Straggler {
+    pub worker: usize,
+    /// [`BlockReason::SlowMachine`] or [`BlockReason::HeavyKey`].
+    pub reason: BlockReason,
+    pub evidence: Duration,
+    pub since: Instant,
+}
+
+struct Quarantine {
+    started_at: Instant,
+    duration: Duration,
+}
+
+pub(super) struct StragglerPlanner {
+    planned_at: Instant,
+    stragglers: BTreeMap<NodeId, Straggler>,
+    quarantines: BTreeMap<NodeId, Quarantine>,
+    /// For each worker that was moved for being slow: when it last straggled, and its former node.
+    moves: BTreeMap<usize, (Instant, NodeId)>,
+}
+
+impl StragglerPlanner {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            planned_at: now,
+            stragglers: BTreeMap::new(),
+            quarantines: BTreeMap::new(),
+            moves: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the stragglers that have lasted long enough to be named in the status.
+    pub fn list_stragglers(&self) -> impl Iterator<Item = (NodeId, Straggler)> {
+        (self.stragglers.iter())
+            .filter(|(_, straggler)| straggler.evidence >= MIN_EVIDENCE / 4)
+            .map(|(&node, &straggler)| (node, straggler))
+    }
+
+    pub fn plan(&mut self, draft: &mut Draft) {
+        let now = draft.state.now;
+        let elapsed = (now - self.planned_at).min(draft.settings.failure_timeout);
+        self.planned_at = now;
+        self.moves
+            .retain(|_, (moved_at, _)| now - *moved_at < MOVE_MEMORY);
+        self.end_quarantines(draft);
+        self.stragglers
+            .retain(|&node, straggler| draft.view.workers[straggler.worker].primary == node);
+        // Replay looks like a heavy key, and a move distorts the load of both of its nodes.
+        if draft.state.complete_epoch.is_none() || !draft.is_steady() {
+            return;
+        }
+
+        let current = find_stragglers(draft);
+        self.stragglers.retain(|node, straggler| {
+            if !current.contains_key(node) {
+                straggler.evidence = straggler.evidence.saturating_sub(elapsed);
+            }
+            !straggler.evidence.is_zero()
+        });
+        for (node, (worker, reason)) in current {
+            let previous = self.stragglers.get(&node);
+            let since = previous.map_or(now, |previous| previous.since);
+            let evidence = (previous.map_or(Duration::ZERO, |previous| previous.evidence)
+                + elapsed)
+                .min(MIN_EVIDENCE);
+            let earlier_move = self
+                .moves
+                .get_mut(&worker)
+                .filter(|(_, host)| *host != node);
+            let reason = earlier_move.map_or(reason, |(confirmed_at, _)| {
+                *confirmed_at = now;
+                BlockReason::HeavyKey
+            });
+            self.stragglers.insert(
+                node,
+                Straggler {
+                    worker,
+                    reason,
+                    evidence,
+                    since,
+                },
+            );
+            if evidence == MIN_EVIDENCE && reason == BlockReason::SlowMachine {
+                self.quarantine_node(draft, node, worker);
+            }
+        }
+    }
+
+    fn quarantine_node(&mut self, draft: &mut Draft, node: NodeId, worker: usize) {
+        let nodes = &draft.view.nodes;
+        let slow_count = nodes
+            .values()
+            .filter(|info| info.state == NodeState::Slow)
+            .count();
+        if !draft.settings.move_stragglers
+            || !draft.view.is_up(node)
+            || slow_count >= (nodes.len() / NODES_PER_SLOW_NODE).max(1)
+            || draft.choose_up_node(&[node], |_| ()).is_none()
+        {
+            return;
+        }
+        let started_at = draft.state.now;
+        let previous = self.quarantines.get(&node);
+        let duration = previous.map_or(INITIAL_QUARANTINE, |previous| {
+            MAX_QUARANTINE.min(previous.duration * 2)
+        });
+        self.quarantines.insert(
+            node,
+            Quarantine {
+                started_at,
+                duration,
+            },
+        );
+        self.moves.insert(worker, (started_at, node));
+        draft.set_state(node, NodeState::Slow, "the other nodes keep waiting for it");
+    }
+
+    fn end_quarantines(&mut self, draft: &mut Draft) {
+        let now = draft.state.now;
+        self.quarantines
+            .retain(|node, _| draft.view.nodes.contains_key(node));
+        let slow_nodes = draft
+            .state
+            .view
+            .nodes
+            .keys()
+            .filter(|&&node| draft.get_state(node) == NodeState::Slow);
+        for node in slow_nodes.copied().collect::<Vec<_>>() {
+            let initial = Quarantine {
+                started_at: now,
+                duration: INITIAL_QUARANTINE,
+            };
+            let quarantine = self.quarantines.entry(node).or_insert(initial);
+            if now - quarantine.started_at >= quarantine.duration {
+                draft.set_state(node, NodeState::Up, "its quarantine is over");
+            }
+        }
+    }
+}
+
+/// Returns the nodes whose latest loads mark them as stragglers, each with one of its workers.
+fn find_stragglers(draft: &Draft) -> BTreeMap<NodeId, (usize, BlockReason)> {
+    let mut stragglers = BTreeMap::new();
+    let reports = draft.observations.list_reports(draft.state.now);
+    let log_reports = reports.filter(|report| report.open_epoch.is_some());
+    let backlog = compute_median(log_reports.map(|report| report.backlog_epoch_count as f32));
+    if backlog < MIN_BACKLOG_EPOCH_COUNT as f32 {
+        return stragglers;
+    }
+
+    let workers = &draft.view.workers;
+    let loads: Vec<&WorkerLoad> = (workers.iter().enumerate())
+        .map(|(worker, placement)| draft.get_instance(placement.primary, worker))
+        .map(|instance| &instance.expect("a steady worker has reported").load)
+        .collect();
+    let mut waited_fractions = vec![0.0_f32; workers.len()];
+    for &(worker, fraction) in loads.iter().flat_map(|load| &load.wait_fractions) {
+        waited_fractions[worker] = waited_fractions[worker].max(fraction);
+    }
+    let median_busy_fraction = compute_median(loads.iter().map(|load| load.busy_fraction));
+    let median_byte_rate = compute_median(loads.iter().map(|load| load.sent_bytes_per_second));
+    let nominal_count = draft.layout.nominal_worker_count;
+    let has_room = (draft.view.nodes.keys())
+        .any(|&node| draft.view.is_up(node) && draft.get_load(node).primary_count < nominal_count);
+    let factor = if has_room { 1.0 } else { OVERLOAD_FACTOR };
+
+    for (worker, load) in loads.iter().enumerate() {
+        let node = workers[worker].primary;
+        let own_wait_fraction = (load.wait_fractions.iter())
+            .filter(|&&(neighbor, _)| workers[neighbor].primary != node)
+            .map(|&(_, fraction)| fraction)
+            .sum::<f32>();
+        let busy_ratio = load.busy_fraction / median_busy_fraction.max(f32::EPSILON);
+        let is_waited_for =
+            waited_fractions[worker] - own_wait_fraction >= MIN_NET_WAIT_FRACTION * factor;
+        let is_processor_bound =
+            load.busy_fraction >= MIN_BUSY_FRACTION && busy_ratio >= MIN_BUSY_RATIO * factor;
+        // A node that has adopted workers is overloaded, which rebalancing cures if anything does.
+        if !(is_waited_for || is_processor_bound)
+            || draft.get_load(node).primary_count > nominal_count
+        {
+            continue;
+        }
+        let byte_ratio = load.sent_bytes_per_second / median_byte_rate.max(1.0);
+        if byte_ratio >= HEAVY_KEY_RATIO && busy_ratio <= byte_ratio * HEAVY_KEY_RATIO {
+            stragglers
+                .entry(node)
+                .or_insert((worker, BlockReason::HeavyKey));
+        } else {
+            stragglers.insert(node, (worker, BlockReason::SlowMachine));
+        }
+    }
+    stragglers
+}
+
+/// Returns the lower median of `values`, or 0 if there are none.
+fn compute_median(values: impl Iterator<Item = f32>) -> f32 {
+    let mut values: Vec<_> = values.collect();
+    match values.len() {
+        0 => 0.0,
+        count => {
+            *values
+                .select_nth_unstable_by((count - 1) / 2, f32::total_cmp)
+                .1
+        }
+    }
+}

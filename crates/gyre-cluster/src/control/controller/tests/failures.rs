@@ -1,0 +1,249 @@
+use std::time::Duration;
+
+use super::model::Model;
+use crate::control::{AdminCommand, BlockReason, NodeState, Redundancy};
+use crate::{NodeId, Settings};
+
+#[test]
+fn healthy_cluster_changes_only_its_checkpoint() {
+    let mut model = Model::start(8, 2, 16);
+    let before = model.view.clone();
+    model.run_for_seconds(30);
+    assert_eq!(
+        (&model.view.workers, &model.view.partitions),
+        (&before.workers, &before.partitions)
+    );
+    assert_eq!(model.view.version, before.version + 10);
+    assert_eq!(model.view.checkpoint_epoch(), Some(360));
+    assert_eq!(model.get_status().redundancy, Redundancy::Full);
+    assert_eq!(model.get_status().blocked_on, []);
+}
+
+#[test]
+fn failed_node_is_replaced_by_a_spare_and_only_its_worker_restarts() {
+    let mut model = Model::start(16, 4, 16);
+    model.stopped_nodes.insert(NodeId(5));
+    model.run_until(|model| !model.get_status().blocked_on.is_empty());
+    let blocked_on = &model.get_status().blocked_on[..];
+    assert!(
+        matches!(blocked_on, [entry] if entry.node == NodeId(5) && entry.reason == BlockReason::NodeDown)
+    );
+    assert_eq!(model.get_status().redundancy, Redundancy::Degraded);
+
+    assert!(model.run_until(|model| !model.view.is_live(NodeId(5))) <= Duration::from_secs(1));
+    model.run_until_healed();
+    model.run_for_seconds(20);
+    assert_eq!(
+        model.started_instances,
+        [(NodeId(19), 5)],
+        "the spare outside the metadata group is used first"
+    );
+    assert!(!model.view.has_placement_on(NodeId(5)));
+    assert_eq!(model.view.partitions[5].preferred_leader, NodeId(19));
+}
+
+#[test]
+fn large_checkpoint_is_restored_on_its_holder_and_then_moves_to_a_spare() {
+    let mut model = Model::start(16, 1, 16);
+    model.checkpoint_bytes = 200 << 20;
+    model.run_for_seconds(1);
+    let holder = model.view.workers[5].checkpoint_holders[1];
+    model.stopped_nodes.insert(NodeId(5));
+    model.run_for_seconds(30);
+    assert_eq!(model.started_instances, [(holder, 5), (NodeId(16), 5)]);
+    assert_eq!(model.view.workers[5].primary, NodeId(16));
+    assert_eq!(model.get_status().redundancy, Redundancy::Full);
+}
+
+#[test]
+fn workers_spread_over_the_survivors_and_return_with_their_node() {
+    let mut model = Model::start(5, 0, 20);
+    model.stopped_nodes.insert(NodeId(4));
+    model.run_until_healed();
+    assert_eq!(
+        [0, 1, 2, 3].map(|node| model.count_primaries(NodeId(node))),
+        [5; 4]
+    );
+
+    model.stopped_nodes.clear();
+    model.run_until(|model| model.count_primaries(NodeId(4)) == 4);
+    model.run_for_seconds(20);
+    assert!(
+        model
+            .started_instances
+            .iter()
+            .all(|&(_, worker)| worker >= 16),
+        "{:?}",
+        model.started_instances
+    );
+}
+
+#[test]
+fn every_machine_can_be_destroyed_and_replaced_in_turn() {
+    let mut model = Model::start(4, 0, 8);
+    for step in 0..12 {
+        let victim = *model.view.nodes.keys().next().unwrap();
+        model.stopped_nodes.insert(victim);
+        model.run_until_healed();
+        let peer_address = model.view.nodes[&victim].peer_address.clone();
+        let join = AdminCommand::Join {
+            join_token: step,
+            peer_address,
+            http_address: String::new(),
+            is_spare: false,
+        };
+        model.administer(join).unwrap();
+        model.run_until(|model| !model.view.nodes.contains_key(&victim));
+        model.run_for_seconds(15);
+    }
+    assert_eq!(model.view.generation, 0);
+    assert_eq!(
+        model
+            .view
+            .nodes
+            .keys()
+            .map(|&node| model.count_primaries(node))
+            .collect::<Vec<_>>(),
+        [2; 4]
+    );
+}
+
+#[test]
+fn checkpoint_does_not_commit_while_an_instance_restores() {
+    let mut model = Model::start(4, 1, 4);
+    model.stuck_nodes.insert(NodeId(4));
+    model.administer(AdminCommand::Drain(NodeId(3))).unwrap();
+    let epoch = model.view.checkpoint_epoch();
+    model.run_for_seconds(30);
+    assert_eq!(model.view.checkpoint_epoch(), epoch);
+
+    model.run_until(|model| model.view.checkpoint_epoch() > epoch);
+    assert_eq!(
+        model.view.workers[3].copy, None,
+        "the stuck copy is abandoned"
+    );
+}
+
+#[test]
+fn only_copy_of_a_checkpoint_is_awaited_before_the_log_is_replayed() {
+    for does_holder_return in [true, false] {
+        let mut model = Model::start(9, 3, 9);
+        let holders = model.view.committed_holders(4).to_vec();
+        model.stopped_nodes.extend(&holders);
+        model.run_for_seconds(60);
+        assert_eq!(
+            (model.view.generation, model.view.committed_holders(4)),
+            (0, &holders[..])
+        );
+
+        if does_holder_return {
+            model.stopped_nodes.remove(&holders[1]);
+        }
+        let epoch = model.complete_epoch;
+        model.run_until(|model| model.complete_epoch > epoch);
+        assert_eq!(model.view.generation, u64::from(!does_holder_return));
+    }
+}
+
+#[test]
+fn checkpoint_that_every_holder_has_lost_restarts_the_job_from_the_log() {
+    let mut model = Model::start(4, 0, 4);
+    model.stored.retain(|&(_, worker), _| worker != 2);
+    model.stuck_nodes.insert(model.view.workers[2].primary);
+    assert!(model.run_until(|model| model.view.generation == 1) <= Duration::from_secs(3));
+    assert_eq!(model.view.committed_checkpoint, None);
+}
+
+#[test]
+fn staggered_restart_of_the_whole_cluster_moves_nothing() {
+    let mut model = Model::start(12, 0, 12);
+    let before = model.view.clone();
+    model.stopped_nodes.extend((3..12).map(NodeId));
+    model.elect_leader(NodeId(0), false);
+    while model.stopped_nodes.pop_first().is_some() {
+        model.run_for_seconds(6);
+    }
+    assert_eq!(
+        (&model.view.nodes, &model.view.workers),
+        (&before.nodes, &before.workers)
+    );
+    assert_eq!(model.get_status().redundancy, Redundancy::Full);
+}
+
+#[test]
+fn node_that_misses_the_restart_is_replaced_after_the_grace_period() {
+    let mut model = Model::start(6, 0, 6);
+    model.stopped_nodes.insert(NodeId(5));
+    model.elect_leader(NodeId(0), false);
+    assert!(model.run_until(|model| !model.view.is_live(NodeId(5))) <= Duration::from_secs(12));
+    model.run_until_healed();
+}
+
+#[test]
+fn broken_link_evicts_one_end_until_it_is_repaired() {
+    for link in [(NodeId(3), NodeId(4)), (NodeId(0), NodeId(4))] {
+        let mut model = Model::start(5, 0, 5);
+        model.broken_links.push(link);
+        let epoch = model.complete_epoch.map(|epoch| epoch + 2);
+        assert!(model.run_until(|model| model.complete_epoch > epoch) <= Duration::from_secs(3));
+        model.run_for_seconds(30);
+        let down_nodes: Vec<_> = model
+            .view
+            .nodes
+            .keys()
+            .filter(|&&node| !model.view.is_live(node))
+            .collect();
+        assert_eq!(down_nodes, [&NodeId(4)]);
+
+        model.broken_links.clear();
+        model.run_until(|model| model.view.nodes[&NodeId(4)].state == NodeState::Up);
+    }
+}
+
+#[test]
+fn leader_that_reaches_few_nodes_resigns_instead_of_evicting_them() {
+    let mut model = Model::start(8, 0, 8);
+    model
+        .broken_links
+        .extend((3..8).map(|node| (NodeId(0), NodeId(node))));
+    model.run_for_seconds(20);
+    let down_nodes: Vec<_> = model
+        .view
+        .nodes
+        .keys()
+        .filter(|&&node| !model.view.is_live(node))
+        .collect();
+    assert_eq!(down_nodes, [&NodeId(0)]);
+}
+
+#[test]
+fn hot_standby_takes_over_without_a_restore() {
+    let mut model = Model::new(
+        8,
+        1,
+        8,
+        Settings {
+            hot_standby: true,
+            ..Settings::default()
+        },
+    );
+    model.run_for_seconds(7);
+    let standby = model.view.workers[5].copy.unwrap();
+    model.stopped_nodes.insert(NodeId(5));
+    model.run_until(|model| model.view.workers[5].primary == standby);
+    let epoch = model.complete_epoch;
+    assert_eq!(
+        model.run_until(|model| model.complete_epoch > epoch),
+        Duration::from_millis(100)
+    );
+
+    model.run_for_seconds(30);
+    assert!(
+        model
+            .view
+            .workers
+            .iter()
+            .all(|worker| worker.copy.is_some_and(|copy| model.view.is_up(copy)))
+    );
+    assert_eq!(model.count_primaries(NodeId(8)), 1);
+}

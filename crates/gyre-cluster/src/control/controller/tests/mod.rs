@@ -1,0 +1,6 @@
+//! Scenarios for the controller, in virtual time.
+
+mod failures;
+mod membership;
+mod model;
+mod stragglers;

@@ -1,0 +1,451 @@
+//! A model of nodes that converge to the view, for driving the controller without any service.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::control::controller::{Controller, LeaderState};
+use crate::control::layout::Layout;
+use crate::control::node_report::{InstanceReport, NodeReport, WorkerLoad};
+use crate::control::peer_monitor::PeerMonitor;
+use crate::control::testing::build_cluster;
+use crate::control::view_delta::ViewDelta;
+use crate::control::{
+    AdminCommand, ClusterStatus, ClusterView, ControlError, PartitionReport, Redundancy,
+    StoredCheckpoints, WaitCause, WorkerWait, build_initial_view,
+};
+use crate::{Epoch, Instant, NodeId, Settings};
+
+/// One step of the model is one epoch.
+const STEP: Duration = Duration::from_millis(100);
+const EPOCHS_PER_CHECKPOINT: Epoch = 30;
+const RESTORE_TIME: Duration = Duration::from_millis(500);
+
+pub struct Model {
+    pub view: ClusterView,
+    pub now: Instant,
+    pub leader: NodeId,
+    pub complete_epoch: Option<Epoch>,
+    /// Nodes that neither report nor answer.
+    pub stopped_nodes: BTreeSet<NodeId>,
+    pub broken_links: Vec<(NodeId, NodeId)>,
+    /// Nodes whose workers take five times as long per record.
+    pub slow_nodes: BTreeSet<NodeId>,
+    /// A worker that takes five times as long wherever it runs, with this factor on its records.
+    pub heavy_worker: Option<(usize, f32)>,
+    /// Nodes whose instances never finish restoring.
+    pub stuck_nodes: BTreeSet<NodeId>,
+    pub checkpoint_bytes: u64,
+    pub incarnations: BTreeMap<NodeId, u64>,
+    /// The checkpoint epochs by node and worker.
+    pub stored: BTreeMap<(NodeId, usize), BTreeSet<Epoch>>,
+    /// Every instance that was started after the first view.
+    pub started_instances: Vec<(NodeId, usize)>,
+    running_from: BTreeMap<(NodeId, usize), Instant>,
+    layout: Arc<Layout>,
+    settings: Arc<Settings>,
+    controller: Controller,
+    monitor: PeerMonitor,
+    sequence: u64,
+}
+
+impl Model {
+    /// Returns a cluster that is about to start.
+    pub fn new(
+        active_count: u32,
+        spare_count: u32,
+        worker_count: usize,
+        settings: Settings,
+    ) -> Self {
+        let cluster = build_cluster(active_count, spare_count, worker_count);
+        let view = build_initial_view(&cluster);
+        let (layout, settings) = (Arc::new(Layout::new(&cluster)), Arc::new(settings));
+        let leader = view.metadata_replicas[0];
+        let instances = view
+            .workers
+            .iter()
+            .enumerate()
+            .map(|(worker, placement)| ((placement.primary, worker), Instant::ZERO));
+        Self {
+            running_from: instances.collect(),
+            view,
+            now: Instant::ZERO,
+            leader,
+            complete_epoch: None,
+            stopped_nodes: BTreeSet::new(),
+            broken_links: Vec::new(),
+            slow_nodes: BTreeSet::new(),
+            heavy_worker: None,
+            stuck_nodes: BTreeSet::new(),
+            checkpoint_bytes: 1 << 20,
+            incarnations: BTreeMap::new(),
+            stored: BTreeMap::new(),
+            started_instances: Vec::new(),
+            controller: Controller::new(
+                Instant::ZERO,
+                Arc::clone(&layout),
+                Arc::clone(&settings),
+                false,
+            ),
+            monitor: PeerMonitor::new(leader, &settings),
+            layout,
+            settings,
+            sequence: 0,
+        }
+    }
+
+    /// Returns a cluster with default settings that has committed a checkpoint.
+    pub fn start(active_count: u32, spare_count: u32, worker_count: usize) -> Self {
+        let mut model = Self::new(active_count, spare_count, worker_count, Settings::default());
+        model.run_for_seconds(7);
+        model
+    }
+
+    pub fn run_for_seconds(&mut self, seconds: u64) {
+        (0..seconds * 10).for_each(|_| self.run_step());
+    }
+
+    /// Returns how long it took for `condition` to hold.
+    #[track_caller]
+    pub fn run_until(&mut self, condition: impl Fn(&Self) -> bool) -> Duration {
+        let started_at = self.now;
+        while !condition(self) {
+            assert!(
+                self.now - started_at < Duration::from_secs(200),
+                "timed out at {:#?}",
+                self.get_status()
+            );
+            self.run_step();
+        }
+        self.now - started_at
+    }
+
+    #[track_caller]
+    pub fn run_until_healed(&mut self) {
+        self.run_for_seconds(3);
+        self.run_until(|model| model.get_status().redundancy == Redundancy::Full);
+    }
+
+    pub fn get_status(&self) -> ClusterStatus {
+        self.controller.build_status(&describe_leader(
+            self.now,
+            self.leader,
+            &self.view,
+            self.complete_epoch,
+            &self.monitor,
+            &self.stopped_nodes,
+        ))
+    }
+
+    pub fn count_primaries(&self, node: NodeId) -> usize {
+        self.view
+            .workers
+            .iter()
+            .filter(|worker| worker.primary == node)
+            .count()
+    }
+
+    pub fn administer(&mut self, command: AdminCommand) -> Result<Option<NodeId>, ControlError> {
+        let state = describe_leader(
+            self.now,
+            self.leader,
+            &self.view,
+            self.complete_epoch,
+            &self.monitor,
+            &self.stopped_nodes,
+        );
+        let (view, node) = self.controller.plan_command(&state, &command)?;
+        self.commit_view(view);
+        Ok(node)
+    }
+
+    /// Replaces the controller, as an election does.
+    pub fn elect_leader(&mut self, leader: NodeId, has_started: bool) {
+        self.leader = leader;
+        self.controller = Controller::new(
+            self.now,
+            Arc::clone(&self.layout),
+            Arc::clone(&self.settings),
+            has_started,
+        );
+        self.monitor = PeerMonitor::new(leader, &self.settings);
+    }
+
+    fn run_step(&mut self) {
+        self.now += STEP;
+        if !self.is_node_running(self.leader) || !self.view.metadata_replicas.contains(&self.leader)
+        {
+            let leader = self
+                .view
+                .metadata_replicas
+                .iter()
+                .copied()
+                .find(|&node| self.is_node_running(node));
+            self.elect_leader(leader.expect("a metadata replica is running"), true);
+        }
+        self.advance_nodes();
+        for node in self
+            .view
+            .nodes
+            .keys()
+            .copied()
+            .filter(|&node| self.is_node_running(node))
+            .collect::<Vec<_>>()
+        {
+            if !self.is_link_broken(node, self.leader) {
+                self.monitor.record_pong(self.now, node);
+            }
+            let report = self.build_report(node);
+            self.controller.record_report(self.now, report);
+        }
+        let state = describe_leader(
+            self.now,
+            self.leader,
+            &self.view,
+            self.complete_epoch,
+            &self.monitor,
+            &self.stopped_nodes,
+        );
+        let plan = self.controller.plan(&state);
+        plan.suspects
+            .into_iter()
+            .for_each(|node| self.monitor.suspect_node(self.now, node));
+        plan.next_view
+            .into_iter()
+            .for_each(|view| self.commit_view(view));
+        plan.next_leader
+            .into_iter()
+            .for_each(|leader| self.elect_leader(leader, true));
+    }
+
+    fn commit_view(&mut self, mut next: ClusterView) {
+        if next.generation != self.view.generation {
+            self.stored.clear();
+            self.running_from.clear();
+        }
+        ViewDelta::between(&self.view, &next).apply_to(&mut self.view);
+        next.version += 1;
+        assert_eq!(self.view, next, "the delta must reproduce the view");
+        assert!(next.checkpoint_epoch() <= self.complete_epoch);
+        for (worker, placement) in next.workers.iter().enumerate() {
+            let (holders, partition) = (&placement.checkpoint_holders, &next.partitions[worker]);
+            assert!(
+                next.committed_holders(worker)
+                    .iter()
+                    .all(|node| holders.contains(node))
+            );
+            assert!(partition.replicas.contains(&partition.preferred_leader));
+            for nodes in [holders, &partition.replicas, &next.metadata_replicas] {
+                let members: BTreeSet<_> = nodes
+                    .iter()
+                    .filter(|node| next.nodes.contains_key(node))
+                    .collect();
+                assert_eq!(
+                    members.len(),
+                    nodes.len(),
+                    "{nodes:?} must be distinct members"
+                );
+            }
+        }
+    }
+
+    fn is_node_running(&self, node: NodeId) -> bool {
+        !self.stopped_nodes.contains(&node)
+    }
+
+    fn is_link_broken(&self, left: NodeId, right: NodeId) -> bool {
+        self.broken_links.contains(&(left, right)) || self.broken_links.contains(&(right, left))
+    }
+
+    fn is_instance_running(&self, node: NodeId, worker: usize) -> bool {
+        !self.stuck_nodes.contains(&node)
+            && self
+                .running_from
+                .get(&(node, worker))
+                .is_some_and(|&from| from <= self.now)
+    }
+
+    fn can_complete_epoch(&self) -> bool {
+        let hosts = |node| self.count_primaries(node) > 0;
+        self.view
+            .workers
+            .iter()
+            .enumerate()
+            .all(|(worker, placement)| self.is_instance_running(placement.primary, worker))
+            && !self
+                .broken_links
+                .iter()
+                .any(|&(left, right)| hosts(left) && hosts(right))
+    }
+
+    /// Starts and stops instances, completes an epoch, and copies and deletes checkpoints.
+    fn advance_nodes(&mut self) {
+        let (view, stopped) = (self.view.clone(), self.stopped_nodes.clone());
+        self.running_from.retain(|&(node, worker), _| {
+            !stopped.contains(&node) && view.workers[worker].is_hosted_on(node)
+        });
+        self.stored.retain(|&(node, worker), _| {
+            stopped.contains(&node) || view.workers[worker].checkpoint_holders.contains(&node)
+        });
+        let has_advanced = self.can_complete_epoch();
+        if has_advanced {
+            self.complete_epoch = Some(self.complete_epoch.map_or(0, |epoch| epoch + 1));
+        }
+        let new_checkpoint = self
+            .complete_epoch
+            .filter(|epoch| has_advanced && epoch % EPOCHS_PER_CHECKPOINT == 0);
+        for (worker, placement) in view.workers.iter().enumerate() {
+            let holders: Vec<_> = placement
+                .checkpoint_holders
+                .iter()
+                .copied()
+                .filter(|node| !stopped.contains(node))
+                .collect();
+            let stored = holders
+                .iter()
+                .filter_map(|&node| self.stored.get(&(node, worker)))
+                .flatten()
+                .copied();
+            let epochs: BTreeSet<_> = stored
+                .chain(new_checkpoint)
+                .filter(|&epoch| Some(epoch) >= view.checkpoint_epoch())
+                .collect();
+            let can_restore = view
+                .checkpoint_epoch()
+                .is_none_or(|epoch| epochs.contains(&epoch));
+            self.stored.extend(
+                holders
+                    .into_iter()
+                    .map(|node| ((node, worker), epochs.clone())),
+            );
+            for node in placement
+                .instances()
+                .filter(|node| can_restore && !stopped.contains(node))
+            {
+                self.running_from.entry((node, worker)).or_insert_with(|| {
+                    self.started_instances.push((node, worker));
+                    self.now + RESTORE_TIME
+                });
+            }
+        }
+    }
+
+    fn build_report(&mut self, node: NodeId) -> NodeReport {
+        self.sequence += 1;
+        let view = &self.view;
+        let checkpoints =
+            self.stored
+                .range((node, 0)..=(node, usize::MAX))
+                .map(|(&(_, worker), epochs)| StoredCheckpoints {
+                    worker,
+                    generation: view.generation,
+                    epochs: epochs.iter().copied().collect(),
+                    byte_count: self.checkpoint_bytes,
+                });
+        let led_partitions = view
+            .partitions
+            .iter()
+            .enumerate()
+            .filter(|(_, placement)| placement.preferred_leader == node);
+        let is_unreachable =
+            |&other: &NodeId| !self.is_node_running(other) || self.is_link_broken(node, other);
+        NodeReport {
+            node,
+            incarnation: self.incarnations.get(&node).copied().unwrap_or(0),
+            sequence: self.sequence,
+            process_id: 1,
+            software_version: String::new(),
+            checkpoint_epoch: view.checkpoint_epoch(),
+            open_epoch: self.complete_epoch.map(|epoch| epoch + 5),
+            backlog_epoch_count: 4,
+            instances: view
+                .hosted_workers(node)
+                .map(|worker| self.describe_instance(node, worker))
+                .collect(),
+            checkpoints: Some(checkpoints.collect()),
+            led_partitions: led_partitions
+                .map(|(partition, placement)| {
+                    describe_group(partition, &placement.replicas, &self.stopped_nodes)
+                })
+                .filter(|report| report.healthy_voters.len() * 2 > report.members.len())
+                .collect(),
+            unreachable_nodes: view.nodes.keys().copied().filter(is_unreachable).collect(),
+        }
+    }
+
+    fn describe_instance(&self, node: NodeId, worker: usize) -> InstanceReport {
+        let is_running = self.is_instance_running(node, worker);
+        let record_factor = self
+            .heavy_worker
+            .filter(|&(heavy, _)| heavy == worker)
+            .map(|(_, factor)| factor);
+        let is_busy = record_factor.is_some() || self.slow_nodes.contains(&node);
+        let is_missing = |&other: &usize| {
+            let primary = self.view.workers[other].primary;
+            !self.is_instance_running(primary, other) || self.is_link_broken(node, primary)
+        };
+        let missing: Vec<_> = self
+            .layout
+            .list_neighbors(worker)
+            .into_iter()
+            .filter(is_missing)
+            .collect();
+        InstanceReport {
+            worker,
+            generation: self.view.generation,
+            is_restoring: !is_running,
+            is_caught_up: is_running,
+            retired_epoch: self.complete_epoch.filter(|_| is_running),
+            restored_byte_count: 0,
+            load: WorkerLoad {
+                busy_fraction: if is_busy { 0.95 } else { 0.19 },
+                sent_bytes_per_second: 1e5 * record_factor.unwrap_or(1.0),
+                wait_fractions: Vec::new(),
+            },
+            wait: (is_running && !missing.is_empty()).then(|| WorkerWait {
+                epoch: 0,
+                iteration: Some(7),
+                operator: Some("rank".to_owned()),
+                cause: WaitCause::Neighbors(missing),
+                duration: Duration::from_secs(1),
+            }),
+        }
+    }
+}
+
+fn describe_group(
+    partition: usize,
+    replicas: &[NodeId],
+    stopped_nodes: &BTreeSet<NodeId>,
+) -> PartitionReport {
+    let healthy_voters = replicas
+        .iter()
+        .copied()
+        .filter(|node| !stopped_nodes.contains(node))
+        .collect();
+    PartitionReport {
+        partition,
+        term: 1,
+        members: replicas.to_vec(),
+        healthy_voters,
+    }
+}
+
+fn describe_leader<'a>(
+    now: Instant,
+    leader: NodeId,
+    view: &'a ClusterView,
+    complete_epoch: Option<Epoch>,
+    monitor: &'a PeerMonitor,
+    stopped_nodes: &BTreeSet<NodeId>,
+) -> LeaderState<'a> {
+    let metadata_health = describe_group(0, &view.metadata_replicas, stopped_nodes);
+    LeaderState {
+        now,
+        leader,
+        view,
+        complete_epoch,
+        monitor,
+        metadata_health,
+    }
+}

@@ -1,0 +1,217 @@
+//! Places worker instances: failover, moves, hot standby and rebalancing.
+//!
+//! A move starts a copy, waits until it has caught up, and then makes it the primary. A hot standby
+//! is a copy that is promoted only when its primary fails or has to leave.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::draft::Draft;
+use super::liveness::LivenessPlanner;
+use crate::{Instant, NodeId};
+
+/// A smaller checkpoint is fetched by the least loaded node. A larger one is restored where it
+/// already is, and the worker moves on afterwards if that overloads the node.
+const MAX_FAILOVER_FETCH_BYTES: u64 = 32 << 20;
+
+/// A move is abandoned after this time plus the transfer time at [`MIN_MOVE_BYTES_PER_SECOND`].
+/// It must end, because no checkpoint commits while a copy lags.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(60);
+const MIN_MOVE_BYTES_PER_SECOND: u64 = 5 << 20;
+
+/// Rebalancing gives work only to a node that has been up for this many failure timeouts.
+const MIN_UPTIME_IN_TIMEOUTS: u32 = 5;
+
+pub(super) struct WorkerPlanner {
+    /// When each copy that has not caught up was first seen.
+    lagging_since: BTreeMap<usize, Instant>,
+    /// No copy starts before this time, so that a checkpoint can commit after an abandoned move.
+    next_move_at: Instant,
+    /// When a worker was last seen recovering or moving.
+    unsteady_at: Instant,
+}
+
+impl WorkerPlanner {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            lagging_since: BTreeMap::new(),
+            next_move_at: now,
+            unsteady_at: now,
+        }
+    }
+
+    pub fn plan(&mut self, draft: &mut Draft, liveness: &LivenessPlanner) {
+        let now = draft.state.now;
+        for worker in 0..draft.view.workers.len() {
+            replace_failed_primary(draft, worker);
+            self.advance_copy(draft, worker);
+            if now >= self.next_move_at {
+                start_required_copy(draft, worker);
+            }
+        }
+        if !draft.is_steady() {
+            self.unsteady_at = now;
+        } else if now >= self.next_move_at
+            && now - self.unsteady_at >= draft.settings.checkpoint_interval
+            && draft.view.committed_checkpoint.is_some()
+        {
+            rebalance_workers(draft, liveness);
+        }
+    }
+
+    /// Promotes the copy of `worker` if it is due, or drops it if it is useless.
+    fn advance_copy(&mut self, draft: &mut Draft, worker: usize) {
+        let now = draft.state.now;
+        let lagging_since = self.lagging_since.remove(&worker).unwrap_or(now);
+        let placement = &draft.view.workers[worker];
+        let (primary, Some(copy)) = (placement.primary, placement.copy) else {
+            return;
+        };
+        if !draft.view.is_up(copy) {
+            draft.place_worker(worker, primary, None);
+        } else if !draft.is_caught_up(copy, worker) {
+            let transfer_time = Duration::from_secs(
+                get_checkpoint_bytes(draft, worker) / MIN_MOVE_BYTES_PER_SECOND,
+            );
+            if now - lagging_since < MOVE_TIMEOUT + transfer_time {
+                self.lagging_since.insert(worker, lagging_since);
+            } else if draft.is_caught_up(primary, worker) {
+                tracing::warn!(worker, %copy, "abandoning a copy that does not catch up");
+                draft.place_worker(worker, primary, None);
+                self.next_move_at = now + MOVE_TIMEOUT / 2;
+            }
+        } else if !draft.settings.hot_standby {
+            draft.place_worker(worker, copy, None);
+        } else if !draft.view.is_up(primary) || is_imbalanced(draft, primary, copy) {
+            draft.place_worker(worker, copy, draft.view.is_up(primary).then_some(primary));
+        }
+    }
+}
+
+fn get_checkpoint_bytes(draft: &Draft, worker: usize) -> u64 {
+    (draft.view.committed_holders(worker).iter())
+        .filter_map(|&holder| {
+            draft
+                .observations
+                .get_checkpoints(&draft.view, holder, worker)
+        })
+        .map(|stored| stored.byte_count)
+        .max()
+        .unwrap_or(0)
+}
+
+/// Returns whether moving one primary from `source` to `target` evens out their loads.
+fn is_imbalanced(draft: &Draft, source: NodeId, target: NodeId) -> bool {
+    draft.get_load(source).primary_count >= draft.get_load(target).primary_count + 2
+}
+
+/// Orders the nodes that could run `worker`: by load, then by how much of its data they hold.
+fn get_hosting_cost(draft: &Draft, worker: usize, node: NodeId) -> impl Ord + use<> {
+    (
+        draft.get_load(node).instance_count(),
+        !draft.view.committed_holders(worker).contains(&node),
+        !draft.view.partitions[worker].replicas.contains(&node),
+        draft.view.metadata_replicas.contains(&node),
+        draft.is_spare(node),
+    )
+}
+
+fn replace_failed_primary(draft: &mut Draft, worker: usize) {
+    let placement = &draft.view.workers[worker];
+    if draft.view.is_live(placement.primary) {
+        return;
+    }
+    let holders = draft.view.committed_holders(worker);
+    let needs_holder = get_checkpoint_bytes(draft, worker) > MAX_FAILOVER_FETCH_BYTES;
+    let target = (placement.copy.filter(|&copy| draft.view.is_live(copy))).or_else(|| {
+        draft.choose_live_node(&[], |node| {
+            (
+                needs_holder && !holders.contains(&node),
+                get_hosting_cost(draft, worker, node),
+            )
+        })
+    });
+    if let Some(target) = target {
+        draft.place_worker(worker, target, None);
+    }
+}
+
+/// Starts a copy if the primary's node is slow or draining, or as a hot standby.
+fn start_required_copy(draft: &mut Draft, worker: usize) {
+    let placement = &draft.view.workers[worker];
+    let primary = placement.primary;
+    let must_leave = !draft.view.is_up(primary);
+    if placement.copy.is_some() || !(must_leave || draft.settings.hot_standby) {
+        return;
+    }
+    let target = draft.choose_up_node(&[primary], |node| {
+        // Spares stay free of standbys, and a standby starts where the checkpoint already is.
+        let is_inconvenient = !must_leave && !placement.checkpoint_holders.contains(&node);
+        (
+            is_inconvenient,
+            !must_leave && draft.is_spare(node),
+            get_hosting_cost(draft, worker, node),
+        )
+    });
+    if target.is_some() {
+        draft.place_worker(worker, primary, target);
+    }
+}
+
+/// Starts one move to each node that runs clearly fewer workers than another.
+fn rebalance_workers(draft: &mut Draft, liveness: &LivenessPlanner) {
+    let nominal_count = draft.layout.nominal_worker_count;
+    let min_uptime = draft.settings.failure_timeout * MIN_UPTIME_IN_TIMEOUTS;
+    let mut counts: BTreeMap<NodeId, usize> = (draft.view.nodes.keys())
+        .filter(|&&node| draft.view.is_up(node))
+        .map(|&node| (node, draft.get_load(node).primary_count))
+        .collect();
+    let max_count = counts.values().copied().max().unwrap_or(0);
+    let mut targets: Vec<_> = (counts.keys().copied())
+        .filter(|node| counts[node] + 2 <= max_count)
+        .filter(|&node| liveness.get_stable_time(draft.state.now, node) >= min_uptime)
+        .filter(|&node| !draft.is_spare(node) || max_count > nominal_count)
+        .collect();
+    targets.sort_by_key(|&node| {
+        (
+            counts[&node],
+            draft.is_spare(node),
+            draft.view.metadata_replicas.contains(&node),
+        )
+    });
+
+    let mut is_moving = vec![false; draft.view.workers.len()];
+    for target in targets {
+        let get_source = |worker: usize| draft.view.workers[worker].primary;
+        let get_count = |node| counts.get(&node).copied().unwrap_or(0);
+        let is_worth_moving = |worker: usize| {
+            let source = get_source(worker);
+            let frees_spare = draft.is_spare(source) && draft.layout.home_node(worker) == target;
+            let may_use_target = !draft.is_spare(target) || get_count(source) > nominal_count;
+            frees_spare || (may_use_target && get_count(source) >= get_count(target) + 2)
+        };
+        // Workers that have never been restored are the last to be disturbed.
+        let get_priority = |worker: usize| {
+            let (source, home) = (get_source(worker), draft.layout.home_node(worker));
+            (
+                home == target,
+                get_count(source),
+                home != source,
+                Reverse(worker),
+            )
+        };
+        let candidates =
+            (0..is_moving.len()).filter(|&worker| !is_moving[worker] && is_worth_moving(worker));
+        let Some(worker) = candidates.max_by_key(|&worker| get_priority(worker)) else {
+            continue;
+        };
+        let source = get_source(worker);
+        is_moving[worker] = true;
+        counts.entry(source).and_modify(|count| *count -= 1);
+        counts.entry(target).and_modify(|count| *count += 1);
+        if draft.view.workers[worker].copy != Some(target) {
+            draft.place_worker(worker, source, Some(target));
+        }
+    }
+}

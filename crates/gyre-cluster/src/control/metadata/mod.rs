@@ -1,0 +1,232 @@
+//! The metadata group: one Raft group that orders views and summaries.
+
+mod archive;
+mod state;
+
+use std::ops::Range;
+
+use gyre_log::{GroupEvent, GroupId, GroupMessage, Groups, GroupsConfig, NotLeader, Placement};
+
+use self::archive::Archive;
+use self::state::Change;
+pub(super) use self::state::{Command, MetadataState, SummaryTail};
+use super::feed::Feed;
+use super::protocol::PeerMessage;
+use super::{ClusterView, ControlMessage, NodeState, PartitionReport, Summary};
+use crate::{Address, Epoch, Fatal, Instant, NodeId, Outbox, ServiceContext};
+
+/// The metadata group is the only group in its directory.
+const GROUP: GroupId = 0;
+const DIRECTORY: &str = "metadata";
+
+/// This node's replica of the metadata group. It is empty and silent on most nodes.
+pub(super) struct MetadataReplica {
+    node: NodeId,
+    groups: Groups<MetadataState>,
+    /// The view's version and the preferred leader that the group was last given.
+    placement_source: Option<(u64, NodeId)>,
+    /// The members that an operator has declared lost.
+    lost_nodes: Vec<gyre_log::NodeId>,
+    /// The epoch before which the log has been pruned.
+    pruned_epoch: Epoch,
+}
+
+impl MetadataReplica {
+    pub fn open(context: &ServiceContext, initial_view: &ClusterView) -> Result<Self, Fatal> {
+        let config = GroupsConfig {
+            node: context.node_id.0,
+            file_system: context.file_system.clone(),
+            directory: DIRECTORY.into(),
+            initial_placements: vec![build_placement(
+                initial_view,
+                initial_view.metadata_replicas[0],
+            )],
+            heartbeat_interval: context.settings.heartbeat_interval,
+            election_timeout: context.settings.failure_timeout,
+            random_seed: context.random_seed,
+        };
+        Ok(Self {
+            node: context.node_id,
+            groups: Groups::open(config, context.clock.now().since_origin())?,
+            placement_source: None,
+            lost_nodes: Vec::new(),
+            pruned_epoch: 0,
+        })
+    }
+
+    pub fn handle_message(&mut self, from: NodeId, message: GroupMessage) {
+        self.groups.handle_message(from.0, message);
+    }
+
+    pub fn record_disconnect(&mut self, node: NodeId) {
+        self.groups.handle_disconnect(node.0);
+    }
+
+    /// Stops a restarted replica from waiting for `node`.
+    pub fn declare_lost(&mut self, node: NodeId) {
+        if !self.lost_nodes.contains(&node.0) {
+            self.lost_nodes.push(node.0);
+            self.groups.set_lost_nodes(self.lost_nodes.clone());
+        }
+    }
+
+    /// Steers the group toward the current `view`. The leader stays unless `next_leader` is set.
+    pub fn follow_view(&mut self, view: &ClusterView, next_leader: Option<NodeId>) {
+        let leader = next_leader
+            .or(self.get_leader())
+            .filter(|leader| view.metadata_replicas.contains(leader));
+        let source = (view.version, leader.unwrap_or(view.metadata_replicas[0]));
+        if self.placement_source.replace(source) == Some(source) {
+            return;
+        }
+        self.groups
+            .set_placement(GROUP, build_placement(view, source.1));
+        for (&node, _) in view
+            .nodes
+            .iter()
+            .filter(|(_, info)| info.state == NodeState::Removed)
+        {
+            self.declare_lost(node);
+        }
+        if self.pruned_epoch < view.oldest_epoch
+            && let Some(index) =
+                Archive::new(&self.groups).find_first_needed_index(view.oldest_epoch)
+        {
+            self.groups.prune(GROUP, index);
+            self.pruned_epoch = view.oldest_epoch;
+        }
+    }
+
+    /// Returns the leader that the local replica knows of.
+    pub fn get_leader(&self) -> Option<NodeId> {
+        self.groups.get_leader(GROUP).map(NodeId)
+    }
+
+    /// Returns the term if this node leads the group.
+    pub fn get_leader_term(&self) -> Option<u64> {
+        self.groups.get_leader_term(GROUP)
+    }
+
+    /// Returns the state if every entry of the local log has been applied to it.
+    pub fn get_settled_state(&self) -> Option<&MetadataState> {
+        let status = self.groups.get_status(GROUP)?;
+        self.groups
+            .get_state(GROUP)
+            .filter(|_| status.applied_index == status.last_index)
+    }
+
+    /// Returns the group's health. It is meaningful on the leader.
+    pub fn get_health(&self) -> Option<PartitionReport> {
+        let status = self.groups.get_status(GROUP)?;
+        Some(PartitionReport {
+            partition: GROUP,
+            term: status.term,
+            members: status.membership.iterate_members().map(NodeId).collect(),
+            healthy_voters: status.healthy_voters.into_iter().map(NodeId).collect(),
+        })
+    }
+
+    /// Returns the members without which the local replica may not vote after its restart.
+    pub fn list_awaited_members(&self) -> Vec<NodeId> {
+        let statuses = self.groups.get_status(GROUP).into_iter();
+        statuses
+            .flat_map(|status| status.awaited_members)
+            .map(NodeId)
+            .filter(|&node| node != self.node)
+            .collect()
+    }
+
+    pub fn propose(&mut self, command: &Command) -> Result<(), NotLeader> {
+        self.groups.propose(GROUP, command.encode()).map(drop)
+    }
+
+    pub fn request_read(&mut self, read_id: u64) -> Result<(), NotLeader> {
+        self.groups.request_read(GROUP, read_id)
+    }
+
+    /// Drives the group and records what it has committed in `feed`.
+    ///
+    /// Returns the ids of the reads that `feed` now satisfies.
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        feed: &mut Feed,
+        outbox: &mut Outbox,
+    ) -> Result<Vec<u64>, Fatal> {
+        self.groups.poll(now.since_origin())?;
+        for (node, message) in self.groups.drain_messages() {
+            let (address, is_bulk) = (Address::control(NodeId(node)), message.is_bulk());
+            let message = ControlMessage::Peer(PeerMessage::Raft(message));
+            if is_bulk {
+                outbox.send_bulk(address, message);
+            } else {
+                outbox.send(address, message);
+            }
+        }
+        let mut read_ids = Vec::new();
+        for event in self.groups.drain_events() {
+            match event {
+                GroupEvent::Applied {
+                    output: Change::View(delta),
+                    ..
+                } => feed.record_delta(delta),
+                GroupEvent::Applied {
+                    output: Change::Summary(summary),
+                    ..
+                } => feed.record_summary(summary),
+                GroupEvent::ReadReady { token, .. } => read_ids.push(token),
+                GroupEvent::Applied { .. } | GroupEvent::LeaderChanged { .. } => {}
+            }
+        }
+        // A snapshot changes the state without events.
+        if let Some(state) = self.groups.get_state(GROUP) {
+            state.view.iter().for_each(|view| feed.record_view(view));
+            state
+                .summaries
+                .latest
+                .iter()
+                .for_each(|summary| feed.record_summary(summary.clone()));
+        }
+        Ok(read_ids)
+    }
+
+    /// Returns when to poll next, or `None` if the node has no replica.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.groups
+            .get_state(GROUP)
+            .map(|_| Instant::from_origin(self.groups.get_deadline()))
+    }
+
+    /// Returns the summaries of the ascending `epochs`, or `None` if the local replica lacks one.
+    pub fn read_summaries(&self, epochs: &[Epoch]) -> Option<Vec<Summary>> {
+        let mut archive = Archive::new(&self.groups);
+        epochs
+            .iter()
+            .map(|&epoch| archive.read_summary(epoch))
+            .collect()
+    }
+
+    /// Returns the last summary among `epochs` sealed at or before `time`, if there is one.
+    ///
+    /// The outer `None` means that the local replica cannot tell.
+    pub fn find_summary_at(&self, time: u64, epochs: Range<Epoch>) -> Option<Option<Summary>> {
+        if self.groups.get_state(GROUP)?.summaries.next_epoch() < epochs.end {
+            return None;
+        }
+        let mut archive = Archive::new(&self.groups);
+        let end = archive
+            .find_epoch_after(time)?
+            .map_or(epochs.end, |epoch| epoch.min(epochs.end));
+        match (epochs.start..end).next_back() {
+            Some(epoch) => archive.read_summary(epoch).map(Some),
+            None => Some(None),
+        }
+    }
+}
+
+fn build_placement(view: &ClusterView, preferred_leader: NodeId) -> Placement {
+    Placement {
+        replicas: view.metadata_replicas.iter().map(|node| node.0).collect(),
+        preferred_leader: preferred_leader.0,
+    }
+}

@@ -1,0 +1,167 @@
+//! The commands of the metadata group and the state that they produce.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use gyre_log::StateMachine;
+use serde::{Deserialize, Serialize};
+
+use crate::Epoch;
+use crate::control::node_report::count_epochs;
+use crate::control::view_delta::ViewDelta;
+use crate::control::{ClusterView, Summary};
+
+/// The first byte of every encoded [`Command`].
+const COMMAND_FORMAT_VERSION: u8 = 1;
+
+/// An entry of the metadata log.
+///
+/// A leader proposes only after it has applied its whole log, and each proposal follows from the
+/// previous one. So every committed command is valid, and the summaries in the log are consecutive.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// The first view.
+    Initialize(Arc<ClusterView>),
+    /// The next view.
+    ChangeView(Arc<ViewDelta>),
+    /// The next complete epoch.
+    AppendSummary(SummaryRecord),
+}
+
+/// A summary as the log stores it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SummaryRecord {
+    pub epoch: Epoch,
+    pub sealed_at: u64,
+    pub payload: StoredPayload,
+}
+
+/// The payload of a [`SummaryRecord`]. An idle cluster repeats its payload, which is stored once.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum StoredPayload {
+    Inline(Bytes),
+    /// The payload is inline in the record of this epoch.
+    SameAs(Epoch),
+}
+
+impl Command {
+    pub fn encode(&self) -> Bytes {
+        let bytes = postcard::to_vec(&(COMMAND_FORMAT_VERSION, self));
+        bytes.expect("a command is serializable").into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> io::Result<Self> {
+        match bytes.split_first() {
+            Some((&COMMAND_FORMAT_VERSION, body)) => {
+                postcard::from_bytes(body).map_err(io::Error::other)
+            }
+            header => Err(io::Error::other(format!(
+                "metadata command has format version {:?}, but this build supports version {COMMAND_FORMAT_VERSION}",
+                header.map(|(version, _)| version)
+            ))),
+        }
+    }
+}
+
+/// The end of the sequence of summaries.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SummaryTail {
+    pub latest: Option<Summary>,
+    /// The last epoch whose payload is inline.
+    payload_epoch: Epoch,
+}
+
+impl SummaryTail {
+    pub fn next_epoch(&self) -> Epoch {
+        count_epochs(self.latest.as_ref().map(|summary| summary.epoch))
+    }
+
+    /// Returns the record that appends `summary`, with a `sealed_at` that does not decrease.
+    pub fn build_record(&self, summary: &Summary) -> SummaryRecord {
+        let latest = self.latest.as_ref();
+        SummaryRecord {
+            epoch: summary.epoch,
+            sealed_at: summary
+                .sealed_at
+                .max(latest.map_or(0, |latest| latest.sealed_at)),
+            payload: match latest {
+                Some(latest) if latest.payload == summary.payload => {
+                    StoredPayload::SameAs(self.payload_epoch)
+                }
+                _ => StoredPayload::Inline(summary.payload.clone()),
+            },
+        }
+    }
+
+    /// Appends `record` and returns its summary.
+    ///
+    /// # Panics
+    ///
+    /// Panics unless `record` is for [`Self::next_epoch`].
+    pub fn append_record(&mut self, record: &SummaryRecord) -> Summary {
+        assert_eq!(
+            record.epoch,
+            self.next_epoch(),
+            "the epoch of a summary must be next_epoch"
+        );
+        let payload = match &record.payload {
+            StoredPayload::Inline(payload) => {
+                self.payload_epoch = record.epoch;
+                payload.clone()
+            }
+            StoredPayload::SameAs(_) => {
+                self.latest
+                    .take()
+                    .expect("epoch 0 has an inline payload")
+                    .payload
+            }
+        };
+        self.latest
+            .insert(Summary {
+                epoch: record.epoch,
+                sealed_at: record.sealed_at,
+                payload,
+            })
+            .clone()
+    }
+}
+
+/// The replicated state. Earlier summaries are read from the log itself.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct MetadataState {
+    pub view: Option<Arc<ClusterView>>,
+    pub summaries: SummaryTail,
+}
+
+/// What a command has added to the state.
+pub enum Change {
+    Initialized,
+    View(Arc<ViewDelta>),
+    Summary(Summary),
+}
+
+impl StateMachine for MetadataState {
+    type Output = Change;
+
+    fn apply(&mut self, _index: u64, command: &Bytes) -> io::Result<Change> {
+        Ok(match Command::decode(command)? {
+            Command::Initialize(view) => {
+                assert!(
+                    self.view.replace(view).is_none(),
+                    "the view must be initialized only once"
+                );
+                Change::Initialized
+            }
+            Command::ChangeView(delta) => {
+                delta.apply_to(Arc::make_mut(
+                    self.view.as_mut().expect("the view is initialized first"),
+                ));
+                Change::View(delta)
+            }
+            Command::AppendSummary(record) => {
+                Change::Summary(self.summaries.append_record(&record))
+            }
+        })
+    }
+}

@@ -1,0 +1,239 @@
+//! What a node tells the controller, and how it is assembled from the reports of its services.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    ClusterView, LogReport, PartitionReport, StoreReport, StoredCheckpoints, WorkerReport,
+    WorkerWait,
+};
+use crate::{Epoch, Instant, NodeId};
+
+/// An instance within this many epochs of the last complete one counts as caught up.
+const MAX_CAUGHT_UP_LAG: u64 = 2;
+
+/// The shortest interval over which a worker's load is averaged.
+const LOAD_WINDOW: Duration = Duration::from_millis(900);
+
+/// Shorter waits are normal and are not reported.
+const MIN_REPORTED_WAIT: Duration = Duration::from_millis(500);
+
+/// Neighbors that are waited for during a smaller fraction of the time are not reported.
+const MIN_REPORTED_WAIT_FRACTION: f32 = 0.1;
+
+/// The whole state of one node, as far as the controller needs it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub node: NodeId,
+    /// Identifies the run of the node's process.
+    pub incarnation: u64,
+    /// Orders the reports of one incarnation, which may travel along different paths.
+    pub sequence: u64,
+    pub process_id: u32,
+    pub software_version: String,
+    /// The committed checkpoint in the node's view.
+    pub checkpoint_epoch: Option<Epoch>,
+    pub open_epoch: Option<Epoch>,
+    /// The number of sealed epochs that the node does not know to be complete.
+    pub backlog_epoch_count: u64,
+    pub instances: Vec<InstanceReport>,
+    /// `None` until the Store has read its disk.
+    pub checkpoints: Option<Vec<StoredCheckpoints>>,
+    pub led_partitions: Vec<PartitionReport>,
+    /// The nodes that do not answer this node's probes.
+    pub unreachable_nodes: Vec<NodeId>,
+}
+
+/// The state of one worker instance of the current generation.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct InstanceReport {
+    pub worker: usize,
+    pub generation: u64,
+    pub is_restoring: bool,
+    pub is_caught_up: bool,
+    pub retired_epoch: Option<Epoch>,
+    pub restored_byte_count: u64,
+    pub load: WorkerLoad,
+    pub wait: Option<WorkerWait>,
+}
+
+/// How a worker instance spent the last second or so.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WorkerLoad {
+    /// The fraction of the time spent computing.
+    pub busy_fraction: f32,
+    pub sent_bytes_per_second: f32,
+    /// The fraction of the time spent waiting, for each neighbor with a notable one.
+    pub wait_fractions: Vec<(usize, f32)>,
+}
+
+impl WorkerLoad {
+    fn between(earlier: &WorkerReport, later: &WorkerReport, elapsed: Duration) -> Self {
+        let get_fraction = |later: Duration, earlier: Duration| {
+            later.saturating_sub(earlier).div_duration_f32(elapsed)
+        };
+        let wait_fractions = later.neighbor_waits.iter().map(|wait| {
+            let mut earlier_waits = earlier.neighbor_waits.iter();
+            let earlier_wait = earlier_waits.find(|earlier| earlier.worker == wait.worker);
+            let earlier_duration = earlier_wait.map_or(Duration::ZERO, |wait| wait.duration);
+            (wait.worker, get_fraction(wait.duration, earlier_duration))
+        });
+        let sent_byte_count = later
+            .sent_byte_count
+            .saturating_sub(earlier.sent_byte_count);
+        Self {
+            busy_fraction: get_fraction(later.busy_time, earlier.busy_time),
+            sent_bytes_per_second: sent_byte_count as f32 / elapsed.as_secs_f32(),
+            wait_fractions: wait_fractions
+                .filter(|&(_, fraction)| fraction >= MIN_REPORTED_WAIT_FRACTION)
+                .collect(),
+        }
+    }
+}
+
+struct Instance {
+    report: InstanceReport,
+    window_start: (Instant, WorkerReport),
+}
+
+/// Collects the reports of the local services.
+pub(super) struct Reporter {
+    node: NodeId,
+    incarnation: u64,
+    next_sequence: u64,
+    instances: BTreeMap<usize, Instance>,
+    checkpoints: Option<Vec<StoredCheckpoints>>,
+    log: LogReport,
+    has_significant_change: bool,
+}
+
+impl Reporter {
+    pub fn new(node: NodeId, incarnation: u64) -> Self {
+        Self {
+            node,
+            incarnation,
+            next_sequence: 0,
+            instances: BTreeMap::new(),
+            checkpoints: None,
+            log: LogReport::default(),
+            has_significant_change: false,
+        }
+    }
+
+    /// Returns whether something has changed since the last report on which the controller may act.
+    pub fn has_significant_change(&self) -> bool {
+        self.has_significant_change
+    }
+
+    pub fn record_worker(
+        &mut self,
+        now: Instant,
+        report: WorkerReport,
+        complete_epoch: Option<Epoch>,
+    ) {
+        let instance = self.instances.entry(report.worker).or_insert_with(|| {
+            self.has_significant_change = true;
+            Instance {
+                report: InstanceReport::default(),
+                window_start: (now, report.clone()),
+            }
+        });
+        let previous = std::mem::take(&mut instance.report);
+        let mut load = previous.load;
+        let elapsed = now - instance.window_start.0;
+        if elapsed >= LOAD_WINDOW {
+            load = WorkerLoad::between(&instance.window_start.1, &report, elapsed);
+            instance.window_start = (now, report.clone());
+        }
+        let lag = count_epochs(complete_epoch).saturating_sub(count_epochs(report.retired_epoch));
+        let is_caught_up = !report.is_restoring
+            && lag <= MAX_CAUGHT_UP_LAG
+            && (report.retired_epoch.is_some() || complete_epoch.is_none());
+        let wait = report
+            .wait
+            .filter(|wait| wait.duration >= MIN_REPORTED_WAIT);
+
+        let mut stored_epochs = (self.checkpoints.iter().flatten())
+            .filter(|stored| stored.worker == report.worker)
+            .flat_map(|stored| stored.epochs.iter().map(|&epoch| Some(epoch)));
+        self.has_significant_change |= previous.is_restoring != report.is_restoring
+            || previous.is_caught_up != is_caught_up
+            || previous.wait.is_some() != wait.is_some()
+            || stored_epochs
+                .any(|epoch| previous.retired_epoch < epoch && epoch <= report.retired_epoch);
+        instance.report = InstanceReport {
+            worker: report.worker,
+            generation: report.generation,
+            is_restoring: report.is_restoring,
+            is_caught_up,
+            retired_epoch: report.retired_epoch,
+            restored_byte_count: report.restored_byte_count,
+            load,
+            wait,
+        };
+    }
+
+    pub fn record_store(&mut self, report: StoreReport) {
+        self.has_significant_change = true;
+        self.checkpoints = Some(report.checkpoints);
+    }
+
+    pub fn record_log(&mut self, report: LogReport) {
+        self.has_significant_change |= report.led_partitions != self.log.led_partitions;
+        self.log = report;
+    }
+
+    /// Returns the node's current state under a new sequence number.
+    pub fn build_report(
+        &mut self,
+        view: &ClusterView,
+        complete_epoch: Option<Epoch>,
+        unreachable_nodes: Vec<NodeId>,
+    ) -> NodeReport {
+        self.instances.retain(|&worker, instance| {
+            view.workers[worker].is_hosted_on(self.node)
+                && instance.report.generation == view.generation
+        });
+        self.has_significant_change = false;
+        self.next_sequence += 1;
+        self.describe_node(view, complete_epoch, unreachable_nodes)
+    }
+
+    /// Returns the node's current state for local use.
+    pub fn describe_node(
+        &self,
+        view: &ClusterView,
+        complete_epoch: Option<Epoch>,
+        unreachable_nodes: Vec<NodeId>,
+    ) -> NodeReport {
+        NodeReport {
+            node: self.node,
+            incarnation: self.incarnation,
+            sequence: self.next_sequence,
+            process_id: std::process::id(),
+            software_version: env!("CARGO_PKG_VERSION").to_owned(),
+            checkpoint_epoch: view.checkpoint_epoch(),
+            open_epoch: self.log.open_epoch,
+            backlog_epoch_count: self
+                .log
+                .open_epoch
+                .unwrap_or(0)
+                .saturating_sub(count_epochs(complete_epoch)),
+            instances: self
+                .instances
+                .values()
+                .map(|instance| instance.report.clone())
+                .collect(),
+            checkpoints: self.checkpoints.clone(),
+            led_partitions: self.log.led_partitions.clone(),
+            unreachable_nodes,
+        }
+    }
+}
+
+/// Returns the number of epochs from 0 through `last_epoch`, which is also the next epoch.
+pub(super) fn count_epochs(last_epoch: Option<Epoch>) -> u64 {
+    last_epoch.map_or(0, |epoch| epoch + 1)
+}

@@ -1,0 +1,97 @@
+//! Summaries that worker 0 has produced and the metadata group has not yet committed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::feed::Feed;
+use super::{MAX_SUMMARIES_PER_REPLY, Summary};
+use crate::{Epoch, Fatal, Instant};
+
+/// Every node on the path to the leader keeps an offer, and repeats it, until it is announced.
+pub(super) struct Offers {
+    retry_interval: Duration,
+    summaries: BTreeMap<Epoch, Summary>,
+    first_unsent_epoch: Epoch,
+    /// When to send everything again unless the oldest offer has been announced.
+    retry_at: Instant,
+}
+
+impl Offers {
+    pub fn new(retry_interval: Duration) -> Self {
+        Self {
+            retry_interval,
+            summaries: BTreeMap::new(),
+            first_unsent_epoch: 0,
+            retry_at: Instant::ZERO,
+        }
+    }
+
+    /// Records `summary`, which may repeat an earlier offer or an announced epoch.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the payload differs from the earlier one. The job is then not deterministic, so
+    /// recovery cannot be trusted.
+    pub fn add_summary(
+        &mut self,
+        now: Instant,
+        feed: &Feed,
+        summary: Summary,
+    ) -> Result<(), Fatal> {
+        let epoch = summary.epoch;
+        match feed.get_summary(epoch).or(self.summaries.get(&epoch)) {
+            Some(earlier) if earlier.payload != summary.payload => {
+                return Err(Fatal::new(format_args!(
+                    "two instances of worker 0 produced different summaries for epoch {epoch}"
+                )));
+            }
+            None if epoch >= feed.position().next_epoch => {
+                if self.summaries.is_empty() {
+                    self.retry_at = now + self.retry_interval;
+                }
+                self.first_unsent_epoch = self.first_unsent_epoch.min(epoch);
+                self.summaries.insert(epoch, summary);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn get_summary(&self, epoch: Epoch) -> Option<&Summary> {
+        self.summaries.get(&epoch)
+    }
+
+    /// Drops the offers before `next_epoch`.
+    pub fn discard_announced(&mut self, now: Instant, next_epoch: Epoch) {
+        while let Some(entry) = self
+            .summaries
+            .first_entry()
+            .filter(|entry| *entry.key() < next_epoch)
+        {
+            entry.remove();
+            self.retry_at = now + self.retry_interval;
+        }
+    }
+
+    /// Makes [`Self::take_unsent`] start over, because the path to the leader has changed.
+    pub fn expedite_retry(&mut self) {
+        self.first_unsent_epoch = 0;
+    }
+
+    /// Returns the offers to send to the parent now.
+    pub fn take_unsent(&mut self, now: Instant) -> Vec<Summary> {
+        if now >= self.retry_at {
+            self.retry_at = now + self.retry_interval;
+            self.expedite_retry();
+        }
+        let unsent = self
+            .summaries
+            .range(self.first_unsent_epoch..)
+            .take(MAX_SUMMARIES_PER_REPLY);
+        let unsent: Vec<_> = unsent.map(|(_, summary)| summary.clone()).collect();
+        if let Some(last) = unsent.last() {
+            self.first_unsent_epoch = last.epoch + 1;
+        }
+        unsent
+    }
+}

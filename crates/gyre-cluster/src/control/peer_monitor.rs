@@ -1,0 +1,154 @@
+//! Probes the nodes that this node has a reason to doubt.
+//!
+//! A healthy cluster sends no probes. One starts when a tree neighbor falls silent, a connection
+//! closes, a worker waits long for a batch, or the leader checks another node's suspicion. Only a
+//! pong ends it, so a link that works in one direction counts as broken.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::ClusterView;
+use super::protocol::{PeerMessage, send_to_peer};
+use crate::control::NodeState;
+use crate::{Instant, NodeId, Outbox, Settings};
+
+struct Probe {
+    started_at: Instant,
+    next_ping_at: Instant,
+    /// The connections that have closed or failed since the first ping.
+    disconnect_count: u32,
+}
+
+pub(super) struct PeerMonitor {
+    node: NodeId,
+    ping_interval: Duration,
+    failure_timeout: Duration,
+    probes: BTreeMap<NodeId, Probe>,
+    /// When each node last answered, kept only while that suppresses a new probe.
+    answered_at: BTreeMap<NodeId, Instant>,
+}
+
+impl PeerMonitor {
+    pub fn new(node: NodeId, settings: &Settings) -> Self {
+        Self {
+            node,
+            ping_interval: settings.heartbeat_interval / 2,
+            failure_timeout: settings.failure_timeout,
+            probes: BTreeMap::new(),
+            answered_at: BTreeMap::new(),
+        }
+    }
+
+    /// Starts probing `node`, unless that is in progress or it has just answered.
+    pub fn suspect_node(&mut self, now: Instant, node: NodeId) {
+        let answered_at = self.answered_at.get(&node);
+        if node != self.node && answered_at.is_none_or(|&at| now - at >= self.failure_timeout / 2) {
+            let probe = Probe {
+                started_at: now,
+                next_ping_at: now,
+                disconnect_count: 0,
+            };
+            self.probes.entry(node).or_insert(probe);
+        }
+    }
+
+    /// Discards the evidence against `node`, which has been restarted, and probes it anew.
+    pub fn restart_probe(&mut self, now: Instant, node: NodeId) {
+        if self.probes.remove(&node).is_some() {
+            self.suspect_node(now, node);
+        }
+    }
+
+    pub fn record_pong(&mut self, now: Instant, node: NodeId) {
+        self.probes.remove(&node);
+        self.answered_at.insert(node, now);
+    }
+
+    pub fn record_connect(&mut self, now: Instant, node: NodeId) {
+        if let Some(probe) = self.probes.get_mut(&node) {
+            probe.disconnect_count = 0;
+            probe.next_ping_at = probe.next_ping_at.min(now + self.ping_interval);
+        }
+    }
+
+    pub fn record_disconnect(&mut self, now: Instant, node: NodeId) {
+        self.answered_at.remove(&node);
+        match self.probes.get_mut(&node) {
+            Some(probe) => probe.disconnect_count += 1,
+            None => self.suspect_node(now, node),
+        }
+    }
+
+    /// Excludes `pause`, during which this node could not have handled a pong, from every probe.
+    pub fn discount_pause(&mut self, now: Instant, pause: Duration) {
+        for probe in self.probes.values_mut() {
+            probe.started_at = now.min(probe.started_at + pause);
+        }
+    }
+
+    /// Returns whether a probe is still in its first `failure_timeout`, when time matters most.
+    pub fn has_recent_probe(&self, now: Instant) -> bool {
+        self.probes
+            .values()
+            .any(|probe| now - probe.started_at < self.failure_timeout)
+    }
+
+    /// Returns for how long `node` has been probed without an answer.
+    pub fn get_unanswered_time(&self, now: Instant, node: NodeId) -> Duration {
+        self.probes
+            .get(&node)
+            .map_or(Duration::ZERO, |probe| now - probe.started_at)
+    }
+
+    /// Returns whether repeated connections to `node` have failed, as they do when its process is dead.
+    pub fn is_refusing_connections(&self, node: NodeId) -> bool {
+        self.probes
+            .get(&node)
+            .is_some_and(|probe| probe.disconnect_count >= 2)
+    }
+
+    /// Returns whether the probe of `node` has failed for long enough to tell the leader.
+    pub fn is_unreachable(&self, now: Instant, node: NodeId) -> bool {
+        self.get_unanswered_time(now, node) >= self.failure_timeout / 5
+            || self.is_refusing_connections(node)
+    }
+
+    pub fn list_unreachable_nodes(&self, now: Instant) -> Vec<NodeId> {
+        self.probes
+            .keys()
+            .copied()
+            .filter(|&node| self.is_unreachable(now, node))
+            .collect()
+    }
+
+    /// Sends the pings that are due. A node that is down is probed until it returns or is removed.
+    pub fn send_pings(
+        &mut self,
+        now: Instant,
+        view: &ClusterView,
+        stale_view_version: Option<u64>,
+        outbox: &mut Outbox,
+    ) {
+        self.answered_at
+            .retain(|_, &mut at| now - at < self.failure_timeout);
+        self.probes.retain(|node, _| {
+            view.nodes
+                .get(node)
+                .is_some_and(|info| info.state != NodeState::Removed)
+        });
+        for (&node, probe) in self
+            .probes
+            .iter_mut()
+            .filter(|(_, probe)| probe.next_ping_at <= now)
+        {
+            send_to_peer(outbox, node, PeerMessage::Ping { stale_view_version });
+            let is_recent = now - probe.started_at < self.failure_timeout;
+            probe.next_ping_at = now
+                + if is_recent {
+                    self.ping_interval
+                } else {
+                    self.failure_timeout / 2
+                };
+        }
+    }
+}

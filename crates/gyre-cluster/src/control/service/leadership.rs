@@ -1,0 +1,225 @@
+//! What the Control service does while its node leads the metadata group.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gyre_log::NotLeader;
+
+use super::ControlService;
+use crate::control::controller::{Controller, LeaderState};
+use crate::control::metadata::Command;
+use crate::control::metadata::SummaryTail;
+use crate::control::node_report::NodeReport;
+use crate::control::peer_monitor::PeerMonitor;
+use crate::control::view_delta::ViewDelta;
+use crate::control::{ClusterStatus, ClusterView, ControlReply};
+use crate::{Fatal, Instant, NodeId, Outbox};
+
+/// Planning takes time proportional to the cluster's size, so a burst of reports shares one step.
+const MIN_PLAN_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The state of one uninterrupted period of leadership.
+pub(super) struct Leadership {
+    term: u64,
+    controller: Controller,
+    /// The summaries as they will be once all proposals are committed.
+    proposed_summaries: SummaryTail,
+    /// The version of the last view proposed. No other is proposed until it is committed.
+    proposed_view_version: u64,
+    planned_at: Instant,
+    next_plan_at: Instant,
+    /// The replica to which the controller wants the leadership transferred.
+    next_leader: Option<NodeId>,
+}
+
+impl Leadership {
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
+    pub fn record_report(&mut self, now: Instant, report: NodeReport, monitor: &mut PeerMonitor) {
+        if self.controller.is_new_incarnation(&report) {
+            monitor.restart_probe(now, report.node);
+        }
+        if self.controller.record_report(now, report) {
+            self.expedite_plan();
+        }
+    }
+
+    fn expedite_plan(&mut self) {
+        self.next_plan_at = self.next_plan_at.min(self.planned_at + MIN_PLAN_INTERVAL);
+    }
+}
+
+impl ControlService {
+    /// Proposes what is due if this node leads, drives the local replica, and returns the deadline.
+    pub(super) fn poll_metadata_group(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+    ) -> Result<Option<Instant>, Fatal> {
+        if let Some(mut leadership) = self.leadership.take()
+            && self.replica.get_leader_term() == Some(leadership.term)
+            && self.propose_commands(now, &mut leadership, outbox).is_ok()
+        {
+            self.leadership = Some(leadership);
+        }
+        if self.publisher.is_confirmed() {
+            let next_leader = self
+                .leadership
+                .as_ref()
+                .and_then(|leadership| leadership.next_leader);
+            self.replica.follow_view(self.feed.view(), next_leader);
+        }
+
+        let view_version = self.feed.view().version;
+        for read_id in self.replica.poll(now, &mut self.feed, outbox)? {
+            self.reads.record_reply(read_id, self.feed.position());
+        }
+        self.uplink
+            .record_raft_leader(now, self.replica.get_leader());
+        let term = self.replica.get_leader_term();
+        self.leadership
+            .take_if(|leadership| Some(leadership.term) != term);
+        if let (Some(term), None) = (term, &self.leadership) {
+            self.leadership = self.start_leadership(now, term);
+        }
+        self.is_leader_metric.set(self.leadership.is_some().into());
+
+        let Some(leadership) = &self.leadership else {
+            return Ok(self.replica.get_deadline());
+        };
+        let is_view_committed = self.feed.view().version >= leadership.proposed_view_version;
+        let has_command = is_view_committed && self.requests.find_command().is_some();
+        let deadline = match self.feed.view().version != view_version
+            || has_command
+            || self.reads.is_read_due(now)
+        {
+            true => Some(now),
+            false => is_view_committed.then_some(leadership.next_plan_at),
+        };
+        Ok(deadline
+            .into_iter()
+            .chain(self.replica.get_deadline())
+            .min())
+    }
+
+    /// Returns the cluster's status if this node leads.
+    pub(super) fn build_leader_status(&self, now: Instant) -> Option<ClusterStatus> {
+        let controller = &self.leadership.as_ref()?.controller;
+        Some(controller.build_status(&self.describe_leader(now)?))
+    }
+
+    fn describe_leader(&self, now: Instant) -> Option<LeaderState<'_>> {
+        Some(LeaderState {
+            now,
+            leader: self.context.node_id,
+            view: self.feed.view(),
+            complete_epoch: self.feed.complete_epoch(),
+            monitor: &self.monitor,
+            metadata_health: self.replica.get_health()?,
+        })
+    }
+
+    /// Returns `None` until the whole log is applied, so that proposals start from its end.
+    fn start_leadership(&mut self, now: Instant, term: u64) -> Option<Leadership> {
+        let state = self.replica.get_settled_state()?;
+        let proposed_summaries = state.summaries.clone();
+        let Some(proposed_view_version) = state.view.as_ref().map(|view| view.version) else {
+            self.replica
+                .propose(&Command::Initialize(Arc::clone(&self.initial_view)))
+                .ok()?;
+            return None;
+        };
+        if proposed_view_version < self.feed.view().version {
+            return None;
+        }
+        tracing::info!(term, "leading the metadata group");
+        let (layout, settings) = (Arc::clone(&self.layout), Arc::clone(&self.context.settings));
+        Some(Leadership {
+            term,
+            controller: Controller::new(now, layout, settings, self.has_cluster_started),
+            proposed_summaries,
+            proposed_view_version,
+            planned_at: now,
+            next_plan_at: now,
+            next_leader: None,
+        })
+    }
+
+    fn propose_commands(
+        &mut self,
+        now: Instant,
+        leadership: &mut Leadership,
+        outbox: &mut Outbox,
+    ) -> Result<(), NotLeader> {
+        while let Some(summary) = self
+            .offers
+            .get_summary(leadership.proposed_summaries.next_epoch())
+        {
+            let record = leadership.proposed_summaries.build_record(summary);
+            leadership.proposed_summaries.append_record(&record);
+            self.replica.propose(&Command::AppendSummary(record))?;
+        }
+        if let Some(read_id) = self.reads.start_read(now) {
+            self.replica.request_read(read_id)?;
+        }
+        let view_version = self.feed.view().version;
+        // A newer view comes from a later leader, whose election this replica has yet to learn of.
+        if view_version > leadership.proposed_view_version {
+            return Err(NotLeader);
+        }
+        if view_version == leadership.proposed_view_version
+            && let Some(next_view) = self.plan_next_view(now, leadership, outbox)?
+        {
+            let delta = ViewDelta::between(self.feed.view(), &next_view);
+            self.replica
+                .propose(&Command::ChangeView(Arc::new(delta)))?;
+            leadership.proposed_view_version += 1;
+        }
+        Ok(())
+    }
+
+    /// Returns the view that the oldest pending command or else the controller asks for.
+    ///
+    /// A command stays pending until planning it again changes nothing, which proves it committed.
+    fn plan_next_view(
+        &mut self,
+        now: Instant,
+        leadership: &mut Leadership,
+        outbox: &mut Outbox,
+    ) -> Result<Option<ClusterView>, NotLeader> {
+        while let Some((id, command)) = self.requests.find_command() {
+            let state = self.describe_leader(now).ok_or(NotLeader)?;
+            let result = match leadership.controller.plan_command(&state, command) {
+                Ok((next_view, _)) if next_view != *state.view => return Ok(Some(next_view)),
+                Ok((_, node)) => Ok(ControlReply::Applied {
+                    node,
+                    view: Arc::clone(self.feed.view()),
+                }),
+                Err(error) => Err(error),
+            };
+            self.requests.complete_request(id, result, outbox);
+        }
+        if now < leadership.next_plan_at {
+            return Ok(None);
+        }
+        let plan = leadership
+            .controller
+            .plan(&self.describe_leader(now).ok_or(NotLeader)?);
+        self.has_cluster_started |= leadership.controller.has_started();
+        leadership.next_leader = plan.next_leader;
+        leadership.planned_at = now;
+        let interval = self.context.settings.heartbeat_interval;
+        leadership.next_plan_at = now
+            + if plan.suspects.is_empty() {
+                interval
+            } else {
+                interval / 4
+            };
+        for node in plan.suspects {
+            self.monitor.suspect_node(now, node);
+        }
+        Ok(plan.next_view)
+    }
+}

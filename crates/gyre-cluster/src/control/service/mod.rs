@@ -1,0 +1,408 @@
+//! The Control service, which runs on every node.
+
+mod leadership;
+mod publisher;
+mod requests;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use self::leadership::Leadership;
+use self::publisher::Publisher;
+use self::requests::{Origin, Reader, Requests};
+use super::feed::Feed;
+use super::layout::{Layout, build_initial_view};
+use super::metadata::MetadataReplica;
+use super::node_report::{NodeReport, Reporter};
+use super::offers::Offers;
+use super::peer_monitor::PeerMonitor;
+use super::protocol::{PeerMessage, Root, send_to_peer};
+use super::reads::ReadBatcher;
+use super::tree::{Children, Uplink};
+use super::view_file::load_view;
+use super::{ClusterView, ControlMessage, WaitCause, WorkerReport};
+use crate::metrics::Metric;
+use crate::{Address, Fatal, Instant, Message, NodeId, Notice, Outbox, Service, ServiceContext};
+
+/// Client requests fail after this many failure timeouts, which outlasts a change of leader.
+const REQUEST_TIMEOUT_IN_TIMEOUTS: u32 = 4;
+
+/// Connects a node with the metadata group, and runs the controller while the node leads it.
+pub struct ControlService {
+    context: ServiceContext,
+    layout: Arc<Layout>,
+    /// The first view, which the first leader commits.
+    initial_view: Arc<ClusterView>,
+    feed: Feed,
+    publisher: Publisher,
+    replica: MetadataReplica,
+    leadership: Option<Leadership>,
+    is_leader_metric: Metric,
+    /// Whether any leader has seen the whole cluster running since this process started.
+    has_cluster_started: bool,
+
+    monitor: PeerMonitor,
+    uplink: Uplink,
+    children: Children,
+    /// The parent and the leader's term under which messages were last sent upward.
+    path: Option<(NodeId, Option<u64>)>,
+
+    reporter: Reporter,
+    /// The unreachable nodes in the last report.
+    reported_suspects: Vec<NodeId>,
+    /// Reports of this node and its subtree that leave with the next heartbeat.
+    pending_reports: BTreeMap<NodeId, NodeReport>,
+    offers: Offers,
+    reads: ReadBatcher<Reader>,
+    requests: Requests,
+
+    next_tick_at: Instant,
+    next_heartbeat_at: Instant,
+    next_report_at: Instant,
+}
+
+impl ControlService {
+    /// Opens the node's replica of the metadata group, if it has one, and its last known view.
+    pub fn new(context: ServiceContext) -> Result<Self, Fatal> {
+        let (node, settings) = (context.node_id, &context.settings);
+        let initial_view = Arc::new(build_initial_view(&context.cluster));
+        let stored_view = load_view(&*context.file_system)?;
+        let view = stored_view.map_or_else(|| Arc::clone(&initial_view), Arc::new);
+        let request_timeout = settings.failure_timeout * REQUEST_TIMEOUT_IN_TIMEOUTS;
+        let retry_interval = settings.failure_timeout / 2;
+        let mut reads = ReadBatcher::new(context.random_seed, request_timeout, retry_interval);
+        reads.add_reader(context.clock.now(), Reader::Startup);
+        Ok(Self {
+            layout: Arc::new(Layout::new(&context.cluster)),
+            publisher: Publisher::new(&context, &view),
+            replica: MetadataReplica::open(&context, &initial_view)?,
+            leadership: None,
+            is_leader_metric: context.metrics.register_gauge(
+                "metadata_leader",
+                "Whether this node leads the metadata group.",
+                &[],
+            ),
+            has_cluster_started: false,
+            monitor: PeerMonitor::new(node, settings),
+            uplink: Uplink::new(node, settings),
+            children: Children::new(settings),
+            path: None,
+            reporter: Reporter::new(node, context.incarnation),
+            reported_suspects: Vec::new(),
+            pending_reports: BTreeMap::new(),
+            offers: Offers::new(retry_interval),
+            reads,
+            requests: Requests::new(context.random_seed),
+            next_tick_at: Instant::ZERO,
+            next_heartbeat_at: Instant::ZERO,
+            next_report_at: Instant::ZERO,
+            feed: Feed::new(view),
+            initial_view,
+            context,
+        })
+    }
+
+    fn get_root(&self, now: Instant) -> Option<Root> {
+        match &self.leadership {
+            Some(leadership) => Some(Root {
+                leader: self.context.node_id,
+                term: leadership.term(),
+                depth: 0,
+                has_started: self.has_cluster_started,
+            }),
+            None => self.uplink.get_root(now),
+        }
+    }
+
+    fn handle_peer_message(
+        &mut self,
+        now: Instant,
+        peer: NodeId,
+        message: PeerMessage,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fatal> {
+        match message {
+            PeerMessage::Ping { stale_view_version } => {
+                let view = self.feed.view();
+                let is_needed = stale_view_version.is_some_and(|version| version < view.version);
+                let pong = PeerMessage::Pong {
+                    root: self.get_root(now),
+                    view: is_needed.then(|| Arc::clone(view)),
+                };
+                send_to_peer(outbox, peer, pong);
+            }
+            PeerMessage::Pong { root, view } => {
+                self.monitor.record_pong(now, peer);
+                self.uplink.record_root(now, peer, root);
+                if let Some(view) = view {
+                    self.feed.record_view(&view);
+                }
+            }
+            PeerMessage::Heartbeat { position, reports } => {
+                self.children.record_heartbeat(now, peer, position);
+                for report in reports {
+                    self.relay_report(now, report);
+                }
+            }
+            PeerMessage::Update(update) => {
+                if self.uplink.parent() == Some(peer) {
+                    self.uplink.record_root(now, peer, update.root);
+                }
+                self.feed.record_update(update);
+            }
+            PeerMessage::Offer(summaries) => {
+                for summary in summaries {
+                    self.offers.add_summary(now, &self.feed, summary)?;
+                }
+            }
+            PeerMessage::Read { read_id } => self.reads.add_reader(
+                now,
+                Reader::Child {
+                    node: peer,
+                    read_id,
+                },
+            ),
+            PeerMessage::ReadReply { read_id, position } => {
+                self.reads.record_reply(read_id, position)
+            }
+            PeerMessage::Request {
+                forward_id,
+                request,
+                next_epoch,
+            } => {
+                self.queue_request(
+                    now,
+                    Origin::Child {
+                        node: peer,
+                        forward_id,
+                    },
+                    request,
+                    next_epoch,
+                );
+            }
+            PeerMessage::Response { forward_id, result } => {
+                self.requests.complete_request(forward_id, result, outbox)
+            }
+            PeerMessage::DeclareLost(node) => {
+                if self.monitor.is_unreachable(now, node) {
+                    self.replica.declare_lost(node);
+                }
+            }
+            PeerMessage::Raft(message) => self.replica.handle_message(peer, message),
+        }
+        Ok(())
+    }
+
+    fn handle_worker_report(&mut self, now: Instant, report: WorkerReport) {
+        if let Some(wait) = &report.wait
+            && wait.duration >= self.context.settings.failure_timeout / 2
+            && let WaitCause::Neighbors(neighbors) = &wait.cause
+        {
+            for &neighbor in neighbors {
+                self.monitor
+                    .suspect_node(now, self.feed.view().workers[neighbor].primary);
+            }
+        }
+        self.reporter
+            .record_worker(now, report, self.feed.complete_epoch());
+    }
+
+    /// Hands `report` to the local controller, or queues it for the parent.
+    fn relay_report(&mut self, now: Instant, report: NodeReport) {
+        if let Some(leadership) = &mut self.leadership {
+            return leadership.record_report(now, report, &mut self.monitor);
+        }
+        let view = self.feed.view();
+        if report
+            .unreachable_nodes
+            .iter()
+            .any(|&node| view.is_live(node))
+        {
+            self.next_heartbeat_at = now;
+        }
+        self.pending_reports.insert(report.node, report);
+    }
+
+    /// Runs the timers of failure detection and of the tree.
+    fn run_tick(&mut self, now: Instant) {
+        let tick_interval = self.context.settings.heartbeat_interval / 4;
+        let pause = now - self.next_tick_at;
+        if pause >= tick_interval {
+            self.monitor.discount_pause(now, pause);
+        }
+        self.children.probe_silent_children(now, &mut self.monitor);
+        for node in self.replica.list_awaited_members() {
+            self.monitor.suspect_node(now, node);
+        }
+        if self.leadership.is_none() {
+            self.uplink
+                .probe_candidates(now, self.feed.view(), &mut self.monitor);
+        }
+        let is_hurried = self.monitor.has_recent_probe(now);
+        self.next_tick_at = now
+            + if is_hurried {
+                tick_interval
+            } else {
+                tick_interval * 2
+            };
+    }
+
+    /// Builds this node's report if one is due.
+    fn report_state(&mut self, now: Instant) {
+        let suspects = self.monitor.list_unreachable_nodes(now);
+        let is_heartbeat_due = now >= self.next_heartbeat_at;
+        let is_due = now >= self.next_report_at || self.reporter.has_significant_change();
+        if (is_due && is_heartbeat_due) || suspects != self.reported_suspects {
+            self.reported_suspects.clone_from(&suspects);
+            // Half a heartbeat early, so that rounding never postpones a report by a whole one.
+            let settings = &self.context.settings;
+            self.next_report_at = now
+                + settings
+                    .failure_timeout
+                    .saturating_sub(settings.heartbeat_interval / 2);
+            let report =
+                self.reporter
+                    .build_report(self.feed.view(), self.feed.complete_epoch(), suspects);
+            self.relay_report(now, report);
+        }
+    }
+
+    /// Repeats everything unanswered if the parent or the leader has changed.
+    fn detect_path_change(&mut self, now: Instant) {
+        let root = self.get_root(now);
+        self.has_cluster_started |= root.is_some_and(|root| root.has_started);
+        let parent = self
+            .leadership
+            .as_ref()
+            .map(|_| self.context.node_id)
+            .or(self.uplink.parent());
+        let path = parent.map(|parent| (parent, root.map(|root| root.term)));
+        if std::mem::replace(&mut self.path, path) != path {
+            (self.next_heartbeat_at, self.next_report_at) = (now, now);
+            self.offers.expedite_retry();
+            self.reads.expedite_retry();
+            self.requests.expedite_retry();
+        }
+    }
+
+    fn send_upward(&mut self, now: Instant, outbox: &mut Outbox) {
+        let is_heartbeat_due = now >= self.next_heartbeat_at;
+        if is_heartbeat_due {
+            self.next_heartbeat_at = now + self.context.settings.heartbeat_interval;
+        }
+        let Some(parent) = self.uplink.parent().filter(|_| self.leadership.is_none()) else {
+            return;
+        };
+        let has_root = self.uplink.get_root(now).is_some();
+        if is_heartbeat_due {
+            // Without a path to the leader, reports could only circulate and grow stale.
+            let reports = std::mem::take(&mut self.pending_reports)
+                .into_values()
+                .filter(|_| has_root)
+                .collect();
+            send_to_peer(
+                outbox,
+                parent,
+                PeerMessage::Heartbeat {
+                    position: self.feed.position(),
+                    reports,
+                },
+            );
+        }
+        if !has_root {
+            return;
+        }
+        let summaries = self.offers.take_unsent(now);
+        if !summaries.is_empty() {
+            send_to_peer(outbox, parent, PeerMessage::Offer(summaries));
+        }
+        if let Some(read_id) = self.reads.start_read(now) {
+            send_to_peer(outbox, parent, PeerMessage::Read { read_id });
+        }
+        self.requests
+            .forward_requests(now, parent, self.context.settings.failure_timeout, outbox);
+    }
+}
+
+impl Service for ControlService {
+    fn handle_message(
+        &mut self,
+        now: Instant,
+        from: Address,
+        message: Message,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fatal> {
+        let Message::Control(message) = message else {
+            tracing::warn!(%from, ?message, "ignoring a message that is not for the control service");
+            return Ok(());
+        };
+        match message {
+            ControlMessage::Request {
+                request_id,
+                request,
+            } => self.handle_client_request(now, from, request_id, request),
+            ControlMessage::OfferSummary(summary) => {
+                self.offers.add_summary(now, &self.feed, summary)?
+            }
+            ControlMessage::WorkerReport(report) => self.handle_worker_report(now, report),
+            ControlMessage::StoreReport(report) => self.reporter.record_store(report),
+            ControlMessage::LogReport(report) => self.reporter.record_log(report),
+            ControlMessage::Peer(message) => {
+                self.handle_peer_message(now, from.node, message, outbox)?
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_notice(
+        &mut self,
+        now: Instant,
+        notice: Notice,
+        _outbox: &mut Outbox,
+    ) -> Result<(), Fatal> {
+        match notice {
+            Notice::PeerConnected(node) => self.monitor.record_connect(now, node),
+            Notice::PeerDisconnected(node) => {
+                self.monitor.record_disconnect(now, node);
+                self.uplink.record_disconnect(node);
+                self.children.record_disconnect(node);
+                self.replica.record_disconnect(node);
+                self.next_tick_at = self.next_tick_at.min(now);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn poll(&mut self, now: Instant, outbox: &mut Outbox) -> Result<Option<Instant>, Fatal> {
+        self.uplink.record_view(self.feed.view());
+        if now >= self.next_tick_at {
+            self.run_tick(now);
+        }
+        self.report_state(now);
+        let replica_deadline = self.poll_metadata_group(now, outbox)?;
+        self.offers
+            .discard_announced(now, self.feed.position().next_epoch);
+
+        let root = self.get_root(now);
+        self.children.send_updates(now, &self.feed, root, outbox);
+        self.answer_readers(now, outbox);
+        self.publisher
+            .publish_changes(&self.context, &self.feed, outbox)?;
+        self.answer_requests(now, outbox);
+
+        self.detect_path_change(now);
+        self.report_state(now);
+        self.send_upward(now, outbox);
+        let stale_view_version = root.is_none().then(|| self.feed.view().version);
+        self.monitor
+            .send_pings(now, self.feed.view(), stale_view_version, outbox);
+
+        let deadline = self.next_tick_at.min(self.next_heartbeat_at);
+        Ok(Some(
+            replica_deadline.map_or(deadline, |replica_deadline| deadline.min(replica_deadline)),
+        ))
+    }
+}

@@ -1,0 +1,295 @@
+//! Runs Control services alone, in virtual time, on a network with a fixed delay.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use gyre_storage::SimulatedFileSystem;
+
+use crate::control::testing::build_cluster;
+use crate::control::{
+    ClusterView, ControlMessage, ControlRequest, ControlResult, ControlService, Summary,
+};
+use crate::{
+    Address, Clock, ClusterConfig, Epoch, Instant, Message, NodeId, Notice, Outbox, Output, Reply,
+    RequestId, Service, ServiceContext, ServiceId, Settings,
+};
+
+const DELAY: Duration = Duration::from_millis(1);
+
+/// Services read the clock only while they are constructed.
+struct StartClock;
+
+impl Clock for StartClock {
+    fn now(&self) -> Instant {
+        Instant::ZERO
+    }
+
+    fn unix_time_micros(&self) -> u64 {
+        0
+    }
+}
+
+pub struct Process {
+    service: ControlService,
+    started_at: Instant,
+    deadline: Instant,
+    pub view: Option<Arc<ClusterView>>,
+    pub complete_epoch: Option<Epoch>,
+    /// The socket writes and reads, counted as one per peer and poll.
+    pub packet_count: usize,
+}
+
+pub struct Network {
+    pub now: Instant,
+    pub processes: BTreeMap<NodeId, Process>,
+    pub disks: BTreeMap<NodeId, SimulatedFileSystem>,
+    /// Messages from the first node to the second are dropped silently.
+    pub blocked_links: BTreeSet<(NodeId, NodeId)>,
+    /// Whether a message to a stopped node causes a disconnect notice, as a killed process does.
+    pub refuses_connections: bool,
+    cluster: Arc<ClusterConfig>,
+    in_flight: VecDeque<(NodeId, NodeId, Vec<u8>)>,
+    replies: BTreeMap<RequestId, ControlResult>,
+    next_id: u64,
+}
+
+/// Returns a summary whose payload changes every `run_length` epochs.
+pub fn build_summary(epoch: Epoch, run_length: u64) -> Summary {
+    let payload = Bytes::from(format!("{:0>500}", epoch / run_length));
+    Summary {
+        epoch,
+        sealed_at: 1000 + epoch * 100,
+        payload,
+    }
+}
+
+impl Network {
+    /// Starts `node_count` nodes with one worker each and completes epoch 0.
+    pub fn start(node_count: u32) -> Self {
+        let mut network = Self {
+            now: Instant::ZERO,
+            processes: BTreeMap::new(),
+            disks: BTreeMap::new(),
+            blocked_links: BTreeSet::new(),
+            refuses_connections: false,
+            cluster: Arc::new(build_cluster(node_count, 0, node_count as usize)),
+            in_flight: VecDeque::new(),
+            replies: BTreeMap::new(),
+            next_id: 0,
+        };
+        (0..node_count).for_each(|node| network.start_node(NodeId(node)));
+        network.offer_summary(NodeId(0), build_summary(0, 1));
+        network.run_until_announced(0);
+        network.run_for(Duration::from_secs(2));
+        network
+    }
+
+    pub fn start_node(&mut self, node: NodeId) {
+        self.next_id += 1;
+        let disk = self
+            .disks
+            .entry(node)
+            .or_insert_with(|| SimulatedFileSystem::new(node.0.into()));
+        let context = ServiceContext {
+            node_id: node,
+            incarnation: self.next_id,
+            random_seed: self.next_id << 32,
+            cluster: Arc::clone(&self.cluster),
+            settings: Arc::new(Settings::default()),
+            file_system: Arc::new(disk.clone()),
+            data_directory: Default::default(),
+            clock: Arc::new(StartClock),
+            metrics: Arc::default(),
+        };
+        let service = ControlService::new(context).unwrap();
+        let process = Process {
+            service,
+            started_at: self.now,
+            deadline: Instant::ZERO,
+            view: None,
+            complete_epoch: None,
+            packet_count: 0,
+        };
+        self.processes.insert(node, process);
+    }
+
+    pub fn cut_power(&mut self, node: NodeId) {
+        self.processes.remove(&node);
+        self.disks[&node].lose_power();
+    }
+
+    pub fn isolate_node(&mut self, node: NodeId) {
+        let others = self.disks.keys().filter(|&&other| other != node);
+        self.blocked_links
+            .extend(others.flat_map(|&other| [(node, other), (other, node)]));
+    }
+
+    pub fn find_leader(&self) -> Option<NodeId> {
+        self.processes
+            .iter()
+            .find(|(_, process)| process.service.leadership.is_some())
+            .map(|(&node, _)| node)
+    }
+
+    pub fn get_view(&self, node: NodeId) -> &ClusterView {
+        self.processes[&node]
+            .view
+            .as_ref()
+            .expect("the node has published a view")
+    }
+
+    pub fn offer_summary(&mut self, node: NodeId, summary: Summary) {
+        let message = ControlMessage::OfferSummary(summary).into();
+        self.run_process(node, vec![(Address::worker(node, 0), message)], Vec::new());
+    }
+
+    /// Sends `request` to `node` and runs until it answers.
+    pub fn call(&mut self, node: NodeId, request: ControlRequest) -> ControlResult {
+        self.next_id += 1;
+        let request_id = RequestId(self.next_id);
+        let message = ControlMessage::Request {
+            request_id,
+            request,
+        }
+        .into();
+        self.run_process(node, vec![(Address::gateway(node), message)], Vec::new());
+        self.run_until(|network| network.replies.contains_key(&request_id));
+        self.replies.remove(&request_id).unwrap()
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        self.run_until(|network| network.now >= end);
+    }
+
+    #[track_caller]
+    pub fn run_until_announced(&mut self, epoch: Epoch) -> Duration {
+        self.run_until(|network| {
+            network
+                .processes
+                .values()
+                .all(|process| process.complete_epoch >= Some(epoch))
+        })
+    }
+
+    /// Returns how long it took for `condition` to hold.
+    #[track_caller]
+    pub fn run_until(&mut self, condition: impl Fn(&Self) -> bool) -> Duration {
+        let started_at = self.now;
+        while !condition(self) {
+            assert!(
+                self.now - started_at < Duration::from_secs(60),
+                "the condition does not hold after 60 s"
+            );
+            self.run_step();
+        }
+        self.now - started_at
+    }
+
+    fn run_step(&mut self) {
+        self.now += DELAY;
+        let mut inputs = BTreeMap::<NodeId, (Vec<_>, Vec<_>)>::new();
+        for (from, to, bytes) in std::mem::take(&mut self.in_flight) {
+            if self.processes.contains_key(&to) {
+                inputs.entry(to).or_default().0.push((
+                    Address::control(from),
+                    postcard::from_bytes(&bytes).unwrap(),
+                ));
+            } else if self.refuses_connections {
+                inputs
+                    .entry(from)
+                    .or_default()
+                    .1
+                    .push(Notice::PeerDisconnected(to));
+            }
+        }
+        for (&node, process) in &self.processes {
+            if process.started_at + process.deadline.since_origin() <= self.now {
+                inputs.entry(node).or_default();
+            }
+        }
+        for (node, (messages, notices)) in inputs {
+            self.run_process(node, messages, notices);
+        }
+    }
+
+    fn run_process(
+        &mut self,
+        node: NodeId,
+        messages: Vec<(Address, Message)>,
+        notices: Vec<Notice>,
+    ) {
+        let Some(process) = self.processes.get_mut(&node) else {
+            return;
+        };
+        let now = Instant::from_origin(self.now - process.started_at);
+        let mut outbox = Outbox::default();
+        process.packet_count += messages
+            .iter()
+            .map(|(from, _)| from.node)
+            .collect::<BTreeSet<_>>()
+            .len();
+        for (from, message) in messages {
+            process
+                .service
+                .handle_message(now, from, message, &mut outbox)
+                .unwrap();
+        }
+        for notice in notices {
+            process
+                .service
+                .handle_notice(now, notice, &mut outbox)
+                .unwrap();
+        }
+        for poll_count in 0.. {
+            assert!(
+                poll_count < 100,
+                "node {node} keeps asking to be polled at once"
+            );
+            process.deadline = process.service.poll(now, &mut outbox).unwrap().unwrap();
+            if process.deadline > now {
+                break;
+            }
+        }
+
+        let mut receivers = BTreeSet::new();
+        for output in outbox.drain() {
+            match output {
+                Output::Publish(Notice::View(view)) => process.view = Some(view),
+                Output::Publish(Notice::Complete(epoch)) => {
+                    assert!(
+                        process.complete_epoch.replace(epoch) < Some(epoch),
+                        "epoch {epoch} is announced out of order"
+                    );
+                }
+                Output::Publish(_) => {}
+                Output::Send(envelope) => match (envelope.to.service, envelope.message) {
+                    (
+                        ServiceId::Gateway,
+                        Message::Reply {
+                            request_id,
+                            reply: Reply::Control(result),
+                        },
+                    ) => {
+                        assert!(
+                            self.replies.insert(request_id, result).is_none(),
+                            "{request_id:?} is answered twice"
+                        );
+                    }
+                    (_, _) if self.blocked_links.contains(&(node, envelope.to.node)) => {}
+                    (_, message) => {
+                        receivers.insert(envelope.to.node);
+                        self.in_flight.push_back((
+                            node,
+                            envelope.to.node,
+                            postcard::to_vec(&message).unwrap(),
+                        ));
+                    }
+                },
+            }
+        }
+        process.packet_count += receivers.len();
+    }
+}

@@ -1,0 +1,20 @@
+//! Fixtures for the tests of the control plane.
+
+use crate::{ClusterConfig, ClusterId, NodeDescriptor, NodeId};
+
+/// Returns a cluster whose last `spare_count` founders are spares.
+pub fn build_cluster(active_count: u32, spare_count: u32, worker_count: usize) -> ClusterConfig {
+    let founders = (0..active_count + spare_count).map(|id| NodeDescriptor {
+        id: NodeId(id),
+        peer_address: format!("host-{id}:7500"),
+        http_address: format!("host-{id}:7400"),
+        is_spare: id >= active_count,
+    });
+    ClusterConfig {
+        cluster_id: ClusterId(1),
+        seed: 1,
+        worker_count,
+        job_identity: Vec::new(),
+        founders: founders.collect(),
+    }
+}

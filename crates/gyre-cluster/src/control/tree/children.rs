@@ -1,0 +1,109 @@
+//! Keeps the nodes that have chosen this one as their parent up to date.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::SILENCE_IN_HALF_HEARTBEATS;
+use crate::control::feed::Feed;
+use crate::control::peer_monitor::PeerMonitor;
+use crate::control::protocol::{PeerMessage, Position, Root, Update, send_to_peer};
+use crate::{Instant, NodeId, Outbox, Settings};
+
+struct Child {
+    heard_at: Instant,
+    /// The position that the child reaches once it has received everything sent.
+    sent_position: Position,
+    sent_root: Option<Root>,
+    sent_at: Instant,
+    /// The position that the child last reported, and since when it has been both there and behind.
+    stuck_at: (Position, Instant),
+    needs_update: bool,
+}
+
+pub(in crate::control) struct Children {
+    heartbeat_interval: Duration,
+    failure_timeout: Duration,
+    children: BTreeMap<NodeId, Child>,
+}
+
+impl Children {
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            heartbeat_interval: settings.heartbeat_interval,
+            failure_timeout: settings.failure_timeout,
+            children: BTreeMap::new(),
+        }
+    }
+
+    /// Starts or renews the subscription of `node`, which has received everything up to `position`.
+    pub fn record_heartbeat(&mut self, now: Instant, node: NodeId, position: Position) {
+        let child = self.children.entry(node).or_insert(Child {
+            heard_at: now,
+            sent_position: position,
+            sent_root: None,
+            sent_at: now,
+            stuck_at: (position, now),
+            needs_update: true,
+        });
+        child.heard_at = now;
+        // Announcements double as heartbeats, so a busy cluster needs no reply.
+        child.needs_update |= now - child.sent_at >= self.heartbeat_interval * 3 / 4;
+        let (previous, since) = child.stuck_at;
+        let sent = child.sent_position;
+        let is_stuck = (position.view_version < sent.view_version
+            && position.view_version <= previous.view_version)
+            || (position.next_epoch < sent.next_epoch
+                && position.next_epoch <= previous.next_epoch);
+        let is_update_lost = is_stuck && now - since >= self.failure_timeout;
+        if is_update_lost || position.covers(sent) {
+            child.sent_position = position;
+        }
+        if is_update_lost || !is_stuck {
+            child.stuck_at = (position, now);
+        }
+    }
+
+    /// Ends the subscription of `node`, since updates to it may have been lost.
+    pub fn record_disconnect(&mut self, node: NodeId) {
+        self.children.remove(&node);
+    }
+
+    /// Probes the children that have fallen silent, and later drops them.
+    pub fn probe_silent_children(&mut self, now: Instant, monitor: &mut PeerMonitor) {
+        let max_silence = self.heartbeat_interval * SILENCE_IN_HALF_HEARTBEATS / 2;
+        self.children.retain(|&node, child| {
+            let silence = now - child.heard_at;
+            if silence >= max_silence {
+                monitor.suspect_node(now, node);
+            }
+            silence < self.failure_timeout * 2
+        });
+    }
+
+    /// Sends each child what it lacks of `feed` and `root`.
+    pub fn send_updates(
+        &mut self,
+        now: Instant,
+        feed: &Feed,
+        root: Option<Root>,
+        outbox: &mut Outbox,
+    ) {
+        let position = feed.position();
+        for (&node, child) in &mut self.children {
+            let sent = child.sent_position;
+            if !child.needs_update && child.sent_root == root && sent.covers(position) {
+                continue;
+            }
+            let update = Update {
+                root,
+                ..feed.build_update(sent)
+            };
+            send_to_peer(outbox, node, PeerMessage::Update(update));
+            child.sent_position = Position {
+                view_version: sent.view_version.max(position.view_version),
+                next_epoch: sent.next_epoch.max(position.next_epoch),
+            };
+            (child.sent_root, child.sent_at, child.needs_update) = (root, now, false);
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! The fan-out tree that connects every node with the metadata leader.
+//!
+//! Views and announcements flow down it; reports, offers, reads and requests flow up. No node,
+//! the leader included, talks to more than about twice [`FAN_OUT`] others.
+//!
+//! Each node chooses its own parent from a list derived from the view, and a parent serves whoever
+//! sends it heartbeats. So the tree needs no agreement, and repairs itself around a failed node or
+//! link before the controller has noticed the failure.
+
+mod children;
+mod uplink;
+
+pub(super) use self::children::Children;
+pub(super) use self::uplink::Uplink;
+use super::ClusterView;
+use crate::NodeId;
+
+/// Three levels reach 1,884 nodes, and a level adds at most twelve socket writes of latency.
+const FAN_OUT: usize = 12;
+
+/// A tree neighbor is probed after this many halves of `heartbeat_interval` without a message.
+const SILENCE_IN_HALF_HEARTBEATS: u32 = 5;
+
+/// Returns the ancestors of `node` that are up, nearest first, without the root.
+///
+/// The members form a complete tree in order of id. Members that are down keep their index, so a
+/// failure moves only their children. Metadata replicas attach to the leader directly, as does
+/// worker 0, which offers the summaries.
+fn list_ancestors(view: &ClusterView, node: NodeId) -> Vec<NodeId> {
+    let mut ancestors = Vec::new();
+    if view.metadata_replicas.contains(&node) || view.workers[0].is_hosted_on(node) {
+        return ancestors;
+    }
+    let predecessors: Vec<_> = view
+        .nodes
+        .range(..node)
+        .map(|(&member, _)| member)
+        .collect();
+    let mut index = predecessors.len();
+    while index >= FAN_OUT {
+        index = index / FAN_OUT - 1;
+        ancestors.extend(Some(predecessors[index]).filter(|&ancestor| view.is_up(ancestor)));
+    }
+    ancestors
+}

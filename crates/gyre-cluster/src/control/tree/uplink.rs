@@ -1,0 +1,220 @@
+//! Chooses and monitors a node's parent.
+
+use std::time::Duration;
+
+use super::{SILENCE_IN_HALF_HEARTBEATS, list_ancestors};
+use crate::control::ClusterView;
+use crate::control::peer_monitor::PeerMonitor;
+use crate::control::protocol::Root;
+use crate::{Instant, NodeId, Settings};
+
+/// A longer path to the leader is a cycle among nodes with different views.
+const MAX_DEPTH: u8 = 10;
+
+struct Parent {
+    node: NodeId,
+    /// `None` once the connection has closed.
+    heard_at: Option<Instant>,
+    root: Option<Root>,
+}
+
+/// A node's link toward the leader.
+///
+/// The node switches to another parent only when that one has answered a probe and has a path to
+/// the leader, so trying a preferred parent again never interrupts the announcements.
+pub(in crate::control) struct Uplink {
+    node: NodeId,
+    max_silence: Duration,
+    failure_timeout: Duration,
+    parent: Option<Parent>,
+    view_version: Option<u64>,
+    ancestors: Vec<NodeId>,
+    metadata_replicas: Vec<NodeId>,
+    /// The leader according to this node's own replica of the metadata group.
+    raft_leader: Option<NodeId>,
+    /// The leader according to the most recent path that any node has shown.
+    last_root: Option<Root>,
+    connected_at: Instant,
+    /// The last member asked for a newer view, and when.
+    gossip_cursor: (NodeId, Instant),
+}
+
+impl Uplink {
+    pub fn new(node: NodeId, settings: &Settings) -> Self {
+        Self {
+            node,
+            max_silence: settings.heartbeat_interval * SILENCE_IN_HALF_HEARTBEATS / 2,
+            failure_timeout: settings.failure_timeout,
+            parent: None,
+            view_version: None,
+            ancestors: Vec::new(),
+            metadata_replicas: Vec::new(),
+            raft_leader: None,
+            last_root: None,
+            connected_at: Instant::ZERO,
+            gossip_cursor: (node, Instant::ZERO),
+        }
+    }
+
+    pub fn parent(&self) -> Option<NodeId> {
+        self.parent.as_ref().map(|parent| parent.node)
+    }
+
+    /// Returns this node's path to the leader, if its parent is responsive and has one.
+    pub fn get_root(&self, now: Instant) -> Option<Root> {
+        let root = self
+            .parent
+            .as_ref()
+            .filter(|_| self.is_parent_responsive(now))?
+            .root?;
+        (root.depth < MAX_DEPTH).then_some(Root {
+            depth: root.depth + 1,
+            ..root
+        })
+    }
+
+    pub fn record_view(&mut self, view: &ClusterView) {
+        if self.view_version.replace(view.version) != Some(view.version) {
+            self.ancestors = list_ancestors(view, self.node);
+            self.metadata_replicas.clone_from(&view.metadata_replicas);
+        }
+    }
+
+    /// Records the leader that the local replica follows, which is then the best parent.
+    pub fn record_raft_leader(&mut self, now: Instant, leader: Option<NodeId>) {
+        if self.raft_leader == leader {
+            return;
+        }
+        self.raft_leader = leader;
+        if let Some(node) = leader {
+            self.parent = (node != self.node).then_some(Parent {
+                node,
+                heard_at: Some(now),
+                root: None,
+            });
+        }
+    }
+
+    /// Records the path that `sender` reported in an update or a pong, and makes `sender` the
+    /// parent if it is an improvement.
+    pub fn record_root(&mut self, now: Instant, sender: NodeId, root: Option<Root>) {
+        if root.is_some_and(|root| self.last_root.is_none_or(|last| last.term <= root.term)) {
+            self.last_root = root;
+        }
+        if self.parent() == Some(sender) || self.is_improvement(now, sender, root) {
+            self.parent = Some(Parent {
+                node: sender,
+                heard_at: Some(now),
+                root,
+            });
+        }
+    }
+
+    pub fn record_disconnect(&mut self, node: NodeId) {
+        if let Some(parent) = self.parent.as_mut().filter(|parent| parent.node == node) {
+            parent.heard_at = None;
+        }
+    }
+
+    /// Probes the nodes that could be a better parent. Their pongs reach [`Self::record_root`].
+    pub fn probe_candidates(
+        &mut self,
+        now: Instant,
+        view: &ClusterView,
+        monitor: &mut PeerMonitor,
+    ) {
+        let candidates = self.list_candidates();
+        let is_connected = self.get_root(now).is_some();
+        if is_connected {
+            self.connected_at = now;
+        }
+        let has_waited_long = now - self.connected_at >= self.failure_timeout * 2;
+        // While the leader is being replaced, only the top level looks for the new one.
+        let is_parent_searching = self.is_parent_responsive(now)
+            && self
+                .parent()
+                .is_some_and(|parent| self.ancestors.contains(&parent));
+        let is_replica = self.metadata_replicas.contains(&self.node);
+        let count = if has_waited_long && !is_connected {
+            candidates.len()
+        } else if is_connected || is_parent_searching {
+            self.parent()
+                .map_or(0, |parent| self.get_rank(parent))
+                .min(candidates.len())
+        } else if self.ancestors.is_empty() || is_replica {
+            candidates.len()
+        } else {
+            let index = candidates
+                .iter()
+                .position(|&node| !monitor.is_unreachable(now, node));
+            index.map_or(candidates.len(), |index| index + 1)
+        };
+        let silent_parent = self.parent().filter(|_| !self.is_parent_responsive(now));
+        for node in candidates.into_iter().take(count).chain(silent_parent) {
+            monitor.suspect_node(now, node);
+        }
+
+        let (last_asked, asked_at) = self.gossip_cursor;
+        if has_waited_long && now - asked_at >= self.failure_timeout {
+            let mut members = view
+                .nodes
+                .range(last_asked..)
+                .chain(&view.nodes)
+                .map(|(&member, _)| member);
+            let member = members
+                .find(|&member| member != last_asked)
+                .unwrap_or(last_asked);
+            self.gossip_cursor = (member, now);
+            monitor.suspect_node(now, member);
+        }
+    }
+
+    fn is_parent_responsive(&self, now: Instant) -> bool {
+        let heard_at = self.parent.as_ref().and_then(|parent| parent.heard_at);
+        heard_at.is_some_and(|heard_at| now - heard_at < self.max_silence)
+    }
+
+    /// Returns the possible parents, best first.
+    fn list_candidates(&self) -> Vec<NodeId> {
+        let last_leader = self.last_root.map(|root| root.leader);
+        let mut candidates = Vec::new();
+        let leaders = self
+            .raft_leader
+            .into_iter()
+            .chain(self.ancestors.iter().copied())
+            .chain(last_leader);
+        for node in leaders.chain(self.metadata_replicas.iter().copied()) {
+            if node != self.node && !candidates.contains(&node) {
+                candidates.push(node);
+            }
+        }
+        candidates
+    }
+
+    /// Returns the index of `node` among the candidates, or `usize::MAX` for any other node.
+    fn get_rank(&self, node: NodeId) -> usize {
+        self.list_candidates()
+            .iter()
+            .position(|&candidate| candidate == node)
+            .unwrap_or(usize::MAX)
+    }
+
+    fn is_improvement(&self, now: Instant, node: NodeId, root: Option<Root>) -> bool {
+        let rank = self.get_rank(node);
+        if self.raft_leader == Some(self.node) || rank == usize::MAX {
+            return false;
+        }
+        let is_preferred = self
+            .parent()
+            .is_none_or(|parent| rank < self.get_rank(parent));
+        match (root, self.get_root(now)) {
+            (Some(root), _) if root.leader == self.node || root.depth >= MAX_DEPTH => false,
+            (Some(root), Some(current)) => {
+                root.term > current.term || (root.term == current.term && is_preferred)
+            }
+            (Some(_), None) => true,
+            // An ancestor without a path will pass one on as soon as it has found it.
+            (None, _) => self.ancestors.contains(&node) && !self.is_parent_responsive(now),
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! The difference between two consecutive views.
+
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterView, CommittedCheckpoint, NodeInfo, PartitionPlacement, WorkerPlacement};
+use crate::{Epoch, NodeId};
+
+/// Turns the view with `base_version` into the next one.
+///
+/// The most frequent change, a newer checkpoint on the same holders, takes a few bytes at any
+/// cluster size.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewDelta {
+    base_version: u64,
+    generation: u64,
+    oldest_epoch: Epoch,
+    next_node_id: u32,
+    metadata_replicas: Vec<NodeId>,
+    removed_nodes: Vec<NodeId>,
+    nodes: Vec<(NodeId, NodeInfo)>,
+    workers: Vec<(usize, WorkerPlacement)>,
+    partitions: Vec<(usize, PartitionPlacement)>,
+    checkpoint_epoch: Option<Epoch>,
+    committed_holders: Vec<(usize, Vec<NodeId>)>,
+}
+
+impl ViewDelta {
+    /// Returns the delta that turns `base` into `next`. The version of `next` is ignored.
+    pub fn between(base: &ClusterView, next: &ClusterView) -> Self {
+        let removed_nodes = base
+            .nodes
+            .keys()
+            .filter(|node| !next.nodes.contains_key(node));
+        let nodes = next
+            .nodes
+            .iter()
+            .filter(|&(node, info)| base.nodes.get(node) != Some(info));
+        let list_holders = |view: &'_ ClusterView| {
+            (0..view.workers.len())
+                .map(|worker| view.committed_holders(worker).to_vec())
+                .collect()
+        };
+        let (base_holders, next_holders): (Vec<_>, Vec<_>) =
+            (list_holders(base), list_holders(next));
+        Self {
+            base_version: base.version,
+            generation: next.generation,
+            oldest_epoch: next.oldest_epoch,
+            next_node_id: next.next_node_id,
+            metadata_replicas: next.metadata_replicas.clone(),
+            removed_nodes: removed_nodes.copied().collect(),
+            nodes: nodes.map(|(&node, info)| (node, info.clone())).collect(),
+            workers: list_changed_elements(&base.workers, &next.workers),
+            partitions: list_changed_elements(&base.partitions, &next.partitions),
+            checkpoint_epoch: next.checkpoint_epoch(),
+            committed_holders: list_changed_elements(&base_holders, &next_holders),
+        }
+    }
+
+    /// Returns the version of the view to which the delta applies.
+    pub fn base_version(&self) -> u64 {
+        self.base_version
+    }
+
+    /// Changes `view` into its successor.
+    ///
+    /// # Panics
+    ///
+    /// Panics unless `view` has [`Self::base_version`].
+    pub fn apply_to(&self, view: &mut ClusterView) {
+        assert_eq!(
+            view.version, self.base_version,
+            "view version must equal base_version"
+        );
+        view.version += 1;
+        view.generation = self.generation;
+        view.oldest_epoch = self.oldest_epoch;
+        view.next_node_id = self.next_node_id;
+        view.metadata_replicas.clone_from(&self.metadata_replicas);
+        for node in &self.removed_nodes {
+            view.nodes.remove(node);
+        }
+        view.nodes.extend(self.nodes.iter().cloned());
+        replace_elements(&mut view.workers, &self.workers);
+        replace_elements(&mut view.partitions, &self.partitions);
+        let previous_checkpoint = view.committed_checkpoint.take();
+        view.committed_checkpoint = self.checkpoint_epoch.map(|epoch| {
+            let mut holders = previous_checkpoint.map_or_else(
+                || vec![Vec::new(); view.workers.len()],
+                |previous| previous.holders,
+            );
+            replace_elements(&mut holders, &self.committed_holders);
+            CommittedCheckpoint { epoch, holders }
+        });
+    }
+}
+
+fn list_changed_elements<T: Clone + PartialEq>(base: &[T], next: &[T]) -> Vec<(usize, T)> {
+    let changed_indexes = (0..next.len()).filter(|&index| base[index] != next[index]);
+    changed_indexes
+        .map(|index| (index, next[index].clone()))
+        .collect()
+}
+
+fn replace_elements<T: Clone>(elements: &mut [T], changes: &[(usize, T)]) {
+    for (index, element) in changes {
+        elements[*index].clone_from(element);
+    }
+}
