@@ -46,10 +46,74 @@ pub struct ClusterConfig {
 }
 
 impl ClusterConfig {
+    /// Creates the configuration of a new cluster, with a random id and seed.
+    ///
+    /// # Panics
+    ///
+    /// Panics unless there is a founder and a worker, and the founders' ids count from 0.
+    pub fn generate(
+        founders: Vec<NodeDescriptor>,
+        worker_count: usize,
+        job_identity: Vec<(String, String)>,
+    ) -> Self {
+        assert!(
+            !founders.is_empty() && worker_count > 0,
+            "a cluster needs a node and a worker"
+        );
+        for (index, founder) in founders.iter().enumerate() {
+            assert_eq!(
+                founder.id.0 as usize, index,
+                "founder ids must count from 0"
+            );
+        }
+        let (cluster_id, seed) = (ClusterId(rand::random()), rand::random());
+        Self {
+            cluster_id,
+            seed,
+            worker_count,
+            job_identity,
+            founders,
+        }
+    }
+
+    /// Checks that a job with `identity` computes the same results as the cluster's.
+    pub fn check_job_identity(&self, identity: &[(String, String)]) -> Result<(), JobMismatch> {
+        let get_value = |identity: &[(String, String)], key: &String| {
+            let entry = identity.iter().find(|(other, _)| other == key);
+            entry.map_or("unset", |(_, value)| value).to_owned()
+        };
+        for (key, _) in self.job_identity.iter().chain(identity) {
+            let (expected, actual) = (get_value(&self.job_identity, key), get_value(identity, key));
+            if expected != actual {
+                return Err(JobMismatch {
+                    key: key.clone(),
+                    expected,
+                    actual,
+                });
+            }
+        }
+        Ok(())
+    }
+
     /// Returns whether `node_id` is an initial member, as opposed to a node that joined.
     pub fn is_founder(&self, node_id: NodeId) -> bool {
         (node_id.0 as usize) < self.founders.len()
     }
+}
+
+/// A setting that determines results and differs from the stored one.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{key} is {actual}, but the cluster was created with {expected}; restore the setting, or \
+     create a new cluster in another data directory"
+)]
+pub struct JobMismatch {
+    /// The setting.
+    pub key: String,
+    /// The stored value.
+    pub expected: String,
+    /// The job's value.
+    pub actual: String,
 }
 
 /// Timers and limits. They never affect results and may differ after a restart.
@@ -80,6 +144,12 @@ pub struct Settings {
     pub max_resident_batch_bytes: u64,
     /// The pause between background verifications of the stored checkpoints.
     pub checkpoint_scrub_interval: Duration,
+    /// Whether a node without credentials may listen on an address other than loopback.
+    ///
+    /// It saves the CPU time of TLS. It is off because anyone who reaches the peer port can then
+    /// read and change all data; turn it on only for measurements on an isolated network. See
+    /// `journal/transport.md`.
+    pub allow_plaintext_peers: bool,
 }
 
 impl Default for Settings {
@@ -97,6 +167,7 @@ impl Default for Settings {
             shared_tick: true,
             max_resident_batch_bytes: 16 << 20,
             checkpoint_scrub_interval: Duration::from_secs(600),
+            allow_plaintext_peers: false,
         }
     }
 }

@@ -8,18 +8,28 @@ mod address;
 pub mod checkpoint;
 mod config;
 pub mod control;
+mod credentials;
+mod directory;
 pub mod execution;
+mod factory;
 pub mod input;
 mod message;
 pub mod metrics;
+mod runtime;
 mod service;
 mod time;
+mod transport;
 
 pub use address::{Address, NodeId, ServiceId};
-pub use config::{ClusterConfig, ClusterId, NodeDescriptor, Settings};
+pub use config::{ClusterConfig, ClusterId, JobMismatch, NodeDescriptor, Settings};
+pub use credentials::{CertificateAuthority, Credentials, CredentialsError};
+pub use directory::{DataDirectory, DirectoryError, NodeConfig};
+pub use factory::{PERMANENT_SERVICES, create_service};
 pub use message::{Message, Notice, Reply, RequestId};
-pub use service::{Envelope, Fatal, Lane, Outbox, Output, Service, ServiceContext};
+pub use runtime::{JoinRequest, Node, NodeHandle, StartError};
+pub use service::{Delivery, Envelope, Fatal, Lane, Outbox, Output, Service, ServiceContext};
 pub use time::{Clock, Instant};
+pub use transport::{Packet, Priority};
 
 /// The number of an input epoch.
 pub type Epoch = u64;

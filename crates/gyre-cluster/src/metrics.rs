@@ -1,8 +1,10 @@
 //! Counters and gauges that services update and the HTTP server exports.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+
+use parking_lot::Mutex;
 
 /// How a metric's value behaves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,7 +88,7 @@ impl Registry {
 
     /// Returns the current values, in order of name.
     pub fn take_snapshot(&self) -> Vec<MetricFamily> {
-        let families = self.families.lock().expect("registry lock is poisoned");
+        let families = self.families.lock();
         families
             .iter()
             .map(|(&name, family)| MetricFamily {
@@ -108,7 +110,7 @@ impl Registry {
         labels: &[(&'static str, &str)],
     ) -> Metric {
         let labels = labels.iter().map(|&(key, value)| (key, value.to_owned()));
-        let mut families = self.families.lock().expect("registry lock is poisoned");
+        let mut families = self.families.lock();
         let family = families.entry(name).or_insert_with(|| Family {
             help,
             kind,

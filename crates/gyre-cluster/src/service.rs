@@ -1,7 +1,6 @@
 //! The interface between protocol logic and whatever drives it.
 
 use std::fmt;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use gyre_storage::FileSystem;
@@ -51,6 +50,36 @@ pub trait Service {
     }
 }
 
+impl dyn Service {
+    /// Handles and removes all `deliveries`, polls, and returns the next deadline.
+    pub fn run_iteration(
+        &mut self,
+        clock: &dyn Clock,
+        deliveries: &mut Vec<Delivery>,
+        outbox: &mut Outbox,
+    ) -> Result<Option<Instant>, Fatal> {
+        let now = clock.now();
+        for delivery in deliveries.drain(..) {
+            match delivery {
+                Delivery::Message(from, message) => {
+                    self.handle_message(now, from, message, outbox)?
+                }
+                Delivery::Notice(notice) => self.handle_notice(now, notice, outbox)?,
+            }
+        }
+        self.poll(clock.now(), outbox)
+    }
+}
+
+/// An entry of a service's mailbox.
+#[derive(Debug)]
+pub enum Delivery {
+    /// A message, with its sender.
+    Message(Address, Message),
+    /// An event on the local node.
+    Notice(Notice),
+}
+
 /// Everything that a service's constructor gets from its node.
 #[derive(Clone)]
 pub struct ServiceContext {
@@ -64,10 +93,8 @@ pub struct ServiceContext {
     pub cluster: Arc<ClusterConfig>,
     /// Timers and limits.
     pub settings: Arc<Settings>,
-    /// The node's disk.
-    pub file_system: Arc<dyn FileSystem>,
     /// The node's data directory. Each service creates and uses its own subdirectory.
-    pub data_directory: PathBuf,
+    pub file_system: Arc<dyn FileSystem>,
     /// The node's clocks.
     pub clock: Arc<dyn Clock>,
     /// The node's counters and gauges.
@@ -83,6 +110,15 @@ impl Fatal {
     /// Creates an error that is displayed as `message`.
     pub fn new(message: impl fmt::Display) -> Self {
         Self(message.to_string())
+    }
+
+    /// Runs `function`, and converts a panic to an error. Its state must not be used afterwards.
+    pub fn catch_panic<T>(function: impl FnOnce() -> Result<T, Self>) -> Result<T, Self> {
+        std::panic::catch_unwind(std::panic::AssertUnwindSafe(function)).unwrap_or_else(|payload| {
+            let message = payload.downcast_ref::<String>().map(String::as_str);
+            let message = message.or(payload.downcast_ref::<&str>().copied());
+            Err(Self(format!("panic: {}", message.unwrap_or("unknown"))))
+        })
     }
 }
 

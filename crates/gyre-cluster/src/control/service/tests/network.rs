@@ -99,7 +99,6 @@ impl Network {
             cluster: Arc::clone(&self.cluster),
             settings: Arc::new(Settings::default()),
             file_system: Arc::new(disk.clone()),
-            data_directory: Default::default(),
             clock: Arc::new(StartClock),
             metrics: Arc::default(),
         };

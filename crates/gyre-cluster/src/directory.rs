@@ -1,0 +1,324 @@
+//! A node's data directory.
+//!
+//! | Entry | Content |
+//! |---|---|
+//! | `node.json` | The format version, the node's identity and the cluster's fixed configuration |
+//! | `job.toml` | The job file |
+//! | `tls/` | `authority.pem`, `certificate.pem` and `private-key.pem`, if the cluster uses TLS |
+//! | `lock` | Locked while a process uses the directory |
+//!
+//! Each service adds its own subdirectory.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use gyre_storage::OsFileSystem;
+use serde::{Deserialize, Serialize};
+
+use crate::control::{ClusterView, save_view};
+use crate::{ClusterConfig, Credentials, NodeDescriptor};
+
+const FORMAT_VERSION: u32 = 1;
+const CONFIG_FILE: &str = "node.json";
+const JOB_FILE: &str = "job.toml";
+const TLS_DIRECTORY: &str = "tls";
+const AUTHORITY_FILE: &str = "authority.pem";
+const CERTIFICATE_FILE: &str = "certificate.pem";
+const PRIVATE_KEY_FILE: &str = "private-key.pem";
+
+/// A node's identity, which never changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeConfig {
+    /// The node's id and addresses.
+    pub node: NodeDescriptor,
+    /// The cluster that the node belongs to.
+    pub cluster: ClusterConfig,
+    /// The view in which the node became a member; `None` for a founder.
+    pub join_view: Option<Arc<ClusterView>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Versioned<T> {
+    format_version: u32,
+    #[serde(flatten)]
+    content: T,
+}
+
+/// A data directory that cannot be created or opened.
+#[derive(Debug, thiserror::Error)]
+pub enum DirectoryError {
+    /// A file could not be read or written.
+    #[error("{path}: {error}")]
+    Io {
+        /// The file or directory.
+        path: PathBuf,
+        /// The operating system's error.
+        error: io::Error,
+    },
+    /// The directory has no configuration.
+    #[error("{0} holds no node; create one with `gyre init`, or pass --join to add one")]
+    NotInitialized(PathBuf),
+    /// The directory already has a configuration.
+    #[error("{0} already holds a node; start it, or choose an empty directory")]
+    AlreadyInitialized(PathBuf),
+    /// Another process holds the lock.
+    #[error("{0} is in use by another process; stop that process first")]
+    Locked(PathBuf),
+    /// The configuration cannot be understood.
+    #[error("{path} is invalid: {reason}")]
+    Invalid {
+        /// The configuration file.
+        path: PathBuf,
+        /// What is wrong with it.
+        reason: String,
+    },
+}
+
+/// An open data directory. No other process can open it until this value is dropped.
+pub struct DataDirectory {
+    path: PathBuf,
+    config: NodeConfig,
+    job_file: String,
+    credentials: Option<Credentials>,
+    _lock: File,
+}
+
+impl DataDirectory {
+    /// Returns whether [`DataDirectory::create`] has finished at `path`.
+    pub fn is_initialized(path: &Path) -> bool {
+        path.join(CONFIG_FILE).exists()
+    }
+
+    /// Creates the data directory of a new node. It can be copied to the node's machine.
+    ///
+    /// The configuration is written last, so an interrupted call can be repeated.
+    pub fn create(
+        path: &Path,
+        config: &NodeConfig,
+        job_file: &str,
+        credentials: Option<&Credentials>,
+    ) -> Result<(), DirectoryError> {
+        create_directory(path)?;
+        let _lock = lock_directory(path)?;
+        if Self::is_initialized(path) {
+            return Err(DirectoryError::AlreadyInitialized(path.to_owned()));
+        }
+        if let Some(credentials) = credentials {
+            let directory = path.join(TLS_DIRECTORY);
+            create_directory(&directory)?;
+            write_file(
+                &directory,
+                AUTHORITY_FILE,
+                &credentials.authority_certificate,
+            )?;
+            write_file(&directory, CERTIFICATE_FILE, &credentials.certificate)?;
+            write_file(&directory, PRIVATE_KEY_FILE, &credentials.private_key)?;
+        }
+        if let Some(view) = &config.join_view {
+            (OsFileSystem::new(path).and_then(|file_system| save_view(&file_system, view)))
+                .map_err(attach_path(path))?;
+        }
+        write_file(path, JOB_FILE, job_file)?;
+        let config = Versioned {
+            format_version: FORMAT_VERSION,
+            content: config,
+        };
+        let text = serde_json::to_string_pretty(&config).expect("the config is serializable");
+        write_file(path, CONFIG_FILE, &text)
+    }
+
+    /// Locks the directory at `path` and reads its configuration.
+    pub fn open(path: &Path) -> Result<Self, DirectoryError> {
+        if !Self::is_initialized(path) {
+            return Err(DirectoryError::NotInitialized(path.to_owned()));
+        }
+        let lock = lock_directory(path)?;
+        let config_path = path.join(CONFIG_FILE);
+        let config =
+            parse_config(&read_file(&config_path)?).map_err(|reason| DirectoryError::Invalid {
+                path: config_path,
+                reason,
+            })?;
+        let tls_directory = path.join(TLS_DIRECTORY);
+        let credentials = if tls_directory.exists() {
+            Some(Credentials {
+                authority_certificate: read_file(&tls_directory.join(AUTHORITY_FILE))?,
+                certificate: read_file(&tls_directory.join(CERTIFICATE_FILE))?,
+                private_key: read_file(&tls_directory.join(PRIVATE_KEY_FILE))?,
+            })
+        } else {
+            None
+        };
+        let job_file = read_file(&path.join(JOB_FILE))?;
+        Ok(Self {
+            path: path.to_owned(),
+            config,
+            job_file,
+            credentials,
+            _lock: lock,
+        })
+    }
+
+    /// Returns the directory's path.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Returns the node's identity.
+    pub fn config(&self) -> &NodeConfig {
+        &self.config
+    }
+
+    /// Returns the text of the job file.
+    pub fn job_file(&self) -> &str {
+        &self.job_file
+    }
+
+    /// Returns the node's credentials, if the cluster uses TLS.
+    pub fn credentials(&self) -> Option<&Credentials> {
+        self.credentials.as_ref()
+    }
+
+    /// Replaces the stored job file. Call [`ClusterConfig::check_job_identity`] first.
+    pub fn replace_job_file(&mut self, job_file: &str) -> Result<(), DirectoryError> {
+        write_file(&self.path, JOB_FILE, job_file)?;
+        job_file.clone_into(&mut self.job_file);
+        Ok(())
+    }
+}
+
+fn parse_config(text: &str) -> Result<NodeConfig, String> {
+    #[derive(Deserialize)]
+    struct Unparsed {}
+
+    let header: Versioned<Unparsed> = serde_json::from_str(text).map_err(|e| e.to_string())?;
+    match header.format_version {
+        FORMAT_VERSION => serde_json::from_str(text).map_err(|error| error.to_string()),
+        version => Err(format!(
+            "format_version is {version}, but this build reads {FORMAT_VERSION}"
+        )),
+    }
+}
+
+fn attach_path(path: &Path) -> impl FnOnce(io::Error) -> DirectoryError {
+    move |error| DirectoryError::Io {
+        path: path.to_owned(),
+        error,
+    }
+}
+
+fn lock_directory(directory: &Path) -> Result<File, DirectoryError> {
+    let path = directory.join("lock");
+    let file = File::create(&path).map_err(attach_path(&path))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(DirectoryError::Locked(directory.to_owned())),
+        Err(TryLockError::Error(error)) => Err(attach_path(&path)(error)),
+    }
+}
+
+/// Creates `path` and its missing ancestors, and syncs the entry of each.
+fn create_directory(path: &Path) -> Result<(), DirectoryError> {
+    let absolute_path = std::path::absolute(path).map_err(attach_path(path))?;
+    let missing_count = absolute_path
+        .ancestors()
+        .take_while(|path| !path.exists())
+        .count();
+    fs::create_dir_all(path).map_err(attach_path(path))?;
+    let mut parents = absolute_path.ancestors().skip(1).take(missing_count);
+    parents
+        .try_for_each(|parent| File::open(parent)?.sync_all())
+        .map_err(attach_path(path))
+}
+
+fn read_file(path: &Path) -> Result<String, DirectoryError> {
+    fs::read_to_string(path).map_err(attach_path(path))
+}
+
+/// Replaces the file `name` atomically and durably. Only its owner can read it.
+fn write_file(directory: &Path, name: &str, text: &str) -> Result<(), DirectoryError> {
+    let path = directory.join(name);
+    let write = || {
+        let temporary_path = path.with_extension("tmp");
+        let mut options = File::options();
+        options.write(true).create(true).truncate(true).mode(0o600);
+        let mut file = options.open(&temporary_path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&temporary_path, &path)?;
+        File::open(directory)?.sync_all()
+    };
+    write().map_err(attach_path(&path))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{CertificateAuthority, NodeId};
+
+    fn create_config() -> NodeConfig {
+        let node = NodeDescriptor {
+            id: NodeId(0),
+            peer_address: "127.0.0.1:8400".to_owned(),
+            http_address: "127.0.0.1:7400".to_owned(),
+            is_spare: false,
+        };
+        let mut cluster = ClusterConfig::generate(vec![node.clone()], 2, Vec::new());
+        cluster.seed = u64::MAX;
+        NodeConfig {
+            node,
+            cluster,
+            join_view: None,
+        }
+    }
+
+    #[test]
+    fn open_returns_what_create_stored() {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("cluster/node-0");
+        let config = create_config();
+        let credentials = CertificateAuthority::generate()
+            .unwrap()
+            .issue_credentials(&[])
+            .unwrap();
+        DataDirectory::create(&path, &config, "[rank]\n", Some(&credentials)).unwrap();
+
+        let directory = DataDirectory::open(&path).unwrap();
+        assert_eq!(directory.config(), &config);
+        assert_eq!(directory.job_file(), "[rank]\n");
+        assert_eq!(
+            directory.credentials().unwrap().private_key,
+            credentials.private_key
+        );
+    }
+
+    #[test]
+    fn directory_is_created_once_and_opened_by_one_owner() {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path();
+        assert!(matches!(
+            DataDirectory::open(path),
+            Err(DirectoryError::NotInitialized(_))
+        ));
+        DataDirectory::create(path, &create_config(), "", None).unwrap();
+        let result = DataDirectory::create(path, &create_config(), "", None);
+        assert!(matches!(result, Err(DirectoryError::AlreadyInitialized(_))));
+
+        let directory = DataDirectory::open(path).unwrap();
+        assert!(matches!(
+            DataDirectory::open(path),
+            Err(DirectoryError::Locked(_))
+        ));
+        drop(directory);
+        assert!(DataDirectory::open(path).is_ok());
+    }
+
+    #[test]
+    fn later_format_version_is_named_in_the_error() {
+        let reason = parse_config(r#"{"format_version":2,"other":1}"#).unwrap_err();
+        assert_eq!(reason, "format_version is 2, but this build reads 1");
+    }
+}

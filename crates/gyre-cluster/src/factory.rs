@@ -1,0 +1,33 @@
+//! The construction of services, shared by the production runtime and the simulator.
+
+use std::sync::Arc;
+
+use gyre_dataflow::Job;
+
+use crate::checkpoint::StoreService;
+use crate::control::ControlService;
+use crate::execution::WorkerService;
+use crate::{Fatal, Service, ServiceContext, ServiceId};
+
+/// The services that run on every node. Workers run where the view places them.
+pub const PERMANENT_SERVICES: [ServiceId; 3] =
+    [ServiceId::Log, ServiceId::Store, ServiceId::Control];
+
+/// Constructs the service `id`, which recovers whatever it has on disk.
+///
+/// # Panics
+///
+/// Panics if `id` is [`ServiceId::Gateway`], which is part of the driver.
+pub fn create_service(
+    id: ServiceId,
+    context: ServiceContext,
+    job: &Arc<dyn Job>,
+) -> Result<Box<dyn Service>, Fatal> {
+    Ok(match id {
+        ServiceId::Log => return Err(Fatal::new("this build has no log service")),
+        ServiceId::Control => Box::new(ControlService::new(context)?),
+        ServiceId::Store => Box::new(StoreService::new(context)?),
+        ServiceId::Worker(index) => Box::new(WorkerService::new(context, index, Arc::clone(job))?),
+        ServiceId::Gateway => panic!("the gateway is not a service"),
+    })
+}

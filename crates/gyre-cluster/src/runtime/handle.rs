@@ -1,0 +1,320 @@
+//! The asynchronous interface through which clients use a node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gyre_dataflow::{Epoch, Partitioner, QueryError, QueryTransport};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::router::Dispatcher;
+use super::supervisor::Supervisor;
+use crate::control::{
+    AdminCommand, ClusterStatus, ClusterView, ControlError, ControlMessage, ControlReply,
+    ControlRequest, ControlResult, Summary,
+};
+use crate::execution::WorkerMessage;
+use crate::input::{
+    self, AppendRequest, LogError, LogMessage, LogReply, LogRequest, LogResponse, ProducerStatus,
+    ReadPage, ReadRequest, Receipt,
+};
+use crate::metrics::Registry;
+use crate::{
+    Address, ClusterConfig, Envelope, Lane, Message, NodeConfig, NodeDescriptor, NodeId, Reply,
+    RequestId, ServiceId, Settings,
+};
+
+/// The time that any request may take. The local services time out earlier, with a precise error.
+const REQUEST_TIMEOUT: Duration = input::REQUEST_TIMEOUT.saturating_add(Duration::from_secs(2));
+
+/// The time between attempts to reach a worker.
+const QUERY_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// A new node's request to become a member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JoinRequest {
+    /// A random number. A retry with the same value gets the same node id.
+    pub join_token: u64,
+    /// The `host:port` on which the node will accept connections from other nodes.
+    pub peer_address: String,
+    /// The `host:port` on which the node will serve the HTTP API.
+    pub http_address: String,
+    /// Whether to keep the node free of workers until another node fails.
+    pub is_spare: bool,
+}
+
+/// Sends requests to a running [`Node`](crate::Node), which routes them within the cluster.
+///
+/// Every request ends within ten seconds. Dropping a request's future does not undo it.
+#[derive(Clone)]
+pub struct NodeHandle {
+    supervisor: Arc<Supervisor>,
+}
+
+impl NodeHandle {
+    pub(super) fn new(supervisor: Arc<Supervisor>) -> Self {
+        Self { supervisor }
+    }
+
+    /// Returns the node's id.
+    pub fn node_id(&self) -> NodeId {
+        self.supervisor.context.node_id
+    }
+
+    /// Returns the facts that were fixed when the cluster was created.
+    pub fn cluster(&self) -> &ClusterConfig {
+        &self.supervisor.context.cluster
+    }
+
+    /// Returns the node's timers and limits.
+    pub fn settings(&self) -> &Settings {
+        &self.supervisor.context.settings
+    }
+
+    /// Returns the node's counters and gauges.
+    pub fn metrics(&self) -> &Registry {
+        &self.supervisor.context.metrics
+    }
+
+    /// Returns the node's current view, or `None` until the metadata group has confirmed one.
+    pub fn get_view(&self) -> Option<Arc<ClusterView>> {
+        self.supervisor.view.borrow().clone()
+    }
+
+    /// Watches the last epoch that this node knows to be complete.
+    pub fn watch_complete(&self) -> watch::Receiver<Option<Epoch>> {
+        self.supervisor.complete_epoch.subscribe()
+    }
+
+    /// Saves a batch, and returns its position once a quorum of replicas has synced it.
+    pub async fn append(&self, request: AppendRequest) -> Result<Receipt, LogError> {
+        match self.request_log(LogRequest::Append(request)).await? {
+            LogResponse::Appended(receipt) => Ok(receipt),
+            response => unreachable!("an append was answered with {response:?}"),
+        }
+    }
+
+    /// Seals `epoch`, or the open epoch if it is `None`, and returns the sealed epoch.
+    pub async fn seal(&self, epoch: Option<Epoch>) -> Result<Epoch, LogError> {
+        match self.request_log(LogRequest::Seal { epoch }).await? {
+            LogResponse::Sealed(epoch) => Ok(epoch),
+            response => unreachable!("a seal was answered with {response:?}"),
+        }
+    }
+
+    /// Returns the next sequence and the cursor of the producer `name`.
+    pub async fn get_producer(&self, name: String) -> Result<ProducerStatus, LogError> {
+        match self.request_log(LogRequest::GetProducer { name }).await? {
+            LogResponse::Producer(status) => Ok(status),
+            response => unreachable!("a producer lookup was answered with {response:?}"),
+        }
+    }
+
+    /// Returns one page of the saved batches of one partition.
+    pub async fn read_epochs(&self, request: ReadRequest) -> Result<ReadPage, LogError> {
+        match self.request_log(LogRequest::Read(request)).await? {
+            LogResponse::Page(page) => Ok(page),
+            response => unreachable!("a read was answered with {response:?}"),
+        }
+    }
+
+    /// Returns the summary of the last complete epoch. See [`ControlRequest::GetLatest`].
+    pub async fn get_latest(&self, allow_stale: bool) -> Result<Option<Summary>, ControlError> {
+        match self
+            .request_control(ControlRequest::GetLatest { allow_stale })
+            .await?
+        {
+            ControlReply::Latest(summary) => Ok(summary),
+            reply => unreachable!("a request for the latest epoch was answered with {reply:?}"),
+        }
+    }
+
+    /// Returns a prefix of the summaries in a range. See [`ControlRequest::GetSummaries`].
+    pub async fn get_summaries(
+        &self,
+        from: Epoch,
+        to: Epoch,
+        step: u64,
+    ) -> Result<Vec<Summary>, ControlError> {
+        self.request_summaries(ControlRequest::GetSummaries { from, to, step })
+            .await
+    }
+
+    /// Returns the last complete epoch sealed by `time`, in milliseconds since 1970.
+    pub async fn get_summary_at(&self, time: u64) -> Result<Option<Summary>, ControlError> {
+        Ok(self
+            .request_summaries(ControlRequest::GetSummaryAt { time })
+            .await?
+            .pop())
+    }
+
+    /// Returns the cluster's health, with or without a quorum.
+    pub async fn get_status(&self) -> Result<ClusterStatus, ControlError> {
+        match self.request_control(ControlRequest::GetStatus).await? {
+            ControlReply::Status(status) => Ok(*status),
+            reply => unreachable!("a status request was answered with {reply:?}"),
+        }
+    }
+
+    /// Commits an operator's `command`, and returns a view that includes it.
+    pub async fn administer(
+        &self,
+        command: AdminCommand,
+    ) -> Result<Arc<ClusterView>, ControlError> {
+        Ok(self.apply_command(command).await?.1)
+    }
+
+    /// Adds a node to the cluster, and returns the configuration of its data directory.
+    pub async fn admit_node(&self, request: JoinRequest) -> Result<NodeConfig, ControlError> {
+        let JoinRequest {
+            join_token,
+            peer_address,
+            http_address,
+            is_spare,
+        } = request;
+        let command = AdminCommand::Join {
+            join_token,
+            peer_address: peer_address.clone(),
+            http_address: http_address.clone(),
+            is_spare,
+        };
+        let (id, view) = self.apply_command(command).await?;
+        let id = id.expect("a join assigns a node id");
+        Ok(NodeConfig {
+            node: NodeDescriptor {
+                id,
+                peer_address,
+                http_address,
+                is_spare,
+            },
+            cluster: self.cluster().clone(),
+            join_view: Some(view),
+        })
+    }
+
+    async fn apply_command(
+        &self,
+        command: AdminCommand,
+    ) -> Result<(Option<NodeId>, Arc<ClusterView>), ControlError> {
+        match self
+            .request_control(ControlRequest::Administer(command))
+            .await?
+        {
+            ControlReply::Applied { node, view } => Ok((node, view)),
+            reply => unreachable!("a command was answered with {reply:?}"),
+        }
+    }
+
+    async fn request_summaries(
+        &self,
+        request: ControlRequest,
+    ) -> Result<Vec<Summary>, ControlError> {
+        match self.request_control(request).await? {
+            ControlReply::Summaries(summaries) => Ok(summaries),
+            reply => unreachable!("a request for summaries was answered with {reply:?}"),
+        }
+    }
+
+    async fn request_log(&self, request: LogRequest) -> LogReply {
+        let target = Address::log(self.node_id());
+        let reply = self.send_request(target, |request_id| LogMessage::Request {
+            request_id,
+            request,
+        });
+        match timeout(REQUEST_TIMEOUT, reply).await {
+            Ok(Some(Reply::Log(reply))) => reply,
+            _ => Err(LogError::OutcomeUnknown(format!("{target} did not answer"))),
+        }
+    }
+
+    async fn request_control(&self, request: ControlRequest) -> ControlResult {
+        let target = Address::control(self.node_id());
+        let reply = self.send_request(target, |request_id| ControlMessage::Request {
+            request_id,
+            request,
+        });
+        match timeout(REQUEST_TIMEOUT, reply).await {
+            Ok(Some(Reply::Control(reply))) => reply,
+            _ => Err(ControlError::Unavailable(format!(
+                "{target} did not answer"
+            ))),
+        }
+    }
+
+    /// Sends a request and waits for its reply. Returns `None` if either may have been lost.
+    async fn send_request<M: Into<Message>>(
+        &self,
+        target: Address,
+        create_message: impl FnOnce(RequestId) -> M,
+    ) -> Option<Reply> {
+        let router = &self.supervisor.router;
+        let mut request = router.gateway.register_request(target);
+        let message = create_message(request.id).into();
+        let mut dispatcher = Dispatcher::new(Arc::clone(router));
+        let envelope = Envelope {
+            to: target,
+            lane: Lane::Normal,
+            message,
+        };
+        dispatcher.send(ServiceId::Gateway, envelope).ok()?;
+        dispatcher.flush();
+        (&mut request.receiver).await.ok()
+    }
+
+    /// Asks the primary instance of `worker`, again whenever it moves or the request is lost.
+    async fn query_primary(
+        &self,
+        worker: usize,
+        epoch: Option<Epoch>,
+        request: &[u8],
+    ) -> Result<Vec<u8>, QueryError> {
+        let get_primary =
+            |view: &Option<Arc<ClusterView>>| Some(view.as_ref()?.workers[worker].primary);
+        let mut views = self.supervisor.view.subscribe();
+        loop {
+            let primary = get_primary(&views.borrow_and_update());
+            if let Some(node) = primary {
+                let reply = self.send_request(Address::worker(node, worker), |request_id| {
+                    WorkerMessage::Query {
+                        request_id,
+                        epoch,
+                        request: request.to_vec(),
+                    }
+                });
+                tokio::select! {
+                    biased;
+                    reply = reply => if let Some(Reply::Worker(reply)) = reply {
+                        return reply;
+                    },
+                    _ = views.wait_for(|view| get_primary(view) != primary) => continue,
+                }
+            }
+            sleep(QUERY_RETRY_DELAY).await;
+        }
+    }
+}
+
+impl QueryTransport for NodeHandle {
+    fn partitioner(&self) -> Partitioner {
+        Partitioner::new(self.cluster().seed, self.cluster().worker_count)
+    }
+
+    async fn query(
+        &self,
+        worker: usize,
+        epoch: Option<Epoch>,
+        request: Vec<u8>,
+    ) -> Result<Vec<u8>, QueryError> {
+        let worker_count = self.cluster().worker_count;
+        if worker >= worker_count {
+            let reason = format!("worker {worker} does not exist: worker_count is {worker_count}");
+            return Err(QueryError::Invalid(reason));
+        }
+        let result = timeout(REQUEST_TIMEOUT, self.query_primary(worker, epoch, &request)).await;
+        result.unwrap_or_else(|_| {
+            let reason = format!("worker {worker} did not answer within {REQUEST_TIMEOUT:?}");
+            Err(QueryError::Unavailable(reason))
+        })
+    }
+}

@@ -1,0 +1,96 @@
+//! The queue between a service's thread and the threads that send to it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+
+use crate::Delivery;
+
+/// The unread bytes from other nodes above which a mailbox refuses more of them.
+///
+/// Every protocol limits its own unacknowledged bytes, so only a stalled service gets here.
+pub const MAX_REMOTE_BYTES: usize = 1 << 30;
+
+/// Why a mailbox was closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Closure {
+    /// The view no longer places the service on this node.
+    Removed,
+    /// The node is stopping.
+    NodeStopped,
+}
+
+#[derive(Default)]
+struct State {
+    deliveries: Vec<Delivery>,
+    remote_bytes: usize,
+    closure: Option<Closure>,
+}
+
+/// A queue with many producers and one consumer, which takes all of it at once.
+#[derive(Default)]
+pub struct Mailbox {
+    state: Mutex<State>,
+    is_ready: Condvar,
+}
+
+impl Mailbox {
+    /// Waits up to `timeout` for a delivery, and swaps the queue with the empty `deliveries`.
+    pub fn receive_all(
+        &self,
+        deliveries: &mut Vec<Delivery>,
+        timeout: Option<Duration>,
+    ) -> Result<(), Closure> {
+        let mut state = self.state.lock();
+        let is_idle = |state: &mut State| state.deliveries.is_empty() && state.closure.is_none();
+        match timeout {
+            None => self.is_ready.wait_while(&mut state, is_idle),
+            Some(Duration::ZERO) => {}
+            Some(timeout) => _ = self.is_ready.wait_while_for(&mut state, is_idle, timeout),
+        }
+        std::mem::swap(&mut state.deliveries, deliveries);
+        state.remote_bytes = 0;
+        state.closure.map_or(Ok(()), Err)
+    }
+
+    /// Makes the consumer stop.
+    pub fn close(&self, closure: Closure) {
+        self.state.lock().closure = Some(closure);
+        self.is_ready.notify_one();
+    }
+
+    /// Returns the unread bytes from other nodes.
+    pub fn remote_bytes(&self) -> usize {
+        self.state.lock().remote_bytes
+    }
+}
+
+/// Delivers to mailboxes, and defers waking their consumers so that each wakes once per batch.
+#[derive(Default)]
+pub struct Wakeups {
+    mailboxes: Vec<Arc<Mailbox>>,
+}
+
+impl Wakeups {
+    /// Queues `delivery`, which took `remote_bytes` on the network.
+    pub fn deliver(&mut self, mailbox: &Arc<Mailbox>, delivery: Delivery, remote_bytes: usize) {
+        let mut state = mailbox.state.lock();
+        state.deliveries.push(delivery);
+        state.remote_bytes += remote_bytes;
+        if !self
+            .mailboxes
+            .iter()
+            .any(|other| Arc::ptr_eq(other, mailbox))
+        {
+            self.mailboxes.push(Arc::clone(mailbox));
+        }
+    }
+
+    /// Wakes the consumers of everything delivered so far.
+    pub fn wake_all(&mut self) {
+        for mailbox in self.mailboxes.drain(..) {
+            mailbox.is_ready.notify_one();
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! The production runtime: a thread per service, a network thread, and a handle for clients.
+
+mod gateway;
+mod handle;
+mod mailbox;
+mod router;
+mod supervisor;
+
+use std::io;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::SystemTime;
+
+use gyre_dataflow::Job;
+use gyre_storage::OsFileSystem;
+
+pub use self::handle::{JoinRequest, NodeHandle};
+use self::router::{Dispatcher, Router};
+use self::supervisor::Supervisor;
+use crate::credentials::PeerTls;
+use crate::transport::{Transport, TransportConfig, resolve_address};
+use crate::{
+    Clock, CredentialsError, DataDirectory, Fatal, Instant, JobMismatch, PERMANENT_SERVICES,
+    ServiceContext, Settings,
+};
+
+/// Why a node could not be started.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// A setting that determines results differs from the stored one.
+    #[error(transparent)]
+    JobMismatch(#[from] JobMismatch),
+    /// The node would be reachable from other machines without authentication.
+    #[error("peer address {0} is not a loopback address, so it needs credentials from `gyre init`")]
+    MissingCredentials(String),
+    /// The credentials are invalid.
+    #[error(transparent)]
+    Credentials(#[from] CredentialsError),
+    /// The peer address cannot be bound.
+    #[error("cannot listen on peer address {address}: {error}")]
+    Listen {
+        /// The configured address.
+        address: String,
+        /// The operating system's error.
+        error: io::Error,
+    },
+    /// The operating system refused a resource, such as a thread.
+    #[error("cannot start the node: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// A running node. Dropping it stops its threads without notifying the cluster, like a crash.
+pub struct Node {
+    handle: NodeHandle,
+    supervisor: Arc<Supervisor>,
+    network_thread: Option<JoinHandle<()>>,
+    _directory: DataDirectory,
+}
+
+impl Node {
+    /// Starts the node that `directory` holds, listening on its peer address.
+    ///
+    /// The services recover their files on their own threads. If that fails,
+    /// [`Node::wait_for_failure`] returns the error.
+    pub fn start(
+        directory: DataDirectory,
+        job: Arc<dyn Job>,
+        settings: Settings,
+    ) -> Result<Self, StartError> {
+        let address = directory.config().node.peer_address.clone();
+        let listener = (resolve_address(&address).and_then(TcpListener::bind))
+            .map_err(|error| StartError::Listen { address, error })?;
+        Self::start_with_listener(directory, job, settings, listener)
+    }
+
+    /// Like [`Node::start`], but accepts the other nodes' connections on `listener`.
+    pub fn start_with_listener(
+        directory: DataDirectory,
+        job: Arc<dyn Job>,
+        settings: Settings,
+        listener: TcpListener,
+    ) -> Result<Self, StartError> {
+        let config = directory.config();
+        config.cluster.check_job_identity(&job.identity())?;
+        let tls = directory.credentials().map(PeerTls::new).transpose()?;
+        let is_loopback = listener.local_addr()?.ip().is_loopback();
+        if tls.is_none() && !is_loopback && !settings.allow_plaintext_peers {
+            return Err(StartError::MissingCredentials(
+                config.node.peer_address.clone(),
+            ));
+        }
+        let context = ServiceContext {
+            node_id: config.node.id,
+            incarnation: rand::random(),
+            random_seed: rand::random(),
+            cluster: Arc::new(config.cluster.clone()),
+            settings: Arc::new(settings),
+            file_system: Arc::new(OsFileSystem::new(directory.path())?),
+            clock: Arc::new(SystemClock(std::time::Instant::now())),
+            metrics: Arc::default(),
+        };
+        let (transport, network_thread) = Transport::new(TransportConfig {
+            node_id: context.node_id,
+            incarnation: context.incarnation,
+            cluster: Arc::clone(&context.cluster),
+            listener,
+            tls,
+            metrics: Arc::clone(&context.metrics),
+        })?;
+        let router = Arc::new(Router::new(context.node_id, transport));
+        let supervisor = Arc::new(Supervisor::new(Arc::clone(&router), context, job));
+        let mailboxes = PERMANENT_SERVICES.map(|service| router.open_mailbox(service, Vec::new()));
+        let node = Self {
+            handle: NodeHandle::new(Arc::clone(&supervisor)),
+            supervisor,
+            network_thread: Some(network_thread.spawn(Dispatcher::new(router))?),
+            _directory: directory,
+        };
+        for (service, mailbox) in PERMANENT_SERVICES.into_iter().zip(mailboxes) {
+            node.supervisor.spawn_service(service, mailbox)?;
+        }
+        Ok(node)
+    }
+
+    /// Returns a handle for client requests.
+    pub fn handle(&self) -> NodeHandle {
+        self.handle.clone()
+    }
+
+    /// Waits until an error has stopped the node, after which the process should exit.
+    pub async fn wait_for_failure(&self) -> Fatal {
+        let mut receiver = self.supervisor.router.failure.subscribe();
+        let failure = receiver
+            .wait_for(Option::is_some)
+            .await
+            .expect("the router is alive");
+        failure.clone().expect("the failure is set")
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.supervisor
+            .router
+            .stop_node(Fatal::new("the node has stopped"));
+        self.supervisor.join_threads();
+        if let Some(thread) = self.network_thread.take() {
+            _ = thread.join();
+        }
+    }
+}
+
+struct SystemClock(std::time::Instant);
+
+impl Clock for SystemClock {
+    fn now(&self) -> Instant {
+        Instant::from_origin(self.0.elapsed())
+    }
+
+    fn unix_time_micros(&self) -> u64 {
+        SystemTime::UNIX_EPOCH
+            .elapsed()
+            .map_or(0, |elapsed| elapsed.as_micros() as u64)
+    }
+}

@@ -1,0 +1,206 @@
+//! Delivery of messages and notices to the services of one node.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use tokio::sync::watch;
+
+use super::gateway::Gateway;
+use super::mailbox::{Closure, MAX_REMOTE_BYTES, Mailbox, Wakeups};
+use crate::transport::{Packet, PacketHandler, PacketWriter, Transport};
+use crate::{Address, Delivery, Envelope, Fatal, Lane, Message, NodeId, Notice, ServiceId};
+
+/// The directory of a node's running services.
+pub struct Router {
+    pub node_id: NodeId,
+    pub transport: Arc<Transport>,
+    pub gateway: Gateway,
+    /// The reason why the node has stopped.
+    pub failure: watch::Sender<Option<Fatal>>,
+    mailboxes: RwLock<BTreeMap<ServiceId, Arc<Mailbox>>>,
+}
+
+impl Router {
+    pub fn new(node_id: NodeId, transport: Arc<Transport>) -> Self {
+        Self {
+            node_id,
+            transport,
+            gateway: Gateway::new(),
+            failure: watch::Sender::new(None),
+            mailboxes: RwLock::default(),
+        }
+    }
+
+    /// Creates the mailbox of `service`, with `notices` ahead of everything else.
+    pub fn open_mailbox(&self, service: ServiceId, notices: Vec<Notice>) -> Arc<Mailbox> {
+        let mailbox = Arc::new(Mailbox::default());
+        for notice in notices {
+            Wakeups::default().deliver(&mailbox, Delivery::Notice(notice), 0);
+        }
+        let mut mailboxes = self.mailboxes.write();
+        if self.failure.borrow().is_some() {
+            mailbox.close(Closure::NodeStopped);
+        }
+        mailboxes.insert(service, Arc::clone(&mailbox));
+        mailbox
+    }
+
+    /// Stops `service`. Later messages to it are reported as undeliverable.
+    pub fn close_mailbox(&self, service: ServiceId) {
+        if let Some(mailbox) = self.mailboxes.write().remove(&service) {
+            mailbox.close(Closure::Removed);
+        }
+    }
+
+    /// Returns the indexes of the running workers.
+    pub fn list_workers(&self) -> Vec<usize> {
+        let get_index = |service: &ServiceId| match service {
+            ServiceId::Worker(index) => Some(*index),
+            _ => None,
+        };
+        self.mailboxes.read().keys().filter_map(get_index).collect()
+    }
+
+    /// Stops all services and the transport. The first `reason` is kept.
+    pub fn stop_node(&self, reason: Fatal) {
+        self.failure
+            .send_modify(|failure| _ = failure.get_or_insert(reason));
+        for mailbox in std::mem::take(&mut *self.mailboxes.write()).into_values() {
+            mailbox.close(Closure::NodeStopped);
+        }
+        self.transport.stop();
+        self.gateway.fail_requests(|_| true);
+    }
+}
+
+/// One thread's access to the [`Router`]. Nothing takes effect for certain until [`Self::flush`].
+pub struct Dispatcher {
+    router: Arc<Router>,
+    wakeups: Wakeups,
+    writer: PacketWriter,
+}
+
+impl Dispatcher {
+    pub fn new(router: Arc<Router>) -> Self {
+        Self {
+            router,
+            wakeups: Wakeups::default(),
+            writer: PacketWriter::default(),
+        }
+    }
+
+    /// Sends `envelope` from the local service `from`.
+    pub fn send(&mut self, from: ServiceId, envelope: Envelope) -> Result<(), Fatal> {
+        let Envelope { to, lane, message } = envelope;
+        if to.node == self.router.node_id {
+            return self.deliver_message(Address::new(to.node, from), to.service, message, 0);
+        }
+        let packet = Packet {
+            from,
+            to: to.service,
+            message: Some(message),
+        };
+        self.writer
+            .push(&self.router.transport, to.node, lane, &packet)
+    }
+
+    /// Sends `notice` to every running service except `publisher`.
+    pub fn publish(&mut self, publisher: Option<ServiceId>, notice: &Notice) {
+        for (&service, mailbox) in self.router.mailboxes.read().iter() {
+            if Some(service) != publisher {
+                self.wakeups
+                    .deliver(mailbox, Delivery::Notice(notice.clone()), 0);
+            }
+        }
+    }
+
+    /// Tells `sender` that its message to the local service `to` was dropped.
+    pub fn report_undeliverable(&mut self, sender: Address, to: ServiceId) -> Result<(), Fatal> {
+        if sender.node == self.router.node_id {
+            self.deliver_undeliverable(sender.service, Address::new(sender.node, to));
+            return Ok(());
+        }
+        let packet = Packet {
+            from: to,
+            to: sender.service,
+            message: None,
+        };
+        self.writer
+            .push(&self.router.transport, sender.node, Lane::Normal, &packet)
+    }
+
+    /// Wakes the local receivers, and writes once to each remote node.
+    pub fn flush(&mut self) {
+        self.wakeups.wake_all();
+        self.writer.flush(&self.router.transport);
+    }
+
+    fn deliver_message(
+        &mut self,
+        from: Address,
+        to: ServiceId,
+        message: Message,
+        remote_bytes: usize,
+    ) -> Result<(), Fatal> {
+        if to == ServiceId::Gateway {
+            if let Message::Reply { request_id, reply } = message {
+                self.router.gateway.complete_request(request_id, reply);
+            }
+            return Ok(());
+        }
+        if let Some(mailbox) = self.router.mailboxes.read().get(&to) {
+            if remote_bytes > 0 && mailbox.remote_bytes() > MAX_REMOTE_BYTES {
+                let reason = format!("service {to} has over {MAX_REMOTE_BYTES} unread bytes");
+                return Err(Fatal::new(reason));
+            }
+            self.wakeups
+                .deliver(mailbox, Delivery::Message(from, message), remote_bytes);
+            return Ok(());
+        }
+        self.report_undeliverable(from, to)
+    }
+
+    fn deliver_undeliverable(&mut self, to: ServiceId, target: Address) {
+        if to == ServiceId::Gateway {
+            self.router
+                .gateway
+                .fail_requests(|address| address == target);
+        } else if let Some(mailbox) = self.router.mailboxes.read().get(&to) {
+            let notice = Notice::Undeliverable(target);
+            self.wakeups.deliver(mailbox, Delivery::Notice(notice), 0);
+        }
+    }
+}
+
+impl PacketHandler for Dispatcher {
+    fn handle_packet(&mut self, peer: NodeId, packet: Packet, byte_count: usize) -> io::Result<()> {
+        let from = Address::new(peer, packet.from);
+        let Some(message) = packet.message else {
+            self.deliver_undeliverable(packet.to, from);
+            return Ok(());
+        };
+        self.deliver_message(from, packet.to, message, byte_count)
+            .map_err(io::Error::other)
+    }
+
+    fn handle_connect(&mut self, peer: NodeId) {
+        self.publish(None, &Notice::PeerConnected(peer));
+    }
+
+    fn handle_disconnect(&mut self, peer: NodeId) {
+        self.router
+            .gateway
+            .fail_requests(|target| target.node == peer);
+        self.publish(None, &Notice::PeerDisconnected(peer));
+    }
+
+    fn finish_batch(&mut self) {
+        self.flush();
+    }
+
+    fn handle_failure(&mut self, error: Fatal) {
+        self.router.stop_node(error);
+    }
+}

@@ -1,0 +1,178 @@
+//! The threads of a node's services.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use gyre_dataflow::{Epoch, Job};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::mailbox::{Closure, Mailbox};
+use super::router::{Dispatcher, Router};
+use crate::control::ClusterView;
+use crate::{Delivery, Fatal, Notice, Outbox, Output, ServiceContext, ServiceId, create_service};
+
+/// Starts and stops services, and keeps the latest notices for those that start later.
+pub struct Supervisor {
+    pub router: Arc<Router>,
+    pub context: ServiceContext,
+    pub view: watch::Sender<Option<Arc<ClusterView>>>,
+    pub complete_epoch: watch::Sender<Option<Epoch>>,
+    job: Arc<dyn Job>,
+    /// The most recent thread of each service that has ever run.
+    threads: Mutex<HashMap<ServiceId, JoinHandle<()>>>,
+}
+
+impl Supervisor {
+    pub fn new(router: Arc<Router>, context: ServiceContext, job: Arc<dyn Job>) -> Self {
+        Self {
+            router,
+            context,
+            view: watch::Sender::new(None),
+            complete_epoch: watch::Sender::new(None),
+            job,
+            threads: Mutex::default(),
+        }
+    }
+
+    /// Starts a thread that constructs `service` and drives it until `mailbox` is closed.
+    pub fn spawn_service(
+        self: &Arc<Self>,
+        service: ServiceId,
+        mailbox: Arc<Mailbox>,
+    ) -> io::Result<()> {
+        let mut threads = self.threads.lock();
+        let previous_thread = threads.remove(&service);
+        let supervisor = Arc::clone(self);
+        let run = move || {
+            // Two instances of one worker would share their files.
+            if let Some(thread) = previous_thread {
+                _ = thread.join();
+            }
+            if service == ServiceId::Store {
+                lower_thread_priority();
+            }
+            if let Err(error) = Fatal::catch_panic(|| supervisor.run_service(service, &mailbox)) {
+                tracing::error!(%service, %error, "stopping the node");
+                supervisor
+                    .router
+                    .stop_node(Fatal::new(format!("{service}: {error}")));
+            }
+        };
+        let builder = std::thread::Builder::new().name(service.to_string());
+        threads.insert(service, builder.spawn(run)?);
+        Ok(())
+    }
+
+    /// Waits until all service threads have ended. The node must have been stopped.
+    pub fn join_threads(&self) {
+        loop {
+            let threads = std::mem::take(&mut *self.threads.lock());
+            if threads.is_empty() {
+                return;
+            }
+            for thread in threads.into_values() {
+                _ = thread.join();
+            }
+        }
+    }
+
+    fn run_service(self: &Arc<Self>, id: ServiceId, mailbox: &Mailbox) -> Result<(), Fatal> {
+        let context = ServiceContext {
+            random_seed: rand::random(),
+            ..self.context.clone()
+        };
+        let clock = &*self.context.clock;
+        let mut service = create_service(id, context, &self.job)?;
+        let mut dispatcher = Dispatcher::new(Arc::clone(&self.router));
+        let mut outbox = Outbox::default();
+        let mut deliveries = Vec::new();
+        let mut timeout = Some(Duration::ZERO);
+        loop {
+            match mailbox.receive_all(&mut deliveries, timeout) {
+                Ok(()) => {}
+                Err(Closure::NodeStopped) => return Ok(()),
+                Err(Closure::Removed) => break,
+            }
+            let deadline = service.run_iteration(clock, &mut deliveries, &mut outbox)?;
+            self.flush_outbox(id, &mut outbox, &mut dispatcher)?;
+            timeout = deadline.map(|deadline| deadline - clock.now());
+        }
+        for delivery in deliveries {
+            if let Delivery::Message(from, _) = delivery {
+                dispatcher.report_undeliverable(from, id)?;
+            }
+        }
+        service.stop(clock.now(), &mut outbox)?;
+        self.flush_outbox(id, &mut outbox, &mut dispatcher)
+    }
+
+    fn flush_outbox(
+        self: &Arc<Self>,
+        id: ServiceId,
+        outbox: &mut Outbox,
+        dispatcher: &mut Dispatcher,
+    ) -> Result<(), Fatal> {
+        for output in outbox.drain() {
+            match output {
+                Output::Send(envelope) => dispatcher.send(id, envelope)?,
+                Output::Publish(Notice::Members(view)) => self.add_peers(&view),
+                Output::Publish(Notice::View(view)) => {
+                    self.add_peers(&view);
+                    self.stop_removed_workers(&view);
+                    dispatcher.publish(Some(id), &Notice::View(Arc::clone(&view)));
+                    self.start_added_workers(&view)?;
+                    self.view.send_replace(Some(view));
+                }
+                Output::Publish(notice) => {
+                    dispatcher.publish(Some(id), &notice);
+                    if let Notice::Complete(epoch) = notice {
+                        self.complete_epoch.send_replace(Some(epoch));
+                    }
+                }
+            }
+        }
+        dispatcher.flush();
+        Ok(())
+    }
+
+    fn add_peers(&self, view: &ClusterView) {
+        for (&node_id, node) in &view.nodes {
+            self.router.transport.add_peer(node_id, &node.peer_address);
+        }
+    }
+
+    fn stop_removed_workers(&self, view: &ClusterView) {
+        for index in self.router.list_workers() {
+            if !view.workers[index].is_hosted_on(self.router.node_id) {
+                self.router.close_mailbox(ServiceId::Worker(index));
+            }
+        }
+    }
+
+    fn start_added_workers(self: &Arc<Self>, view: &Arc<ClusterView>) -> io::Result<()> {
+        let running_workers = self.router.list_workers();
+        for index in view.hosted_workers(self.router.node_id) {
+            if !running_workers.contains(&index) {
+                let mut notices = vec![Notice::View(Arc::clone(view))];
+                notices.extend(self.complete_epoch.borrow().map(Notice::Complete));
+                let service = ServiceId::Worker(index);
+                self.spawn_service(service, self.router.open_mailbox(service, notices))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Lets the calling thread yield the processor to the workers.
+fn lower_thread_priority() {
+    // On other systems the call would apply to the whole process.
+    #[cfg(target_os = "linux")]
+    // SAFETY: `nice` takes no pointers and only changes scheduling.
+    unsafe {
+        libc::nice(10);
+    }
+}

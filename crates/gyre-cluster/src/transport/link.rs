@@ -1,0 +1,93 @@
+//! The outgoing queue and the connection to one peer, shared by all threads of a node.
+
+use std::io;
+
+use super::frame::{FrameEncoder, RecordBuffer};
+use super::stream::Stream;
+
+/// The queued bytes above which a connection is closed.
+const MAX_QUEUED_BYTES: usize = 256 << 20;
+
+#[derive(Debug, Default)]
+enum Phase {
+    #[default]
+    Idle,
+    Connecting,
+    Established(Stream),
+    /// A sending thread hit the error, and the network thread has yet to close the connection.
+    Failed(io::Error),
+}
+
+/// What a sending thread needs the network thread to do.
+#[derive(Clone, Copy, Debug)]
+pub enum LinkRequest {
+    Connect,
+    Close,
+}
+
+/// The sending side of the connection to one peer.
+#[derive(Debug, Default)]
+pub struct Link {
+    phase: Phase,
+    encoder: FrameEncoder,
+}
+
+impl Link {
+    /// Takes `records`, and writes as much of the queue as the socket has room for.
+    pub fn send(&mut self, records: &mut RecordBuffer) -> Option<LinkRequest> {
+        self.encoder.append(records);
+        let queued_bytes = self.encoder.pending_byte_count();
+        let result = match self.phase {
+            Phase::Idle => {
+                self.phase = Phase::Connecting;
+                return Some(LinkRequest::Connect);
+            }
+            Phase::Failed(_) => {
+                self.encoder = FrameEncoder::default();
+                return None;
+            }
+            _ if queued_bytes > MAX_QUEUED_BYTES => Err(io::Error::other(format!(
+                "{queued_bytes} queued bytes exceed the limit of {MAX_QUEUED_BYTES}"
+            ))),
+            _ => self.flush(),
+        };
+        self.phase = Phase::Failed(result.err()?);
+        Some(LinkRequest::Close)
+    }
+
+    /// Writes as much of the queue as the socket has room for.
+    pub fn flush(&mut self) -> io::Result<()> {
+        match &mut self.phase {
+            Phase::Established(stream) => stream.write_frames(&mut self.encoder),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the connection's stream, once it is established and until it fails.
+    pub fn stream_mut(&mut self) -> Option<&mut Stream> {
+        match &mut self.phase {
+            Phase::Established(stream) => Some(stream),
+            _ => None,
+        }
+    }
+
+    /// Returns whether records wait for a connection.
+    pub fn is_connecting(&self) -> bool {
+        matches!(self.phase, Phase::Connecting)
+    }
+
+    /// Returns the error that a sending thread hit.
+    pub fn failure(&self) -> Option<&io::Error> {
+        match &self.phase {
+            Phase::Failed(error) => Some(error),
+            _ => None,
+        }
+    }
+
+    /// Starts using `stream`, on which the handshake has finished. A failed link closes it.
+    pub fn establish(&mut self, stream: Stream) {
+        if self.failure().is_none() {
+            self.phase = Phase::Established(stream);
+        }
+    }
+}
