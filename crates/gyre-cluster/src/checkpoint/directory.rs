@@ -40,13 +40,10 @@ pub struct RunDirectory {
 
 impl RunDirectory {
     /// Refers to the runs of `worker` in `generation`, without accessing the disk.
-    pub fn new(context: &ServiceContext, generation: u64, worker: usize) -> Self {
+    pub fn new(file_system: Arc<dyn FileSystem>, generation: u64, worker: usize) -> Self {
         let root = Path::new(ROOT_DIRECTORY);
         let path = root.join(generation.to_string()).join(worker.to_string());
-        Self {
-            file_system: context.file_system.clone(),
-            path,
-        }
+        Self { file_system, path }
     }
 
     /// Returns the directory's path.

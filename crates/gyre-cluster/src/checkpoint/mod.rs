@@ -19,6 +19,8 @@ mod run;
 mod scrub;
 mod service;
 mod session;
+#[cfg(test)]
+mod tests;
 mod worker_store;
 
 pub(crate) use client::StoreClient;

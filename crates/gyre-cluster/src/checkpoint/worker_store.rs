@@ -48,7 +48,7 @@ impl WorkerStore {
         worker: usize,
         metrics: StoreMetrics,
     ) -> io::Result<Self> {
-        let directory = RunDirectory::new(context, generation, worker);
+        let directory = RunDirectory::new(context.file_system.clone(), generation, worker);
         let mut catalog = Catalog::default();
         directory
             .recover_runs()?

@@ -221,3 +221,110 @@ fn split_into_messages(batches: Vec<Fragment>) -> Vec<Vec<Fragment>> {
     messages.push(message);
     messages
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use gyre_storage::SimulatedFileSystem;
+
+    use super::super::spill::SpillFiles;
+    use super::*;
+    use crate::{Message, Output};
+
+    const SUBSCRIBER: InstanceId = (1, NodeId(1));
+
+    fn create_publisher() -> Publisher {
+        let spill_files = SpillFiles::open(Arc::new(SimulatedFileSystem::new(0)), 0).unwrap();
+        let mut publisher = Publisher::new(NodeId(0), BatchLog::new(spill_files, u64::MAX));
+        publisher.subscribe(SUBSCRIBER, 0, Position::start_of(0));
+        publisher
+    }
+
+    fn publish(publisher: &mut Publisher, epoch: Epoch, round: u32, length: u64) {
+        publisher.publish(
+            1,
+            Position { epoch, round },
+            0,
+            vec![0; length as usize].into(),
+        );
+    }
+
+    /// Returns the epoch and round of each batch sent, and whether credit was requested.
+    fn send_batches(
+        publisher: &mut Publisher,
+        tick_epoch: Option<Epoch>,
+    ) -> (Vec<(Epoch, u32)>, bool) {
+        let mut outbox = Outbox::default();
+        publisher.send_batches(tick_epoch, &mut outbox).unwrap();
+        let (mut sent, mut has_requested_credit) = (Vec::new(), false);
+        for output in outbox.drain() {
+            if let Output::Send(envelope) = output
+                && let Message::Worker(WorkerMessage::Exchange(message)) = envelope.message
+                && let ExchangeMessage::Batches {
+                    fragments,
+                    needs_credit,
+                } = message
+            {
+                let batches = fragments.iter().filter(|fragment| fragment.is_last);
+                sent.extend(batches.map(|batch| (batch.position.epoch, batch.position.round)));
+                has_requested_credit |= needs_credit;
+            }
+        }
+        (sent, has_requested_credit)
+    }
+
+    #[test]
+    fn younger_epochs_wait_for_the_oldest_epochs_batch() {
+        let mut publisher = create_publisher();
+        publish(&mut publisher, 1, 0, 8);
+        publish(&mut publisher, 2, 0, 8);
+        assert_eq!(send_batches(&mut publisher, Some(0)).0, []);
+
+        publish(&mut publisher, 0, 5, 8);
+        assert_eq!(
+            send_batches(&mut publisher, Some(0)).0,
+            [(0, 5), (1, 0), (2, 0)]
+        );
+
+        publish(&mut publisher, 1, 1, 8);
+        assert_eq!(send_batches(&mut publisher, Some(0)).0, []);
+        assert_eq!(send_batches(&mut publisher, Some(1)).0, [(1, 1)]);
+    }
+
+    #[test]
+    fn oldest_epoch_has_credit_when_the_window_is_full() {
+        let mut publisher = create_publisher();
+        publish(&mut publisher, 1, 0, WINDOW_BYTES);
+        publish(&mut publisher, 2, 0, 8);
+        assert_eq!(send_batches(&mut publisher, None), (vec![(1, 0)], true));
+
+        (0..4).for_each(|round| publish(&mut publisher, 0, round, 8));
+        assert_eq!(
+            send_batches(&mut publisher, None),
+            (vec![(0, 0), (0, 1)], false)
+        );
+
+        publisher.subscribe(SUBSCRIBER, 0, Position { epoch: 0, round: 2 });
+        assert_eq!(
+            send_batches(&mut publisher, None),
+            (vec![(0, 2), (0, 3)], true)
+        );
+
+        publisher.subscribe(SUBSCRIBER, 0, Position { epoch: 1, round: 1 });
+        assert_eq!(send_batches(&mut publisher, None), (vec![(2, 0)], false));
+    }
+
+    #[test]
+    fn subscriber_that_keeps_pace_is_never_asked_for_credit() {
+        let mut publisher = create_publisher();
+        for round in 0..40 {
+            publish(&mut publisher, 0, round, WINDOW_BYTES / 8);
+            assert_eq!(
+                send_batches(&mut publisher, None),
+                (vec![(0, round)], false)
+            );
+            publisher.acknowledge_round(SUBSCRIBER, Position { epoch: 0, round });
+        }
+    }
+}
