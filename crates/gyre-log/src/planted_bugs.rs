@@ -9,6 +9,8 @@ pub enum PlantedBug {
     AcknowledgeBeforeSync,
     /// A restarted replica trusts its disk, and votes without asking the other members.
     OldDiskVotes,
+    /// A restored worker does not replay the input of the first epoch after its checkpoint.
+    SkipReplay,
 }
 
 thread_local! {
@@ -20,6 +22,7 @@ pub fn plant_bug(bug: Option<PlantedBug>) {
     PLANTED_BUG.set(bug);
 }
 
-pub(crate) fn is_planted(bug: PlantedBug) -> bool {
+/// Returns whether `bug` is selected on the calling thread.
+pub fn is_planted(bug: PlantedBug) -> bool {
     PLANTED_BUG.get() == Some(bug)
 }

@@ -11,6 +11,8 @@ use crate::{Address, Outbox, ServiceContext};
 pub struct InputFeed {
     log: Address,
     subscription_id: u64,
+    #[cfg(feature = "planted-bugs")]
+    from_epoch: Epoch,
     max_epochs_in_flight: Epoch,
     /// The last epoch that the Log service may deliver.
     through_epoch: Epoch,
@@ -40,6 +42,8 @@ impl InputFeed {
         Self {
             log,
             subscription_id,
+            #[cfg(feature = "planted-bugs")]
+            from_epoch,
             max_epochs_in_flight,
             through_epoch,
             seal_times: BTreeMap::new(),
@@ -59,6 +63,13 @@ impl InputFeed {
             return None;
         }
         self.seal_times.insert(epoch, sealed_at);
+        #[cfg(feature = "planted-bugs")]
+        let batches = {
+            use gyre_log::planted_bugs::{PlantedBug, is_planted};
+            let is_skipped =
+                is_planted(PlantedBug::SkipReplay) && epoch > 0 && epoch == self.from_epoch;
+            if is_skipped { Vec::new() } else { batches }
+        };
         let batches = (batches.into_iter())
             .map(|batch| InputBatch::new(batch.offset, batch.event_count, batch.payload))
             .collect();
