@@ -57,13 +57,6 @@ impl CheckpointPlanner {
     }
 }
 
-fn stores_checkpoint(draft: &Draft, node: NodeId, worker: usize, epoch: Epoch) -> bool {
-    let stored = draft
-        .observations
-        .get_checkpoints(&draft.view, node, worker);
-    stored.is_some_and(|stored| stored.epochs.contains(&epoch))
-}
-
 /// Adds the nodes that have fetched the committed checkpoint, and drops those that have lost it.
 fn update_committed_holders(draft: &mut Draft) {
     let Some(mut checkpoint) = draft.view.committed_checkpoint.take() else {
@@ -79,7 +72,7 @@ fn update_committed_holders(draft: &mut Draft) {
                     report.checkpoints.is_some()
                         && report.checkpoint_epoch == Some(checkpoint.epoch)
                 });
-            let is_stored = stores_checkpoint(draft, node, worker, checkpoint.epoch);
+            let is_stored = draft.stores_checkpoint(node, worker, checkpoint.epoch);
             if is_informative && !is_stored {
                 holders.retain(|&holder| holder != node);
             } else if is_stored && draft.view.is_live(node) && !holders.contains(&node) {
@@ -110,7 +103,7 @@ fn commit_newest_checkpoint(draft: &mut Draft) {
     let list_holders = |worker: usize, epoch: Epoch| {
         let placement = &view.workers[worker];
         let holders: Vec<_> = (placement.checkpoint_holders.iter().copied())
-            .filter(|&node| view.is_live(node) && stores_checkpoint(draft, node, worker, epoch))
+            .filter(|&node| view.is_live(node) && draft.stores_checkpoint(node, worker, epoch))
             .collect();
         let have_instances_passed = placement.instances().all(|node| {
             let instance = draft.get_instance(node, worker);

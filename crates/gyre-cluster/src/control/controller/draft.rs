@@ -1,13 +1,17 @@
 //! The next view while it is being planned, with the load of every node.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::LeaderState;
 use super::observations::Observations;
 use crate::control::layout::Layout;
 use crate::control::node_report::InstanceReport;
 use crate::control::{ClusterView, NodeState};
-use crate::{NodeId, Settings};
+use crate::{Epoch, NodeId, Settings};
+
+/// A node that writes or copies a checkpoint at a lower rate is considered defective.
+const MIN_TRANSFER_BYTES_PER_SECOND: u64 = 5 << 20;
 
 /// How much is placed on one node.
 #[derive(Clone, Copy, Debug, Default)]
@@ -134,6 +138,29 @@ impl<'a> Draft<'a> {
     pub fn is_caught_up(&self, node: NodeId, worker: usize) -> bool {
         self.get_instance(node, worker)
             .is_some_and(|instance| instance.is_caught_up)
+    }
+
+    /// Returns whether `node` has reported storing the checkpoint of `worker` at `epoch`.
+    pub fn stores_checkpoint(&self, node: NodeId, worker: usize, epoch: Epoch) -> bool {
+        let stored = self.observations.get_checkpoints(&self.view, node, worker);
+        stored.is_some_and(|stored| stored.epochs.contains(&epoch))
+    }
+
+    /// Returns the size of the checkpoints of `worker`, or 0 if no holder has reported any.
+    pub fn get_checkpoint_bytes(&self, worker: usize) -> u64 {
+        (self.view.workers[worker].checkpoint_holders.iter())
+            .filter_map(|&holder| {
+                self.observations
+                    .get_checkpoints(&self.view, holder, worker)
+            })
+            .map(|stored| stored.byte_count)
+            .max()
+            .unwrap_or(0)
+    }
+
+    /// Returns the longest time that a healthy node takes to copy the checkpoints of `worker`.
+    pub fn get_max_transfer_time(&self, worker: usize) -> Duration {
+        Duration::from_secs(self.get_checkpoint_bytes(worker) / MIN_TRANSFER_BYTES_PER_SECOND)
     }
 
     /// Returns whether no worker is recovering or moving.

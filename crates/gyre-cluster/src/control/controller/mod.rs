@@ -72,6 +72,7 @@ pub(super) struct Controller {
     stragglers: StragglerPlanner,
     workers: WorkerPlanner,
     checkpoints: CheckpointPlanner,
+    is_handover_requested: bool,
 }
 
 impl Controller {
@@ -93,6 +94,7 @@ impl Controller {
             stragglers: StragglerPlanner::new(now),
             workers: WorkerPlanner::new(now),
             checkpoints: CheckpointPlanner::default(),
+            is_handover_requested: false,
         }
     }
 
@@ -105,6 +107,11 @@ impl Controller {
     /// Records `report`, and returns whether it warrants planning without delay.
     pub fn record_report(&mut self, now: Instant, report: NodeReport) -> bool {
         self.observations.record_report(now, report)
+    }
+
+    /// Makes every later plan name a successor, if a replica is fit to lead.
+    pub fn request_handover(&mut self) {
+        self.is_handover_requested = true;
     }
 
     /// Returns whether the cluster's startup is over.
@@ -124,7 +131,9 @@ impl Controller {
         self.checkpoints.plan(&mut draft);
         replicas::plan(&mut draft, &self.liveness);
 
-        let must_resign = verdict.is_leader_isolated || !draft.view.is_up(state.leader);
+        let must_resign = self.is_handover_requested
+            || verdict.is_leader_isolated
+            || !draft.view.is_up(state.leader);
         let next_leader = must_resign
             .then(|| replicas::choose_metadata_leader(&draft))
             .flatten();

@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::draft::Draft;
 use crate::control::node_report::WorkerLoad;
 use crate::control::{BlockReason, NodeState};
-use crate::{Instant, NodeId};
+use crate::{Epoch, Instant, NodeId};
 
 /// While fewer sealed epochs are incomplete, results are fresh and nothing is a straggler.
 const MIN_BACKLOG_EPOCH_COUNT: u64 = 2;
@@ -40,6 +40,10 @@ const MAX_QUARANTINE: Duration = Duration::from_secs(3600);
 /// A worker that straggles again within this time of a move is itself the cause.
 const MOVE_MEMORY: Duration = Duration::from_secs(300);
 
+/// A node is slow if it alone holds a checkpoint back for this long, plus its transfer time.
+/// Completion continues meanwhile, but the senders' logs and the next recovery keep growing.
+const MAX_CHECKPOINT_DELAY: Duration = Duration::from_secs(20);
+
 /// At most one node in this many is marked slow at a time, and at least one may be.
 const NODES_PER_SLOW_NODE: usize = 10;
 
@@ -64,6 +68,8 @@ pub(super) struct StragglerPlanner {
     quarantines: BTreeMap<NodeId, Quarantine>,
     /// For each worker that was moved for being slow: when it last straggled, and its former node.
     moves: BTreeMap<usize, (Instant, NodeId)>,
+    /// The committed checkpoint and the only node that keeps it from advancing, and since when.
+    lagging_holder: Option<(Option<Epoch>, NodeId, Instant)>,
 }
 
 impl StragglerPlanner {
@@ -73,6 +79,7 @@ impl StragglerPlanner {
             stragglers: BTreeMap::new(),
             quarantines: BTreeMap::new(),
             moves: BTreeMap::new(),
+            lagging_holder: None,
         }
     }
 
@@ -94,8 +101,10 @@ impl StragglerPlanner {
             .retain(|&node, straggler| draft.view.workers[straggler.worker].primary == node);
         // Replay looks like a heavy key, and a move distorts the load of both of its nodes.
         if draft.state.complete_epoch.is_none() || !draft.is_steady() {
+            self.lagging_holder = None;
             return;
         }
+        self.quarantine_lagging_holder(draft);
 
         let current = find_stragglers(draft);
         self.stragglers.retain(|node, straggler| {
@@ -127,13 +136,34 @@ impl StragglerPlanner {
                     since,
                 },
             );
-            if evidence == MIN_EVIDENCE && reason == BlockReason::SlowMachine {
-                self.quarantine_node(draft, node, worker);
+            if evidence == MIN_EVIDENCE
+                && reason == BlockReason::SlowMachine
+                && self.quarantine_node(draft, node, "the other nodes keep waiting for it")
+            {
+                self.moves.insert(worker, (now, node));
             }
         }
     }
 
-    fn quarantine_node(&mut self, draft: &mut Draft, node: NodeId, worker: usize) {
+    fn quarantine_lagging_holder(&mut self, draft: &mut Draft) {
+        let (now, epoch) = (draft.state.now, draft.view.checkpoint_epoch());
+        let previous = self.lagging_holder.take();
+        let Some((node, worker)) = find_lagging_holder(draft) else {
+            return;
+        };
+        let previous = previous.filter(|&(previous_epoch, previous_node, _)| {
+            (previous_epoch, previous_node) == (epoch, node)
+        });
+        let (_, _, since) = *self
+            .lagging_holder
+            .insert(previous.unwrap_or((epoch, node, now)));
+        if now - since >= MAX_CHECKPOINT_DELAY + draft.get_max_transfer_time(worker) {
+            self.quarantine_node(draft, node, "it does not keep up with the checkpoints");
+        }
+    }
+
+    /// Marks `node` as slow unless a limit forbids it, and returns whether it did.
+    fn quarantine_node(&mut self, draft: &mut Draft, node: NodeId, reason: &str) -> bool {
         let nodes = &draft.view.nodes;
         let slow_count = nodes
             .values()
@@ -144,7 +174,7 @@ impl StragglerPlanner {
             || slow_count >= (nodes.len() / NODES_PER_SLOW_NODE).max(1)
             || draft.choose_up_node(&[node], |_| ()).is_none()
         {
-            return;
+            return false;
         }
         let started_at = draft.state.now;
         let previous = self.quarantines.get(&node);
@@ -158,8 +188,8 @@ impl StragglerPlanner {
                 duration,
             },
         );
-        self.moves.insert(worker, (started_at, node));
-        draft.set_state(node, NodeState::Slow, "the other nodes keep waiting for it");
+        draft.set_state(node, NodeState::Slow, reason);
+        true
     }
 
     fn end_quarantines(&mut self, draft: &mut Draft) {
@@ -238,6 +268,40 @@ fn find_stragglers(draft: &Draft) -> BTreeMap<NodeId, (usize, BlockReason)> {
         }
     }
     stragglers
+}
+
+/// Returns the only node that stores no newer checkpoint than the committed one for some worker.
+fn find_lagging_holder(draft: &Draft) -> Option<(NodeId, usize)> {
+    let is_lagging = |node, worker| {
+        let stored = draft
+            .observations
+            .get_checkpoints(&draft.view, node, worker);
+        stored.and_then(|stored| stored.epochs.last().copied()) <= draft.view.checkpoint_epoch()
+    };
+    // A backup cannot be ahead of its primary, so it is blamed only if the primary is not.
+    let mut lagging = draft
+        .view
+        .workers
+        .iter()
+        .enumerate()
+        .filter_map(|(worker, placement)| {
+            let backups = placement
+                .checkpoint_holders
+                .iter()
+                .copied()
+                .filter(|&node| draft.view.is_up(node));
+            let mut holders = placement.instances().chain(backups);
+            holders
+                .find(|&node| is_lagging(node, worker))
+                .map(|node| (node, worker))
+        });
+    let (node, worker) = lagging.next()?;
+    let has_other_host = draft
+        .view
+        .workers
+        .iter()
+        .any(|placement| placement.primary != node);
+    (has_other_host && lagging.all(|(other, _)| other == node)).then_some((node, worker))
 }
 
 /// Returns the lower median of `values`, or 0 if there are none.

@@ -15,10 +15,9 @@ use crate::{Instant, NodeId};
 /// already is, and the worker moves on afterwards if that overloads the node.
 const MAX_FAILOVER_FETCH_BYTES: u64 = 32 << 20;
 
-/// A move is abandoned after this time plus the transfer time at [`MIN_MOVE_BYTES_PER_SECOND`].
+/// A move is abandoned after this time plus the checkpoint's longest transfer time.
 /// It must end, because no checkpoint commits while a copy lags.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(60);
-const MIN_MOVE_BYTES_PER_SECOND: u64 = 5 << 20;
 
 /// Rebalancing gives work only to a node that has been up for this many failure timeouts.
 const MIN_UPTIME_IN_TIMEOUTS: u32 = 5;
@@ -71,10 +70,7 @@ impl WorkerPlanner {
         if !draft.view.is_up(copy) {
             draft.place_worker(worker, primary, None);
         } else if !draft.is_caught_up(copy, worker) {
-            let transfer_time = Duration::from_secs(
-                get_checkpoint_bytes(draft, worker) / MIN_MOVE_BYTES_PER_SECOND,
-            );
-            if now - lagging_since < MOVE_TIMEOUT + transfer_time {
+            if now - lagging_since < MOVE_TIMEOUT + draft.get_max_transfer_time(worker) {
                 self.lagging_since.insert(worker, lagging_since);
             } else if draft.is_caught_up(primary, worker) {
                 tracing::warn!(worker, %copy, "abandoning a copy that does not catch up");
@@ -87,18 +83,6 @@ impl WorkerPlanner {
             draft.place_worker(worker, copy, draft.view.is_up(primary).then_some(primary));
         }
     }
-}
-
-fn get_checkpoint_bytes(draft: &Draft, worker: usize) -> u64 {
-    (draft.view.committed_holders(worker).iter())
-        .filter_map(|&holder| {
-            draft
-                .observations
-                .get_checkpoints(&draft.view, holder, worker)
-        })
-        .map(|stored| stored.byte_count)
-        .max()
-        .unwrap_or(0)
 }
 
 /// Returns whether moving one primary from `source` to `target` evens out their loads.
@@ -123,7 +107,7 @@ fn replace_failed_primary(draft: &mut Draft, worker: usize) {
         return;
     }
     let holders = draft.view.committed_holders(worker);
-    let needs_holder = get_checkpoint_bytes(draft, worker) > MAX_FAILOVER_FETCH_BYTES;
+    let needs_holder = draft.get_checkpoint_bytes(worker) > MAX_FAILOVER_FETCH_BYTES;
     let target = (placement.copy.filter(|&copy| draft.view.is_live(copy))).or_else(|| {
         draft.choose_live_node(&[], |node| {
             (

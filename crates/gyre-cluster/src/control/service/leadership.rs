@@ -86,9 +86,16 @@ impl ControlService {
         }
         self.is_leader_metric.set(self.leadership.is_some().into());
 
-        let Some(leadership) = &self.leadership else {
+        let Some(leadership) = &mut self.leadership else {
             return Ok(self.replica.get_deadline());
         };
+        if self
+            .commit_latency
+            .record_commit(now, self.feed.position().next_epoch)
+        {
+            tracing::warn!("commits are slow; handing the metadata group over");
+            leadership.controller.request_handover();
+        }
         let is_view_committed = self.feed.view().version >= leadership.proposed_view_version;
         let has_command = is_view_committed && self.requests.find_command().is_some();
         let deadline = match self.feed.view().version != view_version
@@ -135,6 +142,7 @@ impl ControlService {
             return None;
         }
         tracing::info!(term, "leading the metadata group");
+        self.commit_latency.discard_samples();
         let (layout, settings) = (Arc::clone(&self.layout), Arc::clone(&self.context.settings));
         Some(Leadership {
             term,
@@ -159,6 +167,7 @@ impl ControlService {
         {
             let record = leadership.proposed_summaries.build_record(summary);
             leadership.proposed_summaries.append_record(&record);
+            self.commit_latency.record_proposal(now, record.epoch);
             self.replica.propose(&Command::AppendSummary(record))?;
         }
         if let Some(read_id) = self.reads.start_read(now) {

@@ -1,5 +1,6 @@
 //! The Control service, which runs on every node.
 
+mod commit_latency;
 mod leadership;
 mod publisher;
 mod requests;
@@ -9,6 +10,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use self::commit_latency::CommitLatencyMonitor;
 use self::leadership::Leadership;
 use self::publisher::Publisher;
 use self::requests::{Origin, Reader, Requests};
@@ -40,6 +42,7 @@ pub struct ControlService {
     replica: MetadataReplica,
     leadership: Option<Leadership>,
     is_leader_metric: Metric,
+    commit_latency: CommitLatencyMonitor,
     /// Whether any leader has seen the whole cluster running since this process started.
     has_cluster_started: bool,
 
@@ -84,6 +87,7 @@ impl ControlService {
                 "Whether this node leads the metadata group.",
                 &[],
             ),
+            commit_latency: CommitLatencyMonitor::default(),
             has_cluster_started: false,
             monitor: PeerMonitor::new(node, settings),
             uplink: Uplink::new(node, settings),

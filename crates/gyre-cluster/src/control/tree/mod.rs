@@ -1,7 +1,7 @@
 //! The fan-out tree that connects every node with the metadata leader.
 //!
 //! Views and announcements flow down it; reports, offers, reads and requests flow up. No node,
-//! the leader included, talks to more than about twice [`FAN_OUT`] others.
+//! the leader included, normally talks to many more than [`FAN_OUT`] others.
 //!
 //! Each node chooses its own parent from a list derived from the view, and a parent serves whoever
 //! sends it heartbeats. So the tree needs no agreement, and repairs itself around a failed node or
@@ -23,18 +23,17 @@ const SILENCE_IN_HALF_HEARTBEATS: u32 = 5;
 
 /// Returns the ancestors of `node` that are up, nearest first, without the root.
 ///
-/// The members form a complete tree in order of id. Members that are down keep their index, so a
-/// failure moves only their children. Metadata replicas attach to the leader directly, as does
-/// worker 0, which offers the summaries.
+/// Metadata replicas block on their disks, so they are leaves that attach to the leader. The other
+/// members form a complete tree in order of id. Those that are down keep their index, so a failure
+/// moves only their children. Worker 0, which offers the summaries, also attaches to the leader.
 fn list_ancestors(view: &ClusterView, node: NodeId) -> Vec<NodeId> {
     let mut ancestors = Vec::new();
     if view.metadata_replicas.contains(&node) || view.workers[0].is_hosted_on(node) {
         return ancestors;
     }
-    let predecessors: Vec<_> = view
-        .nodes
-        .range(..node)
-        .map(|(&member, _)| member)
+    let members = view.nodes.range(..node).map(|(&member, _)| member);
+    let predecessors: Vec<_> = members
+        .filter(|member| !view.metadata_replicas.contains(member))
         .collect();
     let mut index = predecessors.len();
     while index >= FAN_OUT {

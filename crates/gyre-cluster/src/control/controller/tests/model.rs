@@ -35,6 +35,8 @@ pub struct Model {
     pub heavy_worker: Option<(usize, f32)>,
     /// Nodes whose instances never finish restoring.
     pub stuck_nodes: BTreeSet<NodeId>,
+    /// A node that stores no new checkpoints.
+    pub stalled_store: Option<NodeId>,
     pub checkpoint_bytes: u64,
     pub incarnations: BTreeMap<NodeId, u64>,
     /// The checkpoint epochs by node and worker.
@@ -77,6 +79,7 @@ impl Model {
             slow_nodes: BTreeSet::new(),
             heavy_worker: None,
             stuck_nodes: BTreeSet::new(),
+            stalled_store: None,
             checkpoint_bytes: 1 << 20,
             incarnations: BTreeMap::new(),
             stored: BTreeMap::new(),
@@ -313,11 +316,11 @@ impl Model {
             let can_restore = view
                 .checkpoint_epoch()
                 .is_none_or(|epoch| epochs.contains(&epoch));
-            self.stored.extend(
-                holders
-                    .into_iter()
-                    .map(|node| ((node, worker), epochs.clone())),
-            );
+            let writers = holders
+                .into_iter()
+                .filter(|&node| Some(node) != self.stalled_store);
+            self.stored
+                .extend(writers.map(|node| ((node, worker), epochs.clone())));
             for node in placement
                 .instances()
                 .filter(|node| can_restore && !stopped.contains(node))

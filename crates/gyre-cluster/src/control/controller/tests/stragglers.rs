@@ -105,3 +105,15 @@ fn straggler_stays_if_moving_is_disabled() {
     );
     assert_eq!(model.started_instances, []);
 }
+
+#[test]
+fn holder_that_stalls_the_checkpoints_is_replaced() {
+    let mut model = Model::start(16, 1, 16);
+    model.stalled_store = Some(NodeId(7));
+    let epoch = model.view.checkpoint_epoch();
+    assert!(
+        model.run_until(|model| model.view.checkpoint_epoch() > epoch) <= Duration::from_secs(30)
+    );
+    assert_eq!(model.view.nodes[&NodeId(7)].state, NodeState::Slow);
+    assert_eq!(model.started_instances, [(NodeId(16), 7)]);
+}
