@@ -51,6 +51,21 @@ pub trait QueryTransport {
     ) -> impl Future<Output = Result<Vec<u8>, QueryError>> + Send;
 }
 
+impl<T: QueryTransport> QueryTransport for &T {
+    fn partitioner(&self) -> Partitioner {
+        T::partitioner(self)
+    }
+
+    fn query(
+        &self,
+        worker: usize,
+        epoch: Option<Epoch>,
+        request: Vec<u8>,
+    ) -> impl Future<Output = Result<Vec<u8>, QueryError>> + Send {
+        T::query(self, worker, epoch, request)
+    }
+}
+
 /// Why a query has no answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum QueryError {

@@ -2,4 +2,5 @@
 
 pub mod graph;
 pub mod rank;
+pub mod remote;
 pub mod state;

@@ -50,6 +50,6 @@ pub fn build(
     RankOutput {
         results,
         units_per_seed: units.map(|units| units.current),
-        summary: summaries.gather(move |summary, other| summary.merge(other, top_k)),
+        summary: summaries.gather(RankSummary::merge),
     }
 }

@@ -106,6 +106,7 @@ impl RankResults {
     ) -> RankSummary {
         let mut summary = RankSummary {
             total_rank_units: self.total_rank_units,
+            top_k: self.top_k,
             ..Default::default()
         };
         for &RankChange { index, difference } in changes {

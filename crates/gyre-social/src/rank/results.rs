@@ -19,17 +19,20 @@ pub struct RankSummary {
     pub total_rank_units: u64,
     /// The wrapping sum of `mix(account) * rank_units`.
     pub digest: u64,
+    /// The greatest length of `top_ranks`.
+    pub top_k: usize,
     /// The first accounts with a nonzero rank, in sorted order.
     pub top_ranks: Vec<RankedAccount>,
 }
 
 impl RankSummary {
-    /// Adds the accounts of `other`, and keeps the `top_k` first of both lists.
-    pub fn merge(&mut self, other: Self, top_k: usize) {
+    /// Adds the accounts of `other`.
+    pub fn merge(&mut self, other: Self) {
+        self.top_k = other.top_k;
         self.total_rank_units = self.total_rank_units.wrapping_add(other.total_rank_units);
         self.digest = self.digest.wrapping_add(other.digest);
         self.top_ranks.extend(other.top_ranks);
-        RankedAccount::keep_top(&mut self.top_ranks, top_k);
+        RankedAccount::keep_top(&mut self.top_ranks, self.top_k);
     }
 }
 
@@ -125,6 +128,7 @@ impl RankResults {
         RankSummary {
             total_rank_units: self.total_rank_units,
             digest: self.digest,
+            top_k: self.top_k,
             top_ranks: self.top_candidates.list_top(all_accounts),
         }
     }

@@ -1,0 +1,146 @@
+//! One worker's answers.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use gyre_dataflow::codec::{decode, encode};
+use gyre_dataflow::{Epoch, QueryError, QueryHandler};
+use gyre_model::AccountId;
+
+use super::{AccountValues, Chunk, EdgeCursor, Request};
+use crate::graph::{Direction, Graph, SharedGraph, Vertex};
+use crate::rank::RankResults;
+
+/// The number of local indexes that one export request visits at most.
+const EXPORT_INDEX_COUNT: usize = 8192;
+/// The number of edges in one export reply at most.
+const EXPORT_EDGE_COUNT: usize = 1 << 16;
+
+/// Answers queries from one worker's graph store and ranks.
+pub struct AccountHandler {
+    pub graph: SharedGraph,
+    pub ranks: Rc<RefCell<RankResults>>,
+}
+
+impl QueryHandler for AccountHandler {
+    fn answer(&mut self, epoch: Option<Epoch>, request: &[u8]) -> Result<Vec<u8>, QueryError> {
+        let (graph, ranks) = (&*self.graph.borrow(), &mut *self.ranks.borrow_mut());
+        let get_epoch = || epoch.ok_or(QueryError::Invalid("the query needs an epoch".to_owned()));
+        Ok(match decode(request)? {
+            Request::GetValues(accounts) => {
+                let epoch = get_epoch()?;
+                let get = |account| get_values(graph, ranks, account, epoch);
+                encode(&accounts.into_iter().map(get).collect::<Vec<_>>())
+            }
+            Request::GetIds(vertices) => {
+                let get = |vertex| graph.account_id(graph.space().index(vertex));
+                encode(&vertices.into_iter().map(get).collect::<Vec<_>>())
+            }
+            Request::ListNeighbors {
+                account,
+                direction,
+                start,
+                limit,
+            } => {
+                let epoch = get_epoch()?;
+                let neighbors = (graph.find_index(account).into_iter())
+                    .flat_map(|index| graph.neighbors_from(direction, index, epoch, start));
+                encode(&take_chunk(neighbors, limit))
+            }
+            Request::ListSeeds => {
+                let seeds = graph.seeds(get_epoch()?).into_iter();
+                encode(
+                    &seeds
+                        .map(|index| graph.account_id(index))
+                        .collect::<Vec<_>>(),
+                )
+            }
+            Request::ExportRanks { start_index } => {
+                encode(&export_ranks(graph, ranks, get_epoch()?, start_index))
+            }
+            Request::ExportEdges(cursor) => encode(&export_edges(graph, get_epoch()?, cursor)),
+            Request::EstimateSummary => encode(&ranks.estimate_summary(graph)),
+            Request::EstimateRank(account) => {
+                encode(&ranks.estimate_account(graph.find_index(account)))
+            }
+        })
+    }
+}
+
+fn get_values(
+    graph: &Graph,
+    ranks: &RankResults,
+    account: AccountId,
+    epoch: Epoch,
+) -> AccountValues {
+    let Some(index) = graph.find_index(account) else {
+        return AccountValues::default();
+    };
+    let mut rank_units = 0;
+    ranks.read_ranks(epoch, index, std::slice::from_mut(&mut rank_units));
+    AccountValues {
+        rank_units,
+        in_degree: graph.degree(Direction::In, index, epoch),
+        out_degree: graph.degree(Direction::Out, index, epoch),
+    }
+}
+
+fn take_chunk(mut vertices: impl Iterator<Item = Vertex>, limit: usize) -> Chunk<Vertex, Vertex> {
+    (vertices.by_ref().take(limit).collect(), vertices.next())
+}
+
+/// Returns the end of the local indexes that an export request from `start_index` visits, and
+/// whether any follow.
+fn get_export_end(graph: &Graph, start_index: u32) -> (u32, bool) {
+    let end_index = graph
+        .index_count()
+        .min(start_index as usize + EXPORT_INDEX_COUNT);
+    (end_index as u32, end_index < graph.index_count())
+}
+
+fn export_ranks(
+    graph: &Graph,
+    ranks: &RankResults,
+    epoch: Epoch,
+    start_index: u32,
+) -> Chunk<(AccountId, u64), u32> {
+    let (end_index, has_more) = get_export_end(graph, start_index);
+    let mut rank_units = vec![0; (start_index..end_index).len()];
+    ranks.read_ranks(epoch, start_index, &mut rank_units);
+    let rows = ((start_index..end_index).zip(rank_units))
+        .filter(|&(index, rank_units)| rank_units > 0 || graph.has_edges(index, epoch))
+        .map(|(index, rank_units)| (graph.account_id(index), rank_units));
+    (rows.collect(), has_more.then_some(end_index))
+}
+
+fn export_edges(
+    graph: &Graph,
+    epoch: Epoch,
+    cursor: EdgeCursor,
+) -> Chunk<(AccountId, Vec<Vertex>), EdgeCursor> {
+    let (end_index, has_more) = get_export_end(graph, cursor.index);
+    let (mut lists, mut edge_count) = (Vec::new(), 0);
+    for index in cursor.index..end_index {
+        let start = if index == cursor.index {
+            cursor.target
+        } else {
+            Vertex(0)
+        };
+        let neighbors = graph.neighbors_from(Direction::Out, index, epoch, start);
+        let (targets, next_target) = take_chunk(neighbors, EXPORT_EDGE_COUNT - edge_count);
+        edge_count += targets.len();
+        if !targets.is_empty() {
+            lists.push((graph.account_id(index), targets));
+        }
+        if let Some(target) = next_target {
+            return (lists, Some(EdgeCursor { index, target }));
+        }
+    }
+    (
+        lists,
+        has_more.then_some(EdgeCursor {
+            index: end_index,
+            target: Vertex(0),
+        }),
+    )
+}

@@ -1,0 +1,55 @@
+//! Queries about the edges, seeds and ranks of accounts.
+
+mod client;
+mod handler;
+
+use gyre_model::AccountId;
+use serde::{Deserialize, Serialize};
+
+pub use client::*;
+pub use handler::AccountHandler;
+
+use crate::graph::{Direction, Vertex};
+
+/// What the graph and rank know about one account at one epoch.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct AccountValues {
+    pub rank_units: u64,
+    pub in_degree: u32,
+    pub out_degree: u32,
+}
+
+/// The position of an edge among one worker's out-neighbor lists.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct EdgeCursor {
+    index: u32,
+    target: Vertex,
+}
+
+/// Some items of one worker, and the cursor from which the rest start.
+pub type Chunk<Item, Cursor> = (Vec<Item>, Option<Cursor>);
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    /// Replies with the [`AccountValues`] of each local account.
+    GetValues(Vec<AccountId>),
+    /// Replies with the id of each local vertex.
+    GetIds(Vec<Vertex>),
+    /// Replies with a [`Chunk`] of at most `limit` neighbors from `start`.
+    ListNeighbors {
+        account: AccountId,
+        direction: Direction,
+        start: Vertex,
+        limit: usize,
+    },
+    /// Replies with the ids of the local seeds.
+    ListSeeds,
+    /// Replies with a [`Chunk`] of the id and rank of accounts that have an edge or a rank.
+    ExportRanks { start_index: u32 },
+    /// Replies with a [`Chunk`] of the source id and some targets of accounts.
+    ExportEdges(EdgeCursor),
+    /// Replies with estimates of the local part of the rank summary.
+    EstimateSummary,
+    /// Replies with estimates of the rank of a local account.
+    EstimateRank(AccountId),
+}

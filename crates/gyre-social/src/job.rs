@@ -1,0 +1,99 @@
+//! The assembly of the three results into one job.
+
+use gyre_dataflow::{Dataflow, Epoch, Job, Partitioner, QueryError, QueryHandler, QueryTransport};
+use gyre_model::JobSettings;
+
+use crate::accounts::AccountHandler;
+use crate::{communities, graph, rank, summary, trending};
+
+/// The job that keeps communities, rank and trending topics exact for every epoch.
+///
+/// Its input payloads are [`gyre_model::Batch`]es, its output is one encoded
+/// [`gyre_model::SummaryContent`] per epoch, and a [`Reader`](crate::Reader) queries it.
+#[derive(Clone, Debug)]
+pub struct SocialJob {
+    settings: JobSettings,
+}
+
+impl SocialJob {
+    /// Creates the job with `settings`, which must pass [`JobSettings::validate`].
+    pub fn new(settings: JobSettings) -> Self {
+        Self { settings }
+    }
+}
+
+impl Job for SocialJob {
+    fn identity(&self) -> Vec<(String, String)> {
+        let mut identity = vec![("name".to_owned(), "social".to_owned())];
+        identity.extend(self.settings.list_result_settings());
+        identity
+    }
+
+    fn build(&self, dataflow: &Dataflow) -> Box<dyn QueryHandler> {
+        let top_k = self.settings.trending.top_k;
+        let graph = graph::build(dataflow, &dataflow.input());
+        let rank = rank::build(dataflow, &graph, self.settings.rank, top_k);
+        let communities = communities::build(dataflow, &graph.graph, &graph.changes, top_k);
+        let trending = trending::build(dataflow, &communities, &self.settings.trending);
+        summary::build(
+            dataflow,
+            &graph.totals,
+            &rank,
+            &communities.summary,
+            &trending.summary,
+        );
+        Box::new(Dispatcher([
+            Box::new(AccountHandler {
+                graph: graph.graph,
+                ranks: rank.results,
+            }),
+            Box::new(communities.index),
+            Box::new(trending.handler),
+        ]))
+    }
+}
+
+/// A part of the job that has its own query handler. It is the last byte of a request.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Part {
+    Accounts,
+    Communities,
+    Trending,
+}
+
+/// The handlers, indexed by [`Part`].
+struct Dispatcher([Box<dyn QueryHandler>; 3]);
+
+impl QueryHandler for Dispatcher {
+    fn answer(&mut self, epoch: Option<Epoch>, mut request: &[u8]) -> Result<Vec<u8>, QueryError> {
+        let part = request.split_off_last();
+        match part.and_then(|&part| self.0.get_mut(usize::from(part))) {
+            Some(handler) => handler.answer(epoch, request),
+            None => Err(QueryError::Invalid(format!(
+                "the job has no query part {part:?}"
+            ))),
+        }
+    }
+}
+
+/// A transport whose requests reach the handler of one [`Part`].
+pub(crate) struct PartTransport<'a, T> {
+    pub transport: &'a T,
+    pub part: Part,
+}
+
+impl<T: QueryTransport> QueryTransport for PartTransport<'_, T> {
+    fn partitioner(&self) -> Partitioner {
+        self.transport.partitioner()
+    }
+
+    fn query(
+        &self,
+        worker: usize,
+        epoch: Option<Epoch>,
+        mut request: Vec<u8>,
+    ) -> impl Future<Output = Result<Vec<u8>, QueryError>> + Send {
+        request.push(self.part as u8);
+        self.transport.query(worker, epoch, request)
+    }
+}
