@@ -1,0 +1,306 @@
+//! The first loop, which finds most accounts of the largest communities with a few counters each.
+//!
+//! A *core* is a connected set of accounts that grows from a root of high degree, by one step per
+//! iteration (a *stage*). A member has an edge to a member of an earlier stage, and counts such
+//! edges as its *support*. An edge change between two members therefore changes two counters, and
+//! nothing else unless a counter reaches zero.
+//!
+//! | Stage of a core | Does |
+//! |---|---|
+//! | 0 | Elects the root, or passes the remaining accounts to the contraction and ends the loop |
+//! | 1 | Makes the root a member |
+//! | 2 to `core_depth + 1` | Admits the accounts with enough support |
+//!
+//! Another core follows while the remaining accounts hold a significant part of all edges. Cores
+//! need not be whole communities: the contraction joins them with each other and with the rest.
+
+mod census;
+mod election;
+mod output;
+mod rule;
+mod slots;
+mod stage;
+
+use std::rc::Rc;
+
+use gyre_dataflow::{
+    Context, Dataflow, DecodeError, Epoch, Input, Iteration, Operator, Output, Partitioner,
+    StateWriter, Stream,
+};
+
+use self::census::Census;
+use self::output::Environment;
+use self::rule::Rule;
+use self::slots::CoreSet;
+use self::stage::{Stage, StageInput};
+use super::aggregate::Aggregate;
+use super::change::Change;
+use super::contraction::{GraphUpdate, Names};
+use super::parameters::Parameters;
+use super::{ClusterId, CommunityIndex, Group};
+use crate::graph::{Direction, Graph, GraphChanges, SharedGraph, Vertex};
+
+const MAX_CORE_COUNT: u8 = 4;
+
+const SLOT_TABLE: u8 = 0;
+const RULE_TABLE: u8 = 1;
+const CANDIDATE_TABLE: u8 = 2;
+
+/// Tells the next stage about a local account that was or is passed on, and may have changed.
+#[derive(Clone, Copy, Debug)]
+struct AccountUpdate {
+    index: u32,
+    /// The number of edges, in both directions, at the end of the previous epoch.
+    previous_degree: u32,
+    degree: u32,
+    is_eligible: bool,
+    contacts: CoreSet,
+    support_difference: i32,
+}
+
+/// The streams that leave the core loop.
+pub(super) struct CoreStreams {
+    /// Changes to the members of the cores, by account id, on the account's worker.
+    pub groups: Stream<Change<Group>>,
+    /// The members of each core, on every worker, in each epoch that changed an edge.
+    pub cores: Stream<(ClusterId, Aggregate)>,
+    /// Changes to the graph of the remaining accounts and the cores.
+    pub residual: Stream<GraphUpdate>,
+}
+
+/// Builds the core loop over the accounts of `graph`.
+pub(super) fn build(
+    dataflow: &Dataflow,
+    graph: &SharedGraph,
+    changes: &Stream<Rc<GraphChanges>>,
+    index: &CommunityIndex,
+    parameters: Parameters,
+) -> CoreStreams {
+    let scope = dataflow.root().new_loop("community cores");
+    let (census_feedback, censuses) = scope.feedback();
+    let (update_feedback, updates) = scope.feedback();
+    let (gain_feedback, gains) = scope.feedback();
+    let (loss_feedback, losses) = scope.feedback();
+
+    let mut builder = scope.new_operator("core stage");
+    builder.run_every_epoch();
+    let inputs = Inputs {
+        graph_changes: builder.new_input(&changes.enter(&scope)),
+        census: builder.new_input(&censuses),
+        updates: builder.new_input(&updates),
+        gained_support: builder.new_input(&gains),
+        lost_support: builder.new_input(&losses),
+    };
+    let (census, censuses) = builder.new_output();
+    let (updates, update_stream) = builder.new_output();
+    let (gained_support, gains) = builder.new_output();
+    let (lost_support, losses) = builder.new_output();
+    let (groups, group_stream) = builder.new_output();
+    let (cores, core_stream) = builder.new_output();
+    let (residual, residual_stream) = builder.new_output();
+    builder.build(CoreOperator {
+        inputs,
+        outputs: Outputs {
+            census,
+            updates,
+            gained_support,
+            lost_support,
+            groups,
+            cores,
+            residual,
+        },
+        graph: graph.clone(),
+        index: index.clone(),
+        partitioner: dataflow.partitioner(),
+        parameters,
+        stages: Vec::new(),
+    });
+
+    let space = graph.borrow().space();
+    census_feedback.connect(&censuses.all_reduce(Census::merge));
+    update_feedback.connect(&update_stream);
+    gain_feedback.connect(&gains.send_to(move |&vertex| space.worker(vertex)));
+    loss_feedback.connect(&losses.send_to(move |&vertex| space.worker(vertex)));
+    CoreStreams {
+        groups: group_stream.leave(),
+        cores: core_stream.leave(),
+        residual: residual_stream.leave(),
+    }
+}
+
+struct Inputs {
+    graph_changes: Input<Rc<GraphChanges>>,
+    census: Input<Census>,
+    updates: Input<AccountUpdate>,
+    gained_support: Input<Vertex>,
+    lost_support: Input<Vertex>,
+}
+
+struct Outputs {
+    census: Output<Census>,
+    updates: Output<AccountUpdate>,
+    gained_support: Output<Vertex>,
+    lost_support: Output<Vertex>,
+    groups: Output<Change<Group>>,
+    cores: Output<(ClusterId, Aggregate)>,
+    residual: Output<GraphUpdate>,
+}
+
+struct CoreOperator {
+    inputs: Inputs,
+    outputs: Outputs,
+    graph: SharedGraph,
+    index: CommunityIndex,
+    partitioner: Partitioner,
+    parameters: Parameters,
+    /// The state of each iteration.
+    stages: Vec<Stage>,
+}
+
+impl CoreOperator {
+    fn get_stage(&mut self, iteration: Iteration) -> &mut Stage {
+        let stages_per_core = self.parameters.core_depth + 2;
+        for counter in self.stages.len() as u32..=iteration.counter() {
+            let core = (counter / stages_per_core) as u8;
+            self.stages
+                .push(Stage::new(core, Rule::new(counter % stages_per_core)));
+        }
+        &mut self.stages[iteration.counter() as usize]
+    }
+
+    fn take_input(&self, context: &Context, graph: &Graph) -> StageInput {
+        let (census, updates) = if context.iteration().counter() == 0 {
+            let changes = self.inputs.graph_changes.take(context).pop();
+            let updates = changes.map(|it| list_updates(&it, graph, context.epoch()));
+            let updates = updates.unwrap_or_default();
+            (
+                Census {
+                    has_changes: !updates.is_empty(),
+                    ..Census::default()
+                },
+                updates,
+            )
+        } else {
+            let census = self.inputs.census.take(context).pop();
+            (
+                census.expect("a stage that sends records sends a census"),
+                self.inputs.updates.take(context),
+            )
+        };
+        let gained_support = self.inputs.gained_support.take(context);
+        let lost_support = self.inputs.lost_support.take(context);
+        StageInput {
+            census,
+            updates,
+            gained_support,
+            lost_support,
+        }
+    }
+}
+
+impl Operator for CoreOperator {
+    fn run(&mut self, context: &mut Context) {
+        let (epoch, iteration) = (context.epoch(), context.iteration());
+        let graph = self.graph.clone();
+        let graph = graph.borrow();
+        let input = self.take_input(context, &graph);
+        let census = input.census;
+        if iteration.counter() > 0 && !census.has_changes {
+            return;
+        }
+
+        let (partitioner, parameters) = (self.partitioner, self.parameters);
+        let names = Names::new(&partitioner);
+        let environment = Environment {
+            graph: &graph,
+            epoch,
+            names,
+            partitioner,
+            parameters,
+        };
+        let stage = self.get_stage(iteration);
+        let output = stage.run(input, &environment);
+        let finished_core = stage.get_finished_core();
+        let core = ClusterId::for_core(finished_core.unwrap_or(stage.get_core()));
+        if iteration.counter() > 0 {
+            self.index
+                .progress
+                .borrow_mut()
+                .record_core_stage(epoch, core, census.stage_members);
+        }
+
+        let outputs = &self.outputs;
+        outputs
+            .cores
+            .buffer()
+            .extend(finished_core.map(|_| (core, census.get_core_members())));
+        outputs.census.buffer().extend(output.census);
+        outputs.updates.send_all(output.updates);
+        outputs.gained_support.send_all(output.gained_support);
+        outputs.lost_support.send_all(output.lost_support);
+        outputs.groups.send_all(output.groups);
+        // The last stage starts the contraction even without changes, so that it takes the same
+        // number of rounds in every epoch that changed an edge.
+        if output.census.is_none() || !output.residual.is_empty() {
+            outputs.residual.send(output.residual);
+        }
+    }
+
+    fn checkpoint(&mut self, iteration: Iteration, writer: &mut StateWriter<'_>) {
+        self.get_stage(iteration).checkpoint(writer);
+    }
+
+    fn restore(
+        &mut self,
+        iteration: Iteration,
+        table: u8,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<(), DecodeError> {
+        self.get_stage(iteration).restore(table, key, value)
+    }
+
+    fn finish_restore(&mut self, epoch: Epoch) {
+        for stage in &mut self.stages {
+            stage.finish_restore(&self.graph.borrow(), epoch);
+        }
+    }
+}
+
+/// Returns the first stage's updates: one for each account in `changes`, in order of index.
+fn list_updates(changes: &GraphChanges, graph: &Graph, epoch: Epoch) -> Vec<AccountUpdate> {
+    let mut lists = Direction::BOTH.map(|direction| changes.edges(direction).iter().peekable());
+    let mut updates = Vec::new();
+    while let Some(index) = lists
+        .iter_mut()
+        .filter_map(|list| Some(list.peek()?.index))
+        .min()
+    {
+        let (mut previous_degree, mut degree) = (0, 0);
+        for (list, direction) in lists.iter_mut().zip(Direction::BOTH) {
+            let (before, after) = match list.next_if(|change| change.index == index) {
+                Some(change) => (change.previous_degree, change.degree()),
+                None => [graph.degree(direction, index, epoch); 2].into(),
+            };
+            previous_degree += before;
+            degree += after;
+        }
+        updates.push(AccountUpdate {
+            index,
+            previous_degree,
+            degree,
+            is_eligible: degree > 0,
+            contacts: CoreSet::default(),
+            support_difference: 0,
+        });
+    }
+    updates
+}
+
+/// Returns the number of edges, in both directions, of the account at `index` at the end of `epoch`.
+fn get_degree(graph: &Graph, index: u32, epoch: Epoch) -> u32 {
+    Direction::BOTH
+        .iter()
+        .map(|&direction| graph.degree(direction, index, epoch))
+        .sum()
+}

@@ -1,0 +1,201 @@
+//! The records that follow from a change of an account's slot.
+
+use gyre_dataflow::{Epoch, Partitioner};
+
+use super::AccountUpdate;
+use super::census::Census;
+use super::rule::Rule;
+use super::slots::{Role, Slot};
+use crate::communities::change::Change;
+use crate::communities::contraction::{GraphUpdate, Names};
+use crate::communities::parameters::Parameters;
+use crate::communities::{ClusterId, Group};
+use crate::graph::{Direction, Graph, Vertex};
+
+/// What a stage reads but does not own.
+#[derive(Clone, Copy)]
+pub(super) struct Environment<'a> {
+    pub graph: &'a Graph,
+    pub epoch: Epoch,
+    pub names: Names,
+    pub partitioner: Partitioner,
+    pub parameters: Parameters,
+}
+
+/// The change of one account at one stage in one epoch.
+pub(super) struct Transition {
+    pub update: AccountUpdate,
+    pub old_slot: Slot,
+    pub slot: Slot,
+}
+
+impl Transition {
+    /// Returns 1 if the account gained `role`, -1 if it lost it, and `None` otherwise.
+    pub fn get_role_difference(&self, role: Role) -> Option<i64> {
+        let difference = i64::from(self.slot.role == role) - i64::from(self.old_slot.role == role);
+        (difference != 0).then_some(difference)
+    }
+
+    /// Calls `visit(neighbors, difference)` with the changes to the edges of the accounts in `role`.
+    fn visit_edge_changes(
+        &self,
+        role: Role,
+        environment: &Environment<'_>,
+        mut visit: impl FnMut(&[Vertex], i64),
+    ) {
+        let Environment { graph, epoch, .. } = *environment;
+        let index = self.update.index;
+        for direction in Direction::BOTH {
+            match (self.old_slot.role == role, self.slot.role == role) {
+                (false, false) => {}
+                (false, true) => visit(&graph.neighbors(direction, index, epoch), 1),
+                (true, false) => visit(&graph.neighbors(direction, index, epoch - 1), -1),
+                (true, true) => {
+                    let changes = graph.changes(epoch);
+                    if let Some(change) = changes.and_then(|it| it.edges(direction).find(index)) {
+                        visit(change.added, 1);
+                        visit(change.removed, -1);
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// The records that leave one worker's stage in one epoch.
+#[derive(Default)]
+pub(super) struct StageOutput {
+    /// `None` if the loop ends with this stage.
+    pub census: Option<Census>,
+    pub updates: Vec<AccountUpdate>,
+    pub gained_support: Vec<Vertex>,
+    pub lost_support: Vec<Vertex>,
+    /// Changes to the groups of this worker's accounts, by account id.
+    pub groups: Vec<Change<Group>>,
+    /// Changes to level 0 of the contraction.
+    pub residual: GraphUpdate,
+}
+
+impl StageOutput {
+    /// Appends the records that follow from `transition` at a stage of `core`.
+    pub fn add_transition(
+        &mut self,
+        transition: &Transition,
+        core: u8,
+        rule: &Rule,
+        environment: &Environment<'_>,
+    ) {
+        let roles = [transition.old_slot.role, transition.slot.role];
+        if roles.contains(&Role::Outside) {
+            self.add_outside_transition(transition, rule);
+        }
+        if roles.contains(&Role::Member) {
+            self.add_member_transition(transition, core, rule, environment);
+        }
+        if roles.contains(&Role::Residual) {
+            self.add_residual_transition(transition, environment);
+        }
+        let Transition {
+            update,
+            old_slot,
+            slot,
+        } = *transition;
+        if (old_slot.role, old_slot.contacts) != (slot.role, slot.contacts) {
+            self.add_contacts(update.index, old_slot, core, -1, environment);
+            self.add_contacts(update.index, slot, core, 1, environment);
+        }
+    }
+
+    fn add_outside_transition(&mut self, transition: &Transition, rule: &Rule) {
+        // Support at an election stage belongs to the previous core and has become a contact.
+        let get_passed_support = |slot: Slot| match (slot.role, rule) {
+            (Role::Outside, Rule::Growth { .. }) => slot.support,
+            _ => 0,
+        };
+        let Transition {
+            update,
+            old_slot,
+            slot,
+        } = *transition;
+        self.updates.push(AccountUpdate {
+            is_eligible: slot.role == Role::Outside,
+            contacts: slot.contacts,
+            support_difference: get_passed_support(slot).wrapping_sub(get_passed_support(old_slot))
+                as i32,
+            ..update
+        });
+    }
+
+    fn add_member_transition(
+        &mut self,
+        transition: &Transition,
+        core: u8,
+        rule: &Rule,
+        environment: &Environment<'_>,
+    ) {
+        transition.visit_edge_changes(Role::Member, environment, |neighbors, difference| {
+            let support = if difference > 0 {
+                &mut self.gained_support
+            } else {
+                &mut self.lost_support
+            };
+            support.extend_from_slice(neighbors);
+        });
+        if let Some(difference) = transition.get_role_difference(Role::Member) {
+            let cluster = ClusterId::for_core(core);
+            let account = environment.graph.account_id(transition.update.index);
+            self.groups
+                .push(Change::new(account, Group::Large(cluster), difference));
+            if matches!(rule, Rule::Root { .. }) {
+                let name = environment.names.name_core(core);
+                self.residual
+                    .clusters
+                    .push(Change::new(name, cluster, difference));
+            }
+        }
+    }
+
+    /// Passes on a residual account and all of its edges. This worker cannot tell which neighbors
+    /// are members of a core; those become vertices without accounts, which is harmless because
+    /// their edges exist.
+    fn add_residual_transition(&mut self, transition: &Transition, environment: &Environment<'_>) {
+        let Environment { graph, names, .. } = *environment;
+        let index = transition.update.index;
+        let name = names.name_account(graph.vertex(index));
+        transition.visit_edge_changes(Role::Residual, environment, |neighbors, difference| {
+            for &neighbor in neighbors {
+                self.residual
+                    .add_edge(name, names.name_account(neighbor), difference);
+            }
+        });
+        if let Some(difference) = transition.get_role_difference(Role::Residual) {
+            self.residual
+                .accounts
+                .push(Change::new(name, graph.account_id(index), difference));
+        }
+    }
+
+    /// Connects the vertex that holds the account at `index` to each earlier core that it touches.
+    fn add_contacts(
+        &mut self,
+        index: u32,
+        slot: Slot,
+        core: u8,
+        difference: i64,
+        environment: &Environment<'_>,
+    ) {
+        let Environment { graph, names, .. } = *environment;
+        let vertex = graph.vertex(index);
+        let name = match slot.role {
+            Role::Member => names.name_core(core),
+            Role::Residual => names.name_account(vertex),
+            Role::Outside | Role::Ineligible => return,
+        };
+        for other_core in slot.contacts.iter() {
+            let proxy = names.name_core_proxy(other_core, graph.space().worker(vertex));
+            self.residual.add_edge(name, proxy, difference);
+            self.residual
+                .add_edge(proxy, names.name_core(other_core), difference);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! The thresholds that decide how the work is divided. Results are exact for any values.
+
+/// The thresholds of the communities dataflow. They must not change during a cluster's life,
+/// because they determine its batches and its checkpointed state.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Parameters {
+    /// The greatest distance of a core's member from its root. Each unit costs one round.
+    pub core_depth: u32,
+    /// The least degree that is guaranteed to make an account a candidate for root, as a power of
+    /// 4. Accounts of lower degree are sampled, so that few candidates are stored.
+    pub unsampled_degree_class: u32,
+    /// The least sum of degrees outside the earlier cores for which another core is grown.
+    pub min_core_volume: u64,
+    /// Another core is grown only for at least `1 / core_volume_divisor` of all degrees.
+    pub core_volume_divisor: u64,
+    /// The number of accounts at which a contracted vertex becomes a cluster. It bounds the number
+    /// of accounts that change their group when two communities merge or split.
+    pub min_cluster_size: u64,
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        Self {
+            core_depth: 6,
+            unsampled_degree_class: 4,
+            min_core_volume: 1 << 14,
+            core_volume_divisor: 32,
+            min_cluster_size: 1024,
+        }
+    }
+}
+
+/// Returns whether `value` has reached `threshold`, or half of it if `was_reached`.
+pub(super) fn reaches_with_hysteresis(value: u64, threshold: u64, was_reached: bool) -> bool {
+    value
+        >= if was_reached {
+            threshold.div_ceil(2)
+        } else {
+            threshold
+        }
+}

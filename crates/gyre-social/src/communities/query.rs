@@ -1,0 +1,257 @@
+//! Queries about communities: the requests, each worker's answers and the readers that combine them.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use futures::future::try_join_all;
+use gyre_dataflow::codec::{decode, encode};
+use gyre_dataflow::{Epoch, QueryError, QueryHandler, QueryTransport};
+use gyre_model::AccountId;
+use gyre_model::api::{
+    CommunityPage, CommunitySize, MemberPage, Provisional, ProvisionalAccountValue,
+    ProvisionalResult,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::CommunityIndex;
+use super::results::Page;
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    /// Returns the community of each local account, and its size if this worker knows it.
+    GetCommunities(Vec<AccountId>),
+    /// Returns the size of each community, whose name must be a local account.
+    GetSizes(Vec<AccountId>),
+    ListMembers {
+        community: AccountId,
+        page: Page,
+    },
+    ListCommunities {
+        sizes: RangeInclusive<u64>,
+        page: Page,
+    },
+    EstimateTopCommunities,
+    EstimateCommunity(AccountId),
+}
+
+impl QueryHandler for CommunityIndex {
+    fn answer(&mut self, epoch: Option<Epoch>, request: &[u8]) -> Result<Vec<u8>, QueryError> {
+        let request = decode(request)
+            .map_err(|error| QueryError::Invalid(format!("malformed community query: {error}")))?;
+        let (state, progress) = (self.state.borrow(), self.progress.borrow());
+        Ok(match (request, epoch) {
+            (Request::GetCommunities(accounts), Some(epoch)) => {
+                let names = accounts
+                    .iter()
+                    .map(|&account| state.get_community(account, epoch));
+                encode(
+                    &names
+                        .map(|name| (name, state.get_size(name, epoch)))
+                        .collect::<Vec<_>>(),
+                )
+            }
+            (Request::GetSizes(names), Some(epoch)) => encode(
+                &names
+                    .iter()
+                    .map(|&name| state.get_size(name, epoch))
+                    .collect::<Vec<_>>(),
+            ),
+            (Request::ListMembers { community, page }, Some(epoch)) => {
+                encode(&state.list_members(community, epoch, page))
+            }
+            (Request::ListCommunities { sizes, page }, Some(epoch)) => {
+                encode(&state.list_communities(&sizes, epoch, page))
+            }
+            (Request::EstimateTopCommunities, None) => {
+                encode(&progress.estimate_top_communities(&state, self.top_k))
+            }
+            (Request::EstimateCommunity(account), None) => {
+                encode(&progress.estimate_community(&state, account))
+            }
+            _ => {
+                let message = format!("the community query is not valid for epoch {epoch:?}");
+                return Err(QueryError::Invalid(message));
+            }
+        })
+    }
+}
+
+async fn query_worker<R: DeserializeOwned>(
+    transport: &impl QueryTransport,
+    worker: usize,
+    epoch: Option<Epoch>,
+    request: &Request,
+) -> Result<R, QueryError> {
+    let reply = transport.query(worker, epoch, encode(request)).await?;
+    decode(&reply).map_err(|error| {
+        QueryError::Unavailable(format!(
+            "malformed community reply from worker {worker}: {error}"
+        ))
+    })
+}
+
+/// Sends each account to its worker, in one request per worker, and returns the answer for each.
+async fn query_accounts<R: DeserializeOwned>(
+    transport: &impl QueryTransport,
+    epoch: Epoch,
+    accounts: impl IntoIterator<Item = AccountId>,
+    build_request: fn(Vec<AccountId>) -> Request,
+) -> Result<BTreeMap<AccountId, R>, QueryError> {
+    let partitioner = transport.partitioner();
+    let mut accounts_by_worker = BTreeMap::<usize, Vec<AccountId>>::new();
+    for account in accounts {
+        accounts_by_worker
+            .entry(partitioner.worker_for(account))
+            .or_default()
+            .push(account);
+    }
+    let queries = accounts_by_worker
+        .into_iter()
+        .map(|(worker, accounts)| async move {
+            let request = build_request(accounts.clone());
+            let answers: Vec<R> = query_worker(transport, worker, Some(epoch), &request).await?;
+            Ok::<_, QueryError>(accounts.into_iter().zip(answers))
+        });
+    Ok(try_join_all(queries).await?.into_iter().flatten().collect())
+}
+
+/// Returns the first `limit` items after `after` of all workers, and the cursor of the next page.
+async fn query_page<R: DeserializeOwned>(
+    transport: &impl QueryTransport,
+    epoch: Epoch,
+    (after, limit): (Option<AccountId>, usize),
+    build_request: impl FnOnce(Page) -> Request,
+    get_id: fn(&R) -> AccountId,
+) -> Result<(Vec<R>, Option<AccountId>), QueryError> {
+    // One extra item tells whether another page follows.
+    let request = build_request(Page {
+        after,
+        limit: limit.saturating_add(1),
+    });
+    let queries = (0..transport.partitioner().worker_count())
+        .map(|worker| query_worker::<Vec<R>>(transport, worker, Some(epoch), &request));
+    let mut items: Vec<R> = try_join_all(queries).await?.into_iter().flatten().collect();
+    items.sort_unstable_by_key(get_id);
+    let has_next_page = items.len() > limit;
+    items.truncate(limit);
+    let next_after = items.last().filter(|_| has_next_page).map(get_id);
+    Ok((items, next_after))
+}
+
+/// Returns the community of each of `accounts` at `epoch`, in the same order.
+pub async fn get_communities(
+    transport: &impl QueryTransport,
+    epoch: Epoch,
+    accounts: &[AccountId],
+) -> Result<Vec<CommunitySize>, QueryError> {
+    let communities: BTreeMap<AccountId, (AccountId, Option<u64>)> = query_accounts(
+        transport,
+        epoch,
+        accounts.iter().copied(),
+        Request::GetCommunities,
+    )
+    .await?;
+    let remote_names: Vec<AccountId> = communities
+        .values()
+        .filter_map(|&(name, size)| size.is_none().then_some(name))
+        .collect();
+    let remote_sizes: BTreeMap<AccountId, Option<u64>> =
+        query_accounts(transport, epoch, remote_names, Request::GetSizes).await?;
+    (accounts.iter())
+        .map(|account| {
+            let &(community, size) = communities.get(account)?;
+            Some(CommunitySize {
+                community,
+                size: size.or_else(|| *remote_sizes.get(&community)?)?,
+            })
+        })
+        .collect::<Option<_>>()
+        .ok_or_else(|| QueryError::Unavailable("a worker's community reply is incomplete".into()))
+}
+
+/// Returns the first `limit` members after `after` of the community of `member` at `epoch`.
+pub async fn list_members(
+    transport: &impl QueryTransport,
+    epoch: Epoch,
+    member: AccountId,
+    after: Option<AccountId>,
+    limit: usize,
+) -> Result<MemberPage, QueryError> {
+    let CommunitySize { community, size } = get_communities(transport, epoch, &[member]).await?[0];
+    let (members, next_after) = if size == 1 {
+        (
+            Vec::from_iter((after < Some(member)).then_some(member)),
+            None,
+        )
+    } else {
+        let build_request = |page| Request::ListMembers { community, page };
+        query_page(transport, epoch, (after, limit), build_request, |&member| {
+            member
+        })
+        .await?
+    };
+    Ok(MemberPage {
+        community,
+        size,
+        members,
+        next_after,
+    })
+}
+
+/// Returns the first `limit` communities after `after` whose size at `epoch` is in `sizes`.
+pub async fn list_communities(
+    transport: &impl QueryTransport,
+    epoch: Epoch,
+    sizes: RangeInclusive<u64>,
+    after: Option<AccountId>,
+    limit: usize,
+) -> Result<CommunityPage, QueryError> {
+    let build_request = |page| Request::ListCommunities { sizes, page };
+    let get_name = |item: &CommunitySize| item.community;
+    let (communities, next_after) =
+        query_page(transport, epoch, (after, limit), build_request, get_name).await?;
+    Ok(CommunityPage {
+        communities,
+        next_after,
+    })
+}
+
+/// Returns the estimated largest communities of each epoch in flight that changed an edge.
+pub async fn get_provisional(
+    transport: &impl QueryTransport,
+) -> Result<Vec<Provisional<ProvisionalResult>>, QueryError> {
+    let estimates: Vec<(Epoch, u32, _)> =
+        query_worker(transport, 0, None, &Request::EstimateTopCommunities).await?;
+    let label = |(epoch, iteration, top_communities)| {
+        Provisional::new(
+            epoch,
+            iteration,
+            ProvisionalResult::Communities { top_communities },
+        )
+    };
+    Ok(estimates.into_iter().map(label).collect())
+}
+
+/// Returns the estimated community of `account` in each epoch in flight that changed an edge.
+pub async fn get_provisional_account(
+    transport: &impl QueryTransport,
+    account: AccountId,
+) -> Result<Vec<Provisional<ProvisionalAccountValue>>, QueryError> {
+    let worker = transport.partitioner().worker_for(account);
+    let estimates: Vec<(Epoch, u32, _)> = query_worker(
+        transport,
+        worker,
+        None,
+        &Request::EstimateCommunity(account),
+    )
+    .await?;
+    let label = |(epoch, iteration, community)| {
+        Provisional::new(
+            epoch,
+            iteration,
+            ProvisionalAccountValue::Communities { community },
+        )
+    };
+    Ok(estimates.into_iter().map(label).collect())
+}

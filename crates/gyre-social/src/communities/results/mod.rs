@@ -1,0 +1,205 @@
+//! The operator that stores what the loops report, and the handle through which others read it.
+
+mod clusters;
+mod provisional;
+mod state;
+mod summary;
+mod versioned_map;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use gyre_dataflow::{
+    Context, Dataflow, DecodeError, Epoch, Input, Iteration, Operator, Output, StateWriter, Stream,
+};
+use gyre_model::AccountId;
+
+pub(super) use self::clusters::ClusterFact;
+use self::provisional::Progress;
+pub(super) use self::state::Page;
+use self::state::ResultState;
+pub use self::summary::CommunitySummary;
+use super::aggregate::Aggregate;
+use super::change::{Change, consolidate, exchange_changes};
+use super::cores::CoreStreams;
+use super::{ClusterChange, ClusterId, Communities, Group, GroupChange};
+use crate::graph::SharedGraph;
+
+/// Changes to the result.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Reports {
+    /// The group of each account with edges, by account id.
+    pub groups: Vec<Change<Group>>,
+    /// The members of each community without clusters, by name.
+    pub small_communities: Vec<Change<Aggregate>>,
+    /// The attributes of each cluster. The key is unused.
+    pub cluster_facts: Vec<Change<(ClusterId, ClusterFact)>>,
+}
+
+impl Reports {
+    pub fn push_cluster_fact(&mut self, cluster: ClusterId, fact: ClusterFact, difference: i64) {
+        self.cluster_facts
+            .push(Change::new(0, (cluster, fact), difference));
+    }
+}
+
+/// A handle to one worker's part of the result. It also answers that worker's community queries.
+///
+/// The `epoch` of each method may be any retained epoch for which [`Communities`]' streams have
+/// finished on this worker. The index is restored before any operator that is built later.
+#[derive(Clone)]
+pub struct CommunityIndex {
+    pub(super) state: Rc<RefCell<ResultState>>,
+    pub(super) progress: Rc<RefCell<Progress>>,
+    pub(super) top_k: usize,
+}
+
+impl CommunityIndex {
+    pub(super) fn new(dataflow: &Dataflow, graph: SharedGraph, top_k: usize) -> Self {
+        let state = ResultState::new(graph, dataflow.partitioner(), dataflow.worker_index());
+        Self {
+            state: Rc::new(RefCell::new(state)),
+            progress: Rc::default(),
+            top_k,
+        }
+    }
+
+    /// Returns the group of `account`, which this worker must own, at the end of `epoch`.
+    pub fn get_group(&self, account: AccountId, epoch: Epoch) -> Group {
+        self.state.borrow().get_group(account, epoch)
+    }
+
+    /// Returns the community of `account`, which this worker must own, at the end of `epoch`.
+    pub fn get_community(&self, account: AccountId, epoch: Epoch) -> AccountId {
+        self.state.borrow().get_community(account, epoch)
+    }
+
+    /// Returns the community of `cluster` at the end of `epoch`, or `None` if it does not exist.
+    pub fn get_cluster_community(&self, cluster: ClusterId, epoch: Epoch) -> Option<AccountId> {
+        self.state.borrow().get_cluster_community(cluster, epoch)
+    }
+
+    /// Returns the clusters of `community` at the end of `epoch` in ascending order, or none if it
+    /// is a [`Group::Small`]. The time is proportional to the number of all clusters.
+    pub fn list_clusters(&self, community: AccountId, epoch: Epoch) -> Vec<ClusterId> {
+        self.state.borrow().list_clusters(community, epoch)
+    }
+}
+
+/// Builds the operators that apply the output of the two loops to `index`.
+pub(super) fn build(
+    dataflow: &Dataflow,
+    cores: &CoreStreams,
+    reports: &Stream<Reports>,
+    index: CommunityIndex,
+) -> Communities {
+    let mut builder = dataflow.root().new_operator("split community reports");
+    let input = builder.new_input(reports);
+    let (groups, group_stream) = builder.new_output();
+    let (small_communities, small_community_stream) = builder.new_output();
+    let (cluster_facts, cluster_fact_stream) = builder.new_output();
+    builder.build_stateless(move |context: &mut Context| {
+        for mut reports in input.take(context) {
+            consolidate(&mut reports.cluster_facts);
+            groups.send_all(reports.groups);
+            small_communities.send_all(reports.small_communities);
+            cluster_facts.send_all(reports.cluster_facts);
+        }
+    });
+    let groups = exchange_changes(&group_stream).concat(&cores.groups);
+    let small_communities = exchange_changes(&small_community_stream);
+    let cluster_facts = cluster_fact_stream.broadcast();
+
+    let mut builder = dataflow.root().new_operator("store communities");
+    builder.run_every_epoch();
+    let (group_changes, group_change_stream) = builder.new_output();
+    let (cluster_changes, cluster_change_stream) = builder.new_output();
+    let (summary, local_summaries) = builder.new_output();
+    let operator = StoreOperator {
+        groups: builder.new_input(&groups),
+        small_communities: builder.new_input(&small_communities),
+        cluster_facts: builder.new_input(&cluster_facts),
+        cores: builder.new_input(&cores.cores),
+        group_changes,
+        cluster_changes,
+        summary,
+        index: index.clone(),
+    };
+    builder.build(operator);
+
+    Communities {
+        group_changes: group_change_stream,
+        cluster_changes: cluster_change_stream,
+        summary: merge_summaries(dataflow, &local_summaries, &index),
+        index,
+    }
+}
+
+/// Gives every worker the sum of `local_summaries`, and records it for provisional results.
+fn merge_summaries(
+    dataflow: &Dataflow,
+    local_summaries: &Stream<CommunitySummary>,
+    index: &CommunityIndex,
+) -> Stream<CommunitySummary> {
+    let (progress, top_k) = (index.progress.clone(), index.top_k);
+    let summaries = local_summaries.all_reduce(move |sum, other| sum.merge(other, top_k));
+    let mut builder = dataflow.root().new_operator("record community summary");
+    let input = builder.new_input(&summaries);
+    builder.build(move |context: &mut Context| {
+        for summary in input.take(context) {
+            progress
+                .borrow_mut()
+                .record_summary(context.epoch(), &summary.top_communities);
+        }
+    });
+    summaries
+}
+
+struct StoreOperator {
+    groups: Input<Change<Group>>,
+    small_communities: Input<Change<Aggregate>>,
+    cluster_facts: Input<Change<(ClusterId, ClusterFact)>>,
+    cores: Input<(ClusterId, Aggregate)>,
+    group_changes: Output<GroupChange>,
+    cluster_changes: Output<ClusterChange>,
+    summary: Output<CommunitySummary>,
+    index: CommunityIndex,
+}
+
+impl Operator for StoreOperator {
+    fn run(&mut self, context: &mut Context) {
+        let reports = Reports {
+            groups: self.groups.take(context),
+            small_communities: self.small_communities.take(context),
+            cluster_facts: self.cluster_facts.take(context),
+        };
+        let mut state = self.index.state.borrow_mut();
+        let (group_changes, cluster_changes) =
+            state.apply_epoch(context.epoch(), reports, &self.cores.take(context));
+        self.group_changes.send_all(group_changes);
+        self.cluster_changes.send_all(cluster_changes);
+        self.summary.send(state.summarize(self.index.top_k));
+    }
+
+    fn checkpoint(&mut self, _iteration: Iteration, writer: &mut StateWriter<'_>) {
+        self.index.state.borrow_mut().checkpoint(writer);
+    }
+
+    fn restore(
+        &mut self,
+        _iteration: Iteration,
+        table: u8,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<(), DecodeError> {
+        self.index.state.borrow_mut().restore(table, key, value)
+    }
+
+    fn finish_restore(&mut self, epoch: Epoch) {
+        self.index.state.borrow_mut().finish_restore(epoch);
+    }
+
+    fn retire_epoch(&mut self, epoch: Epoch) {
+        self.index.progress.borrow_mut().retire_epoch(epoch);
+    }
+}

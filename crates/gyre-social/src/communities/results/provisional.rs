@@ -1,0 +1,147 @@
+//! Estimates of the communities of the epochs in flight.
+//!
+//! An estimate is the newest finished result, with each core's members taken from the stages that
+//! the epoch has finished and, for the other stages, from the last epoch that finished them.
+
+use std::collections::BTreeMap;
+
+use gyre_dataflow::Epoch;
+use gyre_model::AccountId;
+use gyre_model::api::CommunitySize;
+
+use super::state::ResultState;
+use super::summary::retain_largest;
+use crate::communities::aggregate::Aggregate;
+use crate::communities::{ClusterId, Group};
+
+/// An estimate with its epoch and its last finished iteration.
+type Labeled<T> = (Epoch, u32, T);
+
+/// What one epoch has finished. Iterations count on from the core loop through the contraction.
+#[derive(Default)]
+struct EpochProgress {
+    /// The core and the members of each finished stage.
+    stages: Vec<(ClusterId, Aggregate)>,
+    level_count: u32,
+    /// The largest communities, once they are final.
+    top_communities: Option<Vec<CommunitySize>>,
+}
+
+/// The progress of the epochs in flight on one worker. It affects no output and is not checkpointed.
+#[derive(Default)]
+pub(in crate::communities) struct Progress {
+    /// Only the epochs that changed an edge.
+    epochs: BTreeMap<Epoch, EpochProgress>,
+    /// The stages of the newest retired epoch that changed an edge.
+    retired_stages: Vec<(ClusterId, Aggregate)>,
+    /// The largest communities of the newest summary.
+    top_communities: Vec<CommunitySize>,
+}
+
+impl Progress {
+    /// Records that `epoch` has finished its next stage, which gave `core` these `members`.
+    pub fn record_core_stage(&mut self, epoch: Epoch, core: ClusterId, members: Aggregate) {
+        self.epochs
+            .entry(epoch)
+            .or_default()
+            .stages
+            .push((core, members));
+    }
+
+    /// Records that `epoch` has finished `level` of the contraction.
+    pub fn record_level(&mut self, epoch: Epoch, level: u32) {
+        self.epochs.entry(epoch).or_default().level_count = level + 1;
+    }
+
+    pub(super) fn record_summary(&mut self, epoch: Epoch, top_communities: &[CommunitySize]) {
+        top_communities.clone_into(&mut self.top_communities);
+        if let Some(progress) = self.epochs.get_mut(&epoch) {
+            progress.top_communities = Some(top_communities.to_vec());
+        }
+    }
+
+    pub(super) fn retire_epoch(&mut self, epoch: Epoch) {
+        if let Some(progress) = self.epochs.remove(&epoch) {
+            self.retired_stages = progress.stages;
+        }
+    }
+
+    /// Returns the estimated `top_k` largest communities of each epoch.
+    pub fn estimate_top_communities(
+        &self,
+        state: &ResultState,
+        top_k: usize,
+    ) -> Vec<Labeled<Vec<CommunitySize>>> {
+        self.label_estimates(|_, progress, cores| {
+            if let Some(top_communities) = &progress.top_communities {
+                return top_communities.clone();
+            }
+            let (estimates, replaced_names): (Vec<_>, Vec<_>) = cores
+                .iter()
+                .map(|&(core, _)| state.clusters.estimate_community(core, cores))
+                .unzip();
+            let mut communities = self.top_communities.clone();
+            communities.retain(|it| !replaced_names.contains(&Some(it.community)));
+            for estimate in estimates.into_iter().filter_map(Aggregate::to_community) {
+                communities.retain(|it| it.community != estimate.community);
+                communities.push(estimate);
+            }
+            retain_largest(&mut communities, top_k);
+            communities
+        })
+    }
+
+    /// Returns the estimated community of the local `account` in each epoch.
+    pub fn estimate_community(
+        &self,
+        state: &ResultState,
+        account: AccountId,
+    ) -> Vec<Labeled<AccountId>> {
+        self.label_estimates(|epoch, _, cores| match state.newest_epoch {
+            None => account,
+            Some(newest_epoch) if epoch <= newest_epoch => state.get_community(account, epoch),
+            Some(newest_epoch) => match state.get_group(account, newest_epoch) {
+                Group::Small(name) => name,
+                Group::Large(cluster) => {
+                    let (members, _) = state.clusters.estimate_community(cluster, cores);
+                    members
+                        .smallest_account
+                        .map_or(account, |name| name.min(account))
+                }
+            },
+        })
+    }
+
+    /// Calls `estimate(epoch, progress, estimated_cores)` for each epoch in flight.
+    fn label_estimates<T>(
+        &self,
+        estimate: impl Fn(Epoch, &EpochProgress, &[(ClusterId, Aggregate)]) -> T,
+    ) -> Vec<Labeled<T>> {
+        let mut stages = self.retired_stages.clone();
+        let label = |(&epoch, progress): (&Epoch, &EpochProgress)| {
+            let has_finished_cores = progress.level_count > 0;
+            let replaced_count = if has_finished_cores {
+                usize::MAX
+            } else {
+                progress.stages.len()
+            };
+            stages.splice(
+                ..replaced_count.min(stages.len()),
+                progress.stages.iter().copied(),
+            );
+            let cores: Vec<_> = (stages.chunk_by(|left, right| left.0 == right.0))
+                .map(|all| {
+                    (
+                        all[0].0,
+                        all.iter()
+                            .map(|it| it.1)
+                            .fold(Aggregate::default(), Aggregate::merge),
+                    )
+                })
+                .collect();
+            let iteration = progress.stages.len() as u32 + progress.level_count - 1;
+            (epoch, iteration, estimate(epoch, progress, &cores))
+        };
+        self.epochs.iter().map(label).collect()
+    }
+}

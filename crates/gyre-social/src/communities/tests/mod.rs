@@ -1,0 +1,4 @@
+mod fixture;
+mod oracle;
+mod properties;
+mod shapes;

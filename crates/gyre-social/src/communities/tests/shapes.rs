@@ -1,0 +1,191 @@
+//! Adversarial graphs under the default thresholds. Costs are counted in rounds, bytes and labels.
+
+use gyre_model::AccountId;
+use gyre_workload::{Workload, WorkloadConfig};
+
+use super::fixture::{EpochCost, Fixture};
+use super::oracle::Edge;
+use crate::communities::parameters::Parameters;
+
+fn start_fixture(edges: &[Edge]) -> (Fixture, EpochCost) {
+    let mut fixture = Fixture::new(Parameters::default(), &[2], 1);
+    let cost = fixture.run_epoch(edges, &[]);
+    (fixture, cost)
+}
+
+/// Returns a power-law graph of the standard load, with all ids congruent to `parity` modulo 2.
+fn generate_social_graph(edge_count: u64, parity: u64) -> Vec<Edge> {
+    let config = WorkloadConfig {
+        random_seed: parity,
+        ..WorkloadConfig::standard(edge_count)
+    };
+    let workload = Workload::new(config).unwrap();
+    workload
+        .initial_edges()
+        .map(|(source, target)| (source & !1 | parity, target & !1 | parity))
+        .collect()
+}
+
+fn generate_chain(length: u64) -> Vec<Edge> {
+    (1..length).map(|account| (account, account + 1)).collect()
+}
+
+fn generate_mesh(side: u64, first_account: AccountId) -> Vec<Edge> {
+    let horizontal = (0..side * side)
+        .filter(|cell| (cell + 1) % side != 0)
+        .map(|cell| (cell, cell + 1));
+    let vertical = (side..side * side).map(|cell| (cell - side, cell));
+    horizontal
+        .chain(vertical)
+        .map(|(from, to)| (first_account + from, first_account + to))
+        .collect()
+}
+
+fn get_largest_community(fixture: &Fixture) -> Vec<AccountId> {
+    let communities = fixture.expected.last().unwrap().members.values();
+    communities
+        .max_by_key(|members| members.len())
+        .unwrap()
+        .clone()
+}
+
+/// Adds and removes `edges` twice, and asserts that each epoch sends at most `1 / divisor` of the
+/// bytes of `load`. Returns the greatest number of accounts that an epoch relabeled.
+fn assert_toggling_is_cheap(
+    fixture: &mut Fixture,
+    edges: &[Edge],
+    load: &EpochCost,
+    divisor: u64,
+) -> usize {
+    let epochs = [(edges, &[][..]), (&[], edges)].repeat(2);
+    let costs = epochs
+        .into_iter()
+        .map(|(added, removed)| fixture.run_epoch(added, removed));
+    let check_cost = |cost: &EpochCost| {
+        assert!(
+            cost.byte_count <= load.byte_count / divisor,
+            "{cost:?} against a load of {load:?}"
+        );
+    };
+    costs
+        .inspect(check_cost)
+        .map(|cost| cost.relabeled_count)
+        .max()
+        .unwrap()
+}
+
+#[test]
+fn rounds_are_logarithmic_on_chains_rings_trees_and_meshes() {
+    const SIZE: u64 = 1 << 14;
+    let chain = generate_chain(SIZE);
+    let ring = [&chain[..], &[(SIZE, 1)]].concat();
+    let binary_tree = (2..=SIZE).map(|child| (child, child / 2)).collect();
+    let comb = (2..=SIZE).map(|child| (child, (child - 2) | 1)).collect();
+    for edges in [
+        chain,
+        ring,
+        binary_tree,
+        comb,
+        generate_mesh(SIZE.isqrt(), 0),
+    ] {
+        let (mut fixture, load) = start_fixture(&edges);
+        let cut = fixture.run_epoch(&[], &[edges[edges.len() / 2]]);
+        for cost in [load, cut] {
+            assert!(cost.round_count <= 48 + 2 * SIZE.ilog2(), "{cost:?}");
+        }
+        fixture.check_queries(1, 5000);
+    }
+}
+
+#[test]
+fn standard_load_takes_a_constant_number_of_rounds_below_rank() {
+    let workload = Workload::new(WorkloadConfig::standard(100_000)).unwrap();
+    let (mut fixture, _) = start_fixture(&workload.initial_edges().collect::<Vec<_>>());
+    let members = get_largest_community(&fixture);
+    let round_counts: Vec<u32> = (members.windows(2).take(5))
+        .map(|pair| fixture.run_epoch(&[(pair[0], pair[1])], &[]).round_count)
+        .collect();
+    assert!(
+        round_counts
+            .iter()
+            .all(|&count| count == round_counts[0] && count <= 26),
+        "{round_counts:?}"
+    );
+    assert!(fixture.run_epoch(&[], &[]).round_count <= 4);
+}
+
+#[test]
+fn losing_the_smallest_id_relabels_only_that_account() {
+    let (mut fixture, load) = start_fixture(&generate_social_graph(100_000, 1));
+    let member = get_largest_community(&fixture)[10];
+    assert_eq!(
+        assert_toggling_is_cheap(&mut fixture, &[(0, member)], &load, 500),
+        1
+    );
+}
+
+#[test]
+fn merging_two_social_graphs_does_not_cost_their_size() {
+    let graphs = [0, 1].map(|parity| generate_social_graph(100_000, parity));
+    let (mut fixture, load) = start_fixture(&graphs.concat());
+    for position in [0, 1000, 2000] {
+        let bridge = (graphs[0][position].1, graphs[1][position].0);
+        let relabeled_count = assert_toggling_is_cheap(&mut fixture, &[bridge], &load, 100);
+        assert!(
+            relabeled_count < 100,
+            "relabeled_count is {relabeled_count}"
+        );
+    }
+}
+
+#[test]
+fn merging_two_meshes_does_not_cost_their_size() {
+    let meshes = [generate_mesh(150, 0), generate_mesh(150, 1 << 20)];
+    let (mut fixture, load) = start_fixture(&meshes.concat());
+    let relabeled_count = assert_toggling_is_cheap(&mut fixture, &[(77, 1 << 20)], &load, 20);
+    assert!(
+        relabeled_count < 150 * 150 / 4,
+        "relabeled_count is {relabeled_count}"
+    );
+}
+
+#[test]
+fn hubs_change_edges_without_visiting_their_followers() {
+    let mut edges = generate_social_graph(100_000, 1);
+    let member = edges[0].1;
+    // More stars than there are cores, so that some hubs are left to the contraction.
+    let hubs = [2, 4, 6, 8, 10, 12];
+    edges.extend(
+        hubs.iter()
+            .flat_map(|&hub| (1..10_000).map(move |fan| (fan * 16 + hub, hub))),
+    );
+    let (mut fixture, load) = start_fixture(&edges);
+    for hub in hubs {
+        let relabeled_count = assert_toggling_is_cheap(&mut fixture, &[(hub, member)], &load, 100);
+        assert!(
+            relabeled_count < 2048,
+            "hub {hub} relabeled {relabeled_count} accounts"
+        );
+    }
+}
+
+#[test]
+fn removing_the_root_relabels_few_accounts() {
+    let edges = generate_social_graph(100_000, 1);
+    let mut targets: Vec<AccountId> = edges.iter().map(|edge| edge.1).collect();
+    targets.sort_unstable();
+    let root = targets
+        .chunk_by(u64::eq)
+        .max_by_key(|run| run.len())
+        .unwrap()[0];
+    let root_edges: Vec<Edge> = edges
+        .iter()
+        .copied()
+        .filter(|edge| edge.0 == root || edge.1 == root)
+        .collect();
+    let (mut fixture, _) = start_fixture(&edges);
+    let cost = fixture.run_epoch(&[], &root_edges);
+    assert!(cost.relabeled_count < 100, "{cost:?}");
+    fixture.run_epoch(&[], &edges);
+    fixture.check_queries(2, 100);
+}
