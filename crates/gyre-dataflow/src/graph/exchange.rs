@@ -70,7 +70,10 @@ impl<T: Record> Stream<T> {
             records.extend(merged);
         });
         let merge_at_relay = merge_all.clone();
-        let partials = self.add_channel(route, Some(Box::new(move |all| merge_at_relay(all))));
+        let partials = self.add_channel(
+            route,
+            Some(Box::new(move |records| merge_at_relay(records))),
+        );
         let mut builder = self.scope.new_operator("merge");
         let input = builder.new_input(&partials);
         let (output, stream) = builder.new_output();

@@ -67,7 +67,7 @@ impl<K: Record + Ord, V: Record> History<K, V> {
     pub fn iterate_after(&self, epoch: Epoch) -> impl DoubleEndedIterator<Item = &[(K, V)]> {
         self.epochs
             .range((Bound::Excluded(epoch), Bound::Unbounded))
-            .map(|(_, all)| &all[..])
+            .map(|(_, entries)| &entries[..])
     }
 
     /// Writes the epochs that were recorded or expired since the last call.

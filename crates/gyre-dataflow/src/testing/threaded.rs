@@ -182,7 +182,7 @@ impl Driver {
                         checkpoint_bytes += delta
                             .tables
                             .iter()
-                            .map(|all| all.byte_count())
+                            .map(|table| table.byte_count())
                             .sum::<usize>();
                     }
                 }

@@ -76,7 +76,11 @@ impl EpochState {
     /// but never change it, so every batch is independent of timing.
     pub(super) fn select_task(&self, vertices: &[Vertex], paths: &Reachability) -> Option<Task> {
         let mut eager_task = None;
-        for (&pointstamp, pending) in self.pending.iter().filter(|(_, all)| !all.is_deferred) {
+        for (&pointstamp, pending) in self
+            .pending
+            .iter()
+            .filter(|(_, pending)| !pending.is_deferred)
+        {
             let schedule = vertices[pointstamp.location].schedule;
             if schedule == Schedule::Stateless || self.has_frontier_passed(&pointstamp, paths) {
                 return Some(Task {

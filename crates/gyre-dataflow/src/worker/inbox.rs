@@ -21,7 +21,7 @@ fn compute_fingerprint(payload: &[u8]) -> Result<Fingerprint, DecodeError> {
     let sections = payload
         .sections
         .iter()
-        .map(|all| (Some(all.channel), xxh3_64(all.records)));
+        .map(|section| (Some(section.channel), xxh3_64(section.records)));
     Ok(sections.chain([(None, xxh3_64(&header))]).collect())
 }
 

@@ -27,7 +27,8 @@ impl Worker {
             cause,
         };
         let (grid, index) = (&self.config.grid, self.config.index);
-        let is_neighbor = hop < grid.hop_count() && grid.line(index, hop).any(|all| all == sender);
+        let is_neighbor =
+            hop < grid.hop_count() && grid.line(index, hop).any(|worker| worker == sender);
         if receiver != index || sender == index || !is_neighbor {
             return Err(reject(DecodeError::new(format!(
                 "receiver {receiver} and hop {hop} do not lead to worker {index}"

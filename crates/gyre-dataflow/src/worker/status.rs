@@ -74,7 +74,7 @@ impl Worker {
             frontier: state
                 .frontier
                 .iter()
-                .map(|all| self.describe_pointstamp(*all))
+                .map(|&pointstamp| self.describe_pointstamp(pointstamp))
                 .collect(),
             waiting: self.describe_waiting(index),
         };

@@ -1,0 +1,224 @@
+//! Counts each (group, topic) on one worker, and lists each worker's top topics per community.
+
+use std::collections::BTreeSet;
+
+use gyre_dataflow::{
+    Context, DecodeError, Epoch, Input, Iteration, Operator, Output, StateWriter, Stream, codec,
+};
+use gyre_model::{AccountId, fnv1a_64, weight};
+use hashbrown::HashMap;
+
+use super::authors::{CountChange, combine_changes};
+use super::lists::TopicList;
+use super::ranking::{Ranking, list_first_of_sum};
+use super::topic::Topic;
+use crate::communities::{ClusterChange, ClusterId, Communities, CommunityIndex, Group};
+
+/// Returns, for each community whose counts changed, the top topics among those that this worker
+/// counts; and this worker's change to the trending digest.
+pub(super) fn build(
+    changes: &Stream<CountChange>,
+    communities: &Communities,
+    top_k: usize,
+) -> (Stream<TopicList>, Stream<u64>) {
+    let scope = changes.scope();
+    let partitioner = scope.partitioner();
+    let (changes, changed_clusters) = list_changed_clusters(changes);
+    // A cluster can hold most accounts, so its counts are spread over all workers.
+    let select_key = move |change: &CountChange| match change.group {
+        Group::Small(name) => name,
+        Group::Large(_) => partitioner.hash_bytes(change.topic.as_bytes()),
+    };
+    let changes = changes.exchange_combined(select_key, combine_changes);
+    let changed_clusters = changed_clusters.all_reduce(BTreeSet::extend);
+
+    let mut builder = scope.new_operator("trending.counts");
+    let (lists, list_stream) = builder.new_output();
+    let (digest_changes, digest_stream) = builder.new_output();
+    let operator = Counts {
+        changes: builder.new_input(&changes),
+        changed_clusters: builder.new_input(&changed_clusters),
+        cluster_changes: builder.new_input(&communities.cluster_changes),
+        lists,
+        digest_changes,
+        index: communities.index.clone(),
+        top_k,
+        groups: HashMap::new(),
+        dirty_counts: Vec::new(),
+    };
+    builder.build(operator);
+    (list_stream, digest_stream)
+}
+
+/// Passes `changes` through, and lists the clusters that they mention.
+fn list_changed_clusters(
+    changes: &Stream<CountChange>,
+) -> (Stream<CountChange>, Stream<BTreeSet<ClusterId>>) {
+    let mut builder = changes.scope().new_operator("trending.changed_clusters");
+    let input = builder.new_input(changes);
+    let (output, change_stream) = builder.new_output();
+    let (cluster_output, cluster_stream) = builder.new_output();
+    builder.build_stateless(move |context: &mut Context| {
+        let changes: Vec<CountChange> = input.take(context);
+        let mut clusters = BTreeSet::new();
+        for run in changes.chunk_by(|left, right| left.group == right.group) {
+            if let Group::Large(cluster) = run[0].group {
+                clusters.insert(cluster);
+            }
+        }
+        if !clusters.is_empty() {
+            cluster_output.send(clusters);
+        }
+        output.send_all(changes);
+    });
+    (change_stream, cluster_stream)
+}
+
+/// This worker's part of one group's counts.
+#[derive(Default)]
+struct GroupCounts {
+    ranking: Ranking,
+    /// The wrapping sum of `fnv1a_64(topic) * count`, which the digest multiplies by a weight.
+    checksum: u64,
+}
+
+impl GroupCounts {
+    /// Returns whether this is the first change of the count since its last checkpoint.
+    fn add(&mut self, topic: &Topic, difference: i64) -> bool {
+        let checksum_change = fnv1a_64(topic.as_bytes()).wrapping_mul(difference as u64);
+        self.checksum = self.checksum.wrapping_add(checksum_change);
+        self.ranking.add(topic, difference)
+    }
+}
+
+struct Counts {
+    changes: Input<CountChange>,
+    changed_clusters: Input<BTreeSet<ClusterId>>,
+    cluster_changes: Input<ClusterChange>,
+    lists: Output<TopicList>,
+    digest_changes: Output<u64>,
+    index: CommunityIndex,
+    top_k: usize,
+    groups: HashMap<Group, GroupCounts>,
+    dirty_counts: Vec<(Group, Topic)>,
+}
+
+impl Counts {
+    /// Returns the name of the community of `group`, or `None` for a dissolved cluster.
+    fn find_name(&self, group: Group, epoch: Epoch) -> Option<AccountId> {
+        match group {
+            Group::Small(name) => Some(name),
+            Group::Large(cluster) => self.index.get_cluster_community(cluster, epoch),
+        }
+    }
+
+    /// Applies `changes`, and returns the checksum that each of their groups had before.
+    fn apply_changes(&mut self, changes: Vec<CountChange>) -> HashMap<Group, u64> {
+        let mut old_checksums = HashMap::new();
+        for run in changes.chunk_by(|left, right| left.group == right.group) {
+            let group = run[0].group;
+            let counts = self.groups.entry(group).or_default();
+            old_checksums.entry(group).or_insert(counts.checksum);
+            for change in run {
+                if counts.add(&change.topic, change.difference) {
+                    self.dirty_counts.push((group, change.topic.clone()));
+                }
+            }
+        }
+        old_checksums
+    }
+
+    fn get_checksum(&self, group: Group) -> u64 {
+        self.groups.get(&group).map_or(0, |counts| counts.checksum)
+    }
+
+    /// Sends this worker's top topics of the community `name`, which has these `clusters`.
+    fn send_list(&mut self, name: AccountId, clusters: Vec<ClusterId>) {
+        let groups = clusters
+            .into_iter()
+            .map(Group::Large)
+            .chain([Group::Small(name)]);
+        let mut members: Vec<(Group, GroupCounts)> = groups
+            .filter_map(|group| self.groups.remove_entry(&group))
+            .collect();
+        let mut rankings: Vec<_> = members
+            .iter_mut()
+            .map(|(_, counts)| &mut counts.ranking)
+            .collect();
+        let topics = list_first_of_sum(&mut rankings, self.top_k);
+        self.groups.extend(members);
+        self.lists.send(TopicList {
+            community: name,
+            topics,
+        });
+    }
+}
+
+impl Operator for Counts {
+    fn run(&mut self, context: &mut Context) {
+        let epoch = context.epoch();
+        let weigh =
+            |name: Option<AccountId>, checksum: u64| name.map_or(0, weight).wrapping_mul(checksum);
+        let mut digest_change = 0_u64;
+        // Every worker lists a large community anew, so that the merged list replaces the old one.
+        let mut large_names = BTreeSet::new();
+        for ClusterChange { cluster, old, new } in self.cluster_changes.take(context) {
+            let checksum = self.get_checksum(Group::Large(cluster));
+            digest_change = digest_change
+                .wrapping_add(weigh(new, checksum))
+                .wrapping_sub(weigh(old, checksum));
+            large_names.extend(old.into_iter().chain(new));
+        }
+        for cluster in self.changed_clusters.take(context).into_iter().flatten() {
+            large_names.extend(self.find_name(Group::Large(cluster), epoch));
+        }
+        let changes = self.changes.take(context);
+        let mut changed_names = large_names.clone();
+        for (group, old_checksum) in self.apply_changes(changes) {
+            let name = self.find_name(group, epoch);
+            let checksum_change = self.get_checksum(group).wrapping_sub(old_checksum);
+            digest_change = digest_change.wrapping_add(weigh(name, checksum_change));
+            changed_names.extend(name);
+            if self.groups[&group].ranking.is_empty() {
+                self.groups.remove(&group);
+            }
+        }
+        for name in changed_names {
+            let clusters = large_names
+                .contains(&name)
+                .then(|| self.index.list_clusters(name, epoch));
+            self.send_list(name, clusters.unwrap_or_default());
+        }
+        if digest_change != 0 {
+            self.digest_changes.send(digest_change);
+        }
+    }
+
+    fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter<'_>) {
+        let table = writer.table(0);
+        for key in std::mem::take(&mut self.dirty_counts) {
+            let count = self
+                .groups
+                .get_mut(&key.0)
+                .and_then(|counts| counts.ranking.mark_clean(&key.1));
+            table.set_encoded(&key, count.as_ref());
+        }
+        if self.groups.capacity() / 4 > self.groups.len() {
+            self.groups.shrink_to_fit();
+        }
+    }
+
+    fn restore(
+        &mut self,
+        _: Iteration,
+        _: u8,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<(), DecodeError> {
+        let (group, topic): (Group, Topic) = codec::decode(key)?;
+        let counts = self.groups.entry(group).or_default();
+        counts.add(&topic, codec::decode::<u64>(value)? as i64);
+        counts.ranking.mark_clean(&topic);
+        Ok(())
+    }
+}

@@ -1,0 +1,146 @@
+//! Merges the workers' lists into each community's top topics, at the worker that owns its name.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use gyre_dataflow::{
+    Context, DecodeError, History, Input, Iteration, Operator, Output, StateMap, StateWriter,
+    Stream, codec,
+};
+use gyre_model::AccountId;
+use serde::{Deserialize, Serialize};
+
+use super::topic::{RankedTopic, keep_first};
+use crate::communities::CommunitySummary;
+
+const CURRENT_TABLE: u8 = 0;
+const HISTORY_TABLE: u8 = 1;
+const TOP_NAMES_TABLE: u8 = 2;
+
+/// Some of the topics of `community`, in trending order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct TopicList {
+    pub community: AccountId,
+    pub topics: Vec<RankedTopic>,
+}
+
+/// The top topics of the communities that this worker owns. A community without any is absent.
+#[derive(Default)]
+pub(super) struct ListStore {
+    pub current: StateMap<AccountId, Vec<RankedTopic>>,
+    pub history: History<AccountId, Vec<RankedTopic>>,
+}
+
+/// Leaves one list per community, sorted by name. The lists of a community must be disjoint.
+fn merge_lists(lists: &mut Vec<TopicList>, top_k: usize) {
+    lists.sort_by_key(|list| list.community);
+    lists.dedup_by(|next, first| {
+        let is_same = next.community == first.community;
+        if is_same {
+            first.topics.append(&mut next.topics);
+        }
+        is_same
+    });
+    lists
+        .iter_mut()
+        .for_each(|list| keep_first(&mut list.topics, top_k));
+}
+
+/// Returns the lists of the largest communities that changed or became largest, and the store.
+pub(super) fn build(
+    partial_lists: &Stream<TopicList>,
+    summaries: &Stream<CommunitySummary>,
+    top_k: usize,
+) -> (Stream<TopicList>, Rc<RefCell<ListStore>>) {
+    let partial_lists = partial_lists.exchange_combined(
+        |list| list.community,
+        move |lists| merge_lists(lists, top_k),
+    );
+    let store = Rc::<RefCell<ListStore>>::default();
+    let mut builder = partial_lists.scope().new_operator("trending.lists");
+    let (top_lists, top_list_stream) = builder.new_output();
+    let operator = Lists {
+        partial_lists: builder.new_input(&partial_lists),
+        summaries: builder.new_input(summaries),
+        top_lists,
+        top_k,
+        store: store.clone(),
+        top_names: Vec::new(),
+    };
+    builder.build(operator);
+    (top_list_stream, store)
+}
+
+struct Lists {
+    partial_lists: Input<TopicList>,
+    summaries: Input<CommunitySummary>,
+    top_lists: Output<TopicList>,
+    top_k: usize,
+    store: Rc<RefCell<ListStore>>,
+    /// The largest communities, whose lists worker 0 holds.
+    top_names: Vec<AccountId>,
+}
+
+impl Operator for Lists {
+    fn run(&mut self, context: &mut Context) {
+        let store = &mut *self.store.borrow_mut();
+        let mut lists = self.partial_lists.take(context);
+        merge_lists(&mut lists, self.top_k);
+        let mut previous_lists = Vec::new();
+        for TopicList { community, topics } in lists {
+            if store.current.get(&community).map_or(&[][..], Vec::as_slice) != topics {
+                let previous = if topics.is_empty() {
+                    store.current.remove(&community)
+                } else {
+                    store.current.insert(community, topics)
+                };
+                previous_lists.push((community, previous.unwrap_or_default()));
+            }
+        }
+
+        let previous_names = self.top_names.clone();
+        if let Some(summary) = self.summaries.take(context).pop() {
+            self.top_names = summary
+                .top_communities
+                .iter()
+                .map(|row| row.community)
+                .collect();
+        }
+        for &community in &self.top_names {
+            let is_changed = previous_lists
+                .binary_search_by_key(&community, |list| list.0)
+                .is_ok();
+            let topics = store.current.get(&community);
+            if is_changed || (topics.is_some() && !previous_names.contains(&community)) {
+                self.top_lists.send(TopicList {
+                    community,
+                    topics: topics.cloned().unwrap_or_default(),
+                });
+            }
+        }
+        store.history.record(context.epoch(), previous_lists);
+    }
+
+    fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter<'_>) {
+        let mut store = self.store.borrow_mut();
+        store.current.checkpoint(writer.table(CURRENT_TABLE));
+        store.history.checkpoint(writer.table(HISTORY_TABLE));
+        writer
+            .table(TOP_NAMES_TABLE)
+            .put(&[], &codec::encode(&self.top_names));
+    }
+
+    fn restore(
+        &mut self,
+        _: Iteration,
+        table: u8,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<(), DecodeError> {
+        match table {
+            CURRENT_TABLE => self.store.borrow_mut().current.restore(key, value),
+            HISTORY_TABLE => self.store.borrow_mut().history.restore(key, value),
+            _ => codec::decode(value).map(|top_names| self.top_names = top_names),
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! Trending topics: the most mentioned topics of each community in a sliding window of epochs.
+//!
+//! Messages are counted per [`Group`](crate::communities::Group), not per community, so a merge or
+//! split of large communities moves no counts. Each step is one exchange after the previous one:
+//!
+//! | Step | Partitioned by | State |
+//! |---|---|---|
+//! | [`mentions`] | input partition | the epochs that had messages |
+//! | [`authors`] | author | the window of mentions |
+//! | [`counts`] | topic for a cluster, name for a small community | count per group and topic |
+//! | [`lists`] | community name | each community's top topics, with history |
+//! | [`summary`] | worker 0 | the digest and the largest communities' topics |
+
+mod authors;
+mod counts;
+mod lists;
+mod mentions;
+mod query;
+mod ranking;
+mod summary;
+mod topic;
+mod window;
+
+use gyre_dataflow::{Dataflow, Stream};
+use gyre_model::TrendingSettings;
+pub use query::{TrendingHandler, export_page, get_topics};
+pub use summary::TrendingSummary;
+
+use crate::communities::Communities;
+
+/// The outputs of the trending dataflow on one worker.
+pub struct Trending {
+    /// On worker 0, one record in each epoch that may have changed it.
+    pub summary: Stream<TrendingSummary>,
+    /// Answers [`get_topics`] and [`export_page`].
+    pub handler: TrendingHandler,
+}
+
+/// Adds the trending operators to `dataflow`.
+pub fn build(
+    dataflow: &Dataflow,
+    communities: &Communities,
+    settings: &TrendingSettings,
+) -> Trending {
+    let (mentions, expirations) = mentions::build(dataflow, settings.window_epochs);
+    let changes = authors::build(&mentions, &expirations, communities, settings.window_epochs);
+    let (partial_lists, digest_changes) = counts::build(&changes, communities, settings.top_k);
+    let (top_lists, store) = lists::build(&partial_lists, &communities.summary, settings.top_k);
+    Trending {
+        summary: summary::build(&top_lists, &digest_changes, &communities.summary),
+        handler: TrendingHandler(store),
+    }
+}

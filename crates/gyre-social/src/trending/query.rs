@@ -1,0 +1,106 @@
+//! Queries about trending topics: each worker's answers and the readers that ask for them.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use gyre_dataflow::{Epoch, QueryError, QueryHandler, QueryTransport, codec};
+use gyre_model::api::ExportLine;
+use gyre_model::{AccountId, TopicCount};
+use hashbrown::HashMap;
+use serde::{Deserialize, Serialize};
+
+use super::lists::{ListStore, TopicList};
+use super::topic::{RankedTopic, keep_first, to_topic_counts};
+
+/// The number of communities in one page of an export.
+const EXPORT_PAGE_LENGTH: usize = 16_384;
+
+/// Both requests are answered with a `Vec<TopicList>`.
+#[derive(Serialize, Deserialize)]
+enum Request {
+    GetTopics(AccountId),
+    Export { after: Option<AccountId> },
+}
+
+/// Answers one worker's trending queries.
+pub struct TrendingHandler(pub(super) Rc<RefCell<ListStore>>);
+
+impl QueryHandler for TrendingHandler {
+    fn answer(&mut self, epoch: Option<Epoch>, request: &[u8]) -> Result<Vec<u8>, QueryError> {
+        let epoch = epoch
+            .ok_or_else(|| QueryError::Invalid("trending has no provisional results".to_owned()))?;
+        let store = self.0.borrow();
+        let lists = match codec::decode(request)? {
+            Request::GetTopics(name) => {
+                let topics = store
+                    .history
+                    .get(epoch, &name)
+                    .or_else(|| store.current.get(&name));
+                Vec::from_iter(topics.map(|topics| (name, topics)))
+            }
+            Request::Export { after } => list_page(&store, epoch, after),
+        };
+        Ok(codec::encode(&lists))
+    }
+}
+
+fn list_page(
+    store: &ListStore,
+    epoch: Epoch,
+    after: Option<AccountId>,
+) -> Vec<(AccountId, &Vec<RankedTopic>)> {
+    let mut lists: HashMap<&AccountId, _> = store.current.iter().collect();
+    for previous_lists in store.history.iterate_after(epoch).rev() {
+        lists.extend(previous_lists.iter().map(|(name, topics)| (name, topics)));
+    }
+    let mut page: Vec<_> = (lists.into_iter())
+        .filter(|&(&name, topics)| after < Some(name) && !topics.is_empty())
+        .map(|(&name, topics)| (name, topics))
+        .collect();
+    keep_first(&mut page, EXPORT_PAGE_LENGTH);
+    page
+}
+
+async fn query_lists(
+    transport: &impl QueryTransport,
+    worker: usize,
+    epoch: Epoch,
+    request: Request,
+) -> Result<Vec<TopicList>, QueryError> {
+    Ok(codec::decode(
+        &transport
+            .query(worker, Some(epoch), codec::encode(&request))
+            .await?,
+    )?)
+}
+
+/// Returns the top topics at `epoch` of the community whose name is `community`.
+pub async fn get_topics(
+    transport: &impl QueryTransport,
+    epoch: Epoch,
+    community: AccountId,
+) -> Result<Vec<TopicCount>, QueryError> {
+    let worker = transport.partitioner().worker_for(community);
+    let lists = query_lists(transport, worker, epoch, Request::GetTopics(community)).await?;
+    Ok(lists
+        .first()
+        .map(|list| to_topic_counts(&list.topics))
+        .unwrap_or_default())
+}
+
+/// Returns the lines of `worker`'s communities with topics whose names follow `after`, and the
+/// value of `after` for the next page, if there may be one.
+pub async fn export_page(
+    transport: &impl QueryTransport,
+    epoch: Epoch,
+    worker: usize,
+    after: Option<AccountId>,
+) -> Result<(Vec<ExportLine>, Option<AccountId>), QueryError> {
+    let lists = query_lists(transport, worker, epoch, Request::Export { after }).await?;
+    let next_after = lists.get(EXPORT_PAGE_LENGTH - 1).map(|list| list.community);
+    let to_line = |list: &TopicList| ExportLine::Community {
+        community: list.community,
+        trending: to_topic_counts(&list.topics),
+    };
+    Ok((lists.iter().map(to_line).collect(), next_after))
+}
