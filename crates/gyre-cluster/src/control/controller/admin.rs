@@ -40,11 +40,7 @@ impl Controller {
                 Some(node)
             }
             AdminCommand::Remove(node) => {
-                remove_node(
-                    &mut view,
-                    node,
-                    state.monitor.is_unreachable(state.now, node),
-                )?;
+                self.remove_node(state, &mut view, node)?;
                 Some(node)
             }
             AdminCommand::PruneBefore(epoch) => {
@@ -59,6 +55,32 @@ impl Controller {
             }
         };
         Ok((view, node))
+    }
+
+    fn remove_node(
+        &self,
+        state: &LeaderState<'_>,
+        view: &mut ClusterView,
+        node: NodeId,
+    ) -> Result<(), ControlError> {
+        if node.0 < view.next_node_id && !view.nodes.contains_key(&node) {
+            return Ok(());
+        }
+        let partitions = self.observations.list_partitions(state.now, view);
+        let mut groups = partitions
+            .into_iter()
+            .flatten()
+            .chain([&state.metadata_health]);
+        let is_in_use =
+            view.has_placement_on(node) || groups.any(|group| group.members.contains(&node));
+        if is_in_use && view.is_live(node) && !state.monitor.is_unreachable(state.now, node) {
+            return Err(ControlError::Invalid(format!(
+                "node {node} is running and still holds workers, checkpoints or replicas; \
+                 run `gyre drain {node}` and wait until it is drained, or stop it first"
+            )));
+        }
+        get_member(view, node)?.state = NodeState::Removed;
+        Ok(())
     }
 
     fn drain_node(&self, view: &mut ClusterView, node: NodeId) -> Result<(), ControlError> {
@@ -123,22 +145,4 @@ fn add_node(
     view.next_node_id += 1;
     view.nodes.insert(node, info);
     Ok(node)
-}
-
-fn remove_node(
-    view: &mut ClusterView,
-    node: NodeId,
-    is_unreachable: bool,
-) -> Result<(), ControlError> {
-    if node.0 < view.next_node_id && !view.nodes.contains_key(&node) {
-        return Ok(());
-    }
-    if view.is_live(node) && !is_unreachable && view.has_placement_on(node) {
-        return Err(ControlError::Invalid(format!(
-            "node {node} is running and still holds workers, checkpoints or replicas; \
-             run `gyre drain {node}` and wait until it holds none, or stop it first"
-        )));
-    }
-    get_member(view, node)?.state = NodeState::Removed;
-    Ok(())
 }

@@ -1,6 +1,7 @@
 //! Describes the cluster's health, with or without a metadata leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::observations::Observations;
 use super::replicas::is_settled;
@@ -28,6 +29,9 @@ impl Controller {
         } = *state;
         let mut status = describe_nodes(now, view, complete_epoch, &self.observations);
         status.metadata_leader = Some(state.leader);
+        for node in &mut status.nodes {
+            node.is_metadata_replica |= state.metadata_health.members.contains(&node.id);
+        }
         status.redundancy_issues = self.list_redundancy_issues(state);
         let member_count = view
             .nodes
@@ -183,6 +187,7 @@ fn describe_nodes(
             (id, status)
         })
         .collect();
+    let partition_reports = observations.list_partitions(now, view);
     for (worker, placement) in view.workers.iter().enumerate() {
         for node in placement.instances() {
             let instance = observations.get_instance(now, view, node, worker);
@@ -202,7 +207,14 @@ fn describe_nodes(
                 .entry(holder)
                 .and_modify(|node| node.checkpoints.push(worker));
         }
-        for &replica in &view.partitions[worker].replicas {
+        // A node that is being replaced stays a member until its successor has the whole log.
+        let members = partition_reports[worker]
+            .iter()
+            .flat_map(|report| &report.members);
+        for &replica in members
+            .chain(&view.partitions[worker].replicas)
+            .collect::<BTreeSet<_>>()
+        {
             nodes
                 .entry(replica)
                 .and_modify(|node| node.partitions.push(worker));
@@ -229,7 +241,7 @@ fn describe_block(
     node: NodeId,
     reason: BlockReason,
     complete_epoch: Option<Epoch>,
-    duration: std::time::Duration,
+    duration: Duration,
 ) -> BlockedOn {
     BlockedOn {
         node,
