@@ -11,6 +11,8 @@ pub enum PlantedBug {
     OldDiskVotes,
     /// A restored worker does not replay the input of the first epoch after its checkpoint.
     SkipReplay,
+    /// The metadata leader announces a summary when it proposes it, before it is committed.
+    CompleteEarly,
 }
 
 thread_local! {

@@ -168,6 +168,14 @@ impl ControlService {
             let record = leadership.proposed_summaries.build_record(summary);
             leadership.proposed_summaries.append_record(&record);
             self.commit_latency.record_proposal(now, record.epoch);
+            #[cfg(feature = "planted-bugs")]
+            if gyre_log::planted_bugs::is_planted(gyre_log::planted_bugs::PlantedBug::CompleteEarly)
+            {
+                self.feed.record_summary(crate::control::Summary {
+                    sealed_at: record.sealed_at,
+                    ..summary.clone()
+                });
+            }
             self.replica.propose(&Command::AppendSummary(record))?;
         }
         if let Some(read_id) = self.reads.start_read(now) {
