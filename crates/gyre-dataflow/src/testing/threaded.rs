@@ -19,6 +19,7 @@ enum Command {
     Input(EpochInput),
     Batch(Batch),
     Query(Query),
+    Report(Sender<ThreadedReport>),
     Stop,
 }
 
@@ -113,6 +114,17 @@ impl ThreadedCluster {
             .expect("a worker has panicked")
     }
 
+    /// Returns the workers' reports so far, by worker index.
+    pub fn collect_reports(&self) -> Vec<ThreadedReport> {
+        let request_report = |mailbox: &Sender<Command>| {
+            let (reply, report) = channel();
+            mailbox.send(Command::Report(reply)).ok()?;
+            report.recv().ok()
+        };
+        let reports = self.mailboxes.iter().map(request_report);
+        reports.collect::<Option<_>>().expect("a worker has panicked")
+    }
+
     /// Stops the workers, and returns their reports by worker index.
     pub fn finish(mut self) -> Vec<ThreadedReport> {
         let threads = std::mem::take(&mut self.threads);
@@ -198,6 +210,7 @@ impl Driver {
             } else {
                 self.commands.recv().ok()
             };
+            let create_report = |worker: &Worker| ThreadedReport { statistics: worker.statistics(), checkpoint_bytes };
             for command in first_command.into_iter().chain(self.commands.try_iter()) {
                 match command {
                     Command::Input(input) => worker.push_input(input),
@@ -207,12 +220,8 @@ impl Driver {
                             .unwrap_or_else(|error| panic!("{error}"));
                     }
                     Command::Query(query) => queries.push(query),
-                    Command::Stop => {
-                        return ThreadedReport {
-                            statistics: worker.statistics(),
-                            checkpoint_bytes,
-                        };
-                    }
+                    Command::Report(reply) => _ = reply.send(create_report(&worker)),
+                    Command::Stop => return create_report(&worker),
                 }
             }
         }

@@ -1,0 +1,171 @@
+//! Runs the job on the standard load with one thread per worker, without a log or a network.
+//!
+//! ```text
+//! cargo run --release -p gyre-social --example benchmark -- --edges 40000000 --grid 8
+//! ```
+
+mod input;
+mod usage;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use gyre_dataflow::testing::{ThreadedCluster, ThreadedReport, job_from_fn};
+use gyre_dataflow::{Grid, InputBatch, Job};
+use gyre_model::{JobSettings, SummaryContent};
+use gyre_reference::Reference;
+use gyre_social::{SocialJob, graph, rank};
+use gyre_workload::{Mix, Scenario, Workload, WorkloadConfig};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+struct Arguments {
+    /// The number of edges in the initial graph.
+    #[arg(long, default_value_t = 40_000_000)]
+    edges: u64,
+    /// The number of workers along each hop.
+    #[arg(long, value_delimiter = ',', default_value = "8")]
+    grid: Vec<usize>,
+    /// The number of stream epochs.
+    #[arg(long, default_value_t = 600)]
+    epochs: u64,
+    /// The number of events in each epoch; by default, that of the standard load.
+    #[arg(long)]
+    events_per_epoch: Option<u64>,
+    /// The percentages of follows, unfollows and messages.
+    #[arg(long, default_value = "15/5/80")]
+    mix: Mix,
+    /// Traffic on top of the standard load, from epoch 101.
+    #[arg(long)]
+    scenario: Option<Scenario>,
+    /// The number of epochs in flight.
+    #[arg(long, default_value_t = 8)]
+    in_flight: usize,
+    /// The number of epochs from one checkpoint to the next.
+    #[arg(long, default_value_t = 30)]
+    checkpoint_interval: u64,
+    /// The number of epochs per printed row; by default, all.
+    #[arg(long)]
+    report_interval: Option<u64>,
+    /// Builds only the graph store and rank.
+    #[arg(long)]
+    only_rank: bool,
+    /// Compares the last summary with the reference.
+    #[arg(long)]
+    verify: bool,
+}
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let arguments = Arguments::parse();
+    let grid = Grid::new(&arguments.grid);
+    let standard = WorkloadConfig::standard(arguments.edges);
+    let workload = Workload::new(WorkloadConfig {
+        events_per_second: arguments.events_per_epoch.map_or(standard.events_per_second, |it| it * 10),
+        mix: arguments.mix,
+        scenario: arguments.scenario,
+        ..standard
+    })?;
+    let job = if arguments.only_rank { create_rank_job() } else { Arc::new(SocialJob::new(JobSettings::default())) };
+    let mut cluster = ThreadedCluster::new(job, grid.clone(), 1);
+
+    println!("{ROW_HEADER}");
+    let initial_epoch = input::encode_initial_epoch(&workload, grid.worker_count());
+    let mut summary = run_epochs(&mut cluster, vec![initial_epoch], 0, &arguments)?;
+    let row_length = arguments.report_interval.unwrap_or(arguments.epochs).max(1);
+    for first_epoch in (1..=arguments.epochs).step_by(row_length as usize) {
+        let end_epoch = (first_epoch + row_length).min(arguments.epochs + 1);
+        let epochs = input::encode_epochs(&workload, first_epoch..end_epoch, grid.worker_count());
+        summary = run_epochs(&mut cluster, epochs, first_epoch, &arguments)?;
+    }
+    drop(cluster);
+
+    if arguments.verify {
+        let mut reference = Reference::new(&JobSettings::default());
+        reference.apply_epoch(workload.initial_events());
+        for epoch in 1..=arguments.epochs {
+            reference.apply_epoch(workload.generate_epoch(epoch));
+        }
+        let expected = reference.compute_summary().content;
+        assert_eq!(summary.digests.rank, expected.digests.rank);
+        assert!(arguments.only_rank || summary == expected, "{summary:?} differs from {expected:?}");
+        println!("the last summary equals the reference");
+    }
+    Ok(())
+}
+
+/// Returns a job whose summaries hold only the edge count and the rank digest.
+fn create_rank_job() -> Arc<dyn Job> {
+    job_from_fn(|dataflow| {
+        let settings = JobSettings::default();
+        let graph = graph::build(dataflow, &dataflow.input());
+        let rank = rank::build(dataflow, &graph, settings.rank, settings.trending.top_k);
+        dataflow.output(&rank.summary.map(|rank| {
+            let mut content = SummaryContent::default();
+            content.digests.rank = rank.digest;
+            content.encode()
+        }));
+    })
+}
+
+const ROW_HEADER: &str = "     epochs  seconds  events/s/core  cpu ms/epoch  p50 ms  p99 ms  max ms  rounds  \
+    wire kB  checkpoint kB  bytes/edge  peak";
+
+/// Runs `epochs` in a closed loop, prints one row, and returns the last summary.
+///
+/// `cpu`, `rounds`, `wire` and `checkpoint` are means per worker and epoch. `bytes/edge` is the
+/// resident memory afterwards divided by the initial edge count.
+fn run_epochs(
+    cluster: &mut ThreadedCluster,
+    epochs: Vec<Vec<Vec<InputBatch>>>,
+    first_epoch: u64,
+    arguments: &Arguments,
+) -> Result<SummaryContent, Box<dyn std::error::Error>> {
+    let epoch_count = epochs.len();
+    let event_count: u64 = epochs.iter().flatten().flatten().map(|it| u64::from(it.event_count)).sum();
+    let reports_before = cluster.collect_reports();
+    let (start, cpu_time_before) = (Instant::now(), usage::get_cpu_time());
+
+    let mut inputs = (first_epoch..).zip(epochs);
+    let (mut push_times, mut latencies, mut payload) = (VecDeque::new(), Vec::new(), Vec::new());
+    loop {
+        while push_times.len() < arguments.in_flight && let Some((epoch, batches)) = inputs.next() {
+            cluster.push_epoch(batches, epoch % arguments.checkpoint_interval == 0);
+            push_times.push_back(Instant::now());
+        }
+        let Some(push_time) = push_times.pop_front() else { break };
+        payload = cluster.wait_for_output();
+        latencies.push(push_time.elapsed());
+    }
+    let (seconds, cpu_time) = (start.elapsed().as_secs_f64(), usage::get_cpu_time() - cpu_time_before);
+
+    // Lets the workers finish their checkpoints, and the allocator return freed memory.
+    std::thread::sleep(Duration::from_millis(1500));
+    let reports = cluster.collect_reports();
+    let worker_epochs = (reports.len() * epoch_count) as f64;
+    let average = |get: fn(&ThreadedReport) -> u64| {
+        let sum = |reports: &[ThreadedReport]| reports.iter().map(get).sum::<u64>();
+        (sum(&reports) - sum(&reports_before)) as f64 / worker_epochs
+    };
+    latencies.sort_unstable();
+    let get_latency = |percent: usize| latencies[(epoch_count - 1) * percent / 100].as_secs_f64() * 1e3;
+    let memory = usage::read_memory()?;
+    println!(
+        "{:>11} {seconds:8.2} {:14.0} {:13.3} {:7.1} {:7.1} {:7.1} {:7.1} {:8.1} {:14.1} {:11.1} {:5.1}",
+        format!("{first_epoch}-{}", first_epoch + epoch_count as u64 - 1),
+        event_count as f64 / seconds / reports.len() as f64,
+        cpu_time.as_secs_f64() * 1e3 / worker_epochs,
+        get_latency(50),
+        get_latency(99),
+        get_latency(100),
+        average(|report| report.statistics.round_count),
+        average(|report| report.statistics.data_bytes) / 1e3,
+        average(|report| report.checkpoint_bytes as u64) / 1e3,
+        memory.resident_bytes as f64 / arguments.edges as f64,
+        memory.peak_bytes as f64 / arguments.edges as f64,
+    );
+    Ok(SummaryContent::decode(&payload)?)
+}
