@@ -1,7 +1,26 @@
-//! Incremental communities, rank and trending topics.
+//! Incremental communities, rank and trending topics, as a job for [`gyre_dataflow`].
+//!
+//! ```text
+//!         ┌─► graph ─┬─► rank ───────────────────────┬─► summary
+//! input ──┤          └─► communities ─┬─► trending ──┘
+//!         └── messages ───────────────┘
+//! ```
+//!
+//! [`SocialJob`] builds these operators on each worker, and [`Reader`] queries them. The crate uses
+//! only the public API of the runtime, and performs no I/O.
 
+mod accounts;
 pub mod communities;
 pub mod graph;
+mod job;
 pub mod rank;
-pub mod remote;
-pub mod state;
+mod reader;
+mod remote;
+mod state;
+mod summary;
+pub mod trending;
+
+pub use accounts::Page;
+pub use graph::Direction;
+pub use job::SocialJob;
+pub use reader::Reader;

@@ -122,7 +122,9 @@ impl ThreadedCluster {
             report.recv().ok()
         };
         let reports = self.mailboxes.iter().map(request_report);
-        reports.collect::<Option<_>>().expect("a worker has panicked")
+        reports
+            .collect::<Option<_>>()
+            .expect("a worker has panicked")
     }
 
     /// Stops the workers, and returns their reports by worker index.
@@ -210,7 +212,10 @@ impl Driver {
             } else {
                 self.commands.recv().ok()
             };
-            let create_report = |worker: &Worker| ThreadedReport { statistics: worker.statistics(), checkpoint_bytes };
+            let create_report = |worker: &Worker| ThreadedReport {
+                statistics: worker.statistics(),
+                checkpoint_bytes,
+            };
             for command in first_command.into_iter().chain(self.commands.try_iter()) {
                 match command {
                     Command::Input(input) => worker.push_input(input),

@@ -12,7 +12,9 @@ const INITIAL_BATCH_LENGTH: u64 = 50_000;
 fn encode_batch(events: impl IntoIterator<Item = Event>) -> InputBatch {
     let mut writer = BatchWriter::new();
     for event in events {
-        writer.push_event(&event).expect("generated topics must be valid");
+        writer
+            .push_event(&event)
+            .expect("generated topics must be valid");
     }
     InputBatch::new(0, writer.event_count(), writer.finish())
 }
@@ -21,13 +23,16 @@ fn encode_batch(events: impl IntoIterator<Item = Event>) -> InputBatch {
 pub fn encode_initial_epoch(workload: &Workload, worker_count: usize) -> Vec<Vec<InputBatch>> {
     let edge_count = workload.initial_edge_count();
     let encode_edges = |batch_index| {
-        let indexes = (batch_index * INITIAL_BATCH_LENGTH..edge_count).take(INITIAL_BATCH_LENGTH as usize);
+        let indexes =
+            (batch_index * INITIAL_BATCH_LENGTH..edge_count).take(INITIAL_BATCH_LENGTH as usize);
         let edges = indexes.map(|index| workload.get_initial_edge(index));
         encode_batch(edges.map(|(source, target)| Event::Follow { source, target }))
     };
     let batch_indexes = 0..edge_count.div_ceil(INITIAL_BATCH_LENGTH);
     let mut batches: Vec<_> = batch_indexes.into_par_iter().map(encode_edges).collect();
-    batches.push(encode_batch(workload.seeds().map(|source| Event::AddSeed { source })));
+    batches.push(encode_batch(
+        workload.seeds().map(|source| Event::AddSeed { source }),
+    ));
 
     let mut partitions = vec![Vec::new(); worker_count];
     for (index, batch) in batches.into_iter().enumerate() {
@@ -37,11 +42,17 @@ pub fn encode_initial_epoch(workload: &Workload, worker_count: usize) -> Vec<Vec
 }
 
 /// Returns `epochs`. Each is cut into `worker_count` consecutive parts, which keeps its order.
-pub fn encode_epochs(workload: &Workload, epochs: Range<u64>, worker_count: usize) -> Vec<Vec<Vec<InputBatch>>> {
+pub fn encode_epochs(
+    workload: &Workload,
+    epochs: Range<u64>,
+    worker_count: usize,
+) -> Vec<Vec<Vec<InputBatch>>> {
     let encode_epoch = |epoch| {
         let mut events = workload.generate_epoch(epoch).into_iter();
         let part_length = events.len().div_ceil(worker_count);
-        (0..worker_count).map(|_| vec![encode_batch(events.by_ref().take(part_length))]).collect()
+        (0..worker_count)
+            .map(|_| vec![encode_batch(events.by_ref().take(part_length))])
+            .collect()
     };
     epochs.into_par_iter().map(encode_epoch).collect()
 }

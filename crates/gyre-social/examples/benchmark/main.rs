@@ -64,12 +64,18 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let grid = Grid::new(&arguments.grid);
     let standard = WorkloadConfig::standard(arguments.edges);
     let workload = Workload::new(WorkloadConfig {
-        events_per_second: arguments.events_per_epoch.map_or(standard.events_per_second, |it| it * 10),
+        events_per_second: arguments
+            .events_per_epoch
+            .map_or(standard.events_per_second, |it| it * 10),
         mix: arguments.mix,
         scenario: arguments.scenario,
         ..standard
     })?;
-    let job = if arguments.only_rank { create_rank_job() } else { Arc::new(SocialJob::new(JobSettings::default())) };
+    let job = if arguments.only_rank {
+        create_rank_job()
+    } else {
+        Arc::new(SocialJob::new(JobSettings::default()))
+    };
     let mut cluster = ThreadedCluster::new(job, grid.clone(), 1);
 
     println!("{ROW_HEADER}");
@@ -91,7 +97,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         }
         let expected = reference.compute_summary().content;
         assert_eq!(summary.digests.rank, expected.digests.rank);
-        assert!(arguments.only_rank || summary == expected, "{summary:?} differs from {expected:?}");
+        assert!(
+            arguments.only_rank || summary == expected,
+            "{summary:?} differs from {expected:?}"
+        );
         println!("the last summary equals the reference");
     }
     Ok(())
@@ -125,22 +134,34 @@ fn run_epochs(
     arguments: &Arguments,
 ) -> Result<SummaryContent, Box<dyn std::error::Error>> {
     let epoch_count = epochs.len();
-    let event_count: u64 = epochs.iter().flatten().flatten().map(|it| u64::from(it.event_count)).sum();
+    let event_count: u64 = epochs
+        .iter()
+        .flatten()
+        .flatten()
+        .map(|it| u64::from(it.event_count))
+        .sum();
     let reports_before = cluster.collect_reports();
     let (start, cpu_time_before) = (Instant::now(), usage::get_cpu_time());
 
     let mut inputs = (first_epoch..).zip(epochs);
     let (mut push_times, mut latencies, mut payload) = (VecDeque::new(), Vec::new(), Vec::new());
     loop {
-        while push_times.len() < arguments.in_flight && let Some((epoch, batches)) = inputs.next() {
+        while push_times.len() < arguments.in_flight
+            && let Some((epoch, batches)) = inputs.next()
+        {
             cluster.push_epoch(batches, epoch % arguments.checkpoint_interval == 0);
             push_times.push_back(Instant::now());
         }
-        let Some(push_time) = push_times.pop_front() else { break };
+        let Some(push_time) = push_times.pop_front() else {
+            break;
+        };
         payload = cluster.wait_for_output();
         latencies.push(push_time.elapsed());
     }
-    let (seconds, cpu_time) = (start.elapsed().as_secs_f64(), usage::get_cpu_time() - cpu_time_before);
+    let (seconds, cpu_time) = (
+        start.elapsed().as_secs_f64(),
+        usage::get_cpu_time() - cpu_time_before,
+    );
 
     // Lets the workers finish their checkpoints, and the allocator return freed memory.
     std::thread::sleep(Duration::from_millis(1500));
@@ -151,7 +172,8 @@ fn run_epochs(
         (sum(&reports) - sum(&reports_before)) as f64 / worker_epochs
     };
     latencies.sort_unstable();
-    let get_latency = |percent: usize| latencies[(epoch_count - 1) * percent / 100].as_secs_f64() * 1e3;
+    let get_latency =
+        |percent: usize| latencies[(epoch_count - 1) * percent / 100].as_secs_f64() * 1e3;
     let memory = usage::read_memory()?;
     println!(
         "{:>11} {seconds:8.2} {:14.0} {:13.3} {:7.1} {:7.1} {:7.1} {:7.1} {:8.1} {:14.1} {:11.1} {:5.1}",
