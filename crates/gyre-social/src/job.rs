@@ -33,7 +33,7 @@ impl Job for SocialJob {
         let top_k = self.settings.trending.top_k;
         let graph = graph::build(dataflow, &dataflow.input());
         let rank = rank::build(dataflow, &graph, self.settings.rank, top_k);
-        let communities = communities::build(dataflow, &graph.graph, &graph.changes, top_k);
+        let communities = communities::build(dataflow, &graph, top_k);
         let trending = trending::build(dataflow, &communities, &self.settings.trending);
         summary::build(
             dataflow,

@@ -25,8 +25,6 @@ mod results;
 #[cfg(test)]
 mod tests;
 
-use std::rc::Rc;
-
 use gyre_dataflow::{Dataflow, DecodeError, Stream};
 use gyre_model::AccountId;
 use serde::{Deserialize, Serialize};
@@ -37,7 +35,7 @@ pub use self::query::{
     get_communities, get_provisional, get_provisional_account, list_communities, list_members,
 };
 pub use self::results::{CommunityIndex, CommunitySummary};
-use crate::graph::{GraphChanges, SharedGraph};
+use crate::graph::GraphOutput;
 
 /// The identity of a cluster: a large, connected set of accounts.
 ///
@@ -115,33 +113,27 @@ pub struct Communities {
     pub group_changes: Stream<GroupChange>,
     /// The changes of all clusters, in order of cluster.
     pub cluster_changes: Stream<ClusterChange>,
-    /// One record per epoch on every worker, one round after the other streams.
+    /// One record on every worker if the graph changed, one round after the other streams.
     pub summary: Stream<CommunitySummary>,
     /// The result as of recent epochs, and the handler of this module's queries.
     pub index: CommunityIndex,
 }
 
-/// Builds the operators that maintain the communities of `graph`, whose `changes` drive them.
+/// Builds the operators that maintain the communities of `graph`.
 ///
 /// Summaries list the `top_k` largest communities.
-pub fn build(
-    dataflow: &Dataflow,
-    graph: &SharedGraph,
-    changes: &Stream<Rc<GraphChanges>>,
-    top_k: usize,
-) -> Communities {
-    build_with_parameters(dataflow, graph, changes, top_k, Parameters::default())
+pub fn build(dataflow: &Dataflow, graph: &GraphOutput, top_k: usize) -> Communities {
+    build_with_parameters(dataflow, graph, top_k, Parameters::default())
 }
 
 fn build_with_parameters(
     dataflow: &Dataflow,
-    graph: &SharedGraph,
-    changes: &Stream<Rc<GraphChanges>>,
+    graph: &GraphOutput,
     top_k: usize,
     parameters: Parameters,
 ) -> Communities {
-    let index = CommunityIndex::new(dataflow, graph.clone(), top_k);
-    let cores = cores::build(dataflow, graph, changes, &index, parameters);
+    let index = CommunityIndex::new(dataflow, graph.graph.clone(), top_k);
+    let cores = cores::build(dataflow, graph, &index, parameters);
     let reports = contraction::build(dataflow, &cores.residual, &index, parameters);
     results::build(dataflow, &cores, &reports, index)
 }

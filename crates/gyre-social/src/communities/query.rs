@@ -1,9 +1,7 @@
 //! Queries about communities: the requests, each worker's answers and the readers that combine them.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use futures::future::try_join_all;
 use gyre_dataflow::codec::{decode, encode};
 use gyre_dataflow::{Epoch, QueryError, QueryHandler, QueryTransport};
 use gyre_model::AccountId;
@@ -16,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::CommunityIndex;
 use super::results::Page;
+use crate::remote::{query_keys, query_worker, query_workers};
 
 #[derive(Serialize, Deserialize)]
 enum Request {
@@ -51,12 +50,10 @@ impl QueryHandler for CommunityIndex {
                         .collect::<Vec<_>>(),
                 )
             }
-            (Request::GetSizes(names), Some(epoch)) => encode(
-                &names
-                    .iter()
-                    .map(|&name| state.get_size(name, epoch))
-                    .collect::<Vec<_>>(),
-            ),
+            (Request::GetSizes(names), Some(epoch)) => {
+                let sizes = names.iter().filter_map(|&name| state.get_size(name, epoch));
+                encode(&sizes.collect::<Vec<_>>())
+            }
             (Request::ListMembers { community, page }, Some(epoch)) => {
                 encode(&state.list_members(community, epoch, page))
             }
@@ -77,45 +74,6 @@ impl QueryHandler for CommunityIndex {
     }
 }
 
-async fn query_worker<R: DeserializeOwned>(
-    transport: &impl QueryTransport,
-    worker: usize,
-    epoch: Option<Epoch>,
-    request: &Request,
-) -> Result<R, QueryError> {
-    let reply = transport.query(worker, epoch, encode(request)).await?;
-    decode(&reply).map_err(|error| {
-        QueryError::Unavailable(format!(
-            "malformed community reply from worker {worker}: {error}"
-        ))
-    })
-}
-
-/// Sends each account to its worker, in one request per worker, and returns the answer for each.
-async fn query_accounts<R: DeserializeOwned>(
-    transport: &impl QueryTransport,
-    epoch: Epoch,
-    accounts: impl IntoIterator<Item = AccountId>,
-    build_request: fn(Vec<AccountId>) -> Request,
-) -> Result<BTreeMap<AccountId, R>, QueryError> {
-    let partitioner = transport.partitioner();
-    let mut accounts_by_worker = BTreeMap::<usize, Vec<AccountId>>::new();
-    for account in accounts {
-        accounts_by_worker
-            .entry(partitioner.worker_for(account))
-            .or_default()
-            .push(account);
-    }
-    let queries = accounts_by_worker
-        .into_iter()
-        .map(|(worker, accounts)| async move {
-            let request = build_request(accounts.clone());
-            let answers: Vec<R> = query_worker(transport, worker, Some(epoch), &request).await?;
-            Ok::<_, QueryError>(accounts.into_iter().zip(answers))
-        });
-    Ok(try_join_all(queries).await?.into_iter().flatten().collect())
-}
-
 /// Returns the first `limit` items after `after` of all workers, and the cursor of the next page.
 async fn query_page<R: DeserializeOwned>(
     transport: &impl QueryTransport,
@@ -129,9 +87,9 @@ async fn query_page<R: DeserializeOwned>(
         after,
         limit: limit.saturating_add(1),
     });
-    let queries = (0..transport.partitioner().worker_count())
-        .map(|worker| query_worker::<Vec<R>>(transport, worker, Some(epoch), &request));
-    let mut items: Vec<R> = try_join_all(queries).await?.into_iter().flatten().collect();
+    let workers = 0..transport.partitioner().worker_count();
+    let pages: Vec<Vec<R>> = query_workers(transport, workers, Some(epoch), &request).await?;
+    let mut items: Vec<R> = pages.into_iter().flatten().collect();
     items.sort_unstable_by_key(get_id);
     let has_next_page = items.len() > limit;
     items.truncate(limit);
@@ -145,29 +103,37 @@ pub async fn get_communities(
     epoch: Epoch,
     accounts: &[AccountId],
 ) -> Result<Vec<CommunitySize>, QueryError> {
-    let communities: BTreeMap<AccountId, (AccountId, Option<u64>)> = query_accounts(
+    let partitioner = transport.partitioner();
+    let get_worker = |account| partitioner.worker_for(account);
+    let answers: Vec<(AccountId, Option<u64>)> = query_keys(
         transport,
         epoch,
-        accounts.iter().copied(),
+        accounts,
+        get_worker,
         Request::GetCommunities,
     )
     .await?;
-    let remote_names: Vec<AccountId> = communities
-        .values()
+    let remote_names: Vec<AccountId> = answers
+        .iter()
         .filter_map(|&(name, size)| size.is_none().then_some(name))
         .collect();
-    let remote_sizes: BTreeMap<AccountId, Option<u64>> =
-        query_accounts(transport, epoch, remote_names, Request::GetSizes).await?;
-    (accounts.iter())
-        .map(|account| {
-            let &(community, size) = communities.get(account)?;
-            Some(CommunitySize {
-                community,
-                size: size.or_else(|| *remote_sizes.get(&community)?)?,
-            })
-        })
-        .collect::<Option<_>>()
-        .ok_or_else(|| QueryError::Unavailable("a worker's community reply is incomplete".into()))
+    let remote_sizes: Vec<u64> = query_keys(
+        transport,
+        epoch,
+        &remote_names,
+        get_worker,
+        Request::GetSizes,
+    )
+    .await?;
+    let mut remote_sizes = remote_sizes.into_iter();
+    let add_size = |(community, size): (AccountId, Option<u64>)| {
+        let size = size.or_else(|| remote_sizes.next());
+        CommunitySize {
+            community,
+            size: size.expect("query_keys returns one answer per key"),
+        }
+    };
+    Ok(answers.into_iter().map(add_size).collect())
 }
 
 /// Returns the first `limit` members after `after` of the community of `member` at `epoch`.

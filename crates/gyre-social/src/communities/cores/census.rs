@@ -7,12 +7,10 @@ use crate::communities::aggregate::Aggregate;
 
 /// The figures after one stage. A volume is a sum of degrees.
 ///
-/// Every worker sends one in each stage of an epoch that changed an edge, so all stages run, and
+/// Every worker sends one in each stage of an epoch that changed the graph, so all stages run, and
 /// the loop ends in the same round, in each such epoch.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Census {
-    /// Whether the epoch changed an edge.
-    pub has_changes: bool,
     /// The best candidate for root. Only an election stage sets it.
     pub candidate: Option<Candidate>,
     /// The volume of the accounts that the stage passes on.
@@ -38,7 +36,6 @@ pub(super) struct InheritedCensus {
 impl Census {
     /// Adds the figures of other workers.
     pub fn merge(&mut self, other: Self) {
-        self.has_changes |= other.has_changes;
         self.candidate = self.candidate.max(other.candidate);
         self.outside_volume += other.outside_volume;
         self.stage_members = self.stage_members.merge(other.stage_members);

@@ -38,7 +38,7 @@ use super::change::Change;
 use super::contraction::{GraphUpdate, Names};
 use super::parameters::Parameters;
 use super::{ClusterId, CommunityIndex, Group};
-use crate::graph::{Direction, Graph, GraphChanges, SharedGraph, Vertex};
+use crate::graph::{Direction, Graph, GraphChanges, GraphOutput, GraphTotals, SharedGraph, Vertex};
 
 const MAX_CORE_COUNT: u8 = 4;
 
@@ -62,7 +62,7 @@ struct AccountUpdate {
 pub(super) struct CoreStreams {
     /// Changes to the members of the cores, by account id, on the account's worker.
     pub groups: Stream<Change<Group>>,
-    /// The members of each core, on every worker, in each epoch that changed an edge.
+    /// The members of each core, on every worker, in each epoch that changed the graph.
     pub cores: Stream<(ClusterId, Aggregate)>,
     /// Changes to the graph of the remaining accounts and the cores.
     pub residual: Stream<GraphUpdate>,
@@ -71,8 +71,7 @@ pub(super) struct CoreStreams {
 /// Builds the core loop over the accounts of `graph`.
 pub(super) fn build(
     dataflow: &Dataflow,
-    graph: &SharedGraph,
-    changes: &Stream<Rc<GraphChanges>>,
+    graph: &GraphOutput,
     index: &CommunityIndex,
     parameters: Parameters,
 ) -> CoreStreams {
@@ -83,9 +82,9 @@ pub(super) fn build(
     let (loss_feedback, losses) = scope.feedback();
 
     let mut builder = scope.new_operator("core stage");
-    builder.run_every_epoch();
     let inputs = Inputs {
-        graph_changes: builder.new_input(&changes.enter(&scope)),
+        graph_changes: builder.new_input(&graph.changes.enter(&scope)),
+        graph_totals: builder.new_input(&graph.totals.enter(&scope)),
         census: builder.new_input(&censuses),
         updates: builder.new_input(&updates),
         gained_support: builder.new_input(&gains),
@@ -109,14 +108,14 @@ pub(super) fn build(
             cores,
             residual,
         },
-        graph: graph.clone(),
+        graph: graph.graph.clone(),
         index: index.clone(),
         partitioner: dataflow.partitioner(),
         parameters,
         stages: Vec::new(),
     });
 
-    let space = graph.borrow().space();
+    let space = graph.graph.borrow().space();
     census_feedback.connect(&censuses.all_reduce(Census::merge));
     update_feedback.connect(&update_stream);
     gain_feedback.connect(&gains.send_to(move |&vertex| space.worker(vertex)));
@@ -130,6 +129,8 @@ pub(super) fn build(
 
 struct Inputs {
     graph_changes: Input<Rc<GraphChanges>>,
+    /// Starts the loop on every worker if any worker has changes.
+    graph_totals: Input<GraphTotals>,
     census: Input<Census>,
     updates: Input<AccountUpdate>,
     gained_support: Input<Vertex>,
@@ -170,16 +171,10 @@ impl CoreOperator {
 
     fn take_input(&self, context: &Context, graph: &Graph) -> StageInput {
         let (census, updates) = if context.iteration().counter() == 0 {
+            self.inputs.graph_totals.take(context);
             let changes = self.inputs.graph_changes.take(context).pop();
             let updates = changes.map(|it| list_updates(&it, graph, context.epoch()));
-            let updates = updates.unwrap_or_default();
-            (
-                Census {
-                    has_changes: !updates.is_empty(),
-                    ..Census::default()
-                },
-                updates,
-            )
+            (Census::default(), updates.unwrap_or_default())
         } else {
             let census = self.inputs.census.take(context).pop();
             (
@@ -205,9 +200,6 @@ impl Operator for CoreOperator {
         let graph = graph.borrow();
         let input = self.take_input(context, &graph);
         let census = input.census;
-        if iteration.counter() > 0 && !census.has_changes {
-            return;
-        }
 
         let (partitioner, parameters) = (self.partitioner, self.parameters);
         let names = Names::new(&partitioner);
@@ -240,7 +232,7 @@ impl Operator for CoreOperator {
         outputs.lost_support.send_all(output.lost_support);
         outputs.groups.send_all(output.groups);
         // The last stage starts the contraction even without changes, so that it takes the same
-        // number of rounds in every epoch that changed an edge.
+        // number of rounds in every epoch that changed the graph.
         if output.census.is_none() || !output.residual.is_empty() {
             outputs.residual.send(output.residual);
         }

@@ -110,7 +110,6 @@ impl Stage {
             _ => None,
         };
         output.census = (!is_last).then_some(Census {
-            has_changes: input.census.has_changes,
             candidate,
             outside_volume: self.outside_volume,
             stage_members: self.member_aggregate,

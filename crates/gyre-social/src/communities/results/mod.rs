@@ -111,7 +111,6 @@ pub(super) fn build(
     let cluster_facts = cluster_fact_stream.broadcast();
 
     let mut builder = dataflow.root().new_operator("store communities");
-    builder.run_every_epoch();
     let (group_changes, group_change_stream) = builder.new_output();
     let (cluster_changes, cluster_change_stream) = builder.new_output();
     let (summary, local_summaries) = builder.new_output();

@@ -18,7 +18,8 @@ pub const TOP_K: usize = 3;
 /// The output of one epoch.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Outcome {
-    pub summary: CommunitySummary,
+    /// `None` if the graph did not change.
+    summary: Option<CommunitySummary>,
     /// The number of accounts that changed their group.
     pub relabeled_count: usize,
 }
@@ -82,13 +83,19 @@ impl Fixture {
     }
 
     pub fn check_summary(&self, epoch: Epoch) -> Outcome {
-        let outcome: Outcome = codec::decode(&self.cluster.outputs()[epoch as usize]).unwrap();
+        let decode_outcome = |bytes: &Vec<u8>| codec::decode::<Outcome>(bytes).unwrap();
+        let outputs = &self.cluster.outputs()[..=epoch as usize];
+        let summary = outputs
+            .iter()
+            .rev()
+            .find_map(|bytes| decode_outcome(bytes).summary);
+        let expected_summary = self.expected[epoch as usize].summarize(TOP_K);
         assert_eq!(
-            outcome.summary,
-            self.expected[epoch as usize].summarize(TOP_K),
+            summary.unwrap_or_default(),
+            expected_summary,
             "epoch {epoch}"
         );
-        outcome
+        decode_outcome(&outputs[epoch as usize])
     }
 
     /// Checks the answers to all queries about `epoch`, reading lists in pages of `limit` items.
@@ -148,20 +155,17 @@ fn collect_pages<T>(get_page: impl Fn(Option<AccountId>) -> (Vec<T>, Option<Acco
 }
 
 fn build_job(dataflow: &Dataflow, parameters: Parameters) -> CommunityIndex {
-    let graph::GraphOutput { graph, changes, .. } = graph::build(dataflow, &dataflow.input());
-    let communities =
-        communities::build_with_parameters(dataflow, &graph, &changes, TOP_K, parameters);
-    let relabeled_counts = check_streams(dataflow, graph, &communities);
+    let graph = graph::build(dataflow, &dataflow.input());
+    let communities = communities::build_with_parameters(dataflow, &graph, TOP_K, parameters);
+    let relabeled_counts = check_streams(dataflow, graph.graph, &communities);
 
     let mut builder = dataflow.root().new_operator("outcome");
+    builder.run_every_epoch();
     let summaries = builder.new_input(&communities.summary);
     let counts = builder.new_input(&relabeled_counts.gather(|sum, count| *sum += count));
     let (output, outcomes) = builder.new_output();
     builder.build(move |context: &mut Context| {
-        let [summary] = summaries
-            .take(context)
-            .try_into()
-            .expect("one summary per epoch");
+        let summary = summaries.take(context).pop();
         if let Some(relabeled_count) = counts.take(context).pop() {
             output.send(codec::encode(&Outcome {
                 summary,
