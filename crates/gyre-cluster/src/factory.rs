@@ -7,6 +7,7 @@ use gyre_dataflow::Job;
 use crate::checkpoint::StoreService;
 use crate::control::ControlService;
 use crate::execution::WorkerService;
+use crate::input::LogService;
 use crate::{Fatal, Service, ServiceContext, ServiceId};
 
 /// The services that run on every node. Workers run where the view places them.
@@ -24,7 +25,7 @@ pub fn create_service(
     job: &Arc<dyn Job>,
 ) -> Result<Box<dyn Service>, Fatal> {
     Ok(match id {
-        ServiceId::Log => return Err(Fatal::new("this build has no log service")),
+        ServiceId::Log => Box::new(LogService::new(context)?),
         ServiceId::Control => Box::new(ControlService::new(context)?),
         ServiceId::Store => Box::new(StoreService::new(context)?),
         ServiceId::Worker(index) => Box::new(WorkerService::new(context, index, Arc::clone(job))?),

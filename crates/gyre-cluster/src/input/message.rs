@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{AppendRequest, LogError, ProducerStatus, Receipt, SavedBatch};
+use super::{AppendRequest, LogError, PeerMessage, ProducerStatus, Receipt, SavedBatch};
 use crate::{Epoch, RequestId};
 
 /// The time after which the Log service answers a [`LogRequest`] with an error.
@@ -40,6 +40,8 @@ pub enum LogMessage {
     },
     /// Ends the sender's subscription.
     Unsubscribe,
+    /// A message from another node's Log service.
+    Peer(PeerMessage),
 }
 
 /// A client request. Any node accepts all of them.

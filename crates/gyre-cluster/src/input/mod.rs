@@ -1,6 +1,17 @@
-//! The replicated input log.
+//! The Log service, which runs a node's share of the replicated input log.
+//!
+//! [`gyre_log`] replicates each partition and decides what it holds. This module connects the
+//! partitions to the cluster: it routes requests to their leaders, seals epochs on all partitions
+//! together, and feeds the sealed epochs to the workers.
 
+mod clients;
+mod feed;
+mod health;
 mod message;
+mod peer;
+mod router;
+mod sealer;
+mod service;
 
 pub use gyre_log::partition::{
     AppendRequest, LogError, MAX_CURSOR_LENGTH, MAX_PAYLOAD_LENGTH, MAX_PRODUCER_NAME_LENGTH,
@@ -10,3 +21,5 @@ pub use message::{
     InputDelivery, LogMessage, LogReply, LogRequest, LogResponse, REQUEST_TIMEOUT, ReadPage,
     ReadRequest,
 };
+pub use peer::PeerMessage;
+pub use service::LogService;

@@ -184,6 +184,11 @@ impl<Ticket> Partitions<Ticket> {
         }
     }
 
+    /// Returns whether [`Partitions::drain_outcomes`] has anything to return.
+    pub fn has_outcomes(&self) -> bool {
+        !self.context.outcomes.is_empty()
+    }
+
     /// Removes and returns the outcomes of finished requests.
     pub fn drain_outcomes(&mut self) -> Vec<(Ticket, Outcome)> {
         std::mem::take(&mut self.context.outcomes)

@@ -1,0 +1,59 @@
+//! The messages between Log services.
+
+use gyre_log::GroupMessage;
+use gyre_log::partition::{Outcome, PartitionRequest, RequestOrigin};
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, NodeId};
+
+/// A message between Log services, with the facts that every such message carries along.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PeerMessage {
+    /// The last epoch that the sender knows some partition to have sealed.
+    pub(super) sealed_epoch: Option<Epoch>,
+    /// Whether the sender's disk is nearly full.
+    pub(super) is_disk_full: bool,
+    pub(super) body: PeerBody,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum PeerBody {
+    Group(GroupMessage),
+    /// Carries only `sealed_epoch`. The receiver repeats it to `forward_to`.
+    Announce {
+        forward_to: Vec<NodeId>,
+    },
+    /// Asks the leader of `partition` to send [`PeerBody::Leader`] to `origin`. A follower that
+    /// gets it from `origin` forwards it to its leader.
+    Locate {
+        partition: usize,
+        origin: NodeId,
+    },
+    /// The sender serves `partition` in `term`.
+    Leader {
+        partition: usize,
+        term: u64,
+    },
+    Request {
+        attempt: Attempt,
+        term: u64,
+        origin: RequestOrigin,
+        request: PartitionRequest,
+    },
+    Outcome {
+        attempt: Attempt,
+        outcome: Outcome,
+    },
+}
+
+/// Identifies one transmission of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Attempt {
+    pub partition: usize,
+    pub request_number: u64,
+    /// Differs each time that the sender finds the partition's leader, across restarts too.
+    pub route_id: u64,
+}
+
+/// The messages that a Log service is about to send, to itself too.
+pub(super) type PeerQueue = Vec<(NodeId, PeerBody)>;

@@ -1,0 +1,143 @@
+//! Keeps the epochs of all partitions in step.
+//!
+//! Only the leader of partition 0 has a seal timer. It announces each seal to the other nodes in at
+//! most two hops, and every leader seals up to the highest epoch it has heard of. So partitions
+//! cannot drift apart, and one node decides when to hold an epoch open. Nothing is lost by having
+//! one timer: an epoch cannot complete without partition 0 anyway.
+
+use std::time::Duration;
+
+use gyre_log::partition::Partitions;
+
+use super::peer::{PeerBody, PeerQueue};
+use crate::control::{ClusterView, NodeState};
+use crate::{Epoch, Instant, NodeId, Settings};
+
+/// The nodes that partition 0's leader tells directly; beyond this it uses relays.
+const MAX_DIRECT_NODES: usize = 16;
+/// The delay after which the seal of an incomplete epoch is announced again.
+const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// Seals are announced before they commit. This bounds how far a deposed leader can run ahead.
+const MAX_UNCOMMITTED_SEALS: u64 = 2;
+
+pub(super) struct Sealer {
+    node: NodeId,
+    interval: Duration,
+    max_epochs_in_flight: u64,
+    /// The last epoch that this node knows some partition to have sealed.
+    sealed_epoch: Option<Epoch>,
+    /// Present while this node leads partition 0 and the timer runs.
+    next_seal_at: Option<Instant>,
+    announced_epoch: Option<Epoch>,
+    announced_at: Instant,
+    repeat_count: usize,
+}
+
+impl Sealer {
+    pub fn new(node: NodeId, settings: &Settings) -> Self {
+        Self {
+            node,
+            interval: settings.epoch_interval,
+            max_epochs_in_flight: settings.max_epochs_in_flight as u64,
+            sealed_epoch: None,
+            next_seal_at: None,
+            announced_epoch: None,
+            announced_at: Instant::ZERO,
+            repeat_count: 0,
+        }
+    }
+
+    pub fn sealed_epoch(&self) -> Option<Epoch> {
+        self.sealed_epoch
+    }
+
+    pub fn record_sealed_epoch(&mut self, epoch: Option<Epoch>) {
+        self.sealed_epoch = self.sealed_epoch.max(epoch);
+    }
+
+    /// Proposes the seals that are due in the partitions that this node leads.
+    pub fn poll<Ticket>(
+        &mut self,
+        now: Instant,
+        partitions: &mut Partitions<Ticket>,
+        view: &ClusterView,
+        peers: &mut PeerQueue,
+    ) {
+        let open_epoch = partitions.get_highest_open_epoch();
+        self.record_sealed_epoch(open_epoch.and_then(|epoch| epoch.checked_sub(1)));
+        let first_incomplete_epoch = partitions.environment_mut().first_incomplete_epoch;
+        self.run_timer(now, partitions, first_incomplete_epoch);
+        let Some(sealed_epoch) = self.sealed_epoch else {
+            return;
+        };
+        partitions.seal_through(sealed_epoch);
+
+        let is_new = self.sealed_epoch > self.announced_epoch;
+        let is_stalled =
+            sealed_epoch >= first_incomplete_epoch && now >= self.announced_at + REPEAT_INTERVAL;
+        if partitions.get_leader_term(0).is_some() && (is_new || is_stalled) {
+            self.repeat_count = if is_new { 0 } else { self.repeat_count + 1 };
+            self.announced_epoch = self.sealed_epoch;
+            self.announced_at = now;
+            self.announce(view, peers);
+        }
+    }
+
+    fn run_timer<Ticket>(
+        &mut self,
+        now: Instant,
+        partitions: &Partitions<Ticket>,
+        first_incomplete_epoch: Epoch,
+    ) {
+        // Epoch 0 is sealed only on request.
+        let open_epoch = partitions.get_proposed_open_epoch(0);
+        let Some(open_epoch) = open_epoch.filter(|&epoch| epoch > 0 && !self.interval.is_zero())
+        else {
+            self.next_seal_at = None;
+            return;
+        };
+        let seal_at = *self.next_seal_at.get_or_insert(now);
+        let committed_state = partitions.groups().get_state(0);
+        let committed_open_epoch = committed_state.map_or(0, |state| state.open_epoch());
+        if now >= seal_at
+            && open_epoch < first_incomplete_epoch + self.max_epochs_in_flight
+            && open_epoch < committed_open_epoch + MAX_UNCOMMITTED_SEALS
+        {
+            self.record_sealed_epoch(Some(open_epoch));
+            // Keep the rate despite late wake-ups, but do not make up for a long delay.
+            let is_on_time = now - seal_at < self.interval / 2;
+            self.next_seal_at = Some(if is_on_time { seal_at } else { now } + self.interval);
+        }
+    }
+
+    /// Returns when the timer fires. An overdue seal waits for a commit or a completion instead,
+    /// and either causes a poll.
+    pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
+        self.next_seal_at.filter(|&seal_at| seal_at > now)
+    }
+
+    /// Tells every live node with a replica. A node that misses it hears the epoch in the next
+    /// message from any other Log service.
+    fn announce(&self, view: &ClusterView, peers: &mut PeerQueue) {
+        let replicas = view
+            .partitions
+            .iter()
+            .flat_map(|placement| &placement.replicas);
+        let mut nodes: Vec<NodeId> = replicas.copied().collect();
+        nodes.sort_unstable();
+        nodes.dedup();
+        nodes.retain(|&node| node != self.node && view.is_live(node));
+        let branch_length = if nodes.len() <= MAX_DIRECT_NODES {
+            1
+        } else {
+            nodes.len().isqrt()
+        };
+        for branch in nodes.chunks_mut(branch_length) {
+            // A repeat uses another relay, in case the usual one is the cause of the delay.
+            branch.rotate_left(self.repeat_count % branch.len());
+            branch.sort_by_key(|node| view.nodes[node].state != NodeState::Up);
+            let forward_to = branch[1..].to_vec();
+            peers.push((branch[0], PeerBody::Announce { forward_to }));
+        }
+    }
+}

@@ -1,0 +1,414 @@
+//! The Log service's message handling and its poll loop.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use gyre_log::partition::{PartitionRequest, PartitionResponse, Partitions, PartitionsConfig};
+use gyre_log::{Groups, GroupsConfig, Placement};
+
+use super::clients::{Action, ClientKey, Clients};
+use super::feed::Feed;
+use super::health::Health;
+use super::peer::{Attempt, PeerBody, PeerMessage, PeerQueue};
+use super::router::{PartitionResult, Router};
+use super::sealer::Sealer;
+use super::{LogError, LogMessage, REQUEST_TIMEOUT};
+use crate::control::{
+    ClusterView, ControlMessage, NodeState, PartitionPlacement, build_initial_view,
+};
+use crate::execution::WorkerMessage;
+use crate::{
+    Address, Fatal, Instant, Message, NodeId, Notice, Outbox, Service, ServiceContext, ServiceId,
+};
+
+/// The time between checks of the disk space and the request deadlines, and between reports.
+const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What a routed request belongs to.
+enum Owner {
+    Client(ClientKey),
+    Feed { worker: usize, read_id: u64 },
+}
+
+/// A node's replicas of the input log, and its entry point to all partitions.
+pub struct LogService {
+    context: ServiceContext,
+    /// The initial view until the control service has published one.
+    view: Arc<ClusterView>,
+    /// A ticket names the node that sent a request, and its attempt.
+    partitions: Partitions<(NodeId, Attempt)>,
+    router: Router<Owner>,
+    clients: Clients,
+    /// By worker index, which is also the partition.
+    feeds: BTreeMap<usize, Feed>,
+    next_read_id: u64,
+    sealer: Sealer,
+    health: Health,
+    peers: PeerQueue,
+    is_disk_full: bool,
+    next_housekeeping_at: Instant,
+}
+
+impl LogService {
+    /// Recovers the node's replicas from the directory `log`, or creates them.
+    pub fn new(context: ServiceContext) -> Result<Self, Fatal> {
+        let (node, settings) = (context.node_id, &context.settings);
+        let view = build_initial_view(&context.cluster);
+        let groups_config = GroupsConfig {
+            node: node.0,
+            file_system: Arc::clone(&context.file_system),
+            directory: "log".into(),
+            initial_placements: view.partitions.iter().map(convert_placement).collect(),
+            heartbeat_interval: settings.heartbeat_interval,
+            // A new leader is then in place by the time that the old one's workers are replaced.
+            election_timeout: settings.failure_timeout * 4 / 5,
+            random_seed: context.random_seed,
+        };
+        let groups = Groups::open(groups_config, context.clock.now().since_origin())?;
+        let partitions_config = PartitionsConfig {
+            max_pending_bytes: settings.max_pending_bytes,
+            has_seal_timer: !settings.epoch_interval.is_zero(),
+            checkpoint_interval: settings.checkpoint_interval,
+        };
+        Ok(Self {
+            partitions: Partitions::new(groups, partitions_config),
+            router: Router::new(node, context.incarnation),
+            clients: Clients::new(node, &view, Arc::clone(&context.cluster)),
+            view: Arc::new(view),
+            feeds: BTreeMap::new(),
+            next_read_id: 0,
+            sealer: Sealer::new(node, settings),
+            health: Health::new(&context.metrics),
+            peers: PeerQueue::new(),
+            is_disk_full: false,
+            next_housekeeping_at: Instant::ZERO,
+            context,
+        })
+    }
+
+    fn adopt_view(&mut self, view: Arc<ClusterView>) {
+        let groups = self.partitions.groups_mut();
+        for (partition, placement) in view.partitions.iter().enumerate() {
+            groups.set_placement(partition, convert_placement(placement));
+        }
+        let removed_nodes = (0..view.next_node_id).filter(|&node| {
+            let info = view.nodes.get(&NodeId(node));
+            info.is_none_or(|info| info.state == NodeState::Removed)
+        });
+        groups.set_lost_nodes(removed_nodes.collect());
+        self.view = view;
+    }
+
+    fn update_clocks(&mut self, now: Instant) {
+        let environment = self.partitions.environment_mut();
+        environment.now = now.since_origin();
+        environment.unix_time_millis = self.context.clock.unix_time_micros() / 1000;
+    }
+
+    fn record_disk_state(&mut self, node: NodeId, is_full: bool) {
+        let full_nodes = &mut self.partitions.environment_mut().full_nodes;
+        full_nodes.retain(|&full_node| full_node != node.0);
+        full_nodes.extend(is_full.then_some(node.0));
+    }
+
+    fn handle_peer_body(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        body: PeerBody,
+        outbox: &mut Outbox,
+    ) {
+        match body {
+            PeerBody::Group(message) => {
+                self.partitions.groups_mut().handle_message(from.0, message)
+            }
+            PeerBody::Announce { forward_to } => {
+                let create_body = || PeerBody::Announce {
+                    forward_to: Vec::new(),
+                };
+                self.peers
+                    .extend(forward_to.into_iter().map(|node| (node, create_body())));
+            }
+            PeerBody::Locate { partition, origin } => {
+                let leader = self.partitions.groups().get_leader(partition).map(NodeId);
+                if let Some(term) = self.partitions.get_leader_term(partition) {
+                    self.peers
+                        .push((origin, PeerBody::Leader { partition, term }));
+                } else if let Some(leader) = leader
+                    && from == origin
+                    && leader != self.context.node_id
+                {
+                    self.peers.push((leader, body));
+                }
+            }
+            PeerBody::Leader { partition, term } => {
+                self.router
+                    .handle_leader(now, partition, from, term, &mut self.peers);
+            }
+            PeerBody::Request {
+                attempt,
+                term,
+                origin,
+                request,
+            } => {
+                let ticket = (from, attempt);
+                self.partitions
+                    .handle_request(ticket, attempt.partition, term, origin, request);
+            }
+            PeerBody::Outcome { attempt, outcome } => {
+                if let Some((owner, result)) = self.router.handle_outcome(now, attempt, outcome) {
+                    self.handle_result(now, owner, result, outbox);
+                }
+            }
+        }
+    }
+
+    fn handle_result(
+        &mut self,
+        now: Instant,
+        owner: Owner,
+        result: PartitionResult,
+        outbox: &mut Outbox,
+    ) {
+        match owner {
+            Owner::Client(key) => {
+                let action = self.clients.handle_result(key, result);
+                self.perform_client_action(now, key, action, outbox);
+            }
+            Owner::Feed { worker, read_id } => {
+                let Some(feed) = self.feeds.get_mut(&worker) else {
+                    return;
+                };
+                match result {
+                    _ if !feed.finish_read(read_id) => {}
+                    Ok(PartitionResponse::Records(page)) => {
+                        let address = Address::worker(self.context.node_id, worker);
+                        for delivery in feed.consume_page(page) {
+                            outbox.send(address, WorkerMessage::Input(delivery));
+                        }
+                    }
+                    Err(error @ LogError::Pruned { .. }) => {
+                        // The worker is behind the committed checkpoint, and restores again.
+                        tracing::warn!(worker, %error, "ending a worker's subscription");
+                        self.feeds.remove(&worker);
+                    }
+                    // The read timed out, and the next one repeats it.
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn perform_client_action(
+        &mut self,
+        now: Instant,
+        key: ClientKey,
+        action: Action,
+        outbox: &mut Outbox,
+    ) {
+        match action {
+            Action::Submit { requests, deadline } => {
+                for request in requests {
+                    self.router
+                        .submit(now, deadline, Owner::Client(key), request, &mut self.peers);
+                }
+            }
+            Action::Wait => {}
+            Action::Reply(reply) => {
+                self.health.count_reply(&reply);
+                outbox.reply(key.0, key.1, reply);
+            }
+        }
+    }
+
+    fn start_feed_reads(&mut self, now: Instant) {
+        for (&worker, feed) in &mut self.feeds {
+            let read_id = self.next_read_id;
+            if let Some(range) = feed.start_read(read_id) {
+                self.next_read_id += 1;
+                let (owner, request) = (
+                    Owner::Feed { worker, read_id },
+                    PartitionRequest::Read(range),
+                );
+                self.router.submit(
+                    now,
+                    now + REQUEST_TIMEOUT,
+                    owner,
+                    (worker, request),
+                    &mut self.peers,
+                );
+            }
+        }
+    }
+
+    /// Sends the queued peer messages, and handles those to this node. Messages that result from
+    /// the latter stay queued.
+    fn flush_peers(&mut self, now: Instant, outbox: &mut Outbox) {
+        let outcomes = self.partitions.drain_outcomes().into_iter();
+        let outcomes = outcomes
+            .map(|((node, attempt), outcome)| (node, PeerBody::Outcome { attempt, outcome }));
+        self.peers.extend(outcomes);
+        let messages = self.partitions.groups_mut().drain_messages();
+        self.peers
+            .extend(messages.map(|(node, message)| (NodeId(node), PeerBody::Group(message))));
+
+        for (node, body) in std::mem::take(&mut self.peers) {
+            if node == self.context.node_id {
+                self.handle_peer_body(now, node, body, outbox);
+                continue;
+            }
+            let is_bulk = matches!(&body, PeerBody::Group(message) if message.is_bulk());
+            let message = LogMessage::Peer(PeerMessage {
+                sealed_epoch: self.sealer.sealed_epoch(),
+                is_disk_full: self.is_disk_full,
+                body,
+            });
+            if is_bulk {
+                outbox.send_bulk(Address::log(node), message);
+            } else {
+                outbox.send(Address::log(node), message);
+            }
+        }
+    }
+
+    fn run_housekeeping(&mut self, now: Instant, outbox: &mut Outbox) -> Result<(), Fatal> {
+        self.next_housekeeping_at = now + HOUSEKEEPING_INTERVAL;
+        let available_bytes = self.context.file_system.get_disk_space()?.available_bytes;
+        self.is_disk_full = available_bytes < self.context.settings.min_free_disk_bytes;
+        self.record_disk_state(self.context.node_id, self.is_disk_full);
+
+        for (owner, result) in self.router.expire_requests(now) {
+            self.handle_result(now, owner, result, outbox);
+        }
+        // A worker that restores replays the epochs after the checkpoint.
+        if let Some(checkpoint_epoch) = self.view.checkpoint_epoch() {
+            self.partitions
+                .prune_before(self.view.oldest_epoch.min(checkpoint_epoch + 1));
+        }
+        let open_epoch = self.partitions.get_highest_open_epoch();
+        if let Some(report) = self
+            .health
+            .update_report(self.partitions.groups(), open_epoch)
+        {
+            outbox.send(
+                Address::control(self.context.node_id),
+                ControlMessage::LogReport(report),
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Service for LogService {
+    fn handle_message(
+        &mut self,
+        now: Instant,
+        from: Address,
+        message: Message,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fatal> {
+        self.update_clocks(now);
+        match (message, from.service) {
+            (Message::Log(LogMessage::Peer(message)), ServiceId::Log) => {
+                self.sealer.record_sealed_epoch(message.sealed_epoch);
+                self.record_disk_state(from.node, message.is_disk_full);
+                self.handle_peer_body(now, from.node, message.body, outbox);
+            }
+            (
+                Message::Log(LogMessage::Request {
+                    request_id,
+                    request,
+                }),
+                _,
+            ) => {
+                let action = self.clients.start_request(now, (from, request_id), request);
+                self.perform_client_action(now, (from, request_id), action, outbox);
+            }
+            (
+                Message::Log(LogMessage::Subscribe {
+                    subscription_id,
+                    from_epoch,
+                    through_epoch,
+                }),
+                ServiceId::Worker(worker),
+            ) => {
+                self.feeds.insert(
+                    worker,
+                    Feed::new(subscription_id, from_epoch, through_epoch),
+                );
+            }
+            (Message::Log(LogMessage::Credit { through_epoch }), ServiceId::Worker(worker)) => {
+                if let Some(feed) = self.feeds.get_mut(&worker) {
+                    feed.extend_credit(through_epoch);
+                }
+            }
+            (Message::Log(LogMessage::Unsubscribe), ServiceId::Worker(worker)) => {
+                self.feeds.remove(&worker);
+            }
+            _ => tracing::warn!(%from, "the log service ignored an unexpected message"),
+        }
+        Ok(())
+    }
+
+    fn handle_notice(
+        &mut self,
+        now: Instant,
+        notice: Notice,
+        _outbox: &mut Outbox,
+    ) -> Result<(), Fatal> {
+        match notice {
+            Notice::View(view) => self.adopt_view(view),
+            Notice::Complete(epoch) => {
+                self.partitions.environment_mut().first_incomplete_epoch = epoch + 1;
+            }
+            Notice::PeerDisconnected(node) => {
+                self.partitions.groups_mut().handle_disconnect(node.0);
+                self.router.handle_disconnect(now, node);
+                self.record_disk_state(node, false);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn poll(&mut self, now: Instant, outbox: &mut Outbox) -> Result<Option<Instant>, Fatal> {
+        self.update_clocks(now);
+        if now >= self.next_housekeeping_at {
+            self.run_housekeeping(now, outbox)?;
+        }
+        // Local requests and seals are proposed first, so that they share this poll's sync.
+        self.router.locate_leaders(now, &self.view, &mut self.peers);
+        self.sealer
+            .poll(now, &mut self.partitions, &self.view, &mut self.peers);
+        self.flush_peers(now, outbox);
+        self.partitions.poll()?;
+        // The poll may have committed a seal or elected a leader.
+        self.sealer
+            .poll(now, &mut self.partitions, &self.view, &mut self.peers);
+        self.flush_peers(now, outbox);
+        self.start_feed_reads(now);
+
+        let groups_deadline = Instant::from_origin(self.partitions.groups().get_deadline());
+        let has_output = !self.peers.is_empty() || self.partitions.has_outcomes();
+        let deadlines = [
+            has_output.then_some(now),
+            self.router.get_deadline(),
+            self.sealer.get_deadline(now),
+        ];
+        Ok(Some(
+            deadlines
+                .into_iter()
+                .flatten()
+                .fold(groups_deadline, Instant::min)
+                .max(now),
+        ))
+    }
+}
+
+fn convert_placement(placement: &PartitionPlacement) -> Placement {
+    Placement {
+        replicas: placement.replicas.iter().map(|node| node.0).collect(),
+        preferred_leader: placement.preferred_leader.0,
+    }
+}
