@@ -1,0 +1,65 @@
+# The control plane: a pull-based tree and level-triggered reports
+
+## Problem
+
+Each epoch's announcement is on the freshness path, and a socket write costs about 150 µs on the
+target machines. A leader that talks to 400 nodes directly would spend 60 ms of every 100 ms epoch
+on announcements alone, before heartbeats and `latest` reads.
+
+## Fan-out
+
+Measured with the real Control services in virtual time, at 10 epochs/s and 1 ms per hop. A packet is
+one read or write per peer and poll. Latency runs from worker 0's offer to the last node's
+announcement, and includes the Raft round trip.
+
+| Fan-out | Busiest node, packets/s at 30 / 400 / 1,000 nodes | Hops at 30 / 400 / 1,000 |
+|---|---|---|
+| 4 | 140 / 140 / 140 | 5 / 7 / 7 |
+| **12** | 260 / 260 / 260 | 4 / 5 / 5 |
+| 32 | 485 / 560 / 560 | 3 / 4 / 4 |
+| none (star) | 485 / 6,035 / 15,035 | 3 / 3 / 3 |
+
+The median node handles 15 packets/s in every case. I chose 12: an inner node is also a worker, so
+its extra 260 packets/s cost about 4% of a core at 150 µs, and each further hop crosses another busy
+scheduler. This was not compared on real machines.
+
+The first version let metadata replicas be inner nodes. The leader then served its own children as
+well as the top level (395 packets/s), and a follower's fsync delayed its whole subtree. Making the
+replicas leaves gave 260.
+
+## Why children choose their parents
+
+A tree pushed from the view is only as current as the view, and the view is stalest exactly when a
+node has just died. With the pull design, announcements and reports route around a dead inner node
+before the controller knows about it, and around a broken link that the controller never hears of.
+The price is that nodes with different views can form a cycle; a depth limit of 10 breaks it.
+
+## Why reports are whole states
+
+The plan was for workers to report "checkpoint durable on its holders". That is an event, and a new
+leader, a wiped disk or an old disk would each have needed a recovery protocol. Instead each Store
+reports the epochs that it can restore, and the controller derives the committed checkpoint and its
+holders. A new leader starts empty and is complete after one round of reports.
+
+Cost of planning from scratch every time (release build, one core of a shared machine):
+
+| Nodes | One step | Status | View | Delta for a checkpoint | Delta for a failover |
+|---|---|---|---|---|---|
+| 400 | 0.9 to 1.7 ms | 0.5 to 0.9 ms | 21 kB | 19 B | 69 B |
+| 1,000 | 3.4 to 6.0 ms | 1.7 to 4.8 ms | 54 kB | 19 B | 76 B |
+
+At five steps a second that is 2 to 3% of one core at 1,000 nodes, so I did not make it incremental.
+
+## Summaries in the Raft log
+
+A separate archive would need its own transfer when a metadata replica is replaced. The log is sorted
+by epoch and by time already, so binary search over it replaces an index. That holds only if no
+rejected proposal is ever committed, so a leader proposes nothing until it has applied its whole log.
+Storing a repeated payload as a reference makes an idle epoch 24 bytes, about 21 MB a day.
+
+## A stale view is not harmless
+
+I first assumed that any old view is safe because duplicate workers are. It is safe for workers, but
+the Store and the Log delete what the view does not place on their node. A node that restarted from
+its stored view could delete a checkpoint that it had received since. So the first view after a start
+is published only after a linearizable read, and the stored one feeds only the address book.
