@@ -1,0 +1,172 @@
+//! The guarantees of exchanges, and a worker's reaction to faults in a job or in its batches.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use gyre_dataflow::testing::{TestCluster, ThreadedCluster, job_from_fn};
+use gyre_dataflow::{
+    Batch, Context, Dataflow, EpochInput, Grid, InputBatch, Job, Stream, Worker, WorkerConfig,
+    WorkerError, WorkerEvent, codec,
+};
+use proptest::prelude::*;
+
+fn read_bytes(dataflow: &Dataflow) -> Stream<u8> {
+    dataflow.input().flat_map(|batch| batch.payload)
+}
+
+fn build_input(payload: &[u8]) -> Vec<InputBatch> {
+    vec![InputBatch::new(0, payload.len() as u32, payload.to_vec())]
+}
+
+fn start_worker(job: &dyn Job, index: usize, worker_count: usize) -> Worker {
+    let grid = Grid::new(&[worker_count]);
+    let mut worker = Worker::new(
+        WorkerConfig {
+            index,
+            grid,
+            seed: 1,
+            max_epochs_in_flight: 4,
+        },
+        job,
+    );
+    worker.push_input(EpochInput {
+        epoch: 0,
+        batches: build_input(&[1, 2, 3]),
+        checkpoint: false,
+    });
+    worker
+}
+
+#[test]
+fn records_arrive_ordered_by_sender_on_every_grid() {
+    let job = job_from_fn(|dataflow| {
+        dataflow.output(
+            &read_bytes(dataflow)
+                .send_to(|_| 0)
+                .map_batch(|bytes| vec![bytes]),
+        );
+    });
+    for dimensions in [&[12][..], &[4, 3], &[2, 3, 2]] {
+        let mut cluster = ThreadedCluster::new(job.clone(), Grid::new(dimensions), 1);
+        cluster.push_epoch(
+            (0..12)
+                .map(|index| build_input(&[2 * index, 2 * index + 1]))
+                .collect(),
+            false,
+        );
+        assert_eq!(cluster.wait_for_output(), (0..24).collect::<Vec<u8>>());
+    }
+}
+
+#[test]
+fn broadcast_reaches_each_worker_once() {
+    let job = job_from_fn(|dataflow| {
+        let copies = read_bytes(dataflow).broadcast().map(u64::from);
+        dataflow.output(
+            &copies
+                .gather(|sum, value| *sum += value)
+                .map(|sum| codec::encode(&sum)),
+        );
+    });
+    let mut cluster = TestCluster::new(job, Grid::new(&[3, 2, 2]), 5);
+    cluster.push_epoch(vec![
+        build_input(&[1]),
+        build_input(&[]),
+        build_input(&[100]),
+    ]);
+    cluster.run_until_complete();
+    assert_eq!(codec::decode(&cluster.outputs()[0]), Ok(101 * 12_u64));
+}
+
+#[test]
+fn an_iteration_costs_one_round_and_so_does_an_idle_epoch() {
+    let job = job_from_fn(|dataflow| {
+        let countdown = dataflow.root().new_loop("countdown");
+        let (feedback, repeated) = countdown.feedback();
+        let values = read_bytes(dataflow).enter(&countdown).concat(&repeated);
+        feedback.connect(
+            &values
+                .flat_map(|value| value.checked_sub(1))
+                .exchange(|&value| value.into()),
+        );
+    });
+    let mut cluster = TestCluster::new(job, Grid::new(&[2, 2]), 5);
+    cluster.push_epoch(vec![build_input(&[30])]);
+    cluster.push_epoch(Vec::new());
+    cluster.run_until_complete();
+    // One more round establishes that no worker has a record left.
+    assert_eq!([cluster.count_rounds(0), cluster.count_rounds(1)], [31, 1]);
+}
+
+#[test]
+#[should_panic(expected = "operator clock is nondeterministic")]
+fn replay_names_a_nondeterministic_operator() {
+    static CLOCK: AtomicU64 = AtomicU64::new(0);
+    let job = job_from_fn(|dataflow| {
+        let mut builder = dataflow.root().new_operator("clock");
+        let (output, readings) = builder.new_output();
+        builder.run_every_epoch();
+        builder.build(move |_: &mut Context| output.send(CLOCK.fetch_add(1, Ordering::Relaxed)));
+        readings.map(|reading| reading + 1).broadcast();
+    });
+    let mut cluster = TestCluster::new(job, Grid::new(&[2]), 1);
+    cluster.set_checkpoint_interval(100);
+    cluster.push_epoch(Vec::new());
+    cluster.push_epoch(Vec::new());
+    cluster.run_until_complete();
+    cluster.fail_worker(1);
+    cluster.run_until_complete();
+}
+
+#[test]
+fn a_loop_that_never_converges_is_visible_and_returns_control() {
+    let job = job_from_fn(|dataflow| {
+        let endless = dataflow.root().new_loop("endless");
+        let (feedback, repeated) = endless.feedback();
+        feedback.connect(
+            &read_bytes(dataflow)
+                .enter(&endless)
+                .concat(&repeated)
+                .exchange(|_| 0),
+        );
+    });
+    let mut worker = start_worker(&*job, 0, 1);
+    assert!((0..1000).all(|_| worker.step().unwrap()));
+    let progress = worker.progress();
+    assert_eq!(progress[0].frontier[0].loop_name, "endless");
+    assert!(progress[0].round > 100, "progress is {progress:?}");
+}
+
+#[test]
+#[should_panic(expected = "cycle that advances no counter")]
+fn a_cycle_that_resets_its_counter_is_rejected() {
+    let job = job_from_fn(|dataflow| {
+        let inner = dataflow.root().new_loop("inner");
+        let (feedback, repeated) = inner.feedback::<u8>();
+        feedback.connect(&repeated.leave().enter(&inner));
+    });
+    start_worker(&*job, 0, 1);
+}
+
+proptest! {
+    #[test]
+    fn a_corrupt_batch_is_an_error_or_a_valid_batch(index: prop::sample::Index, byte: u8, is_truncated: bool) {
+        let job = job_from_fn(|dataflow| drop(read_bytes(dataflow).map(u64::from).broadcast()));
+        let mut sender = start_worker(&*job, 0, 2);
+        while sender.step().unwrap() {}
+        let Some(WorkerEvent::Send(batch)) = sender.poll_event() else {
+            panic!("the first event must be a batch");
+        };
+        let mut payload = batch.payload.to_vec();
+        let index = index.index(payload.len());
+        payload[index] = byte;
+        if is_truncated {
+            payload.truncate(index);
+        }
+        let mut receiver = start_worker(&*job, 1, 2);
+        let mut result = receiver.handle_batch(Batch { payload: payload.into(), ..batch }).map(|()| true);
+        while result == Ok(true) {
+            result = receiver.step();
+        }
+        prop_assert!(matches!(result, Ok(false) | Err(WorkerError::InvalidBatch { .. })), "{result:?}");
+    }
+}
