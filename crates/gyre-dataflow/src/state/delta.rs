@@ -2,9 +2,10 @@
 
 use std::io;
 
+use bytes::Buf;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{decode_next, encode_into};
+use crate::codec::encode_into;
 use crate::{Epoch, Iteration};
 
 /// The name of a table of checkpointed records.
@@ -23,21 +24,15 @@ pub struct TableId {
 pub struct TableDelta {
     /// The changed table.
     pub id: TableId,
-    /// A sequence of encoded `(key, Option<value>)` pairs.
+    /// For each change: the key's length, the value's length plus 1 or 0 for a deletion, the key
+    /// and the value.
     bytes: Vec<u8>,
     entry_count: usize,
     scratch: Vec<u8>,
 }
 
-/// A byte string that serializes with one copy instead of byte by byte.
-struct ByteString<'a>(&'a [u8]);
-
-impl Serialize for ByteString<'_> {
-    #[inline]
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(self.0)
-    }
-}
+/// Precedes a length that does not fit in one byte, which follows as a little-endian `u32`.
+const LONG_LENGTH_MARKER: u8 = u8::MAX;
 
 impl TableDelta {
     /// Creates a delta without changes.
@@ -107,14 +102,46 @@ impl TableDelta {
 
     #[inline]
     fn push_entry(&mut self, key: &[u8], value: Option<&[u8]>) {
-        encode_into(&(ByteString(key), value.map(ByteString)), &mut self.bytes);
+        push_length(&mut self.bytes, key.len());
+        push_length(&mut self.bytes, value.map_or(0, |value| value.len() + 1));
+        self.bytes.extend_from_slice(key);
+        self.bytes.extend_from_slice(value.unwrap_or_default());
         self.entry_count += 1;
     }
 }
 
 #[inline]
+fn push_length(bytes: &mut Vec<u8>, length: usize) {
+    if length < usize::from(LONG_LENGTH_MARKER) {
+        bytes.push(length as u8);
+    } else {
+        let length = u32::try_from(length).expect("a key or value is shorter than 4 GiB");
+        bytes.push(LONG_LENGTH_MARKER);
+        bytes.extend_from_slice(&length.to_le_bytes());
+    }
+}
+
+#[inline]
+fn split_length(bytes: &mut &[u8]) -> usize {
+    match split_bytes(bytes, 1)[0] {
+        LONG_LENGTH_MARKER => bytes.get_u32_le() as usize,
+        length => length.into(),
+    }
+}
+
+#[inline]
+fn split_bytes<'a>(bytes: &mut &'a [u8], length: usize) -> &'a [u8] {
+    bytes
+        .split_off(..length)
+        .expect("push_entry wrote a whole entry")
+}
+
+#[inline]
 fn split_entry<'a>(bytes: &mut &'a [u8]) -> (&'a [u8], Option<&'a [u8]>) {
-    decode_next(bytes).expect("push_entry wrote this entry")
+    let key_length = split_length(bytes);
+    let value_length = split_length(bytes).checked_sub(1);
+    let key = split_bytes(bytes, key_length);
+    (key, value_length.map(|length| split_bytes(bytes, length)))
 }
 
 /// The changes to all of one worker's state between two checkpoints.
