@@ -1,1 +1,26 @@
 //! The HTTP API of a Gyre node.
+//!
+//! [`create_router`] combines the routes that every job has (ingest, sealing, summaries,
+//! subscriptions, status, probes, metrics and membership) with those of a [`JobApi`].
+//! [`SocialApi`] is the implementation for the built-in job. [`serve`] runs the router on a socket.
+
+mod access;
+mod body;
+mod connection;
+mod epochs;
+mod error;
+mod extract;
+mod job;
+mod log_scan;
+mod metrics;
+mod openapi;
+mod routes;
+mod social;
+
+pub use access::{AccessConfig, Scope, Tokens};
+pub use connection::{TlsError, create_tls_acceptor, serve};
+pub use epochs::{CompleteEpoch, EpochTracker};
+pub use error::ApiError;
+pub use job::{EncodedBatch, JobApi, JobContext, Subscription};
+pub use routes::{ClusterDescription, ServerConfig, create_router};
+pub use social::SocialApi;

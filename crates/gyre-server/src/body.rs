@@ -1,0 +1,159 @@
+//! Reading request bodies in bounded time and memory.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use bytes::Bytes;
+use futures::StreamExt;
+use gyre_model::api::ErrorCode;
+use serde::de::DeserializeOwned;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout_at};
+
+use crate::ApiError;
+
+/// The bytes of request bodies that a node holds at once.
+const MAX_BUFFERED_BYTES: usize = 256 << 20;
+
+/// The limit of a body that is one JSON document.
+const MAX_DOCUMENT_BYTES: usize = 1 << 20;
+
+/// How long a body may pause, and how far it may lag behind [`MIN_BYTES_PER_SECOND`].
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+
+const MIN_BYTES_PER_SECOND: f64 = 16_384.0;
+
+/// The memory that all request bodies of a node share.
+#[derive(Clone)]
+pub(crate) struct BodyBudget(Arc<Semaphore>);
+
+/// A complete body. Its length counts against the budget until `reservation` is dropped.
+pub(crate) struct BufferedBody {
+    pub bytes: Bytes,
+    pub reservation: OwnedSemaphorePermit,
+}
+
+impl Default for BodyBudget {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)))
+    }
+}
+
+impl BodyBudget {
+    /// Reads `body`, unless it exceeds `max_bytes`, arrives too slowly or exhausts the budget.
+    ///
+    /// Memory is reserved as bytes arrive, so that a declared length alone reserves nothing.
+    pub async fn read_body(&self, body: Body, max_bytes: usize) -> Result<BufferedBody, ApiError> {
+        let check_length = |byte_count: u64| {
+            if byte_count <= max_bytes as u64 {
+                return Ok(());
+            }
+            let message =
+                format!("the body exceeds {max_bytes} bytes; nothing was saved; split it");
+            Err(ApiError::new(ErrorCode::PayloadTooLarge, message))
+        };
+        check_length(body.size_hint().lower())?;
+
+        let mut chunks = body.into_data_stream();
+        let mut bytes = Vec::new();
+        let mut reservation = self.reserve(0)?;
+        let start = Instant::now();
+        loop {
+            let time_earned = Duration::from_secs_f64(bytes.len() as f64 / MIN_BYTES_PER_SECOND);
+            let deadline = Instant::now().min(start + time_earned) + READ_TIMEOUT;
+            let chunk = timeout_at(deadline, chunks.next()).await.map_err(|_| {
+                let message = format!(
+                    "the body is too slow: got {} bytes in {:.0?}; nothing was saved",
+                    bytes.len(),
+                    start.elapsed()
+                );
+                ApiError::new(ErrorCode::RequestTimeout, message)
+            })?;
+            let Some(chunk) = chunk else {
+                return Ok(BufferedBody {
+                    bytes: bytes.into(),
+                    reservation,
+                });
+            };
+            let chunk = chunk.map_err(|error| {
+                ApiError::invalid_request(format!("cannot read the body: {error}"))
+            })?;
+            check_length((bytes.len() + chunk.len()) as u64)?;
+            reservation.merge(self.reserve(chunk.len())?);
+            bytes.extend_from_slice(&chunk);
+        }
+    }
+
+    /// Reads `body` as one JSON document.
+    pub async fn read_json<T: DeserializeOwned>(&self, body: Body) -> Result<T, ApiError> {
+        let body = self.read_body(body, MAX_DOCUMENT_BYTES).await?;
+        let document = axum::Json::from_bytes(&body.bytes);
+        Ok(document
+            .map_err(|rejection| ApiError::invalid_request(rejection.body_text()))?
+            .0)
+    }
+
+    fn reserve(&self, byte_count: usize) -> Result<OwnedSemaphorePermit, ApiError> {
+        Arc::clone(&self.0).try_acquire_many_owned(byte_count as u32).map_err(|_| {
+            let message = format!("this node already buffers {MAX_BUFFERED_BYTES} bytes of requests; nothing was saved");
+            ApiError::new(ErrorCode::Overloaded, message)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use super::*;
+
+    /// Creates a body without a declared length, with `interval` before each chunk.
+    fn create_body(chunk_count: usize, chunk_bytes: usize, interval: Duration) -> Body {
+        Body::from_stream(
+            futures::stream::iter(0..chunk_count).then(move |_| async move {
+                tokio::time::sleep(interval).await;
+                Ok::<_, Infallible>(vec![0; chunk_bytes])
+            }),
+        )
+    }
+
+    async fn get_error_code(budget: &BodyBudget, body: Body) -> Option<ErrorCode> {
+        let error = budget.read_body(body, 1 << 20).await.err()?;
+        Some(error.into_reply().error.code)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn oversized_paused_and_trickling_bodies_are_refused() {
+        let budget = BodyBudget::default();
+        let second = Duration::from_secs(1);
+        let cases = [
+            (create_body(32, 32 << 10, second), None),
+            (
+                create_body(usize::MAX, 32 << 10, second),
+                Some(ErrorCode::PayloadTooLarge),
+            ),
+            (
+                create_body(2, 512 << 10, 11 * second),
+                Some(ErrorCode::RequestTimeout),
+            ),
+            (create_body(100, 1, second), Some(ErrorCode::RequestTimeout)),
+        ];
+        for (body, expected_code) in cases {
+            assert_eq!(get_error_code(&budget, body).await, expected_code);
+            assert_eq!(budget.0.available_permits(), MAX_BUFFERED_BYTES);
+        }
+    }
+
+    #[tokio::test]
+    async fn exhausted_budget_refuses_bodies_until_memory_is_released() {
+        let budget = BodyBudget::default();
+        let reservation = budget.reserve(MAX_BUFFERED_BYTES - 1).unwrap();
+        assert_eq!(
+            get_error_code(&budget, Body::from("ab")).await,
+            Some(ErrorCode::Overloaded)
+        );
+        drop(reservation);
+        assert_eq!(get_error_code(&budget, Body::from("ab")).await, None);
+    }
+}

@@ -1,0 +1,121 @@
+//! Error replies, and their mapping from the node's errors.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use gyre_cluster::control::ControlError;
+use gyre_cluster::input::LogError;
+use gyre_dataflow::QueryError;
+use gyre_model::api::{ErrorCode, ErrorDetail, ErrorReply};
+
+/// A failed request. Its code determines the HTTP status.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct ApiError {
+    code: ErrorCode,
+    message: String,
+    retry_after: Duration,
+}
+
+impl ApiError {
+    /// Creates an error with `code` and `message`.
+    pub fn new(code: ErrorCode, message: impl ToString) -> Self {
+        Self {
+            code,
+            message: message.to_string(),
+            retry_after: Duration::ZERO,
+        }
+    }
+
+    /// Creates a 400 error about a parameter or the body.
+    pub fn invalid_request(message: impl ToString) -> Self {
+        Self::new(ErrorCode::InvalidRequest, message)
+    }
+
+    /// Converts the error of a request that only reads the input log, and so has no outcome.
+    pub(crate) fn from_log_read(error: LogError) -> Self {
+        match error {
+            LogError::Refused(_) | LogError::OutcomeUnknown(_) => {
+                Self::new(ErrorCode::Unavailable, error)
+            }
+            _ => error.into(),
+        }
+    }
+
+    /// Returns whether the same request may succeed later.
+    pub(crate) fn is_transient(&self) -> bool {
+        matches!(self.code.http_status(), 429 | 503)
+    }
+
+    pub(crate) fn into_reply(self) -> ErrorReply {
+        ErrorReply {
+            error: ErrorDetail {
+                code: self.code,
+                message: self.message,
+            },
+        }
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let status =
+            StatusCode::from_u16(self.code.http_status()).expect("every code has a valid status");
+        let extra_header = if self.is_transient() {
+            let seconds = self.retry_after.as_secs_f64().ceil() as u64;
+            Some([(header::RETRY_AFTER, HeaderValue::from(seconds.max(1)))])
+        } else if self.code == ErrorCode::Unauthorized {
+            Some([(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"))])
+        } else {
+            None
+        };
+        (status, extra_header, Json(self.into_reply())).into_response()
+    }
+}
+
+impl From<LogError> for ApiError {
+    fn from(error: LogError) -> Self {
+        let code = match error {
+            LogError::Invalid(_) => ErrorCode::InvalidRequest,
+            LogError::SequenceGap { .. } => ErrorCode::SequenceGap,
+            LogError::SequenceReused { .. } => ErrorCode::SequenceConflict,
+            LogError::SequenceExpired { .. } => ErrorCode::SequenceExpired,
+            LogError::InitialLoadFinished | LogError::EpochNotOpen { .. } => ErrorCode::Conflict,
+            LogError::Pruned { .. } => ErrorCode::EpochPruned,
+            LogError::Refused(_) => ErrorCode::Refused,
+            LogError::OutcomeUnknown(_) => ErrorCode::OutcomeUnknown,
+            LogError::Overloaded { retry_after, .. } => {
+                return Self {
+                    retry_after,
+                    ..Self::new(ErrorCode::Overloaded, error)
+                };
+            }
+        };
+        Self::new(code, error)
+    }
+}
+
+impl From<ControlError> for ApiError {
+    fn from(error: ControlError) -> Self {
+        let code = match error {
+            ControlError::Unavailable(_) => ErrorCode::Unavailable,
+            ControlError::Pruned { .. } => ErrorCode::EpochPruned,
+            ControlError::Invalid(_) => ErrorCode::InvalidRequest,
+        };
+        Self::new(code, error)
+    }
+}
+
+impl From<QueryError> for ApiError {
+    fn from(error: QueryError) -> Self {
+        let code = match error {
+            QueryError::EpochNotRetained { .. } | QueryError::Unavailable(_) => {
+                ErrorCode::Unavailable
+            }
+            QueryError::Invalid(_) => ErrorCode::InvalidRequest,
+        };
+        Self::new(code, error)
+    }
+}

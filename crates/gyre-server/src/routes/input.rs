@@ -1,0 +1,196 @@
+//! Appending to the input log and sealing its epochs.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{HeaderMap, header};
+use axum::{Extension, Json};
+use bytes::Bytes;
+use gyre_cluster::input::{AppendRequest, ProducerSequence};
+use gyre_model::api::{ErrorCode, ErrorReply, ProducerReply, Receipt, SealReply};
+use gyre_model::{Epoch, MAX_BATCH_BYTES};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::Server;
+use crate::extract::{Path, Query};
+use crate::{ApiError, EncodedBatch, Scope};
+
+/// A longer body is encoded on the blocking pool, so that it does not delay other requests.
+const MAX_INLINE_BODY_BYTES: usize = 128 << 10;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct AppendParameters {
+    /// The producer's name. It requires `sequence`.
+    producer: Option<String>,
+    /// The number of batches that the producer has saved before this one.
+    sequence: Option<u64>,
+    /// Opaque text that is saved atomically with the batch. It requires `producer`.
+    cursor: Option<String>,
+    /// Add the batch to epoch 0, which must still be open. It needs the admin token.
+    #[serde(default)]
+    initial: bool,
+}
+
+impl AppendParameters {
+    fn into_producer(self) -> Result<Option<ProducerSequence>, ApiError> {
+        let message = match (self.producer, self.sequence, self.cursor) {
+            (None, None, None) => return Ok(None),
+            (Some(name), Some(sequence), cursor) => {
+                return Ok(Some(ProducerSequence {
+                    name,
+                    sequence,
+                    cursor,
+                }));
+            }
+            (Some(_), None, _) => "producer requires sequence, which counts from 0",
+            (None, Some(_), _) => "sequence requires producer",
+            (None, None, Some(_)) => "cursor requires producer and sequence",
+        };
+        Err(ApiError::invalid_request(message))
+    }
+}
+
+/// Save a batch of events.
+///
+/// The batch is atomic and lies in one epoch. A retry with the same `producer`, `sequence` and body
+/// returns the original receipt.
+#[utoipa::path(
+    post, path = "/v1/events", tag = "input", params(AppendParameters),
+    request_body(
+        description = "Up to 16 MiB: one event per line, or the binary batch encoding.",
+        content((String = "application/x-ndjson"), ("application/vnd.gyre.batch")),
+    ),
+    responses(
+        (status = 200, description = "The batch is saved.", body = Receipt),
+        (status = 400, description = "A line or parameter is invalid. Nothing was saved.", body = ErrorReply),
+        (status = 409, description = "The sequence is skipped, expired or reused. Nothing was saved.", body = ErrorReply),
+        (status = 413, description = "The body is too long. Nothing was saved.", body = ErrorReply),
+        (status = 429, description = "The cluster is overloaded. Nothing was saved.", body = ErrorReply),
+        (status = 503, description = "The code is `refused` or `outcome_unknown`.", body = ErrorReply),
+    ),
+)]
+pub(super) async fn append_events(
+    State(server): State<Arc<Server>>,
+    Extension(scope): Extension<Scope>,
+    Query(parameters): Query<AppendParameters>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<Receipt>, ApiError> {
+    let is_initial = parameters.initial;
+    scope.require(Scope::Write, "sending events")?;
+    if is_initial {
+        scope.require(Scope::Admin, "the initial load")?;
+    }
+    let producer = parameters.into_producer()?;
+    let media_type = get_media_type(&headers)?;
+
+    let body = server.body_budget.read_body(body, MAX_BATCH_BYTES).await?;
+    let EncodedBatch {
+        payload,
+        event_count,
+        required_scope,
+    } = encode_batch(&server, media_type, body.bytes).await?;
+    scope.require(required_scope, "an event of this batch")?;
+    let receipt = server
+        .node
+        .append(AppendRequest {
+            producer,
+            is_initial,
+            event_count,
+            payload,
+        })
+        .await?;
+    drop(body.reservation);
+
+    server
+        .metrics
+        .acknowledged_events
+        .inc_by(receipt.event_count.into());
+    Ok(Json(Receipt {
+        epoch: receipt.epoch,
+        partition: receipt.partition as u32,
+        offset: receipt.offset,
+        event_count: receipt.event_count,
+    }))
+}
+
+fn get_media_type(headers: &HeaderMap) -> Result<String, ApiError> {
+    if let Some(encoding) = headers
+        .get(header::CONTENT_ENCODING)
+        .filter(|&value| value != "identity")
+    {
+        let message =
+            format!("Content-Encoding {encoding:?} is not supported; send the body uncompressed");
+        return Err(ApiError::invalid_request(message));
+    }
+    let content_type = headers
+        .get(header::CONTENT_TYPE)
+        .and_then(|value| value.to_str().ok());
+    let media_type = content_type
+        .and_then(|text| text.split(';').next())
+        .unwrap_or_default();
+    Ok(media_type.trim().to_ascii_lowercase())
+}
+
+async fn encode_batch(
+    server: &Server,
+    media_type: String,
+    body: Bytes,
+) -> Result<EncodedBatch, ApiError> {
+    if body.len() <= MAX_INLINE_BODY_BYTES {
+        return server.job.encode_batch(&media_type, body);
+    }
+    let job = Arc::clone(&server.job);
+    let task = tokio::task::spawn_blocking(move || job.encode_batch(&media_type, body));
+    task.await
+        .map_err(|error| ApiError::new(ErrorCode::Internal, error))?
+}
+
+/// Get the next sequence and the cursor of a producer.
+#[utoipa::path(
+    get, path = "/v1/producers/{name}", tag = "input",
+    params(("name" = String, Path, description = "The producer's name, percent-encoded.")),
+    responses((status = 200, description = "The position after every acknowledged batch.", body = ProducerReply)),
+)]
+pub(super) async fn get_producer(
+    State(server): State<Arc<Server>>,
+    Path(name): Path<String>,
+) -> Result<Json<ProducerReply>, ApiError> {
+    let status = server
+        .node
+        .get_producer(name)
+        .await
+        .map_err(ApiError::from_log_read)?;
+    Ok(Json(ProducerReply {
+        next_sequence: status.next_sequence,
+        cursor: status.cursor,
+    }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct SealParameters {
+    /// The epoch to seal, which makes a retry safe. Sealing epoch 0 finishes the initial load.
+    epoch: Option<Epoch>,
+}
+
+/// Seal the open epoch.
+///
+/// The epoch covers every batch acknowledged before the request. It needs the admin token.
+#[utoipa::path(
+    post, path = "/v1/epochs/seal", tag = "input", params(SealParameters),
+    responses((status = 200, description = "The epoch is sealed on every partition.", body = SealReply)),
+)]
+pub(super) async fn seal_epoch(
+    State(server): State<Arc<Server>>,
+    Extension(scope): Extension<Scope>,
+    Query(parameters): Query<SealParameters>,
+) -> Result<Json<SealReply>, ApiError> {
+    scope.require(Scope::Admin, "sealing")?;
+    Ok(Json(SealReply {
+        epoch: server.node.seal(parameters.epoch).await?,
+    }))
+}

@@ -1,0 +1,124 @@
+//! Adding, draining and removing nodes. All of it needs the admin token.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::{Extension, Json};
+use gyre_cluster::control::AdminCommand;
+use gyre_cluster::{ClusterConfig, JoinRequest, NodeConfig, NodeId};
+use gyre_model::api::MembershipReply;
+use serde::{Deserialize, Serialize};
+use utoipa::IntoParams;
+
+use super::Server;
+use crate::extract::{Path, Query};
+use crate::{AccessConfig, ApiError, Scope};
+
+/// What a new node needs to know before it joins.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterDescription {
+    /// The facts that were fixed when the cluster was created.
+    pub cluster: ClusterConfig,
+    /// Who may use the API.
+    pub access: AccessConfig,
+    /// The text of the job file.
+    pub job_file: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub(super) struct NodePath {
+    /// The node's id, as in the status.
+    id: u32,
+}
+
+/// Get the configuration that `gyre node --join` copies.
+#[utoipa::path(
+    get, path = "/v1/cluster", tag = "membership",
+    responses((status = 200, description = "The configuration, in an internal format.", body = Object)),
+)]
+pub(super) async fn describe_cluster(
+    State(server): State<Arc<Server>>,
+    Extension(scope): Extension<Scope>,
+) -> Result<Json<ClusterDescription>, ApiError> {
+    scope.require(Scope::Admin, "reading the cluster's configuration")?;
+    Ok(Json(ClusterDescription {
+        cluster: server.node.cluster().clone(),
+        access: server.config.access.clone(),
+        job_file: server.config.job_file.clone(),
+    }))
+}
+
+/// Add a node, on behalf of `gyre node --join`.
+///
+/// A member with the same peer address is removed.
+#[utoipa::path(
+    post, path = "/v1/nodes", tag = "membership", 
+    params(
+        ("join_token" = u64, Query, description = "A random number that makes a retry safe."),
+        ("http_address" = String, Query, description = "The `host:port` of the node's API."),
+        ("peer_address" = String, Query, description = "The `host:port` for other nodes."),
+        ("is_spare" = bool, Query, description = "Keep the node free of workers until another fails."),
+    ),
+    responses((status = 200, description = "The new node's identity, in an internal format.", body = Object)),
+)]
+pub(super) async fn admit_node(
+    State(server): State<Arc<Server>>,
+    Extension(scope): Extension<Scope>,
+    Query(request): Query<JoinRequest>,
+) -> Result<Json<NodeConfig>, ApiError> {
+    scope.require(Scope::Admin, "adding a node")?;
+    Ok(Json(server.node.admit_node(request).await?))
+}
+
+/// Start moving everything off a node.
+///
+/// The node's state in the status becomes `drained` once it can be stopped.
+#[utoipa::path(
+    post, path = "/v1/nodes/{id}/drain", tag = "membership", params(NodePath),
+    responses((status = 200, description = "The drain has started.", body = MembershipReply)),
+)]
+pub(super) async fn start_drain(
+    State(server): State<Arc<Server>>,
+    Extension(scope): Extension<Scope>,
+    Path(path): Path<NodePath>,
+) -> Result<Json<MembershipReply>, ApiError> {
+    change_member(&server, scope, path.id, AdminCommand::Drain).await
+}
+
+/// Let a draining or drained node take work again.
+#[utoipa::path(
+    delete, path = "/v1/nodes/{id}/drain", tag = "membership", params(NodePath),
+    responses((status = 200, description = "The drain is canceled.", body = MembershipReply)),
+)]
+pub(super) async fn cancel_drain(
+    State(server): State<Arc<Server>>,
+    Extension(scope): Extension<Scope>,
+    Path(path): Path<NodePath>,
+) -> Result<Json<MembershipReply>, ApiError> {
+    change_member(&server, scope, path.id, AdminCommand::Undrain).await
+}
+
+/// Forget a node that is drained or down.
+#[utoipa::path(
+    delete, path = "/v1/nodes/{id}", tag = "membership", params(NodePath),
+    responses((status = 200, description = "The node is removed.", body = MembershipReply)),
+)]
+pub(super) async fn remove_node(
+    State(server): State<Arc<Server>>,
+    Extension(scope): Extension<Scope>,
+    Path(path): Path<NodePath>,
+) -> Result<Json<MembershipReply>, ApiError> {
+    change_member(&server, scope, path.id, AdminCommand::Remove).await
+}
+
+async fn change_member(
+    server: &Server,
+    scope: Scope,
+    node: u32,
+    create_command: fn(NodeId) -> AdminCommand,
+) -> Result<Json<MembershipReply>, ApiError> {
+    scope.require(Scope::Admin, "changing the membership")?;
+    server.node.administer(create_command(NodeId(node))).await?;
+    Ok(Json(MembershipReply { node }))
+}

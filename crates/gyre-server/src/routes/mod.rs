@@ -1,0 +1,151 @@
+//! The routes that do not depend on the job, and the assembly of the router.
+
+mod input;
+mod membership;
+mod monitoring;
+mod subscribe;
+mod summaries;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::FromRef;
+use axum::http::{HeaderValue, Method, Uri, header};
+use axum::middleware::{from_fn_with_state, map_response};
+use axum::response::{Html, Response};
+use axum::routing::get;
+use bytes::Bytes;
+use gyre_cluster::NodeHandle;
+use gyre_model::api::ErrorCode;
+use utoipa::OpenApi;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+pub use self::membership::ClusterDescription;
+use crate::body::BodyBudget;
+use crate::metrics::{self, ServerMetrics};
+use crate::{AccessConfig, ApiError, EpochTracker, JobApi, JobContext, access, openapi};
+
+/// The configuration of a node's HTTP server.
+#[derive(Clone, Debug)]
+pub struct ServerConfig {
+    /// Who may use the API.
+    pub access: AccessConfig,
+    /// The text of the job file, which is passed on to joining nodes.
+    pub job_file: String,
+}
+
+struct Server {
+    node: NodeHandle,
+    job: Arc<dyn JobApi>,
+    epochs: EpochTracker,
+    body_budget: BodyBudget,
+    metrics: Arc<ServerMetrics>,
+    config: ServerConfig,
+}
+
+impl FromRef<Arc<Server>> for EpochTracker {
+    fn from_ref(server: &Arc<Server>) -> Self {
+        server.epochs.clone()
+    }
+}
+
+/// Creates the whole API of `node`, with the job's part that `create_job_api` returns.
+///
+/// # Panics
+///
+/// Panics outside a Tokio runtime.
+pub fn create_router<J: JobApi>(
+    node: NodeHandle,
+    config: ServerConfig,
+    create_job_api: impl FnOnce(JobContext) -> J,
+) -> Router {
+    let access = Arc::new(config.access.clone());
+    let metrics = Arc::<ServerMetrics>::default();
+    let epochs = EpochTracker::start(node.clone(), Arc::clone(&metrics));
+    let body_budget = BodyBudget::default();
+    let job = Arc::new(create_job_api(JobContext {
+        node: node.clone(),
+        epochs: epochs.clone(),
+        body_budget: body_budget.clone(),
+    }));
+    let job_routes = job.create_routes();
+    let server = Arc::new(Server {
+        node,
+        job,
+        epochs,
+        body_budget,
+        metrics: Arc::clone(&metrics),
+        config,
+    });
+
+    let public_routes = OpenApiRouter::new()
+        .routes(routes!(monitoring::check_health))
+        .routes(routes!(monitoring::check_readiness))
+        .route("/", get(Html(include_str!("index.html"))))
+        .with_state(Arc::clone(&server));
+    let (router, mut description) =
+        OpenApiRouter::with_openapi(openapi::BaseDescription::openapi())
+            .routes(routes!(input::append_events))
+            .routes(routes!(input::get_producer))
+            .routes(routes!(input::seal_epoch))
+            .routes(routes!(summaries::get_summary))
+            .routes(routes!(summaries::find_summaries))
+            .routes(routes!(subscribe::subscribe))
+            .routes(routes!(monitoring::get_status))
+            .routes(routes!(monitoring::get_metrics))
+            .routes(routes!(membership::describe_cluster))
+            .routes(routes!(membership::admit_node))
+            .routes(routes!(membership::remove_node))
+            .routes(routes!(membership::start_drain, membership::cancel_drain))
+            .with_state(server)
+            .merge(job_routes)
+            .route_layer(from_fn_with_state(
+                Arc::clone(&access),
+                access::authenticate,
+            ))
+            .merge(public_routes)
+            .split_for_parts();
+
+    openapi::add_common_parts(&mut description);
+    let description = Bytes::from(
+        description
+            .to_json()
+            .expect("the description is serializable"),
+    );
+    router
+        .route(
+            "/openapi.json",
+            get(([(header::CONTENT_TYPE, "application/json")], description)),
+        )
+        .route_layer(from_fn_with_state(metrics, metrics::record_request))
+        .fallback(reject_path)
+        .method_not_allowed_fallback(reject_method)
+        .layer(access.create_cors_layer())
+        .layer(from_fn_with_state(access, access::check_origin))
+        .layer(map_response(forbid_content_sniffing))
+}
+
+async fn reject_path(uri: Uri) -> ApiError {
+    let message = format!(
+        "there is no route {}; /openapi.json lists all routes",
+        uri.path()
+    );
+    ApiError::new(ErrorCode::NotFound, message)
+}
+
+async fn reject_method(method: Method, uri: Uri) -> ApiError {
+    ApiError::new(
+        ErrorCode::MethodNotAllowed,
+        format!("{} does not support {method}", uri.path()),
+    )
+}
+
+/// Replies contain untrusted text, which a browser must never interpret as HTML.
+async fn forbid_content_sniffing(mut response: Response) -> Response {
+    response.headers_mut().insert(
+        header::X_CONTENT_TYPE_OPTIONS,
+        HeaderValue::from_static("nosniff"),
+    );
+    response
+}

@@ -1,0 +1,178 @@
+//! Status, probes and metrics.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use gyre_cluster::control::{self, NodeState};
+use gyre_model::api::{BlockedOn, ErrorCode, ErrorReply, NodeStatus, Redundancy, Status};
+use serde::Serialize;
+use tokio::time::timeout;
+
+use super::Server;
+use crate::ApiError;
+use crate::metrics::Exposition;
+
+/// How long a scrape waits for each value that needs a request to another service.
+const SCRAPE_STEP_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Check that the process serves requests.
+#[utoipa::path(
+    get, path = "/healthz", tag = "operations", security(()),
+    responses((status = 200, description = "The process is alive.", body = String)),
+)]
+pub(super) async fn check_health() -> &'static str {
+    "ok\n"
+}
+
+/// Check that the node has a complete epoch to answer from.
+///
+/// The node stays ready while completion is stalled.
+#[utoipa::path(
+    get, path = "/readyz", tag = "operations", security(()),
+    responses(
+        (status = 200, description = "The node is ready.", body = String),
+        (status = 503, description = "The node knows no complete epoch yet.", body = ErrorReply),
+    ),
+)]
+pub(super) async fn check_readiness(
+    State(server): State<Arc<Server>>,
+) -> Result<&'static str, ApiError> {
+    if server.epochs.get_last_announced().is_some() && server.node.get_view().is_some() {
+        Ok("ready\n")
+    } else {
+        let message =
+            "epoch 0 is not complete, or this node has not reached the metadata group yet";
+        Err(ApiError::new(ErrorCode::Unavailable, message))
+    }
+}
+
+/// Get the state of the cluster. It answers without a quorum too.
+#[utoipa::path(
+    get, path = "/v1/status", tag = "operations",
+    responses((status = 200, description = "The state of the cluster.", body = Status)),
+)]
+pub(super) async fn get_status(
+    State(server): State<Arc<Server>>,
+) -> Result<Json<Status>, ApiError> {
+    let status = server.node.get_status().await?;
+    // Partitions report their open epoch periodically, so it can lag behind completion.
+    let first_incomplete_epoch = status.complete_epoch.map_or(0, |epoch| epoch + 1);
+    Ok(Json(Status {
+        node: server.node.node_id().0,
+        has_quorum: status.metadata_leader.is_some(),
+        open_epoch: status.open_epoch.unwrap_or(0).max(first_incomplete_epoch),
+        complete_epoch: status.complete_epoch,
+        oldest_epoch: status.oldest_epoch,
+        checkpoint_epoch: status.checkpoint_epoch,
+        redundancy: match status.redundancy {
+            control::Redundancy::Full => Redundancy::Full,
+            control::Redundancy::Degraded => Redundancy::Degraded,
+            control::Redundancy::Insufficient => Redundancy::Insufficient,
+            control::Redundancy::Unknown => Redundancy::Unknown,
+        },
+        redundancy_issues: status.redundancy_issues,
+        worker_count: server.node.cluster().worker_count as u32,
+        nodes: status.nodes.into_iter().map(convert_node_status).collect(),
+        blocked_on: status
+            .blocked_on
+            .into_iter()
+            .map(convert_blocked_on)
+            .collect(),
+    }))
+}
+
+fn convert_node_status(node: control::NodeStatus) -> NodeStatus {
+    let list_workers = |is_copy| {
+        let workers = node
+            .workers
+            .iter()
+            .filter(|worker| worker.is_copy == is_copy);
+        workers.map(|worker| worker.worker as u32).collect()
+    };
+    let is_drained = node.state == NodeState::Draining
+        && node.workers.is_empty()
+        && node.partitions.is_empty()
+        && node.checkpoints.is_empty()
+        && !node.is_metadata_replica;
+    NodeStatus {
+        id: node.id.0,
+        state: if is_drained {
+            "drained".to_owned()
+        } else {
+            get_variant_name(node.state)
+        },
+        is_spare: node.is_spare,
+        workers: list_workers(false),
+        worker_copies: list_workers(true),
+        partitions: node
+            .partitions
+            .iter()
+            .map(|&partition| partition as u32)
+            .collect(),
+        is_metadata_replica: node.is_metadata_replica,
+        restored_bytes: node
+            .workers
+            .iter()
+            .map(|worker| worker.restored_byte_count)
+            .sum(),
+        http_address: node.http_address,
+        pid: node.pid,
+        version: node.version,
+    }
+}
+
+fn convert_blocked_on(cause: control::BlockedOn) -> BlockedOn {
+    BlockedOn {
+        node: cause.node.0,
+        worker: cause.worker.map(|worker| worker as u32),
+        operator: cause.operator,
+        epoch: cause.epoch,
+        iteration: cause.iteration,
+        reason: get_variant_name(cause.reason),
+        duration_ms: cause.duration_ms,
+    }
+}
+
+fn get_variant_name(unit_variant: impl Serialize) -> String {
+    let name = serde_json::to_value(unit_variant).and_then(serde_json::from_value);
+    name.expect("a unit variant serializes as a string")
+}
+
+/// Get this node's metrics.
+#[utoipa::path(
+    get, path = "/metrics", tag = "operations",
+    responses((status = 200, description = "The Prometheus text format.", body = String)),
+)]
+pub(super) async fn get_metrics(State(server): State<Arc<Server>>) -> impl IntoResponse {
+    let exposition = Exposition::new(&server.metrics);
+    for family in server.node.metrics().take_snapshot() {
+        exposition.add_service_metric(&family);
+    }
+    if let Some(summary) = server.epochs.get_last_announced() {
+        exposition.add_last_announcement(&summary);
+    }
+    // The status grows with the cluster, so only the few metadata replicas request it per scrape.
+    let view = server.node.get_view();
+    if view.is_some_and(|view| view.metadata_replicas.contains(&server.node.node_id()))
+        && let Ok(Ok(status)) = timeout(SCRAPE_STEP_TIMEOUT, server.node.get_status()).await
+    {
+        exposition.add_cluster_status(&status);
+        if let Some(epoch) = status.checkpoint_epoch
+            && let Ok(Ok(summaries)) = timeout(
+                SCRAPE_STEP_TIMEOUT,
+                server.epochs.get_summaries(epoch, epoch, 1),
+            )
+            .await
+        {
+            exposition.add_checkpoint_age(&summaries[0]);
+        }
+    }
+    (
+        [(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)],
+        exposition.render(),
+    )
+}

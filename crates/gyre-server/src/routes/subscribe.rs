@@ -1,0 +1,167 @@
+//! Server-sent events.
+//!
+//! A subscriber's stream is driven by its connection and reads stored summaries at its own pace.
+//! Nothing is queued for it, so a slow subscriber costs neither memory nor the job's time.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::{HeaderMap, Uri};
+use axum::response::sse::{Event, KeepAlive, Sse};
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt};
+use gyre_cluster::control::Summary;
+use gyre_model::Epoch;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::Server;
+use crate::extract::Query;
+use crate::{ApiError, EpochTracker, Subscription};
+
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// The number of attempts at one event, after which the client is told to reconnect.
+const MAX_ATTEMPTS: u32 = 3;
+
+/// The number of summaries that a subscriber holds at once.
+const PAGE_LENGTH: u64 = 32;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct SubscribeParameters {
+    /// The first epoch. The default is the latest complete one. `Last-Event-ID` overrides it.
+    from_epoch: Option<Epoch>,
+    /// Also send `provisional` events.
+    #[serde(default)]
+    provisional: bool,
+    /// Without `from_epoch`, start at the latest epoch that this node knows, even without a quorum.
+    #[serde(default)]
+    allow_stale: bool,
+}
+
+/// Subscribe to epochs.
+///
+/// Sends a `complete` event for every epoch in order, with the epoch as its id. An `error` event
+/// ends the stream. The job may define further parameters that add rows to each event.
+#[utoipa::path(
+    get, path = "/v1/subscribe", tag = "results",
+    params(SubscribeParameters, ("Last-Event-ID" = Option<u64>, Header, description = "Resume after this epoch.")),
+    responses((status = 200, description = "Server-sent events.", content_type = "text/event-stream", body = String)),
+)]
+pub(super) async fn subscribe(
+    State(server): State<Arc<Server>>,
+    Query(parameters): Query<SubscribeParameters>,
+    uri: Uri,
+    headers: HeaderMap,
+) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, ApiError> {
+    let subscription = server.job.open_subscription(&uri)?;
+    let next_epoch = match get_resumed_epoch(&headers)?.or(parameters.from_epoch) {
+        Some(epoch) => epoch,
+        None => server
+            .node
+            .get_latest(parameters.allow_stale)
+            .await?
+            .map_or(0, |summary| summary.epoch),
+    };
+    server.epochs.check_retained(next_epoch)?;
+    let subscriber = Subscriber {
+        epochs: server.epochs.clone(),
+        provisional_events: if parameters.provisional {
+            subscription.stream_provisional()
+        } else {
+            stream::empty().boxed()
+        },
+        subscription,
+        next_epoch,
+        pending_summaries: Default::default(),
+    };
+    let events = stream::unfold(Some(subscriber), |subscriber| async {
+        let mut subscriber = subscriber?;
+        Some(match subscriber.wait_for_event().await {
+            Ok(event) => (Ok(event), Some(subscriber)),
+            Err(error) => (Ok(create_error_event(error)), None),
+        })
+    });
+    Ok(Sse::new(events).keep_alive(KeepAlive::new().interval(KEEP_ALIVE_INTERVAL)))
+}
+
+fn get_resumed_epoch(headers: &HeaderMap) -> Result<Option<Epoch>, ApiError> {
+    let Some(value) = headers
+        .get("last-event-id")
+        .filter(|value| !value.is_empty())
+    else {
+        return Ok(None);
+    };
+    let last_epoch = value
+        .to_str()
+        .ok()
+        .and_then(|text| text.parse::<Epoch>().ok());
+    let last_epoch = last_epoch.ok_or_else(|| {
+        ApiError::invalid_request(format!("Last-Event-ID must be an epoch, got {value:?}"))
+    })?;
+    Ok(Some(last_epoch.saturating_add(1)))
+}
+
+fn create_error_event(error: ApiError) -> Event {
+    Event::default()
+        .event("error")
+        .json_data(error.into_reply())
+        .expect("an error is serializable")
+}
+
+struct Subscriber {
+    epochs: EpochTracker,
+    subscription: Box<dyn Subscription>,
+    provisional_events: BoxStream<'static, (Epoch, String)>,
+    next_epoch: Epoch,
+    /// Summaries from `next_epoch` on that have been read but not sent.
+    pending_summaries: std::vec::IntoIter<Summary>,
+}
+
+impl Subscriber {
+    async fn wait_for_event(&mut self) -> Result<Event, ApiError> {
+        loop {
+            tokio::select! {
+                biased;
+                () = self.epochs.wait_until_announced(self.next_epoch) => break,
+                Some((epoch, data)) = self.provisional_events.next() => {
+                    // An estimate must not follow the complete result of its epoch.
+                    if epoch >= self.next_epoch {
+                        return Ok(Event::default().event("provisional").data(data));
+                    }
+                }
+            }
+        }
+        for _ in 1..MAX_ATTEMPTS {
+            match self.create_complete_event().await {
+                Err(error) if error.is_transient() => tokio::time::sleep(RETRY_DELAY).await,
+                result => return result,
+            }
+        }
+        self.create_complete_event().await
+    }
+
+    async fn create_complete_event(&mut self) -> Result<Event, ApiError> {
+        let epoch = self.next_epoch;
+        if self.pending_summaries.len() == 0 {
+            self.pending_summaries = self
+                .epochs
+                .get_summaries(epoch, epoch + PAGE_LENGTH - 1, 1)
+                .await?
+                .into_iter();
+        }
+        let summary = &self.pending_summaries.as_slice()[0];
+        assert_eq!(summary.epoch, epoch, "summaries must be consecutive");
+        let data = self.subscription.render_complete(summary).await?;
+        self.pending_summaries.next();
+        self.next_epoch += 1;
+        Ok(Event::default()
+            .event("complete")
+            .id(epoch.to_string())
+            .data(data))
+    }
+}

@@ -1,0 +1,173 @@
+//! Summaries by epoch, by time and in series.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::{IntoResponse, Response};
+use gyre_cluster::control::{MAX_SUMMARIES_PER_REPLY, Summary};
+use gyre_model::Epoch;
+use gyre_model::api::{ErrorCode, ErrorReply, SummarySeries};
+use jiff::Timestamp;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use utoipa::IntoParams;
+
+use super::Server;
+use crate::epochs::{EpochPath, WaitParameters};
+use crate::extract::Query;
+use crate::{ApiError, CompleteEpoch};
+
+/// No further summaries are read for a series that has reached this length.
+const MAX_SERIES_LENGTH: usize = 4 * MAX_SUMMARIES_PER_REPLY;
+
+/// Get the summary of a complete epoch.
+#[utoipa::path(
+    get, path = "/v1/epochs/{epoch}", tag = "results", params(EpochPath, WaitParameters),
+    responses(
+        (status = 200, description = "The summary.", body = gyre_model::Summary),
+        (status = 404, description = "The epoch is not complete.", body = ErrorReply),
+        (status = 410, description = "The epoch was pruned.", body = ErrorReply),
+    ),
+)]
+pub(super) async fn get_summary(
+    State(server): State<Arc<Server>>,
+    CompleteEpoch(summary): CompleteEpoch,
+) -> Result<Json<Box<RawValue>>, ApiError> {
+    server.job.render_summary(&summary).map(Json)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct SearchParameters {
+    /// An RFC 3339 time. The reply is then one summary: the last complete epoch sealed by that time.
+    at: Option<String>,
+    /// The first epoch of the series: a number, an RFC 3339 time or `latest`. The default is the oldest.
+    from: Option<String>,
+    /// The last epoch of the series, inclusive, in the same forms. The default is `latest`.
+    to: Option<String>,
+    /// The distance between the epochs of the series. The default is 1.
+    step: Option<u64>,
+    /// Answer from this node's own knowledge, which may lag behind other nodes.
+    #[serde(default)]
+    allow_stale: bool,
+}
+
+/// Get a series of summaries, or the summary at a time.
+#[utoipa::path(
+    get, path = "/v1/epochs", tag = "results", params(SearchParameters),
+    responses((status = 200, description = "The series, or one summary if `at` is given.", body = SummarySeries<gyre_model::Summary>)),
+)]
+pub(super) async fn find_summaries(
+    State(server): State<Arc<Server>>,
+    Query(parameters): Query<SearchParameters>,
+) -> Result<Response, ApiError> {
+    let SearchParameters {
+        at,
+        from,
+        to,
+        step,
+        allow_stale,
+    } = parameters;
+    if at.is_some() && (from.is_some() || to.is_some() || step.is_some()) {
+        return Err(ApiError::invalid_request(
+            "at cannot be combined with from, to or step",
+        ));
+    }
+    if step == Some(0) {
+        return Err(ApiError::invalid_request("step must be at least 1"));
+    }
+    let search = Search {
+        latest: server.epochs.get_latest(allow_stale).await?,
+        server: &server,
+    };
+
+    if let Some(text) = at {
+        let summary = search
+            .find_sealed_by(parse_time("at", &text)?)
+            .await?
+            .ok_or_else(|| {
+                ApiError::new(
+                    ErrorCode::NotFound,
+                    format!("no retained epoch was sealed by {text}"),
+                )
+            })?;
+        return Ok(Json(server.job.render_summary(&summary)?).into_response());
+    }
+    let oldest_epoch = server.epochs.get_oldest_epoch();
+    let from = search
+        .resolve_bound("from", from.as_deref())
+        .await?
+        .unwrap_or(oldest_epoch);
+    let to = search
+        .resolve_bound("to", Some(to.as_deref().unwrap_or("latest")))
+        .await?;
+    let to = to.map(|to| to.min(search.latest.epoch));
+
+    let step = step.unwrap_or(1);
+    let clamp = |epoch: Option<Epoch>| epoch.filter(|&epoch| Some(epoch) <= to);
+    let mut series = SummarySeries {
+        summaries: Vec::new(),
+        next_from: clamp(Some(from)),
+    };
+    while let (Some(from), Some(to)) = (series.next_from, to)
+        && series.summaries.len() < MAX_SERIES_LENGTH
+    {
+        for summary in server.epochs.get_summaries(from, to, step).await? {
+            series.summaries.push(server.job.render_summary(&summary)?);
+            series.next_from = clamp(summary.epoch.checked_add(step));
+        }
+    }
+    Ok(Json(series).into_response())
+}
+
+/// Finds epochs among those up to `latest`.
+struct Search<'a> {
+    server: &'a Server,
+    latest: Summary,
+}
+
+impl Search<'_> {
+    async fn find_sealed_by(&self, time: Timestamp) -> Result<Option<Summary>, ApiError> {
+        let Ok(time) = u64::try_from(time.as_millisecond()) else {
+            return Ok(None);
+        };
+        if self.latest.sealed_at <= time {
+            return Ok(Some(self.latest.clone()));
+        }
+        // The node searches only the summaries that it has received.
+        self.server
+            .epochs
+            .get_summaries(self.latest.epoch, self.latest.epoch, 1)
+            .await?;
+        Ok(self.server.node.get_summary_at(time).await?)
+    }
+
+    /// Returns the epoch that `text` names, or `None` for a time before the oldest epoch.
+    async fn resolve_bound(
+        &self,
+        name: &str,
+        text: Option<&str>,
+    ) -> Result<Option<Epoch>, ApiError> {
+        let Some(text) = text else { return Ok(None) };
+        if text == "latest" {
+            return Ok(Some(self.latest.epoch));
+        }
+        if let Ok(epoch) = text.parse() {
+            return Ok(Some(epoch));
+        }
+        let summary = self.find_sealed_by(parse_time(name, text)?).await?;
+        Ok(summary.map(|summary| summary.epoch))
+    }
+}
+
+fn parse_time(name: &str, text: &str) -> Result<Timestamp, ApiError> {
+    // An unescaped `+` before the offset arrives as a space.
+    text.parse()
+        .or_else(|_| text.replace(' ', "+").parse())
+        .map_err(|_| {
+            ApiError::invalid_request(format!(
+                "{name} is not an RFC 3339 time such as 2027-01-31T12:00:00Z, got {text:?}"
+            ))
+        })
+}

@@ -1,0 +1,144 @@
+//! The API of the built-in job: communities, rank and trending.
+
+mod download;
+mod provisional;
+mod queries;
+mod subscription;
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{FromRef, State};
+use axum::http::Uri;
+use bytes::Bytes;
+use gyre_cluster::{NodeHandle, control};
+use gyre_model::api::ErrorCode;
+use gyre_model::{
+    BATCH_CONTENT_TYPE, Batch, GraphEvent, JobSettings, Summary, SummaryContent, parse_json_lines,
+};
+use gyre_social::Reader;
+use jiff::Timestamp;
+use serde_json::value::RawValue;
+use tokio::sync::Semaphore;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use self::provisional::ProvisionalFeed;
+use self::subscription::SocialSubscription;
+use crate::{ApiError, EncodedBatch, EpochTracker, JobApi, JobContext, Scope, Subscription};
+
+/// The [`JobApi`] of the built-in job.
+pub struct SocialApi(Arc<Social>);
+
+struct Social {
+    context: JobContext,
+    settings: JobSettings,
+    reader: Reader<NodeHandle>,
+    provisional_feed: ProvisionalFeed,
+    download_limit: Arc<Semaphore>,
+}
+
+impl FromRef<Arc<Social>> for EpochTracker {
+    fn from_ref(social: &Arc<Social>) -> Self {
+        social.context.epochs.clone()
+    }
+}
+
+impl SocialApi {
+    /// Creates the API of a node that runs the job with `settings`.
+    pub fn new(context: JobContext, settings: JobSettings) -> Self {
+        let reader = Reader::new(context.node.clone());
+        Self(Arc::new(Social {
+            context,
+            settings,
+            provisional_feed: ProvisionalFeed::start(reader.clone()),
+            reader,
+            download_limit: Arc::new(Semaphore::new(download::MAX_CONCURRENT_DOWNLOADS)),
+        }))
+    }
+}
+
+impl JobApi for SocialApi {
+    fn encode_batch(&self, media_type: &str, body: Bytes) -> Result<EncodedBatch, ApiError> {
+        let reject = |error: &dyn std::error::Error| {
+            ApiError::new(
+                ErrorCode::InvalidEvent,
+                format!("{error}; nothing was saved"),
+            )
+        };
+        let (event_count, has_seed_events, payload) = if media_type == BATCH_CONTENT_TYPE {
+            let batch = Batch::validate(&body).map_err(|error| reject(&error))?;
+            (
+                batch.event_count() as u32,
+                batch.graph_events().any(GraphEvent::is_seed_event),
+                body,
+            )
+        } else {
+            let writer = parse_json_lines(&body).map_err(|error| reject(&error))?;
+            (
+                writer.event_count(),
+                writer.has_seed_events(),
+                writer.finish().into(),
+            )
+        };
+        let required_scope = if has_seed_events {
+            Scope::Admin
+        } else {
+            Scope::Write
+        };
+        Ok(EncodedBatch {
+            payload,
+            event_count,
+            required_scope,
+        })
+    }
+
+    fn render_summary(&self, summary: &control::Summary) -> Result<Box<RawValue>, ApiError> {
+        Ok(serde_json::value::to_raw_value(&decode_summary(summary)?)
+            .expect("a summary is serializable"))
+    }
+
+    fn open_subscription(&self, uri: &Uri) -> Result<Box<dyn Subscription>, ApiError> {
+        Ok(Box::new(SocialSubscription::parse(
+            Arc::clone(&self.0),
+            uri,
+        )?))
+    }
+
+    fn create_routes(&self) -> OpenApiRouter {
+        OpenApiRouter::new()
+            .routes(routes!(get_job_settings))
+            .routes(routes!(queries::get_account))
+            .routes(routes!(queries::get_accounts))
+            .routes(routes!(queries::list_followers))
+            .routes(routes!(queries::list_following))
+            .routes(routes!(queries::list_seeds))
+            .routes(routes!(queries::get_community))
+            .routes(routes!(queries::list_members))
+            .routes(routes!(queries::list_communities))
+            .routes(routes!(download::export_epoch))
+            .routes(routes!(download::read_events))
+            .routes(routes!(provisional::get_provisional))
+            .routes(routes!(provisional::get_provisional_account))
+            .with_state(Arc::clone(&self.0))
+    }
+}
+
+fn decode_summary(summary: &control::Summary) -> Result<Summary, ApiError> {
+    let content = SummaryContent::decode(&summary.payload)
+        .map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
+    let sealed_at = Timestamp::from_millisecond(summary.sealed_at as i64).unwrap_or(Timestamp::MAX);
+    Ok(Summary {
+        sealed_at: Some(sealed_at),
+        ..Summary::new(summary.epoch, content)
+    })
+}
+
+/// Get the job's settings.
+#[utoipa::path(
+    get, path = "/v1/job", tag = "operations",
+    responses((status = 200, description = "The job file, with defaults filled in.", body = JobSettings)),
+)]
+async fn get_job_settings(State(social): State<Arc<Social>>) -> Json<JobSettings> {
+    Json(social.settings.clone())
+}

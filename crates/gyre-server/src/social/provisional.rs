@@ -1,0 +1,85 @@
+//! Estimates of the epochs in flight.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use gyre_cluster::NodeHandle;
+use gyre_model::api::{ProvisionalAccountReply, ProvisionalReply};
+use gyre_social::Reader;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep};
+
+use super::Social;
+use super::queries::AccountPath;
+use crate::ApiError;
+use crate::extract::Path;
+
+/// The pause between two samples, as a multiple of the time that the first took.
+const PAUSE_FACTOR: u32 = 3;
+const MIN_PAUSE: Duration = Duration::from_millis(5);
+const MAX_PAUSE: Duration = Duration::from_millis(250);
+
+/// Samples the workers once for all of a node's subscribers, and only while there are any.
+pub(super) struct ProvisionalFeed {
+    samples: watch::Sender<ProvisionalReply>,
+    new_subscriber: Arc<Notify>,
+}
+
+impl ProvisionalFeed {
+    /// Spawns the sampling task.
+    pub fn start(reader: Reader<NodeHandle>) -> Self {
+        let feed = Self {
+            samples: watch::Sender::default(),
+            new_subscriber: Arc::default(),
+        };
+        let (samples, new_subscriber) = (feed.samples.clone(), Arc::clone(&feed.new_subscriber));
+        tokio::spawn(async move {
+            loop {
+                new_subscriber.notified().await;
+                while !samples.is_closed() {
+                    let start = Instant::now();
+                    // An estimate may be skipped, so a failed sample is an empty one.
+                    let sample = reader.get_provisional().await.unwrap_or_default();
+                    if *samples.borrow() != sample {
+                        samples.send_replace(sample);
+                    }
+                    sleep((start.elapsed() * PAUSE_FACTOR).clamp(MIN_PAUSE, MAX_PAUSE)).await;
+                }
+                samples.send_replace(ProvisionalReply::default());
+            }
+        });
+        feed
+    }
+
+    /// Returns a receiver of the newest sample.
+    pub fn subscribe(&self) -> watch::Receiver<ProvisionalReply> {
+        let receiver = self.samples.subscribe();
+        self.new_subscriber.notify_one();
+        receiver
+    }
+}
+
+/// Get the estimates of the epochs in flight.
+#[utoipa::path(
+    get, path = "/v1/provisional", tag = "results",
+    responses((status = 200, description = "Estimates, which may change.", body = ProvisionalReply)),
+)]
+pub(super) async fn get_provisional(
+    State(social): State<Arc<Social>>,
+) -> Result<Json<ProvisionalReply>, ApiError> {
+    Ok(Json(social.reader.get_provisional().await?))
+}
+
+/// Get the estimates for one account.
+#[utoipa::path(
+    get, path = "/v1/provisional/accounts/{id}", tag = "results", params(AccountPath),
+    responses((status = 200, description = "Estimates, which may change.", body = ProvisionalAccountReply)),
+)]
+pub(super) async fn get_provisional_account(
+    State(social): State<Arc<Social>>,
+    Path(AccountPath { id }): Path<AccountPath>,
+) -> Result<Json<ProvisionalAccountReply>, ApiError> {
+    Ok(Json(social.reader.get_provisional_account(id).await?))
+}

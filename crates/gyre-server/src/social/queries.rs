@@ -1,0 +1,269 @@
+//! Queries about the accounts and communities of a complete epoch.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use gyre_cluster::control::Summary;
+use gyre_model::api::{
+    AccountList, AccountRow, AccountsRequest, CommunityPage, Complete, FollowerPage, FollowingPage,
+    MemberPage, SeedList,
+};
+use gyre_model::text_format::id;
+use gyre_model::{AccountId, CommunityRow};
+use gyre_social::Direction;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::{Social, decode_summary};
+use crate::epochs::{EpochPath, WaitParameters};
+use crate::extract::{Path, Query};
+use crate::{ApiError, CompleteEpoch};
+
+/// The most rows in one page or one batch lookup.
+const MAX_ROW_COUNT: usize = 10_000;
+
+const DEFAULT_PAGE_LENGTH: usize = 1000;
+
+type CompleteReply<T> = Result<Json<Complete<T>>, ApiError>;
+
+fn label_complete<T>(summary: &Summary, value: T) -> CompleteReply<T> {
+    Ok(Json(Complete::new(summary.epoch, value)))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub(super) struct AccountPath {
+    /// An account id.
+    #[serde(with = "id")]
+    #[param(value_type = String)]
+    pub id: AccountId,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct PageParameters {
+    /// The `next_after` of the previous page. Request all pages at the same numbered epoch.
+    #[param(value_type = Option<String>)]
+    after: Option<u64>,
+    /// The most rows in the page, from 1 to 10,000. The default is 1,000.
+    limit: Option<usize>,
+}
+
+impl PageParameters {
+    fn get_limit(&self) -> Result<usize, ApiError> {
+        match self.limit.unwrap_or(DEFAULT_PAGE_LENGTH) {
+            limit @ 1..=MAX_ROW_COUNT => Ok(limit),
+            limit => Err(ApiError::invalid_request(format!(
+                "limit must be between 1 and {MAX_ROW_COUNT}, got {limit}"
+            ))),
+        }
+    }
+}
+
+impl Social {
+    /// Returns the row of each of `accounts` at the epoch of `summary`.
+    pub(super) async fn get_account_rows(
+        &self,
+        summary: &Summary,
+        accounts: &[AccountId],
+    ) -> Result<Vec<AccountRow>, ApiError> {
+        let total_rank_units = decode_summary(summary)?.content.total_rank_units;
+        Ok(self
+            .reader
+            .get_accounts(summary.epoch, accounts, total_rank_units)
+            .await?)
+    }
+}
+
+/// Get the community, rank and degrees of an account.
+#[utoipa::path(
+    get, path = "/v1/epochs/{epoch}/accounts/{id}", tag = "results", params(EpochPath, AccountPath, WaitParameters),
+    responses((status = 200, description = "The account. An unknown one is its own community.", body = Complete<AccountRow>)),
+)]
+pub(super) async fn get_account(
+    State(social): State<Arc<Social>>,
+    Path(AccountPath { id }): Path<AccountPath>,
+    CompleteEpoch(summary): CompleteEpoch,
+) -> CompleteReply<AccountRow> {
+    label_complete(
+        &summary,
+        social
+            .get_account_rows(&summary, &[id])
+            .await?
+            .swap_remove(0),
+    )
+}
+
+/// Look up as many as 10,000 accounts.
+#[utoipa::path(
+    post, path = "/v1/epochs/{epoch}/accounts", tag = "results", params(EpochPath, WaitParameters),
+    request_body = AccountsRequest,
+    responses((status = 200, description = "The accounts.", body = Complete<AccountList>)),
+)]
+pub(super) async fn get_accounts(
+    State(social): State<Arc<Social>>,
+    CompleteEpoch(summary): CompleteEpoch,
+    body: Body,
+) -> CompleteReply<AccountList> {
+    let AccountsRequest { accounts } = social.context.body_budget.read_json(body).await?;
+    if accounts.len() > MAX_ROW_COUNT {
+        let message = format!(
+            "accounts must have at most {MAX_ROW_COUNT} elements, got {}",
+            accounts.len()
+        );
+        return Err(ApiError::invalid_request(message));
+    }
+    let accounts = social.get_account_rows(&summary, &accounts).await?;
+    label_complete(&summary, AccountList { accounts })
+}
+
+/// List the followers of an account.
+#[utoipa::path(
+    get, path = "/v1/epochs/{epoch}/accounts/{id}/followers", tag = "results",
+    params(EpochPath, AccountPath, PageParameters, WaitParameters),
+    responses((status = 200, description = "One page.", body = Complete<FollowerPage>)),
+)]
+pub(super) async fn list_followers(
+    State(social): State<Arc<Social>>,
+    Path(AccountPath { id }): Path<AccountPath>,
+    Query(page): Query<PageParameters>,
+    CompleteEpoch(summary): CompleteEpoch,
+) -> CompleteReply<FollowerPage> {
+    let page = social
+        .reader
+        .list_neighbors(
+            summary.epoch,
+            id,
+            Direction::In,
+            page.after,
+            page.get_limit()?,
+        )
+        .await?;
+    label_complete(
+        &summary,
+        FollowerPage {
+            account: id,
+            followers: page.items,
+            next_after: page.next_after,
+        },
+    )
+}
+
+/// List the accounts that an account follows.
+#[utoipa::path(
+    get, path = "/v1/epochs/{epoch}/accounts/{id}/following", tag = "results",
+    params(EpochPath, AccountPath, PageParameters, WaitParameters),
+    responses((status = 200, description = "One page.", body = Complete<FollowingPage>)),
+)]
+pub(super) async fn list_following(
+    State(social): State<Arc<Social>>,
+    Path(AccountPath { id }): Path<AccountPath>,
+    Query(page): Query<PageParameters>,
+    CompleteEpoch(summary): CompleteEpoch,
+) -> CompleteReply<FollowingPage> {
+    let page = social
+        .reader
+        .list_neighbors(
+            summary.epoch,
+            id,
+            Direction::Out,
+            page.after,
+            page.get_limit()?,
+        )
+        .await?;
+    label_complete(
+        &summary,
+        FollowingPage {
+            account: id,
+            following: page.items,
+            next_after: page.next_after,
+        },
+    )
+}
+
+/// List the seeds.
+#[utoipa::path(
+    get, path = "/v1/epochs/{epoch}/seeds", tag = "results", params(EpochPath, WaitParameters),
+    responses((status = 200, description = "All seeds.", body = Complete<SeedList>)),
+)]
+pub(super) async fn list_seeds(
+    State(social): State<Arc<Social>>,
+    CompleteEpoch(summary): CompleteEpoch,
+) -> CompleteReply<SeedList> {
+    label_complete(
+        &summary,
+        SeedList {
+            seeds: social.reader.list_seeds(summary.epoch).await?,
+        },
+    )
+}
+
+/// Get the size and the trending topics of the community of any member.
+#[utoipa::path(
+    get, path = "/v1/epochs/{epoch}/communities/{id}", tag = "results", params(EpochPath, AccountPath, WaitParameters),
+    responses((status = 200, description = "The community.", body = Complete<CommunityRow>)),
+)]
+pub(super) async fn get_community(
+    State(social): State<Arc<Social>>,
+    Path(AccountPath { id }): Path<AccountPath>,
+    CompleteEpoch(summary): CompleteEpoch,
+) -> CompleteReply<CommunityRow> {
+    label_complete(
+        &summary,
+        social.reader.get_community(summary.epoch, id).await?,
+    )
+}
+
+/// List the members of the community of any member.
+#[utoipa::path(
+    get, path = "/v1/epochs/{epoch}/communities/{id}/members", tag = "results",
+    params(EpochPath, AccountPath, PageParameters, WaitParameters),
+    responses((status = 200, description = "One page.", body = Complete<MemberPage>)),
+)]
+pub(super) async fn list_members(
+    State(social): State<Arc<Social>>,
+    Path(AccountPath { id }): Path<AccountPath>,
+    Query(page): Query<PageParameters>,
+    CompleteEpoch(summary): CompleteEpoch,
+) -> CompleteReply<MemberPage> {
+    label_complete(
+        &summary,
+        social
+            .reader
+            .list_members(summary.epoch, id, page.after, page.get_limit()?)
+            .await?,
+    )
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct SizeParameters {
+    /// The least number of members.
+    min_size: Option<u64>,
+    /// The greatest number of members.
+    max_size: Option<u64>,
+}
+
+/// List the communities of accounts with edges, by size.
+#[utoipa::path(
+    get, path = "/v1/epochs/{epoch}/communities", tag = "results",
+    params(EpochPath, SizeParameters, PageParameters, WaitParameters),
+    responses((status = 200, description = "One page.", body = Complete<CommunityPage>)),
+)]
+pub(super) async fn list_communities(
+    State(social): State<Arc<Social>>,
+    Query(sizes): Query<SizeParameters>,
+    Query(page): Query<PageParameters>,
+    CompleteEpoch(summary): CompleteEpoch,
+) -> CompleteReply<CommunityPage> {
+    let sizes = sizes.min_size.unwrap_or(0)..=sizes.max_size.unwrap_or(u64::MAX);
+    label_complete(
+        &summary,
+        social
+            .reader
+            .list_communities(summary.epoch, sizes, page.after, page.get_limit()?)
+            .await?,
+    )
+}

@@ -1,0 +1,119 @@
+//! The data of a subscriber's events.
+
+use std::sync::Arc;
+
+use axum::extract::Query;
+use axum::http::Uri;
+use futures::future::{BoxFuture, try_join, try_join_all};
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
+use gyre_cluster::control::Summary;
+use gyre_model::api::{CompleteEvent, ProvisionalEvent, ProvisionalReply};
+use gyre_model::text_format::parse_account_id;
+use gyre_model::{AccountId, Epoch};
+
+use super::{Social, decode_summary};
+use crate::{ApiError, Subscription};
+
+const MAX_ACCOUNTS: usize = 1000;
+const MAX_COMMUNITIES: usize = 100;
+
+/// The accounts and communities whose rows are added to each event.
+pub(super) struct SocialSubscription {
+    social: Arc<Social>,
+    accounts: Vec<AccountId>,
+    communities: Vec<AccountId>,
+}
+
+impl SocialSubscription {
+    /// Reads the comma-separated, repeatable parameters `accounts` and `communities` of `uri`.
+    pub fn parse(social: Arc<Social>, uri: &Uri) -> Result<Self, ApiError> {
+        let Query(parameters) = Query::<Vec<(String, String)>>::try_from_uri(uri)?;
+        Ok(Self {
+            social,
+            accounts: parse_id_list(&parameters, "accounts", MAX_ACCOUNTS)?,
+            communities: parse_id_list(&parameters, "communities", MAX_COMMUNITIES)?,
+        })
+    }
+
+    async fn create_complete_event(&self, summary: &Summary) -> Result<CompleteEvent, ApiError> {
+        let get_accounts = async {
+            if self.accounts.is_empty() {
+                return Ok(Vec::new());
+            }
+            self.social.get_account_rows(summary, &self.accounts).await
+        };
+        let get_community = |&member| self.social.reader.get_community(summary.epoch, member);
+        let get_communities =
+            async { Ok(try_join_all(self.communities.iter().map(get_community)).await?) };
+        let (accounts, communities) = try_join(get_accounts, get_communities).await?;
+        Ok(CompleteEvent {
+            summary: decode_summary(summary)?,
+            accounts,
+            communities,
+        })
+    }
+}
+
+fn parse_id_list(
+    parameters: &[(String, String)],
+    name: &str,
+    max_count: usize,
+) -> Result<Vec<AccountId>, ApiError> {
+    let values = parameters.iter().filter(|(key, _)| key == name);
+    let ids: Vec<_> = values
+        .flat_map(|(_, value)| value.split_terminator(','))
+        .map(|text| {
+            parse_account_id(text.trim()).ok_or_else(|| {
+                ApiError::invalid_request(format!(
+                    "{name} must be comma-separated account ids, got {text:?}"
+                ))
+            })
+        })
+        .collect::<Result<_, _>>()?;
+    if ids.len() > max_count {
+        return Err(ApiError::invalid_request(format!(
+            "{name} must have at most {max_count} ids, got {}",
+            ids.len()
+        )));
+    }
+    Ok(ids)
+}
+
+impl Subscription for SocialSubscription {
+    fn render_complete<'a>(
+        &'a self,
+        summary: &'a Summary,
+    ) -> BoxFuture<'a, Result<String, ApiError>> {
+        async move {
+            let event = self.create_complete_event(summary).await?;
+            Ok(serde_json::to_string(&event).expect("an event is serializable"))
+        }
+        .boxed()
+    }
+
+    fn stream_provisional(&self) -> BoxStream<'static, (Epoch, String)> {
+        let mut samples = self.social.provisional_feed.subscribe();
+        let (reader, account_ids) = (self.social.reader.clone(), self.accounts.clone());
+        samples.mark_changed();
+        async_stream::stream! {
+            let mut previous_sample = ProvisionalReply::default();
+            while samples.changed().await.is_ok() {
+                let sample = samples.borrow_and_update().clone();
+                let mut estimates = sample.results.clone();
+                estimates.retain(|estimate| !previous_sample.results.contains(estimate));
+                previous_sample = sample;
+                if estimates.is_empty() {
+                    continue;
+                }
+                let lookups = account_ids.iter().map(|&account| reader.get_provisional_account(account));
+                let accounts = try_join_all(lookups).await.unwrap_or_default();
+                for estimate in estimates {
+                    let event = ProvisionalEvent { estimate, accounts: accounts.clone() };
+                    yield (event.estimate.epoch, serde_json::to_string(&event).expect("an event is serializable"));
+                }
+            }
+        }
+        .boxed()
+    }
+}
