@@ -1,0 +1,230 @@
+//! Specific failures, and the planted bugs that they must expose.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use gyre_cluster::control::NodeState;
+use gyre_cluster::input::LogError;
+use gyre_cluster::{NodeId, Settings};
+use gyre_log::planted_bugs::{PlantedBug, plant_bug};
+use gyre_storage::DiskImage;
+
+use crate::cluster::Cluster;
+use crate::random_faults::run_schedule;
+use crate::workload::{Workload, create_batch};
+
+/// Starts a cluster with one partition, whose replicas are nodes 0, 1 and 2 with 0 leading.
+fn start_cluster(node_count: usize) -> Cluster {
+    Cluster::start(1, node_count, 1, Settings::default())
+}
+
+/// Returns the virtual time that node 2 needs to save a batch after `inject_fault`.
+fn measure_failover(inject_fault: impl FnOnce(&mut Cluster)) -> Duration {
+    let mut cluster = start_cluster(3);
+    cluster.append(2, create_batch(None, "before")).unwrap();
+    inject_fault(&mut cluster);
+    let started_at = cluster.now();
+    assert_eq!(
+        cluster
+            .append(2, create_batch(None, "after"))
+            .unwrap()
+            .offset,
+        1
+    );
+    cluster.now() - started_at
+}
+
+#[test]
+fn failover_takes_about_a_second_at_most() {
+    let durations = [
+        measure_failover(|cluster| cluster.stop_node(0, true)),
+        measure_failover(|cluster| cluster.crash_node(0)),
+        measure_failover(|cluster| cluster.nodes[0].is_paused = true),
+        measure_failover(|cluster| cluster.blocked_links.extend([(1, 0), (2, 0)])),
+        measure_failover(|cluster| cluster.blocked_links.extend([(0, 1), (0, 2)])),
+    ];
+    println!("killed, powered off, paused, inbound blocked, outbound blocked: {durations:?}");
+    assert!(durations[0] < Duration::from_millis(200));
+    assert!(
+        durations
+            .iter()
+            .all(|duration| *duration < Duration::from_millis(1100))
+    );
+}
+
+#[test]
+fn follower_that_hears_nothing_does_not_depose_the_leader() {
+    let mut cluster = start_cluster(3);
+    cluster.blocked_links.extend([(0, 2), (1, 2)]);
+    for step in 0..6000 {
+        if step == 3000 {
+            cluster.blocked_links.clear();
+        }
+        cluster.step();
+        assert_eq!(cluster.find_leader(0), Some(0));
+    }
+}
+
+/// Commits a batch on nodes 0 and 1 only, rolls node 1 back to `image` or to a copy from before the
+/// batch, and cuts node 0 off. Returns whether nodes 1 and 2 then accept input.
+fn accepts_input_after_rollback(image: Option<DiskImage>) -> bool {
+    let mut cluster = start_cluster(3);
+    let image = image.unwrap_or_else(|| cluster.nodes[1].disk.capture_image());
+    cluster.blocked_links.insert((0, 2));
+    let receipt = cluster
+        .append(0, create_batch(None, "acknowledged"))
+        .unwrap();
+    cluster.isolate_node(0);
+    cluster.stop_node(1, true);
+    cluster.nodes[1].disk.restore_image(&image);
+    cluster.start_node(1);
+    if cluster.append(2, create_batch(None, "competing")).is_ok() {
+        return true;
+    }
+    cluster.blocked_links.clear();
+    cluster.wait_until_complete(receipt.epoch);
+    assert_eq!(
+        cluster.history.find_batch(&"acknowledged".into()),
+        Some(receipt)
+    );
+    false
+}
+
+#[test]
+fn old_or_empty_disk_does_not_vote() {
+    assert!(!accepts_input_after_rollback(None));
+    assert!(!accepts_input_after_rollback(Some(DiskImage::default())));
+    plant_bug(Some(PlantedBug::OldDiskVotes));
+    assert!(accepts_input_after_rollback(None));
+}
+
+#[test]
+fn random_faults_expose_the_planted_bugs() {
+    for bug in [PlantedBug::AcknowledgeBeforeSync, PlantedBug::OldDiskVotes] {
+        plant_bug(Some(bug));
+        let is_exposed_by = |seed| {
+            let panic = std::panic::catch_unwind(|| run_schedule(seed)).err();
+            let message = panic.and_then(|panic| panic.downcast::<String>().ok());
+            message.is_some_and(|message| message.contains("violation"))
+        };
+        assert!((0..200).any(is_exposed_by), "{bug:?}");
+    }
+}
+
+#[test]
+fn restart_waits_for_a_missing_member_until_it_is_removed() {
+    let mut cluster = start_cluster(3);
+    cluster.append(0, create_batch(None, "first")).unwrap();
+    (0..3).for_each(|node| cluster.crash_node(node));
+    (0..2).for_each(|node| cluster.start_node(node));
+    assert!(matches!(
+        cluster.append(0, create_batch(None, "refused")),
+        Err(LogError::Refused(_))
+    ));
+    cluster.view.nodes.get_mut(&NodeId(2)).unwrap().state = NodeState::Removed;
+    cluster.publish_view();
+    assert_eq!(
+        cluster
+            .append(0, create_batch(None, "second"))
+            .unwrap()
+            .offset,
+        1
+    );
+}
+
+#[test]
+fn two_empty_disks_stop_the_partition() {
+    let mut cluster = start_cluster(3);
+    cluster.append(0, create_batch(None, "first")).unwrap();
+    for node in 0..2 {
+        cluster.stop_node(node, true);
+        cluster.nodes[node]
+            .disk
+            .restore_image(&DiskImage::default());
+    }
+    (0..2).for_each(|node| cluster.start_node(node));
+    assert!(matches!(
+        cluster.append(2, create_batch(None, "refused")),
+        Err(LogError::Refused(_))
+    ));
+}
+
+#[test]
+fn machines_can_be_destroyed_one_after_another() {
+    let mut cluster = start_cluster(8);
+    let mut workload = Workload::new(&cluster);
+    for node in 0..5 {
+        workload.run_for(&mut cluster, 1000);
+        cluster.crash_node(node);
+        let placement = &mut cluster.view.partitions[0];
+        placement.replicas = (1..4).map(|offset| NodeId(node as u32 + offset)).collect();
+        placement.preferred_leader = placement.replicas[0];
+        cluster.publish_view();
+        workload.run_for(&mut cluster, 2000);
+        assert!(cluster.is_healthy(), "after destroying node {node}");
+    }
+    cluster.start_node(0);
+    workload.check_log(&mut cluster);
+}
+
+fn find_segment(cluster: &Cluster, node: usize) -> PathBuf {
+    let mut paths = cluster.nodes[node]
+        .disk
+        .list_files()
+        .into_iter()
+        .map(|(path, _)| path);
+    paths
+        .find(|path| {
+            path.extension()
+                .is_some_and(|extension| extension == "segment")
+        })
+        .unwrap()
+}
+
+#[test]
+fn corrupt_archive_is_replaced_from_the_other_replicas() {
+    let mut cluster = start_cluster(3);
+    let mut workload = Workload::new(&cluster);
+    workload.run_for(&mut cluster, 4000);
+    let corrupt_path = find_segment(&cluster, 0);
+    cluster.nodes[0].disk.corrupt_file(&corrupt_path, 1000);
+    cluster.replay_log(1);
+    workload.run_for(&mut cluster, 3000);
+    assert!(cluster.is_healthy());
+    assert_ne!(find_segment(&cluster, 0), corrupt_path);
+    workload.check_log(&mut cluster);
+}
+
+#[test]
+fn corrupt_only_copy_stops_the_node() {
+    for (name, offset) in [("log/wal-0", 2), ("log/wal-0", 40), ("log/wal-0", 300)] {
+        let mut cluster = start_cluster(1);
+        cluster.run_for(2000);
+        cluster.stop_node(0, true);
+        cluster.nodes[0].disk.corrupt_file(Path::new(name), offset);
+        cluster.start_node(0);
+        let message = cluster.nodes[0].failure.take().unwrap().to_string();
+        assert!(
+            message.contains("wal-0 is corrupt") && message.contains("no other replica"),
+            "{message}"
+        );
+    }
+}
+
+#[test]
+fn failed_sync_stops_the_node() {
+    let mut cluster = start_cluster(3);
+    cluster.nodes[1].disk.fail_next_sync();
+    cluster
+        .append(0, create_batch(None, "saved by the others"))
+        .unwrap();
+    cluster.run_for(10);
+    assert!(
+        cluster.nodes[1]
+            .failure
+            .as_ref()
+            .unwrap()
+            .to_string()
+            .contains("cannot sync")
+    );
+}

@@ -1,0 +1,9 @@
+//! Runs Log services alone, on simulated disks and a simulated network, with the test standing in
+//! for the controller, the workers and the clients.
+
+mod cluster;
+mod contract;
+mod faults;
+mod history;
+mod random_faults;
+mod workload;
