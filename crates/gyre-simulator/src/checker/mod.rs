@@ -1,0 +1,238 @@
+//! Observes a run and checks it against the promises.
+
+mod input;
+mod results;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use gyre_cluster::control::{ClusterView, ControlMessage, Summary, WorkerReport};
+use gyre_cluster::execution::{ExchangeMessage, Fragment, WorkerMessage};
+use gyre_cluster::{Address, Message, NodeId, ServiceId};
+use gyre_dataflow::Epoch;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub use self::input::{BatchId, InputHistory};
+pub use self::results::ResultHistory;
+use crate::{Profile, Scenario, Violation};
+
+/// Identifies a part of a sealed batch, whichever instances exchange it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct FragmentKey {
+    sender: usize,
+    receiver: usize,
+    epoch: Epoch,
+    round: u32,
+    offset: u64,
+}
+
+/// The history of a run.
+pub struct Checker {
+    pub input: InputHistory,
+    pub results: ResultHistory,
+    /// The last epoch that any node has announced.
+    pub announced_epoch: Option<Epoch>,
+    /// The newest view that any node has adopted.
+    pub view: Option<Arc<ClusterView>>,
+    /// The nodes that the current fault affects, and that may therefore restore their workers.
+    pub faulty_nodes: BTreeSet<NodeId>,
+    /// The number of fragments that were sent more than once, each time with the same bytes.
+    pub repeated_fragment_count: u64,
+    /// Whether failures stay within the model under which recovery must be confined.
+    expects_confined_recovery: bool,
+    fragment_hashes: HashMap<FragmentKey, u64>,
+    worker_reports: BTreeMap<Address, WorkerReport>,
+}
+
+impl Checker {
+    pub fn new(scenario: &Scenario) -> Self {
+        Self {
+            input: InputHistory::new(scenario.worker_count),
+            results: ResultHistory::new(scenario),
+            announced_epoch: None,
+            view: None,
+            faulty_nodes: BTreeSet::new(),
+            repeated_fragment_count: 0,
+            expects_confined_recovery: scenario.profile != Profile::Overlapping,
+            fragment_hashes: HashMap::new(),
+            worker_reports: BTreeMap::new(),
+        }
+    }
+
+    /// Checks a message at the moment that it leaves its sender.
+    pub fn observe_message(
+        &mut self,
+        from: Address,
+        to: Address,
+        message: &Message,
+    ) -> Result<(), Violation> {
+        match (from.service, to.service, message) {
+            (_, ServiceId::Worker(partition), Message::Worker(WorkerMessage::Input(delivery))) => {
+                self.input
+                    .record_delivery(partition, delivery.epoch, &delivery.batches)
+            }
+            (
+                ServiceId::Worker(sender),
+                ServiceId::Worker(receiver),
+                Message::Worker(WorkerMessage::Exchange(ExchangeMessage::Batches {
+                    fragments,
+                    ..
+                })),
+            ) => fragments
+                .iter()
+                .try_for_each(|fragment| self.check_fragment(sender, receiver, fragment)),
+            (_, _, Message::Control(ControlMessage::OfferSummary(summary))) => {
+                self.results.check_payload(&self.input, summary)
+            }
+            (_, _, Message::Control(ControlMessage::WorkerReport(report))) => {
+                self.check_worker_report(from, report)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks that `node`, which last announced `previous_epoch`, may announce `epoch`.
+    pub fn observe_announcement(
+        &mut self,
+        node: NodeId,
+        previous_epoch: Option<Epoch>,
+        epoch: Epoch,
+    ) -> Result<(), Violation> {
+        if previous_epoch > Some(epoch) {
+            return Err(Violation::WrongAnnouncement(format!(
+                "node {node} announced epoch {epoch} after {previous_epoch:?}"
+            )));
+        }
+        self.announced_epoch = self.announced_epoch.max(Some(epoch));
+        self.results.compute_expected(&self.input, epoch).map(drop)
+    }
+
+    /// Checks a summary that a node has served as complete.
+    pub fn check_summary(&mut self, summary: &Summary) -> Result<(), Violation> {
+        self.announced_epoch = self.announced_epoch.max(Some(summary.epoch));
+        self.results.check_payload(&self.input, summary)?;
+        self.results.check_seal_time(summary)
+    }
+
+    /// Checks a view that a node has adopted at time `now`.
+    pub fn observe_view(
+        &mut self,
+        now: Duration,
+        view: &Arc<ClusterView>,
+    ) -> Result<(), Violation> {
+        let version = view.version;
+        match &self.view {
+            Some(newest) if newest.version == version && newest != view => {
+                return Err(Violation::WrongAnnouncement(format!(
+                    "two views have version {version}"
+                )));
+            }
+            Some(newest) if newest.version >= version => return Ok(()),
+            _ => {}
+        }
+        tracing::debug!(time = ?now, "{}", describe_view(view));
+        if self.expects_confined_recovery && view.generation > 0 {
+            return Err(Violation::UnconfinedRecovery(format!(
+                "view {version} restarts all workers"
+            )));
+        }
+        self.view = Some(Arc::clone(view));
+        Ok(())
+    }
+
+    /// Notes that a new worker instance has started at `address`.
+    pub fn observe_worker_start(&mut self, address: Address) {
+        self.worker_reports.remove(&address);
+    }
+
+    fn check_fragment(
+        &mut self,
+        sender: usize,
+        receiver: usize,
+        fragment: &Fragment,
+    ) -> Result<(), Violation> {
+        let Fragment {
+            position,
+            offset,
+            is_last,
+            data,
+            ..
+        } = fragment;
+        let key = FragmentKey {
+            sender,
+            receiver,
+            epoch: position.epoch,
+            round: position.round,
+            offset: *offset,
+        };
+        let hash = xxh3_64_with_seed(data, u64::from(*is_last));
+        match self.fragment_hashes.insert(key, hash) {
+            Some(previous_hash) if previous_hash != hash => {
+                return Err(Violation::DivergentBatch(format!("{key:?}")));
+            }
+            Some(_) => self.repeated_fragment_count += 1,
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// Checks that a running primary on a healthy node is never restored again.
+    fn check_worker_report(
+        &mut self,
+        address: Address,
+        report: &WorkerReport,
+    ) -> Result<(), Violation> {
+        let is_primary =
+            |view: &Arc<ClusterView>| view.workers[report.worker].primary == address.node;
+        if !self.view.as_ref().is_some_and(is_primary) {
+            self.worker_reports.remove(&address);
+        } else if let Some(previous) = self.worker_reports.insert(address, report.clone())
+            && self.expects_confined_recovery
+            && !self.faulty_nodes.contains(&address.node)
+            && !previous.is_restoring
+            && (report.is_restoring
+                || report.retired_epoch < previous.retired_epoch
+                || report.restored_byte_count != previous.restored_byte_count)
+        {
+            return Err(Violation::UnconfinedRecovery(format!(
+                "{address} reported {previous:?}, then {report:?}"
+            )));
+        }
+        Ok(())
+    }
+}
+
+/// Formats `view` on one line.
+pub fn describe_view(view: &ClusterView) -> String {
+    let list_ids = |nodes: &[NodeId]| nodes.iter().map(|node| node.0).collect::<Vec<_>>();
+    let nodes = view
+        .nodes
+        .iter()
+        .map(|(id, node)| format!("{id}:{:?}", node.state));
+    let workers = view.workers.iter().enumerate().map(|(index, worker)| {
+        let copy = worker
+            .copy
+            .map(|node| format!("+{node}"))
+            .unwrap_or_default();
+        let (holders, committed) = (
+            list_ids(&worker.checkpoint_holders),
+            list_ids(view.committed_holders(index)),
+        );
+        format!("{}{copy}{holders:?}{committed:?}", worker.primary)
+    });
+    let partitions = view
+        .partitions
+        .iter()
+        .map(|partition| list_ids(&partition.replicas));
+    format!(
+        "view {} generation {} checkpoint {:?} nodes {} metadata {:?} workers {} partitions {:?}",
+        view.version,
+        view.generation,
+        view.checkpoint_epoch(),
+        nodes.collect::<Vec<_>>().join(" "),
+        list_ids(&view.metadata_replicas),
+        workers.collect::<Vec<_>>().join(" "),
+        partitions.collect::<Vec<_>>(),
+    )
+}

@@ -1,0 +1,142 @@
+//! Compares announcements, summaries and query results with the reference.
+
+use std::collections::BTreeMap;
+
+use gyre_cluster::control::Summary;
+use gyre_dataflow::Epoch;
+use gyre_model::api::AccountRow;
+use gyre_model::{Batch, CommunityRow, SummaryContent};
+use gyre_reference::{Reference, Results};
+
+use super::InputHistory;
+use crate::{Scenario, Violation};
+
+/// The expected results of every epoch that the cluster has claimed to have finished.
+pub struct ResultHistory {
+    partition_count: usize,
+    reference: Reference,
+    expected: Vec<Results>,
+    seal_times: BTreeMap<Epoch, u64>,
+}
+
+impl ResultHistory {
+    pub fn new(scenario: &Scenario) -> Self {
+        Self {
+            partition_count: scenario.worker_count,
+            reference: Reference::new(&scenario.job),
+            expected: Vec::new(),
+            seal_times: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the expected results of `epoch`, whose input must have been delivered everywhere.
+    pub fn compute_expected(
+        &mut self,
+        input: &InputHistory,
+        epoch: Epoch,
+    ) -> Result<&Results, Violation> {
+        for next_epoch in self.expected.len() as Epoch..=epoch {
+            for partition in 0..self.partition_count {
+                let Some(batches) = input.get_epoch(partition, next_epoch) else {
+                    return Err(Violation::WrongResult(format!(
+                        "epoch {epoch} finished before partition {partition} delivered epoch {next_epoch}"
+                    )));
+                };
+                for batch in batches {
+                    let batch = Batch::new(&batch.payload).expect("a client encoded the payload");
+                    batch
+                        .events()
+                        .for_each(|event| self.reference.apply_event(&event));
+                }
+            }
+            self.reference.finish_epoch();
+            self.expected.push(self.reference.compute_results());
+        }
+        Ok(&self.expected[epoch as usize])
+    }
+
+    /// Checks the payload of a summary.
+    pub fn check_payload(
+        &mut self,
+        input: &InputHistory,
+        summary: &Summary,
+    ) -> Result<(), Violation> {
+        let expected = &self
+            .compute_expected(input, summary.epoch)?
+            .summary()
+            .content;
+        let actual = SummaryContent::decode(&summary.payload).ok();
+        compare_values(
+            "the summary",
+            summary.epoch,
+            &actual.as_ref(),
+            &Some(expected),
+        )
+    }
+
+    /// Checks that the `sealed_at` of a served summary never changes and never decreases.
+    pub fn check_seal_time(&mut self, summary: &Summary) -> Result<(), Violation> {
+        let Summary {
+            epoch, sealed_at, ..
+        } = *summary;
+        let earlier = self.seal_times.range(..=epoch).next_back();
+        let later = self.seal_times.range(epoch..).next();
+        if earlier.is_some_and(|(_, &time)| time > sealed_at)
+            || later.is_some_and(|(_, &time)| time < sealed_at)
+        {
+            return Err(Violation::WrongAnnouncement(format!(
+                "epoch {epoch} has sealed_at {sealed_at}, which is not between {earlier:?} and {later:?}"
+            )));
+        }
+        self.seal_times.insert(epoch, sealed_at);
+        Ok(())
+    }
+
+    /// Checks an account at the complete `epoch`.
+    pub fn check_account(&self, epoch: Epoch, row: &AccountRow) -> Result<(), Violation> {
+        let expected = self.expected[epoch as usize].get_account(row.account);
+        compare_values(
+            &format!("account {}", row.account),
+            epoch,
+            &[
+                row.community,
+                row.community_size,
+                row.rank_units,
+                row.in_degree,
+                row.out_degree,
+            ],
+            &[
+                expected.community,
+                expected.community_size,
+                expected.rank_units,
+                expected.in_degree,
+                expected.out_degree,
+            ],
+        )
+    }
+
+    /// Checks the community of `member` at the complete `epoch`.
+    pub fn check_community(
+        &self,
+        epoch: Epoch,
+        member: u64,
+        row: &CommunityRow,
+    ) -> Result<(), Violation> {
+        let expected = self.expected[epoch as usize].get_community(member);
+        compare_values(&format!("the community of {member}"), epoch, row, &expected)
+    }
+}
+
+fn compare_values<T: PartialEq + std::fmt::Debug>(
+    name: &str,
+    epoch: Epoch,
+    actual: &T,
+    expected: &T,
+) -> Result<(), Violation> {
+    if actual == expected {
+        return Ok(());
+    }
+    Err(Violation::WrongResult(format!(
+        "{name} at epoch {epoch} is {actual:?}, expected {expected:?}"
+    )))
+}

@@ -1,0 +1,197 @@
+//! Runs a whole cluster deterministically under injected faults, and checks its promises.
+//!
+//! The real services and the real social job run on one thread, on simulated disks and a
+//! simulated network, in virtual time. Clients write and read throughout, and everything that they
+//! are told is compared with `gyre-reference`. A seed determines the whole run.
+//!
+//! ```no_run
+//! use gyre_simulator::{Scenario, run_simulation};
+//!
+//! let report = run_simulation(&Scenario::generate(7, None));
+//! assert!(report.violation.is_none(), "{report}");
+//! ```
+
+mod checker;
+mod faults;
+mod handle;
+mod operator;
+mod readers;
+mod scenario;
+mod workload;
+mod world;
+mod writers;
+
+use std::fmt;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::executor::LocalPool;
+use futures::future::{Either, select, select_all};
+use futures::task::LocalSpawnExt;
+use gyre_dataflow::Epoch;
+
+use crate::handle::WorldHandle;
+use crate::operator::wait_until;
+pub use crate::scenario::{Profile, Scenario};
+use crate::world::World;
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    /// Acknowledged input is not durable, or not where its receipt says.
+    #[error("lost input: {0}")]
+    LostInput(String),
+    /// The log holds input that was refused, duplicated, reordered or never sent.
+    #[error("wrong input: {0}")]
+    WrongInput(String),
+    /// A result differs from the reference, or was complete before its input was.
+    #[error("wrong result: {0}")]
+    WrongResult(String),
+    /// An announcement went backwards, left a gap or changed.
+    #[error("wrong announcement: {0}")]
+    WrongAnnouncement(String),
+    /// Two executions of a worker produced different bytes for one batch.
+    #[error("divergent batch: {0}")]
+    DivergentBatch(String),
+    /// A single failure made a healthy worker restore its state.
+    #[error("unconfined recovery: {0}")]
+    UnconfinedRecovery(String),
+    /// A node panicked, or stopped although its disk was healthy.
+    #[error("node failure: {0}")]
+    NodeFailure(String),
+    /// The cluster did not make progress or heal when it should have.
+    #[error("stall: {0}")]
+    Stall(String),
+}
+
+/// The outcome of a run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// The first broken promise, which ended the run.
+    pub violation: Option<Violation>,
+    /// The injected faults, each with its machine.
+    pub faults: Vec<String>,
+    /// The virtual time that the run took.
+    pub duration: Duration,
+    /// The last complete epoch.
+    pub complete_epoch: Option<Epoch>,
+    /// The number of acknowledged batches.
+    pub receipt_count: usize,
+    /// The number of batch fragments that were sent again and found identical.
+    pub repeated_fragment_count: u64,
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "{:.3?}, {} epochs, {} receipts, {} repeated fragments, faults [{}]",
+            self.duration,
+            self.complete_epoch.map_or(0, |epoch| epoch + 1),
+            self.receipt_count,
+            self.repeated_fragment_count,
+            self.faults.join(", "),
+        )?;
+        self.violation
+            .iter()
+            .try_for_each(|violation| write!(formatter, "\n  {violation}"))
+    }
+}
+
+/// Runs `scenario` to its end or to its first violation.
+pub fn run_simulation(scenario: &Scenario) -> Report {
+    let handle = WorldHandle::new(World::new(scenario));
+    let mut pool = LocalPool::new();
+    let mut outcome = (pool
+        .spawner()
+        .spawn_local_with_handle(run_clients(handle.clone())))
+    .expect("the pool is running");
+    let result = loop {
+        pool.run_until_stalled();
+        if let Some(result) = (&mut outcome).now_or_never() {
+            break result;
+        }
+        if let Err(violation) = handle.world().run_until_client_wakes() {
+            break Err(violation);
+        }
+    };
+    let world = handle.world();
+    Report {
+        violation: result.err(),
+        faults: world.fault_log.clone(),
+        duration: world.scheduler.now(),
+        complete_epoch: world.checker.announced_epoch,
+        receipt_count: world.checker.input.count_receipts(),
+        repeated_fragment_count: world.checker.repeated_fragment_count,
+    }
+}
+
+async fn run_clients(handle: WorldHandle) -> Result<(), Violation> {
+    let handle = &handle;
+    let machine_count = handle.world().machines.len();
+    for machine in 0..machine_count {
+        handle.world().start_process(machine);
+        handle.sleep_millis(0..100).await;
+    }
+    let workload = async {
+        writers::load_initial_graph(handle).await?;
+        let clients = [
+            writers::run_producer(handle, "first").boxed_local(),
+            writers::run_producer(handle, "second").boxed_local(),
+            writers::run_anonymous_producer(handle).boxed_local(),
+            writers::run_sealer(handle).boxed_local(),
+            readers::run_latest_reader(handle).boxed_local(),
+            readers::run_result_reader(handle).boxed_local(),
+        ];
+        select_all(clients).await.0
+    };
+    let schedule = async {
+        faults::inject_faults(handle).await?;
+        audit_history(handle).await
+    };
+    match select(std::pin::pin!(workload), std::pin::pin!(schedule)).await {
+        Either::Left((Err(violation), _)) => Err(violation),
+        Either::Right((result, _)) => result,
+    }
+}
+
+/// Checks that the healed cluster completes all acknowledged input and still serves its history.
+async fn audit_history(handle: &WorldHandle) -> Result<(), Violation> {
+    let receipt_epoch = handle.world().checker.input.last_receipt_epoch();
+    let is_complete = async || {
+        Ok(handle
+            .world()
+            .checker
+            .announced_epoch
+            .filter(|&epoch| Some(epoch) >= receipt_epoch))
+    };
+    let last_epoch = wait_until(handle, "the completion of all receipts", is_complete).await?;
+    handle.world().checker.input.check_order()?;
+
+    let mut next_epoch = 0;
+    wait_until(handle, "all summaries", async || {
+        next_epoch +=
+            readers::read_summaries(handle, handle.draw_machine(), next_epoch, last_epoch).await?;
+        Ok((next_epoch > last_epoch).then_some(()))
+    })
+    .await?;
+    let cluster = handle.world().cluster.clone();
+    for partition in 0..cluster.worker_count {
+        let is_read = async || {
+            Ok(readers::read_partition(handle, partition, last_epoch)
+                .await?
+                .then_some(()))
+        };
+        wait_until(handle, "a read of the log", is_read).await?;
+    }
+    let machine_count = handle.world().machines.len();
+    for machine in 0..machine_count {
+        let is_answered = async || {
+            Ok(readers::read_account(handle, machine, last_epoch)
+                .await?
+                .then_some(()))
+        };
+        wait_until(handle, "an answer to a query", is_answered).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,191 @@
+//! What a cluster's operator does: wait for health, restart, replace, add and drain machines.
+
+use std::time::Duration;
+
+use gyre_cluster::control::{
+    AdminCommand, ClusterStatus, ControlReply, ControlRequest, ControlResult, Redundancy, save_view,
+};
+use gyre_storage::SimulatedFileSystem;
+
+use crate::Violation;
+use crate::checker::describe_view;
+use crate::handle::WorldHandle;
+use crate::world::{MachineIndex, Shutdown, describe_node};
+
+/// The virtual time within which every expected condition must come about.
+pub const LIVENESS_TIMEOUT: Duration = Duration::from_secs(90);
+
+/// How long redundancy must be reported as full before the operator relies on it.
+const STABLE_DURATION: Duration = Duration::from_millis(1500);
+
+/// Repeats `attempt` until it yields a value, and reports the cluster's state if it never does.
+pub async fn wait_until<T>(
+    handle: &WorldHandle,
+    condition: &str,
+    mut attempt: impl AsyncFnMut() -> Result<Option<T>, Violation>,
+) -> Result<T, Violation> {
+    let deadline = handle.now() + LIVENESS_TIMEOUT;
+    while handle.now() < deadline {
+        if let Some(value) = attempt().await? {
+            return Ok(value);
+        }
+        handle.sleep_millis(100..300).await;
+    }
+    Err(report_stall(handle, condition).await)
+}
+
+/// Describes the state of a cluster in which `condition` did not come about.
+pub async fn report_stall(handle: &WorldHandle, condition: &str) -> Violation {
+    let status = get_status(handle).await.map(|status| {
+        let ClusterStatus { metadata_leader, open_epoch, complete_epoch, redundancy_issues, blocked_on, .. } = status;
+        format!(
+            "leader {metadata_leader:?}, open {open_epoch:?}, complete {complete_epoch:?}, {redundancy_issues:?}, {blocked_on:?}"
+        )
+    });
+    let view = handle.world().checker.view.as_deref().map(describe_view);
+    Violation::Stall(format!(
+        "waited for {condition}\n  {}\n  {}",
+        status.unwrap_or_default(),
+        view.unwrap_or_default()
+    ))
+}
+
+/// Waits until input that is sent from now on has been acknowledged and has completed.
+pub async fn wait_for_progress(handle: &WorldHandle) -> Result<(), Violation> {
+    let get_receipt_epoch = || handle.world().checker.input.last_receipt_epoch();
+    let initial_epoch = get_receipt_epoch().max(handle.world().checker.announced_epoch);
+    let has_new_receipt =
+        async || Ok(get_receipt_epoch().filter(|&epoch| Some(epoch) > initial_epoch));
+    let epoch = wait_until(handle, "a receipt", has_new_receipt).await?;
+    let is_complete =
+        async || Ok((handle.world().checker.announced_epoch >= Some(epoch)).then_some(()));
+    wait_until(handle, "a completion", is_complete).await
+}
+
+/// Waits until the cluster is as redundant as its size allows and every running node is a live
+/// member. A node that stops because of its damaged disk is replaced.
+pub async fn wait_for_health(handle: &WorldHandle) -> Result<(), Violation> {
+    let mut healthy_since = None;
+    wait_until(handle, "full redundancy", async || {
+        let failed_machine = handle.world().failed_machines.pop_first();
+        if let Some(machine) = failed_machine {
+            replace_node(handle, machine).await?;
+        }
+        let status = get_status(handle).await;
+        if !status.is_some_and(|status| is_healthy(handle, &status)) {
+            healthy_since = None;
+            return Ok(None);
+        }
+        let now = handle.now();
+        Ok((now - *healthy_since.get_or_insert(now) >= STABLE_DURATION).then_some(()))
+    })
+    .await?;
+    wait_for_progress(handle).await
+}
+
+fn is_healthy(handle: &WorldHandle, status: &ClusterStatus) -> bool {
+    let world = handle.world();
+    let expected = if world.scenario.node_count < 3 {
+        Redundancy::Insufficient
+    } else {
+        Redundancy::Full
+    };
+    let mut running_machines = world
+        .machines
+        .iter()
+        .filter(|machine| machine.process.is_some());
+    status.redundancy == expected
+        && running_machines.all(|machine| {
+            status
+                .nodes
+                .iter()
+                .any(|node| node.id == machine.node_id && node.state.is_live())
+        })
+}
+
+/// Gives `machine` an empty disk, and joins it to the cluster as a new node.
+pub async fn replace_node(handle: &WorldHandle, machine: MachineIndex) -> Result<(), Violation> {
+    handle.world().stop_process(machine, Shutdown::Crash);
+    let is_spare = handle.draw_bool(0.3);
+    let node = describe_node(machine, handle.world().machines[machine].node_id, is_spare);
+    let command = AdminCommand::Join {
+        join_token: handle.draw_number(0..u64::MAX),
+        peer_address: node.peer_address,
+        http_address: node.http_address,
+        is_spare,
+    };
+    let (node_id, view) = wait_until(handle, "a join", async || {
+        Ok(match administer(handle, command.clone()).await {
+            Ok(ControlReply::Applied {
+                node: Some(node_id),
+                view,
+            }) => Some((node_id, view)),
+            _ => None,
+        })
+    })
+    .await?;
+    tracing::info!(time = ?handle.now(), "machine {machine} joins as node {node_id}");
+    let disk = SimulatedFileSystem::new(handle.draw_number(0..u64::MAX));
+    save_view(&disk, &view).expect("an empty disk is writable");
+    let mut world = handle.world();
+    world.machines[machine].node_id = node_id;
+    world.machines[machine].disk = disk;
+    world.machines[machine].may_fail = false;
+    world.start_process(machine);
+    Ok(())
+}
+
+/// Moves everything off `machine`, removes its node from the cluster and stops it.
+pub async fn retire_node(handle: &WorldHandle, machine: MachineIndex) -> Result<(), Violation> {
+    let node_id = handle.world().machines[machine].node_id;
+    let is_drained = async || {
+        _ = administer(handle, AdminCommand::Drain(node_id)).await;
+        let Some(status) = get_status(handle).await else {
+            return Ok(None);
+        };
+        let node = status.nodes.iter().find(|node| node.id == node_id);
+        let is_empty = node.is_some_and(|node| {
+            node.workers.is_empty()
+                && node.partitions.is_empty()
+                && node.checkpoints.is_empty()
+                && !node.is_metadata_replica
+        });
+        Ok((is_empty && status.redundancy == Redundancy::Full).then_some(()))
+    };
+    wait_until(handle, "a drain", is_drained).await?;
+    // A node stops by itself when it learns of its removal.
+    handle.world().machines[machine].may_fail = true;
+    let is_removed = async || Ok(administer(handle, AdminCommand::Remove(node_id)).await.ok());
+    wait_until(handle, "a removal", is_removed).await?;
+    handle.world().stop_process(machine, Shutdown::PowerLoss);
+    Ok(())
+}
+
+async fn administer(handle: &WorldHandle, command: AdminCommand) -> ControlResult {
+    handle
+        .request_control(
+            draw_running_machine(handle),
+            ControlRequest::Administer(command),
+        )
+        .await
+}
+
+async fn get_status(handle: &WorldHandle) -> Option<ClusterStatus> {
+    match handle
+        .request_control(draw_running_machine(handle), ControlRequest::GetStatus)
+        .await
+    {
+        Ok(ControlReply::Status(status)) => Some(*status),
+        _ => None,
+    }
+}
+
+/// Returns a machine whose process runs, or any machine if there is none.
+fn draw_running_machine(handle: &WorldHandle) -> MachineIndex {
+    let first = handle.draw_machine();
+    let machines = &handle.world().machines;
+    let mut candidates = (first..machines.len()).chain(0..first);
+    candidates
+        .find(|&index| machines[index].process.is_some())
+        .unwrap_or(first)
+}

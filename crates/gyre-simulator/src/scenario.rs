@@ -1,0 +1,101 @@
+//! The cluster, job and fault mix that a seed selects.
+
+use std::time::Duration;
+
+use gyre_cluster::Settings;
+use gyre_model::JobSettings;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+/// How faults are combined.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Profile {
+    /// No faults, only arbitrary delays.
+    Calm,
+    /// One machine fails at a time, in any way, and the next only once redundancy is full.
+    Sequential,
+    /// Faults overlap on any number of machines. At most one disk loses synced data at a time.
+    Overlapping,
+}
+
+/// Everything that determines a run.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// Seeds every random choice of the run.
+    pub seed: u64,
+    /// How faults are combined.
+    pub profile: Profile,
+    /// The number of faults, or of bursts of overlapping faults.
+    pub fault_count: usize,
+    /// The number of founders, spares included.
+    pub node_count: usize,
+    /// The number of founders that start without workers.
+    pub spare_count: usize,
+    /// The number of logical workers.
+    pub worker_count: usize,
+    /// The number of distinct accounts in the workload.
+    pub account_count: u64,
+    /// The typical one-way network delay.
+    pub network_delay: Duration,
+    /// The typical duration of an fsync.
+    pub sync_delay: Duration,
+    /// The nodes' timers and limits.
+    pub settings: Settings,
+    /// The job's settings.
+    pub job: JobSettings,
+}
+
+impl Scenario {
+    /// Derives a scenario from `seed`, which also chooses the profile unless one is given.
+    pub fn generate(seed: u64, profile: Option<Profile>) -> Self {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let is_even = seed.is_multiple_of(2);
+        let profile = profile.unwrap_or(match seed % 16 {
+            0 => Profile::Calm,
+            _ if is_even => Profile::Overlapping,
+            _ => Profile::Sequential,
+        });
+        let node_count = choose(random, &[1, 2, 3, 3, 3, 4, 4, 4, 5, 5, 5, 6, 7, 9]);
+        let spare_count = usize::from(node_count > 3 && random.random_bool(0.5));
+        let workers_per_node = if node_count < 5 {
+            choose(random, &[1, 1, 2])
+        } else {
+            1
+        };
+        let mut job = JobSettings::default();
+        job.epochs.interval_ms = choose(random, &[0, 100, 200, 400, 400]);
+        job.rank.iterations = choose(random, &[2, 5, 5, 12]);
+        job.trending.window_epochs = choose(random, &[1, 4, 30]);
+        job.trending.top_k = choose(random, &[2, 10]);
+        let settings = Settings {
+            epoch_interval: Duration::from_millis(job.epochs.interval_ms),
+            checkpoint_interval: Duration::from_millis(choose(random, &[300, 1000, 3000, 3000])),
+            max_epochs_in_flight: choose(random, &[2, 4, 16, 16]),
+            max_pending_bytes: choose(random, &[2 << 10, 64 << 20, 64 << 20]),
+            hot_standby: random.random_bool(0.15),
+            shared_tick: random.random_bool(0.5),
+            max_resident_batch_bytes: choose(random, &[1 << 10, 64 << 10, 64 << 20]),
+            checkpoint_scrub_interval: Duration::from_secs(choose(random, &[2, 20])),
+            ..Settings::default()
+        };
+        Self {
+            seed,
+            profile,
+            fault_count: 4,
+            node_count,
+            spare_count,
+            worker_count: (node_count - spare_count) * workers_per_node,
+            account_count: choose(random, &[8, 40, 200]),
+            network_delay: Duration::from_micros(choose(random, &[50, 300, 1000])),
+            sync_delay: Duration::from_micros(choose(random, &[100, 1000, 5000])),
+            settings,
+            job,
+        }
+    }
+}
+
+/// Returns a uniformly chosen element of the non-empty `options`.
+pub(crate) fn choose<T: Copy>(random: &mut SmallRng, options: &[T]) -> T {
+    *options.choose(random).expect("options is not empty")
+}

@@ -1,0 +1,124 @@
+//! A simulated machine, its process and the threads of its services.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use gyre_cluster::control::ClusterView;
+use gyre_cluster::{
+    Address, Clock, Delivery, Fatal, Instant, NodeId, Outbox, Reply, RequestId, Service,
+    ServiceContext, ServiceId, create_service,
+};
+use gyre_dataflow::{Epoch, Job};
+use gyre_storage::SimulatedFileSystem;
+
+/// A machine, which outlives its processes and even its node id.
+pub struct Machine {
+    pub node_id: NodeId,
+    pub disk: SimulatedFileSystem,
+    pub process: Option<Process>,
+    /// The wall clock at the start of the run, in microseconds since 1970.
+    pub wall_clock_origin: u64,
+    /// The factor by which computation takes longer than normal.
+    pub slowdown: u32,
+    /// Whether an injected disk fault entitles the process to stop with an error.
+    pub may_fail: bool,
+}
+
+/// A running node.
+pub struct Process {
+    pub context: ServiceContext,
+    pub clock: Arc<VirtualClock>,
+    pub start_time: Duration,
+    pub is_paused: bool,
+    pub threads: BTreeMap<ServiceId, ServiceThread>,
+    /// The nodes whose addresses the transport knows.
+    pub known_nodes: BTreeSet<NodeId>,
+    pub view: Option<Arc<ClusterView>>,
+    pub complete_epoch: Option<Epoch>,
+    pub pending_requests: BTreeMap<RequestId, (Address, oneshot::Sender<Reply>)>,
+}
+
+/// A service with its mailbox.
+///
+/// An iteration of the service's loop executes at one instant, and its outputs leave when its
+/// simulated duration has passed. A crash in between keeps its disk writes and loses its outputs.
+#[derive(Default)]
+pub struct ServiceThread {
+    /// `None` until the first iteration, which constructs the service.
+    service: Option<Box<dyn Service>>,
+    pub mailbox: Vec<Delivery>,
+    pub outbox: Outbox,
+    /// Whether an iteration has executed and its outputs have not left yet.
+    pub is_busy: bool,
+    /// The time of the only scheduled event that still applies to this thread.
+    pub due_time: Option<Duration>,
+    pub deadline: Option<Instant>,
+}
+
+impl ServiceThread {
+    /// Executes one iteration of the loop of service `id`.
+    pub fn run_iteration(
+        &mut self,
+        id: ServiceId,
+        context: &ServiceContext,
+        job: &Arc<dyn Job>,
+        random_seed: u64,
+    ) -> Result<(), Fatal> {
+        let service = match &mut self.service {
+            Some(service) => service,
+            None => {
+                let context = ServiceContext {
+                    random_seed,
+                    ..context.clone()
+                };
+                self.service.insert(create_service(id, context, job)?)
+            }
+        };
+        self.deadline =
+            service.run_iteration(&*context.clock, &mut self.mailbox, &mut self.outbox)?;
+        Ok(())
+    }
+
+    /// Stops a worker that the view has removed.
+    pub fn stop_service(&mut self, now: Instant) -> Result<(), Fatal> {
+        self.service
+            .take()
+            .map_or(Ok(()), |mut service| service.stop(now, &mut self.outbox))
+    }
+}
+
+/// The clock of the thread that is executing.
+///
+/// Each reading advances it, so that a service that measures its own work sees a slow machine.
+#[derive(Default)]
+pub struct VirtualClock {
+    monotonic_nanos: AtomicU64,
+    nanos_per_reading: AtomicU64,
+    wall_micros: AtomicU64,
+}
+
+impl VirtualClock {
+    /// Sets the clock for the iteration that is about to execute.
+    pub fn set_time(&self, now: Instant, wall_micros: u64, time_per_reading: Duration) {
+        self.monotonic_nanos
+            .store(now.since_origin().as_nanos() as u64, Ordering::Relaxed);
+        self.nanos_per_reading
+            .store(time_per_reading.as_nanos() as u64, Ordering::Relaxed);
+        self.wall_micros.store(wall_micros, Ordering::Relaxed);
+    }
+}
+
+impl Clock for VirtualClock {
+    fn now(&self) -> Instant {
+        let step = self.nanos_per_reading.load(Ordering::Relaxed);
+        let nanos = self.monotonic_nanos.fetch_add(step, Ordering::Relaxed);
+        Instant::from_origin(Duration::from_nanos(nanos))
+    }
+
+    fn unix_time_micros(&self) -> u64 {
+        self.wall_micros.load(Ordering::Relaxed)
+    }
+}

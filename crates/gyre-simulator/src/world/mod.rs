@@ -1,0 +1,299 @@
+//! The machines, their disks and the network between them.
+
+mod machine;
+mod network;
+mod routing;
+mod scheduler;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use gyre_cluster::{
+    Clock, ClusterConfig, ClusterId, Fatal, Instant, NodeDescriptor, NodeId, PERMANENT_SERVICES,
+    ServiceContext, ServiceId,
+};
+use gyre_dataflow::Job;
+use gyre_social::SocialJob;
+use gyre_storage::SimulatedFileSystem;
+use rand::Rng;
+
+pub use self::machine::Machine;
+use self::machine::{Process, ServiceThread, VirtualClock};
+use self::network::{Listener, Network};
+pub use self::scheduler::{Event, Scheduler};
+use crate::checker::Checker;
+use crate::{Scenario, Violation};
+
+/// The index of a machine in [`World::machines`].
+pub type MachineIndex = usize;
+
+/// The typical computation between two readings of the clock.
+const TIME_PER_READING: Duration = Duration::from_micros(10);
+/// The typical time from a delivery until the receiver's thread runs.
+const WAKEUP_DELAY: Duration = Duration::from_micros(20);
+
+/// How a process ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shutdown {
+    /// The kernel survives: it closes the connections and keeps unsynced writes.
+    Crash,
+    /// Unsynced writes are lost, and the other machines are not told.
+    PowerLoss,
+    /// Like [`Shutdown::PowerLoss`], but some sectors of unsynced writes survive.
+    TornPowerLoss,
+}
+
+/// The simulated cluster.
+pub struct World {
+    pub scenario: Scenario,
+    pub cluster: Arc<ClusterConfig>,
+    pub scheduler: Scheduler,
+    pub network: Network,
+    pub machines: Vec<Machine>,
+    pub checker: Checker,
+    /// Whether a disk has lost synced data, so that an old batch may be left with one copy.
+    pub has_damaged_disk: bool,
+    /// The machines whose process has stopped with an error and has not been started again.
+    pub failed_machines: BTreeSet<MachineIndex>,
+    /// The faults injected so far.
+    pub fault_log: Vec<String>,
+    job: Arc<dyn Job>,
+    /// Whether a client's future has been woken since the clients last ran.
+    has_woken_client: bool,
+}
+
+/// Returns the addresses of `machine`, which stay the same when it is wiped.
+pub fn describe_node(machine: MachineIndex, id: NodeId, is_spare: bool) -> NodeDescriptor {
+    NodeDescriptor {
+        id,
+        peer_address: format!("machine-{machine}:8400"),
+        http_address: format!("machine-{machine}:7400"),
+        is_spare,
+    }
+}
+
+impl World {
+    /// Creates the founders' machines, with empty disks and no process.
+    pub fn new(scenario: &Scenario) -> Self {
+        let mut scheduler = Scheduler::new(!scenario.seed);
+        let job = Arc::new(SocialJob::new(scenario.job.clone()));
+        let active_count = scenario.node_count - scenario.spare_count;
+        let cluster = ClusterConfig {
+            cluster_id: ClusterId(scheduler.random.random()),
+            seed: scheduler.random.random(),
+            worker_count: scenario.worker_count,
+            job_identity: job.identity(),
+            founders: (0..scenario.node_count)
+                .map(|index| describe_node(index, NodeId(index as u32), index >= active_count))
+                .collect(),
+        };
+        let mut world = Self {
+            scenario: scenario.clone(),
+            cluster: Arc::new(cluster),
+            scheduler,
+            network: Network::new(scenario.network_delay),
+            machines: Vec::new(),
+            checker: Checker::new(scenario),
+            has_damaged_disk: false,
+            failed_machines: BTreeSet::new(),
+            fault_log: Vec::new(),
+            job,
+            has_woken_client: false,
+        };
+        for index in 0..scenario.node_count {
+            world.add_machine(NodeId(index as u32));
+        }
+        world
+    }
+
+    /// Adds a machine with an empty disk.
+    pub fn add_machine(&mut self, node_id: NodeId) -> MachineIndex {
+        let random = &mut self.scheduler.random;
+        self.machines.push(Machine {
+            node_id,
+            disk: SimulatedFileSystem::new(random.random()),
+            process: None,
+            wall_clock_origin: 1_800_000_000_000_000 + random.random_range(0..2_000_000),
+            slowdown: 1,
+            may_fail: false,
+        });
+        let index = self.machines.len() - 1;
+        self.network
+            .set_listener(index, Listener::Closed, &mut self.scheduler);
+        index
+    }
+
+    /// Starts the node on machine `index`, unless it is running.
+    pub fn start_process(&mut self, index: MachineIndex) {
+        let machine = &mut self.machines[index];
+        if machine.process.is_some() {
+            return;
+        }
+        self.failed_machines.remove(&index);
+        let clock = Arc::new(VirtualClock::default());
+        let context = ServiceContext {
+            node_id: machine.node_id,
+            incarnation: self.scheduler.random.random(),
+            random_seed: 0,
+            cluster: Arc::clone(&self.cluster),
+            settings: Arc::new(self.scenario.settings.clone()),
+            file_system: Arc::new(machine.disk.clone()),
+            clock: clock.clone(),
+            metrics: Arc::default(),
+        };
+        machine.process = Some(Process {
+            context,
+            clock,
+            start_time: self.scheduler.now(),
+            is_paused: false,
+            threads: PERMANENT_SERVICES
+                .map(|id| (id, ServiceThread::default()))
+                .into(),
+            known_nodes: self.cluster.founders.iter().map(|node| node.id).collect(),
+            view: None,
+            complete_epoch: None,
+            pending_requests: BTreeMap::new(),
+        });
+        self.set_paused(index, false);
+    }
+
+    /// Ends the process on machine `index`, if there is one, and applies `shutdown` to the machine.
+    pub fn stop_process(&mut self, index: MachineIndex, shutdown: Shutdown) {
+        let machine = &mut self.machines[index];
+        machine.process = None;
+        match shutdown {
+            Shutdown::Crash => {}
+            Shutdown::PowerLoss => machine.disk.lose_power(),
+            Shutdown::TornPowerLoss => machine.disk.lose_power_with_torn_writes(),
+        }
+        self.has_woken_client = true;
+        let listener = if shutdown == Shutdown::Crash {
+            Listener::Closed
+        } else {
+            Listener::Silent
+        };
+        self.network
+            .set_listener(index, listener, &mut self.scheduler);
+    }
+
+    /// Freezes or resumes the process on machine `index`, if there is one.
+    pub fn set_paused(&mut self, index: MachineIndex, is_paused: bool) {
+        let machine = &mut self.machines[index];
+        let Some(process) = &mut machine.process else {
+            return;
+        };
+        process.is_paused = is_paused;
+        let listener = if is_paused {
+            Listener::Paused
+        } else {
+            Listener::Running
+        };
+        self.network
+            .set_listener(index, listener(machine.node_id), &mut self.scheduler);
+        for (&id, thread) in &mut process.threads {
+            if !thread.is_busy || thread.due_time.is_none() {
+                let delay = self.scheduler.draw_delay(WAKEUP_DELAY);
+                thread.due_time = Some(self.scheduler.schedule(delay, Event::Service(index, id)));
+            }
+        }
+    }
+
+    /// Ends the connections of machine `index` as a transient error would.
+    pub fn reset_connections(&mut self, index: MachineIndex) {
+        self.network.reset_connections(index, &mut self.scheduler);
+    }
+
+    /// Processes events until one of them wakes a client.
+    pub fn run_until_client_wakes(&mut self) -> Result<(), Violation> {
+        loop {
+            while let Some((index, arrival)) = self.network.arrivals.pop_front() {
+                self.handle_arrival(index, arrival)?;
+            }
+            if std::mem::take(&mut self.has_woken_client) {
+                return Ok(());
+            }
+            match self
+                .scheduler
+                .pop_event()
+                .expect("a client is always sleeping")
+            {
+                Event::Service(index, id) => self.advance_thread(index, id)?,
+                Event::Network(event) => self.network.handle_event(event, &mut self.scheduler),
+                Event::Timer(sender) => self.has_woken_client = sender.send(()).is_ok(),
+            }
+        }
+    }
+
+    /// Starts or finishes an iteration of service `id` on machine `index`.
+    fn advance_thread(&mut self, index: MachineIndex, id: ServiceId) -> Result<(), Violation> {
+        let now = self.scheduler.now();
+        let Some(process) = &mut self.machines[index].process else {
+            return Ok(());
+        };
+        let Some(thread) = process.threads.get_mut(&id) else {
+            return Ok(());
+        };
+        if thread.due_time.take_if(|time| *time == now).is_none() || process.is_paused {
+            return Ok(());
+        }
+        if !thread.is_busy {
+            return self.start_iteration(index, id);
+        }
+        thread.is_busy = false;
+        let delay = match thread.deadline {
+            _ if !thread.mailbox.is_empty() => Some(Duration::ZERO),
+            deadline => {
+                deadline.map(|deadline| deadline - Instant::from_origin(now - process.start_time))
+            }
+        };
+        thread.due_time =
+            delay.map(|delay| self.scheduler.schedule(delay, Event::Service(index, id)));
+        let outbox = std::mem::take(&mut thread.outbox);
+        self.flush_outbox(index, id, outbox)
+    }
+
+    fn start_iteration(&mut self, index: MachineIndex, id: ServiceId) -> Result<(), Violation> {
+        let now = self.scheduler.now();
+        let machine = &mut self.machines[index];
+        let process = machine.process.as_mut().expect("the process is running");
+        let thread = process.threads.get_mut(&id).expect("the thread exists");
+        let address = gyre_cluster::Address::new(machine.node_id, id);
+        let _span = tracing::error_span!("service", time = ?now, %address).entered();
+
+        let start = Instant::from_origin(now - process.start_time);
+        let time_per_reading = self.scheduler.draw_delay(TIME_PER_READING) * machine.slowdown;
+        let wall_micros = machine.wall_clock_origin + now.as_micros() as u64;
+        process.clock.set_time(start, wall_micros, time_per_reading);
+        let initial_sync_count = machine.disk.statistics().sync_count;
+        let random_seed = self.scheduler.random.random();
+        let run = || Ok(thread.run_iteration(id, &process.context, &self.job, random_seed));
+        match Fatal::catch_panic(run) {
+            Err(panic) => return Err(Violation::NodeFailure(format!("{address}: {panic}"))),
+            Ok(Err(error)) => return self.handle_fatal_error(index, id, &error),
+            Ok(Ok(())) => {}
+        }
+        let sync_count = machine.disk.statistics().sync_count - initial_sync_count;
+        let sync_time = self.scheduler.draw_delay(self.scenario.sync_delay) * sync_count as u32;
+        let duration = process.clock.now() - start + sync_time;
+        thread.is_busy = true;
+        thread.due_time = Some(self.scheduler.schedule(duration, Event::Service(index, id)));
+        Ok(())
+    }
+
+    fn handle_fatal_error(
+        &mut self,
+        index: MachineIndex,
+        id: ServiceId,
+        error: &Fatal,
+    ) -> Result<(), Violation> {
+        let description = format!("node-{}/{id}: {error}", self.machines[index].node_id);
+        if !self.machines[index].may_fail {
+            return Err(Violation::NodeFailure(description));
+        }
+        tracing::warn!("the process stopped: {description}");
+        self.stop_process(index, Shutdown::Crash);
+        self.failed_machines.insert(index);
+        Ok(())
+    }
+}

@@ -1,0 +1,221 @@
+//! Clients that append batches and seal epochs.
+
+use std::convert::Infallible;
+
+use gyre_cluster::input::{
+    AppendRequest, LogError, LogRequest, LogResponse, ProducerSequence, Receipt,
+};
+use gyre_storage::{FileSystem, SimulatedFileSystem};
+
+use crate::Violation;
+use crate::checker::BatchId;
+use crate::handle::WorldHandle;
+use crate::workload::generate_batch;
+use crate::world::Machine;
+
+/// A batch that the checker knows about.
+struct PreparedBatch {
+    id: BatchId,
+    marker: String,
+    request: AppendRequest,
+}
+
+/// Fills and seals epoch 0.
+pub async fn load_initial_graph(handle: &WorldHandle) -> Result<(), Violation> {
+    let account_count = handle.world().scenario.account_count;
+    for index in 0..handle.draw_number(0..4) {
+        let producer = ProducerSequence {
+            name: format!("load-{index}"),
+            sequence: 0,
+            cursor: None,
+        };
+        let mut batch = prepare_batch(handle, 3 * account_count, None, Some(producer));
+        batch.request.is_initial = true;
+        append_until_saved(handle, &batch).await?;
+    }
+    while handle
+        .request_log(handle.draw_machine(), LogRequest::Seal { epoch: Some(0) })
+        .await
+        .is_err()
+    {
+        handle.sleep_millis(10..100).await;
+    }
+    Ok(())
+}
+
+/// Sends the batches of the producer `name` through random nodes, retrying each until it is saved.
+pub async fn run_producer(handle: &WorldHandle, name: &str) -> Result<Infallible, Violation> {
+    let mut predecessor = None;
+    for sequence in 0.. {
+        let cursor = Some(sequence.to_string());
+        let producer = ProducerSequence {
+            name: name.to_owned(),
+            sequence,
+            cursor: cursor.clone(),
+        };
+        let batch = prepare_batch(
+            handle,
+            handle.draw_number(0..10),
+            predecessor,
+            Some(producer),
+        );
+        append_until_saved(handle, &batch).await?;
+        predecessor = Some(batch.id);
+        handle.sleep_millis(0..300).await;
+        match handle.draw_number(0..10) {
+            0 => append_until_saved(handle, &batch).await?,
+            1 => {
+                let request = LogRequest::GetProducer {
+                    name: name.to_owned(),
+                };
+                let reply = handle.request_log(handle.draw_machine(), request).await;
+                if let Ok(LogResponse::Producer(status)) = reply
+                    && (status.next_sequence, &status.cursor) != (sequence + 1, &cursor)
+                {
+                    return Err(Violation::LostInput(format!(
+                        "{name} has {status:?} after sequence {sequence}"
+                    )));
+                }
+            }
+            _ => {}
+        }
+    }
+    unreachable!("a run ends before the sequences do")
+}
+
+/// Sends anonymous batches, once each, and stays with a node for as long as it answers.
+pub async fn run_anonymous_producer(handle: &WorldHandle) -> Result<Infallible, Violation> {
+    let mut machine = handle.draw_machine();
+    let mut predecessor = None;
+    loop {
+        let batch = prepare_batch(
+            handle,
+            handle.draw_number(0..10),
+            predecessor.map(|(id, _)| id),
+            None,
+        );
+        let node_id = handle.world().machines[machine].node_id;
+        match handle
+            .request_log(machine, LogRequest::Append(batch.request.clone()))
+            .await
+        {
+            Ok(LogResponse::Appended(receipt)) => {
+                record_receipt(handle, &batch, receipt)?;
+                predecessor = Some((batch.id, node_id));
+            }
+            Err(LogError::Refused(_) | LogError::Overloaded { .. }) => {
+                handle.world().checker.input.record_refusal(batch.id)?;
+            }
+            Err(LogError::OutcomeUnknown(_)) => machine = handle.draw_machine(),
+            reply => return Err(Violation::WrongInput(format!("an append got {reply:?}"))),
+        }
+        handle.sleep_millis(0..300).await;
+        predecessor.take_if(|(_, node_id)| *node_id != handle.world().machines[machine].node_id);
+    }
+}
+
+/// Seals epochs on request: often if nothing else seals them, and otherwise now and then.
+pub async fn run_sealer(handle: &WorldHandle) -> Result<Infallible, Violation> {
+    let is_manual = handle.world().scenario.settings.epoch_interval.is_zero();
+    loop {
+        handle
+            .sleep_millis(if is_manual { 0..600 } else { 0..5000 })
+            .await;
+        let receipt_epoch = handle.world().checker.input.last_receipt_epoch();
+        let reply = handle
+            .request_log(handle.draw_machine(), LogRequest::Seal { epoch: None })
+            .await;
+        if let Ok(LogResponse::Sealed(epoch)) = reply {
+            handle
+                .world()
+                .checker
+                .input
+                .record_seal(receipt_epoch, epoch)?;
+        }
+    }
+}
+
+fn prepare_batch(
+    handle: &WorldHandle,
+    event_count: u64,
+    predecessor: Option<BatchId>,
+    producer: Option<ProducerSequence>,
+) -> PreparedBatch {
+    let world = &mut *handle.world();
+    let batch = generate_batch(
+        &mut world.scheduler.random,
+        world.scenario.account_count,
+        event_count,
+    );
+    let id = world
+        .checker
+        .input
+        .add_batch(batch.payload.clone(), predecessor);
+    let request = AppendRequest {
+        producer,
+        is_initial: false,
+        event_count: batch.event_count,
+        payload: batch.payload,
+    };
+    PreparedBatch {
+        id,
+        marker: batch.marker,
+        request,
+    }
+}
+
+async fn append_until_saved(handle: &WorldHandle, batch: &PreparedBatch) -> Result<(), Violation> {
+    loop {
+        let machine = handle.draw_machine();
+        match handle
+            .request_log(machine, LogRequest::Append(batch.request.clone()))
+            .await
+        {
+            Ok(LogResponse::Appended(receipt)) => return record_receipt(handle, batch, receipt),
+            Err(
+                LogError::Refused(_) | LogError::Overloaded { .. } | LogError::OutcomeUnknown(_),
+            ) => {
+                handle.sleep_millis(10..100).await;
+            }
+            reply => {
+                return Err(Violation::LostInput(format!(
+                    "{:?} got {reply:?}",
+                    batch.request.producer
+                )));
+            }
+        }
+    }
+}
+
+/// Records `receipt`, and for a sample of batches checks that enough disks have synced them.
+fn record_receipt(
+    handle: &WorldHandle,
+    batch: &PreparedBatch,
+    receipt: Receipt,
+) -> Result<(), Violation> {
+    let is_sampled = handle.draw_bool(0.05);
+    let mut world = handle.world();
+    if is_sampled && !world.has_damaged_disk {
+        let machines = world.machines.iter();
+        let copy_count = machines
+            .filter(|machine| has_synced(machine, &batch.marker))
+            .count();
+        if copy_count < world.scenario.node_count.min(2) {
+            let id = batch.id;
+            return Err(Violation::LostInput(format!(
+                "batch {id} got {receipt:?} with {copy_count} synced copies"
+            )));
+        }
+    }
+    world.checker.input.record_receipt(batch.id, receipt)
+}
+
+/// Returns whether `marker` would be on the disk of `machine` after a power loss.
+fn has_synced(machine: &Machine, marker: &str) -> bool {
+    let disk = SimulatedFileSystem::new(0);
+    disk.restore_image(&machine.disk.capture_image());
+    disk.list_files().into_iter().any(|(path, _)| {
+        let bytes = disk.read_file(&path).expect("a listed file is readable");
+        memchr::memmem::find(&bytes, marker.as_bytes()).is_some()
+    })
+}

@@ -1,0 +1,71 @@
+//! Shows that the simulator catches bugs that are deliberately compiled into the services.
+
+use gyre_log::planted_bugs::{PlantedBug, plant_bug};
+use gyre_simulator::{Profile, Scenario, Violation, run_simulation};
+
+const MAX_SEED_COUNT: u64 = 200;
+
+/// Finds a seed that passes without `bug` and has an expected violation with it.
+fn assert_caught(bug: PlantedBug, profile: Profile, is_expected: fn(&Violation) -> bool) {
+    for seed in 0..MAX_SEED_COUNT {
+        let scenario = Scenario::generate(seed, Some(profile));
+        plant_bug(Some(bug));
+        let report = run_simulation(&scenario);
+        plant_bug(None);
+        if report.violation.as_ref().is_some_and(is_expected) {
+            println!("{bug:?} is caught by seed {seed}: {report}");
+            assert_eq!(
+                run_simulation(&scenario).violation,
+                None,
+                "seed {seed} fails without the bug"
+            );
+            return;
+        }
+        if report.violation.is_some() {
+            println!("OTHER {bug:?} {seed} {report}");
+        }
+    }
+    panic!("none of {MAX_SEED_COUNT} seeds catches {bug:?}");
+}
+
+#[test]
+fn acknowledging_before_fsync_loses_input() {
+    assert_caught(
+        PlantedBug::AcknowledgeBeforeSync,
+        Profile::Sequential,
+        |violation| matches!(violation, Violation::LostInput(_)),
+    );
+}
+
+#[test]
+fn skipped_replay_changes_batches_or_results() {
+    assert_caught(PlantedBug::SkipReplay, Profile::Sequential, |violation| {
+        matches!(
+            violation,
+            Violation::DivergentBatch(_) | Violation::WrongResult(_)
+        )
+    });
+}
+
+#[test]
+fn early_completion_breaks_the_order_of_announcements() {
+    assert_caught(
+        PlantedBug::CompleteEarly,
+        Profile::Overlapping,
+        |violation| matches!(violation, Violation::WrongAnnouncement(_)),
+    );
+}
+
+#[test]
+fn voting_with_an_old_disk_loses_committed_entries() {
+    assert_caught(
+        PlantedBug::OldDiskVotes,
+        Profile::Overlapping,
+        |violation| {
+            matches!(
+                violation,
+                Violation::LostInput(_) | Violation::WrongAnnouncement(_)
+            )
+        },
+    );
+}
