@@ -12,7 +12,7 @@ use crate::graph::{Direction, EdgeChanges, Graph, Vertex};
 use crate::state::{Bitmap, PREFETCH_DISTANCE};
 
 /// A round starts no further fan-out once it has this many messages, which bounds a load's memory.
-const MAX_MESSAGES_PER_ROUND: usize = 1 << 20;
+const MAX_MESSAGES_PER_ROUND: usize = 1 << 18;
 
 /// A change of the share that one edge carries to `target`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,152 @@
+//! Public data sets, and the accuracy of rank against floating-point iteration.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use gyre_model::{AccountId, JobSettings};
+use gyre_workload::{Workload, WorkloadConfig};
+
+use crate::fixture::{Fixture, add_seed, follow, unfollow};
+
+/// Returns the numbers on each line of the data file at `path`, or `None` to skip the test.
+fn read_rows(path: &str) -> Option<Vec<Vec<u64>>> {
+    let Some(directory) = std::env::var_os("GYRE_TEST_DATA") else {
+        println!("skipped: set GYRE_TEST_DATA to the directory that holds {path}");
+        return None;
+    };
+    let text = std::fs::read_to_string(PathBuf::from(directory).join(path)).unwrap();
+    let parse_line = |line: &str| {
+        line.split_whitespace()
+            .map(|it| it.parse().unwrap())
+            .collect()
+    };
+    Some(text.lines().map(parse_line).collect())
+}
+
+/// Returns the L1 distance of the ranks of `epoch` from float64 iteration with default settings.
+fn measure_rank_error(
+    fixture: &Fixture,
+    epoch: u64,
+    edges: &BTreeSet<(AccountId, AccountId)>,
+    seeds: &[AccountId],
+) -> f64 {
+    let accounts: BTreeSet<_> = edges
+        .iter()
+        .flat_map(|&(source, target)| [source, target])
+        .collect();
+    let accounts = Vec::from_iter(accounts);
+    let get_index = |account| accounts.binary_search(&account).unwrap();
+    let edges: Vec<_> = edges
+        .iter()
+        .map(|&(source, target)| (get_index(source), get_index(target)))
+        .collect();
+    let mut out_degrees = vec![0.0; accounts.len()];
+    edges
+        .iter()
+        .for_each(|&(source, _)| out_degrees[source] += 1.0);
+
+    let mut masses = vec![0.0; accounts.len()];
+    seeds.iter().for_each(|&seed| masses[get_index(seed)] = 1.0);
+    let mut ranks = masses.clone();
+    for _ in 0..30 {
+        let previous_masses = std::mem::replace(&mut masses, vec![0.0; accounts.len()]);
+        for &(source, target) in &edges {
+            masses[target] += 0.85 * previous_masses[source] / out_degrees[source];
+        }
+        ranks
+            .iter_mut()
+            .zip(&masses)
+            .for_each(|(rank, mass)| *rank += mass);
+    }
+    let total: f64 = ranks.iter().sum();
+    let rows = fixture.get_accounts(epoch, &accounts);
+    rows.iter()
+        .zip(ranks)
+        .map(|(row, rank)| (row.rank - rank / total).abs())
+        .sum()
+}
+
+#[test]
+fn communities_equal_the_graphalytics_components() {
+    for (input, output) in [
+        ("wcc/dir-input", "wcc/dir-output"),
+        ("wcc/undir-input", "wcc/undir-output"),
+        (
+            "example/example-directed-input",
+            "example/example-directed-WCC",
+        ),
+        (
+            "example/example-undirected-input",
+            "example/example-undirected-WCC",
+        ),
+    ] {
+        let [Some(lists), Some(labels)] =
+            [input, output].map(|name| read_rows(&format!("graphalytics/{name}")))
+        else {
+            return;
+        };
+        let follows = lists
+            .iter()
+            .flat_map(|list| list[1..].iter().map(|&target| follow(list[0], target)));
+        let mut fixture = Fixture::new(&JobSettings::default(), &[2, 2], 1);
+        fixture.push_epoch(&follows.collect::<Vec<_>>());
+        fixture.complete_and_assert_summaries();
+        let accounts: Vec<_> = labels.iter().map(|row| row[0]).collect();
+        let rows = fixture.get_accounts(0, &accounts);
+        assert_eq!(
+            rows.iter()
+                .map(|row| vec![row.account, row.community])
+                .collect::<Vec<_>>(),
+            labels,
+            "{input}"
+        );
+    }
+}
+
+#[test]
+fn college_messages_stream_in_and_out_exactly() {
+    let Some(rows) = read_rows("college-msg/CollegeMsg.txt") else {
+        return;
+    };
+    let seeds = [1, 9, 103];
+    let mut fixture = Fixture::new(&JobSettings::default(), &[2, 2], 1);
+    fixture.push_epoch(&seeds.map(add_seed));
+    for create_event in [follow, unfollow] {
+        for rows in rows.chunks(2_000) {
+            fixture.push_epoch(
+                &rows
+                    .iter()
+                    .map(|row| create_event(row[0], row[1]))
+                    .collect::<Vec<_>>(),
+            );
+        }
+    }
+    let full_epoch = rows.len().div_ceil(2_000) as u64;
+    fixture.complete_and_assert_summaries();
+    fixture.assert_whole_results(full_epoch);
+
+    let summary = fixture.get_summary(full_epoch);
+    let sizes: Vec<_> = summary.top_communities.iter().map(|row| row.size).collect();
+    assert_eq!(
+        (summary.edge_count, summary.account_count, sizes),
+        (20_296, 1_899, vec![1_893, 2, 2, 2])
+    );
+    assert_eq!(fixture.get_summary(2 * full_epoch).edge_count, 0);
+    let edges = rows.iter().map(|row| (row[0], row[1])).collect();
+    let error = measure_rank_error(&fixture, full_epoch, &edges, &seeds);
+    assert!(error < 0.015, "the L1 error is {error}");
+}
+
+#[test]
+fn rank_is_within_the_documented_error_at_the_lowest_precision() {
+    // The pinned value gives 4.1 units per edge; the automatic rule gives 4 to 16.
+    let workload = Workload::new(WorkloadConfig::standard(200_000)).unwrap();
+    let mut settings = JobSettings::default();
+    settings.rank.units_per_seed = Some(8192);
+    let mut fixture = Fixture::new(&settings, &[2], 1);
+    fixture.push_epoch(&workload.initial_events().collect::<Vec<_>>());
+    fixture.complete_and_assert_summaries();
+    let seeds: Vec<_> = workload.seeds().collect();
+    let error = measure_rank_error(&fixture, 0, &workload.initial_edges().collect(), &seeds);
+    assert!(error < 0.015, "the L1 error is {error}");
+}

@@ -1,0 +1,64 @@
+//! Epochs that exceed the limits on the output of one round.
+
+use gyre_model::{Event, JobSettings};
+
+use crate::fixture::{Fixture, add_seed, follow, unfollow};
+
+fn create_fixture() -> Fixture {
+    let mut settings = JobSettings::default();
+    settings.rank.iterations = 3;
+    Fixture::new(&settings, &[2], 1)
+}
+
+#[test]
+fn last_event_wins_when_partitions_interleave_across_rounds() {
+    // The second partition's first events reach the workers before the first partition's last.
+    let generate_filler = |source| (0..200_000).map(move |target| follow(source, 1_000 + target));
+    let mut events: Vec<_> = generate_filler(10).collect();
+    events.extend([
+        follow(1, 2),
+        unfollow(3, 4),
+        add_seed(1),
+        Event::RemoveSeed { source: 3 },
+    ]);
+    events.extend([
+        unfollow(1, 2),
+        follow(3, 4),
+        Event::RemoveSeed { source: 1 },
+        add_seed(3),
+    ]);
+    events.extend(generate_filler(11));
+
+    let mut fixture = create_fixture();
+    fixture.push_epoch(&events);
+    fixture.complete_and_assert_summaries();
+    let rows = fixture.get_accounts(0, &[1, 3]);
+    assert_eq!([rows[0].out_degree, rows[1].out_degree], [0, 1]);
+    fixture.assert_whole_results(0);
+}
+
+#[test]
+fn large_fan_out_overlaps_later_epochs_and_a_restore() {
+    let edges = || (1..=900).flat_map(|source| (1..=900).map(move |target| (source, target)));
+    let follows = edges().map(|(source, target)| follow(source, target));
+    let deletions = edges().filter(|(source, target)| (source + target) % 5 == 0);
+
+    let mut fixture = create_fixture();
+    fixture.push_epoch(&follows.chain([add_seed(1)]).collect::<Vec<_>>());
+    fixture.push_epoch(&(2..=10).map(add_seed).collect::<Vec<_>>());
+    fixture.push_epoch(
+        &deletions
+            .map(|(source, target)| unfollow(source, target))
+            .collect::<Vec<_>>(),
+    );
+    fixture.push_epoch(&[unfollow(1, 2), follow(2, 3)]);
+    while fixture.cluster.outputs().len() < 2 {
+        fixture.cluster.run_actions(10);
+    }
+    fixture.cluster.fail_worker(1);
+    fixture.complete_and_assert_summaries();
+    assert_ne!(
+        fixture.get_summary(0).units_per_seed,
+        fixture.get_summary(1).units_per_seed
+    );
+}

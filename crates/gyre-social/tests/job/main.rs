@@ -1,0 +1,9 @@
+//! Tests of the whole job against the single-machine reference, under seeded schedules.
+
+mod datasets;
+mod example;
+mod fixture;
+mod large_epochs;
+mod long_runs;
+mod provisional;
+mod random_streams;

@@ -1,0 +1,76 @@
+//! Estimates of the epochs in flight.
+
+use std::collections::BTreeMap;
+
+use futures::executor::block_on;
+use gyre_model::JobSettings;
+use gyre_model::api::{ProvisionalAccountValue, ProvisionalResult};
+
+use crate::fixture::{Fixture, add_seed, follow};
+
+/// Runs a ring of 40 accounts with seed 0, and calls `observe` after every scheduling action.
+fn run_ring(mut observe: impl FnMut(&Fixture)) -> Fixture {
+    let mut fixture = Fixture::new(&JobSettings::default(), &[3], 5);
+    let ring = (0..40).map(|source| follow(source, (source + 1) % 40));
+    fixture.push_epoch(&ring.chain([add_seed(0)]).collect::<Vec<_>>());
+    fixture.push_epoch(&[follow(1, 30)]);
+    while fixture.cluster.run_actions(1) {
+        observe(&fixture);
+    }
+    fixture.complete_and_assert_summaries();
+    fixture
+}
+
+#[test]
+fn account_estimate_is_exact_once_its_iteration_has_finished() {
+    let mut estimates = BTreeMap::new();
+    let fixture = run_ring(|fixture| {
+        for result in block_on(fixture.reader().get_provisional_account(12))
+            .unwrap()
+            .results
+        {
+            if let ProvisionalAccountValue::Rank { rank_units } = result.value {
+                estimates.insert((result.epoch, result.iteration), rank_units);
+            }
+        }
+    });
+    // Mass reaches account 12 at iteration 12 and, through the new edge, at iteration 24.
+    let ranks = [0, 1].map(|epoch| fixture.get_accounts(epoch, &[12])[0].rank_units);
+    assert!(estimates.len() > 50, "estimates {estimates:?}");
+    for (&(epoch, iteration), &rank_units) in &estimates {
+        match (epoch, iteration) {
+            (0, ..12) => assert_eq!(rank_units, 0),
+            (0, _) => assert_eq!(rank_units, ranks[0]),
+            (_, 24..) => assert_eq!(rank_units, ranks[1]),
+            (_, 12..) => assert!(rank_units.abs_diff(ranks[0] / 2) < 10),
+            _ => assert!([0, ranks[0]].contains(&rank_units)),
+        }
+    }
+}
+
+#[test]
+fn top_ranks_converge_and_queries_change_no_batch() {
+    let mut last_estimates = BTreeMap::new();
+    let fixture = run_ring(|fixture| {
+        for result in block_on(fixture.reader().get_provisional())
+            .unwrap()
+            .results
+        {
+            if let ProvisionalResult::Rank { top_ranks } = result.value {
+                last_estimates.insert(result.epoch, top_ranks);
+            }
+        }
+    });
+    let estimated_accounts: Vec<_> = last_estimates[&0].iter().map(|row| row.account).collect();
+    assert_eq!(estimated_accounts, Vec::from_iter(0..10));
+    assert_eq!(
+        block_on(fixture.reader().get_provisional())
+            .unwrap()
+            .results,
+        []
+    );
+    assert_eq!(
+        fixture.cluster.hash_batches(),
+        run_ring(|_| {}).cluster.hash_batches()
+    );
+}
