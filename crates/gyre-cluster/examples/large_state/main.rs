@@ -9,19 +9,19 @@
 //! ```
 
 mod job;
+#[path = "../support/mod.rs"]
+mod support;
 
-use std::net::TcpListener;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use gyre_cluster::{
-    ClusterConfig, DataDirectory, Node, NodeConfig, NodeDescriptor, NodeHandle, NodeId, Settings,
-};
-use gyre_dataflow::{Epoch, Job, codec};
+use gyre_cluster::{Node, NodeHandle, Settings};
+use gyre_dataflow::{Epoch, codec};
 use job::{PAGE_LENGTH, PageJob};
+use support::{ClusterSize, get_metric, start_nodes};
 
 /// Measures the checkpoint cost and recovery time of a job with a large state.
 #[derive(Parser)]
@@ -61,7 +61,12 @@ async fn main() -> Result<()> {
         updates_per_epoch: (change_bytes / PAGE_LENGTH as f64) as u32,
     };
     let root = tempfile::tempdir_in(&arguments.directory)?;
-    let mut nodes = start_nodes(root.path(), job, &settings)?;
+    let size = ClusterSize {
+        worker_count: job.worker_count,
+        active_node_count: job.worker_count,
+        spare_count: 1,
+    };
+    let mut nodes = start_nodes(root.path(), size, Arc::new(job), &settings)?;
     let observer = nodes[0].handle();
 
     let start = Instant::now();
@@ -107,54 +112,8 @@ async fn main() -> Result<()> {
     verify_outputs(&observer, job).await
 }
 
-/// Creates and starts one node per worker and a spare. Node `i` keeps its data in `root/i`.
-fn start_nodes(root: &Path, job: PageJob, settings: &Settings) -> Result<Vec<Node>> {
-    let (mut listeners, mut founders) = (Vec::new(), Vec::new());
-    for index in 0..=job.worker_count {
-        let listener = TcpListener::bind("127.0.0.1:0")?;
-        founders.push(NodeDescriptor {
-            id: NodeId(index as u32),
-            peer_address: listener.local_addr()?.to_string(),
-            http_address: String::new(),
-            is_spare: index == job.worker_count,
-        });
-        listeners.push(listener);
-    }
-    let cluster = ClusterConfig::generate(founders.clone(), job.worker_count, job.identity());
-    let start_node = |(node, listener): (NodeDescriptor, TcpListener)| {
-        let path = root.join(node.id.to_string());
-        let config = NodeConfig {
-            node,
-            cluster: cluster.clone(),
-            join_view: None,
-        };
-        DataDirectory::create(&path, &config, "", None)?;
-        let directory = DataDirectory::open(&path)?;
-        Ok(Node::start_with_listener(
-            directory,
-            Arc::new(job),
-            settings.clone(),
-            listener,
-        )?)
-    };
-    founders
-        .into_iter()
-        .zip(listeners)
-        .map(start_node)
-        .collect()
-}
-
 fn get_complete_epoch(node: &NodeHandle) -> Epoch {
     node.watch_complete().borrow().unwrap_or(0)
-}
-
-/// Returns the sum of all series of the metric `name`.
-fn get_metric(node: &NodeHandle, name: &str) -> u64 {
-    let families = node.metrics().take_snapshot().into_iter();
-    let samples = families
-        .filter(|family| family.name == name)
-        .flat_map(|family| family.samples);
-    samples.map(|(_, value)| value).sum()
 }
 
 /// Waits until a checkpoint from `min_epoch` on is committed, which takes two copies of each.
