@@ -49,6 +49,7 @@ struct Arguments {
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
+    tracing_subscriber::fmt().with_writer(std::io::stderr).init();
     let settings = Settings {
         hot_standby: arguments.hot_standby,
         ..Settings::default()
@@ -79,7 +80,7 @@ async fn main() -> Result<()> {
         start.elapsed()
     );
 
-    measure_checkpoints(&observer, Duration::from_secs(arguments.steady_seconds)).await;
+    measure_checkpoints(&nodes, Duration::from_secs(arguments.steady_seconds)).await;
 
     let failed_index = job.worker_count - 1;
     let failed_node = nodes.remove(failed_index);
@@ -140,8 +141,8 @@ async fn measure_longest_gap(node: &NodeHandle, end: impl Future<Output = ()>) -
     longest_gap.max(previous_time.elapsed())
 }
 
-/// Prints the work of `node` during the next `duration`.
-async fn measure_checkpoints(node: &NodeHandle, duration: Duration) {
+/// Prints the work of `nodes` during the next `duration`.
+async fn measure_checkpoints(nodes: &[Node], duration: Duration) {
     const METRICS: [&str; 6] = [
         "checkpoint_saves",
         "checkpoint_saved_bytes",
@@ -150,14 +151,13 @@ async fn measure_checkpoints(node: &NodeHandle, duration: Duration) {
         "checkpoint_busy_microseconds",
         "worker_busy_microseconds",
     ];
-    let initial_values = METRICS.map(|name| get_metric(node, name));
-    let gap = measure_longest_gap(node, tokio::time::sleep(duration)).await;
-    println!(
-        "steady phase of {duration:?}: longest gap {gap:.2?}; on node {}:",
-        node.node_id()
-    );
-    for (name, initial_value) in METRICS.into_iter().zip(initial_values) {
-        println!("  {name} {}", get_metric(node, name) - initial_value);
+    let get_values = |name| nodes.iter().map(move |node| get_metric(&node.handle(), name));
+    let initial_values = METRICS.map(|name| get_values(name).collect::<Vec<_>>());
+    let gap = measure_longest_gap(&nodes[0].handle(), tokio::time::sleep(duration)).await;
+    println!("steady phase of {duration:?}: longest gap {gap:.2?}; per node:");
+    for (name, initial_values) in METRICS.into_iter().zip(initial_values) {
+        let increases = get_values(name).zip(initial_values).map(|(value, initial)| value - initial);
+        println!("  {name} {:?}", increases.collect::<Vec<_>>());
     }
 }
 
