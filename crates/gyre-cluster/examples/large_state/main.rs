@@ -49,7 +49,9 @@ struct Arguments {
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    tracing_subscriber::fmt().with_writer(std::io::stderr).init();
+    tracing_subscriber::fmt()
+        .with_writer(std::io::stderr)
+        .init();
     let settings = Settings {
         hot_standby: arguments.hot_standby,
         ..Settings::default()
@@ -151,12 +153,18 @@ async fn measure_checkpoints(nodes: &[Node], duration: Duration) {
         "checkpoint_busy_microseconds",
         "worker_busy_microseconds",
     ];
-    let get_values = |name| nodes.iter().map(move |node| get_metric(&node.handle(), name));
+    let get_values = |name| {
+        nodes
+            .iter()
+            .map(move |node| get_metric(&node.handle(), name))
+    };
     let initial_values = METRICS.map(|name| get_values(name).collect::<Vec<_>>());
     let gap = measure_longest_gap(&nodes[0].handle(), tokio::time::sleep(duration)).await;
     println!("steady phase of {duration:?}: longest gap {gap:.2?}; per node:");
     for (name, initial_values) in METRICS.into_iter().zip(initial_values) {
-        let increases = get_values(name).zip(initial_values).map(|(value, initial)| value - initial);
+        let increases = get_values(name)
+            .zip(initial_values)
+            .map(|(value, initial)| value - initial);
         println!("  {name} {:?}", increases.collect::<Vec<_>>());
     }
 }
