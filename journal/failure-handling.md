@@ -31,6 +31,9 @@ Rules that exist because the simple version misbehaves:
 - **Partial partitions.** Both ends answer the leader, so neither is ever "down", yet no epoch
   completes. One end is evicted, and may return only when its accusers reach it again. Otherwise it
   would return at once and flap.
+- **Large outages.** A longer timeout was not enough: if racks boot over several minutes, the first
+  few nodes would receive every worker. Nothing can complete without every log partition anyway, so
+  the controller now waits for as long as one lacks a majority.
 - **Isolated leader.** If the leader is the node with the most broken links, it resigns.
 
 ## Where a worker goes

@@ -24,7 +24,6 @@ const FLAP_WINDOW: Duration = Duration::from_secs(30);
 const MAX_FLAP_COUNT: u32 = 4;
 
 /// What the leader has to do besides committing the view.
-#[derive(Default)]
 pub(super) struct LivenessVerdict {
     pub suspects: Vec<NodeId>,
     /// The leader is the node to evict, which only another leader can do.
@@ -76,10 +75,13 @@ impl LivenessPlanner {
         self.readmit_nodes(draft, &links);
         end_drains_of_restarted_nodes(draft);
         self.has_started |= is_startup_over(draft);
-        if !self.has_started {
-            return LivenessVerdict::default();
-        }
         let suspects = list_suspects(draft, &links);
+        if !self.has_started {
+            return LivenessVerdict {
+                suspects,
+                is_leader_isolated: false,
+            };
+        }
         evict_unresponsive_nodes(draft, &suspects, &links);
         let is_leader_isolated = self.resolve_partial_partition(draft, &links);
         self.record_transitions(draft);
@@ -236,6 +238,11 @@ fn evict_unresponsive_nodes(draft: &mut Draft, suspects: &[NodeId], links: &[(No
         .filter(|info| info.state.is_live())
         .count();
     let is_mass_failure = unresponsive_nodes.len() > (live_count / 3).max(1);
+    // Nothing completes until enough of them return, and piling their workers onto the rest would
+    // only exhaust its memory.
+    if is_mass_failure && is_any_quorum_lost(draft, &unresponsive_nodes) {
+        return;
+    }
     let is_cautious = is_mass_failure || draft.state.complete_epoch.is_none();
     let timeout = draft.settings.failure_timeout * if is_cautious { CAUTION_FACTOR } else { 1 };
     for node in unresponsive_nodes {
@@ -250,6 +257,18 @@ fn evict_unresponsive_nodes(draft: &mut Draft, suspects: &[NodeId], links: &[(No
             draft.set_state(node, NodeState::Down, "it does not answer probes");
         }
     }
+}
+
+/// Returns whether some log partition has no majority without the ascending `failed_nodes`.
+fn is_any_quorum_lost(draft: &Draft, failed_nodes: &[NodeId]) -> bool {
+    let is_available =
+        |node: &&NodeId| draft.view.is_live(**node) && failed_nodes.binary_search(node).is_err();
+    let mut groups = draft
+        .view
+        .partitions
+        .iter()
+        .map(|partition| &partition.replicas);
+    groups.any(|replicas| replicas.iter().filter(is_available).count() * 2 <= replicas.len())
 }
 
 fn end_drains_of_restarted_nodes(draft: &mut Draft) {

@@ -27,7 +27,7 @@ pub(super) fn plan(draft: &mut Draft, liveness: &LivenessPlanner) {
 
     let health = &draft.state.metadata_health;
     let choose_replica = |excluded: &[NodeId]| {
-        draft.choose_up_node(excluded, |node| {
+        draft.choose_live_node(excluded, |node| {
             (
                 draft.get_load(node).instance_count(),
                 draft.get_load(node).replica_count,
@@ -98,7 +98,9 @@ fn repair_group(
     if leaving.is_none() && (replicas.len() >= REPLICA_COUNT || !is_settled(replicas, report)) {
         return None;
     }
-    let joining = choose_replica(replicas);
+    // A slow node is a usable follower, because the other two replicas form a quorum.
+    let joining =
+        choose_replica(replicas).filter(|&node| draft.get_state(node) != NodeState::Draining);
     // A group shrinks only on an operator's word, since the member may otherwise return.
     if joining.is_none() && leaving.is_none_or(|node| draft.get_state(node) != NodeState::Removed) {
         return None;
@@ -124,7 +126,7 @@ fn place_partition(
     let choose_replica = |excluded: &[NodeId]| {
         let neighbor_nodes = draft.list_neighbor_nodes(partition);
         let replica_limit = (REPLICA_COUNT + 1) * draft.layout.nominal_worker_count;
-        draft.choose_up_node(excluded, |node| {
+        draft.choose_live_node(excluded, |node| {
             let replica_count = draft.get_load(node).replica_count;
             let is_convenient = neighbor_nodes.contains(&node) && replica_count < replica_limit;
             (

@@ -31,6 +31,14 @@ impl Controller {
         status.metadata_leader = Some(state.leader);
         for node in &mut status.nodes {
             node.is_metadata_replica |= state.metadata_health.members.contains(&node.id);
+            // The controller leaves the view alone while the cluster starts or most of it is gone.
+            let silence = self.observations.get_silence(now, node.id);
+            if node.state.is_live()
+                && silence >= self.settings.failure_timeout * 2
+                && state.monitor.is_unreachable(now, node.id)
+            {
+                node.state = NodeState::Down;
+            }
         }
         status.redundancy_issues = self.list_redundancy_issues(state);
         let member_count = view
@@ -291,7 +299,9 @@ fn list_blocking_workers(
             .iter()
             .any(|&(source, target)| target == node && view.is_live(source));
         let reason = match (instance, own_wait.map(|wait| &wait.cause)) {
-            _ if !view.is_live(node) || (is_suspect && is_awaited) => BlockReason::NodeDown,
+            _ if !view.is_live(node) || (is_suspect && (is_awaited || instance.is_none())) => {
+                BlockReason::NodeDown
+            }
             (None, _) => BlockReason::Restoring,
             (Some(instance), _) if instance.is_restoring => BlockReason::Restoring,
             (Some(instance), _) if !instance.is_caught_up => BlockReason::Replaying,

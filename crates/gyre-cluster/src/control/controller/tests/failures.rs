@@ -247,3 +247,38 @@ fn hot_standby_takes_over_without_a_restore() {
     );
     assert_eq!(model.count_primaries(NodeId(8)), 1);
 }
+
+#[test]
+fn outage_of_most_nodes_is_reported_but_moves_nothing() {
+    let mut model = Model::start(12, 0, 12);
+    model.stopped_nodes.extend((4..12).map(NodeId));
+    model.run_for_seconds(300);
+    let status = model.get_status();
+    assert_eq!(
+        status
+            .nodes
+            .iter()
+            .filter(|node| node.state == NodeState::Down)
+            .count(),
+        8
+    );
+    assert_eq!(status.blocked_on.len(), 8);
+    assert!(
+        status
+            .blocked_on
+            .iter()
+            .all(|entry| entry.reason == BlockReason::NodeDown)
+    );
+
+    model.stopped_nodes.clear();
+    model.run_until_healed();
+    assert!(
+        model
+            .view
+            .workers
+            .iter()
+            .zip(0..)
+            .all(|(worker, node)| worker.primary == NodeId(node))
+    );
+    assert_eq!(model.view.generation, 0);
+}

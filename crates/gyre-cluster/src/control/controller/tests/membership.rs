@@ -158,3 +158,13 @@ fn invalid_commands_are_refused() {
         );
     }
 }
+
+#[test]
+fn drain_uses_a_slow_node_for_replicas_if_no_other_is_left() {
+    let mut model = Model::start(4, 0, 4);
+    model.slow_nodes.insert(NodeId(2));
+    model.run_until(|model| model.count_primaries(NodeId(2)) == 0);
+    model.administer(AdminCommand::Drain(NodeId(1))).unwrap();
+    model.run_until(|model| !model.view.has_placement_on(NodeId(1)));
+    assert_eq!(model.view.nodes[&NodeId(2)].state, NodeState::Slow);
+}
