@@ -1,1 +1,18 @@
-//! Commands that use a cluster as a client or need no cluster.
+//! The `gyre` commands that use a cluster as a client or need no cluster.
+
+mod bench;
+mod commands;
+mod connection;
+mod demo;
+mod input;
+mod output;
+mod parallel;
+mod receipts;
+mod shard;
+mod upload;
+mod workload_args;
+
+pub use commands::Command;
+pub use commands::load::load_initial;
+pub use connection::ConnectionArgs;
+pub use demo::{load_demo_graph, run_demo_load};

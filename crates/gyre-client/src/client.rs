@@ -1,0 +1,357 @@
+//! Connections, retries and failover.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use gyre_model::api::{ErrorCode, ErrorReply};
+use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue, RETRY_AFTER};
+use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::ClientError;
+
+const MIN_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
+/// The attempt timeout doubles after each attempt that exceeds it, at most this many times.
+const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
+
+/// How to reach a cluster.
+#[derive(Clone)]
+pub struct ClientConfig {
+    /// The base URLs of nodes. Without a scheme, a URL uses HTTPS if `ca_certificate` is set.
+    pub urls: Vec<String>,
+    /// The bearer token.
+    pub token: Option<String>,
+    /// The PEM certificate of the cluster's authority. Without it, the system's roots are trusted.
+    pub ca_certificate: Option<Vec<u8>>,
+    /// How long to wait for one node's reply before trying the next node.
+    pub attempt_timeout: Duration,
+    /// How long to retry a request after transient errors.
+    pub retry_timeout: Duration,
+    /// Whether to retry although no node has accepted a connection yet.
+    pub waits_for_startup: bool,
+}
+
+impl ClientConfig {
+    /// Returns a configuration without credentials that retries for a minute.
+    pub fn new(urls: impl IntoIterator<Item: Into<String>>) -> Self {
+        Self {
+            urls: urls.into_iter().map(Into::into).collect(),
+            token: None,
+            ca_certificate: None,
+            attempt_timeout: Duration::from_secs(10),
+            retry_timeout: Duration::from_secs(60),
+            waits_for_startup: false,
+        }
+    }
+}
+
+/// A handle to a cluster. Clones share connections and the choice of node.
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    urls: Arc<[String]>,
+    node_index: Arc<AtomicUsize>,
+    retries_unreachable: Arc<AtomicBool>,
+    attempt_timeout: Duration,
+    retry_timeout: Duration,
+}
+
+/// What [`Client::execute`] does with a 429 reply.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum OverloadPolicy {
+    Wait,
+    /// Returns the error, unless an earlier attempt's outcome is unknown.
+    Return,
+}
+
+impl Client {
+    /// Creates a client. It connects on the first request.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`ClientError::InvalidConfig`] for an invalid URL, token or certificate.
+    pub fn new(config: ClientConfig) -> Result<Self, ClientError> {
+        let scheme = if config.ca_certificate.is_some() {
+            "https"
+        } else {
+            "http"
+        };
+        let urls: Arc<[String]> = config
+            .urls
+            .iter()
+            .map(|url| normalize_url(url, scheme))
+            .collect::<Result<_, _>>()?;
+        if urls.is_empty() {
+            return Err(ClientError::InvalidConfig("urls must not be empty".into()));
+        }
+        Ok(Self {
+            http: build_http_client(&config, &urls).map_err(ClientError::InvalidConfig)?,
+            urls,
+            node_index: Arc::default(),
+            retries_unreachable: Arc::new(config.waits_for_startup.into()),
+            attempt_timeout: config.attempt_timeout,
+            retry_timeout: config.retry_timeout,
+        })
+    }
+
+    /// Returns the base URLs of the nodes, in failover order.
+    pub fn urls(&self) -> &[String] {
+        &self.urls
+    }
+
+    /// Returns a client for the nodes at `addresses` (`host:port`), with the same scheme.
+    ///
+    /// # Panics
+    ///
+    /// Panics if `addresses` is empty.
+    pub fn with_addresses<'a>(&self, addresses: impl IntoIterator<Item = &'a str>) -> Self {
+        let (scheme, _) = self.urls[0]
+            .split_once("://")
+            .expect("normalized URLs have a scheme");
+        let urls: Arc<[_]> = addresses
+            .into_iter()
+            .map(|address| format!("{scheme}://{address}"))
+            .collect();
+        assert!(!urls.is_empty(), "addresses must not be empty");
+        Self {
+            urls,
+            ..self.with_first_node(0)
+        }
+    }
+
+    /// Returns a client that starts at `node_index`, modulo the node count, and fails over
+    /// independently of this one.
+    pub fn with_first_node(&self, node_index: usize) -> Self {
+        Self {
+            node_index: Arc::new(node_index.into()),
+            ..self.clone()
+        }
+    }
+
+    /// Returns a client with other timeouts; see [`ClientConfig`].
+    pub fn with_timeouts(&self, attempt_timeout: Duration, retry_timeout: Duration) -> Self {
+        Self {
+            attempt_timeout,
+            retry_timeout,
+            ..self.clone()
+        }
+    }
+
+    /// Sends an idempotent request without a body to `path`, which may have a query string, and
+    /// parses the JSON reply. An empty reply parses as `null`.
+    ///
+    /// # Errors
+    ///
+    /// Returns the first permanent error, or the last transient one after `retry_timeout`.
+    pub async fn request<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+    ) -> Result<T, ClientError> {
+        self.execute(
+            method,
+            path,
+            OverloadPolicy::Wait,
+            |request| request,
+            read_json,
+        )
+        .await
+    }
+
+    /// Sends a GET request and returns the response as soon as its headers have arrived.
+    pub(crate) async fn open_stream(&self, path: &str) -> Result<Response, ClientError> {
+        let accept_response = |response| std::future::ready(Ok(Ok(response)));
+        self.execute(
+            Method::GET,
+            path,
+            OverloadPolicy::Wait,
+            |request| request,
+            accept_response,
+        )
+        .await
+    }
+
+    /// Moves on to the next node.
+    pub(crate) fn fail_over(&self) {
+        self.node_index.fetch_add(1, Relaxed);
+    }
+
+    pub(crate) fn attempt_timeout(&self) -> Duration {
+        self.attempt_timeout
+    }
+
+    /// Repeats a request until it succeeds. The outer error of `read_reply` is a transport error.
+    pub(crate) async fn execute<T, Reply>(
+        &self,
+        method: Method,
+        path: &str,
+        overload_policy: OverloadPolicy,
+        complete_request: impl Fn(RequestBuilder) -> RequestBuilder,
+        read_reply: impl Fn(Response) -> Reply,
+    ) -> Result<T, ClientError>
+    where
+        Reply: Future<Output = reqwest::Result<Result<T, ClientError>>>,
+    {
+        let started_at = Instant::now();
+        let (mut failure_count, mut timeout_count) = (0, 0);
+        let mut is_outcome_unknown = false;
+        loop {
+            let node_index = self.node_index.load(Relaxed);
+            let url = &self.urls[node_index % self.urls.len()];
+            let request =
+                complete_request(self.http.request(method.clone(), format!("{url}{path}")));
+            let mut retry_after = None;
+            let attempt = async {
+                let response = request.send().await?;
+                self.retries_unreachable.store(true, Relaxed);
+                retry_after = parse_retry_after(&response);
+                match response.status() {
+                    // The epoch is being rebuilt.
+                    StatusCode::ACCEPTED if retry_after.is_some() => Ok(Ok(None)),
+                    status if status.is_success() => Ok(read_reply(response).await?.map(Some)),
+                    _ => read_error(response).await.map(Err),
+                }
+            };
+            let attempt_timeout = self.attempt_timeout * (1 << timeout_count);
+            let error = match timeout(attempt_timeout, attempt).await {
+                Ok(Ok(Ok(Some(reply)))) => return Ok(reply),
+                Ok(Ok(Ok(None))) => {
+                    sleep(retry_after.unwrap_or_default().max(MIN_BACKOFF)).await;
+                    continue;
+                }
+                Ok(Ok(Err(error))) => error,
+                Ok(Err(error)) => ClientError::from_transport(url, &error),
+                Err(_) => {
+                    timeout_count = MAX_TIMEOUT_DOUBLINGS.min(timeout_count + 1);
+                    let reason = format!("no reply within {attempt_timeout:?}");
+                    ClientError::Interrupted {
+                        url: url.clone(),
+                        reason,
+                    }
+                }
+            };
+
+            failure_count += 1;
+            is_outcome_unknown |= error.is_outcome_unknown();
+            let is_overloaded = error.code() == Some(ErrorCode::Overloaded);
+            if !is_overloaded {
+                // Concurrent requests that fail on one node advance the index once.
+                _ = self
+                    .node_index
+                    .compare_exchange(node_index, node_index + 1, Relaxed, Relaxed);
+            }
+            if !error.is_transient()
+                || started_at.elapsed() >= self.retry_timeout
+                || is_overloaded && overload_policy == OverloadPolicy::Return && !is_outcome_unknown
+                || failure_count >= self.urls.len() && !self.retries_unreachable.load(Relaxed)
+            {
+                // A 429 promises that nothing was saved, which no longer holds.
+                return Err(if is_overloaded && is_outcome_unknown {
+                    let reason = format!("an attempt had no reply, and retries got: {error}");
+                    ClientError::Interrupted {
+                        url: url.clone(),
+                        reason,
+                    }
+                } else {
+                    error
+                });
+            }
+            let backoff = MAX_BACKOFF.min(MIN_BACKOFF * (1 << (failure_count - 1).min(8)));
+            sleep(
+                retry_after
+                    .filter(|_| is_overloaded)
+                    .unwrap_or(backoff)
+                    .max(MIN_BACKOFF),
+            )
+            .await;
+        }
+    }
+}
+
+pub(crate) async fn read_json<T: DeserializeOwned>(
+    response: Response,
+) -> reqwest::Result<Result<T, ClientError>> {
+    let body = response.bytes().await?;
+    Ok(parse_json(if body.is_empty() { b"null" } else { &body }))
+}
+
+pub(crate) fn parse_json<T: DeserializeOwned>(text: &[u8]) -> Result<T, ClientError> {
+    serde_json::from_slice(text).map_err(|error| ClientError::InvalidReply(error.to_string()))
+}
+
+async fn read_error(response: Response) -> reqwest::Result<ClientError> {
+    let status = response.status();
+    let (code, message) = match serde_json::from_slice(&response.bytes().await?) {
+        Ok(ErrorReply { error }) => (error.code, error.message),
+        Err(_) => (
+            ErrorCode::Unknown,
+            "the reply is not from the Gyre API".to_owned(),
+        ),
+    };
+    Ok(ClientError::Api {
+        status: status.as_u16(),
+        code,
+        message,
+    })
+}
+
+fn parse_retry_after(response: &Response) -> Option<Duration> {
+    let seconds = response
+        .headers()
+        .get(RETRY_AFTER)?
+        .to_str()
+        .ok()?
+        .parse()
+        .ok()?;
+    Some(Duration::from_secs(seconds))
+}
+
+fn normalize_url(text: &str, default_scheme: &str) -> Result<String, ClientError> {
+    let url = if text.contains("://") {
+        text.to_owned()
+    } else {
+        format!("{default_scheme}://{text}")
+    };
+    match Url::parse(&url) {
+        Ok(url) if matches!(url.scheme(), "http" | "https") => {
+            Ok(url.as_str().trim_end_matches('/').to_owned())
+        }
+        _ => Err(ClientError::InvalidConfig(format!(
+            "url must be [http[s]://]HOST:PORT, got {text:?}"
+        ))),
+    }
+}
+
+fn build_http_client(config: &ClientConfig, urls: &[String]) -> Result<reqwest::Client, String> {
+    #[allow(deprecated, reason = "ring lacks only post-quantum key exchange")]
+    let provider = rustls::crypto::ring::default_provider();
+    // This fails only if the program has already chosen a provider.
+    _ = provider.install_default();
+    let mut headers = HeaderMap::new();
+    if let Some(token) = &config.token {
+        let mut value = HeaderValue::try_from(format!("Bearer {}", token.trim()))
+            .map_err(|_| "token must be one line of ASCII")?;
+        value.set_sensitive(true);
+        headers.insert(AUTHORIZATION, value);
+    }
+    let mut builder = reqwest::Client::builder()
+        .default_headers(headers)
+        .no_proxy()
+        .redirect(reqwest::redirect::Policy::none());
+    if let Some(pem) = &config.ca_certificate {
+        let certificates = Certificate::from_pem_bundle(pem)
+            .ok()
+            .filter(|list| !list.is_empty());
+        builder =
+            builder.tls_certs_only(certificates.ok_or("ca_certificate holds no PEM certificate")?);
+    } else if urls.iter().all(|url| url.starts_with("http://")) {
+        // Loading the system's roots is slow, and fails on a machine that has none.
+        builder = builder.tls_certs_only([]);
+    }
+    builder
+        .build()
+        .map_err(|error| format!("cannot set up TLS: {error:?}"))
+}

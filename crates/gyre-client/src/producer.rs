@@ -1,0 +1,161 @@
+//! Exactly-once sending of event batches.
+
+use bytes::Bytes;
+use gyre_model::api::{ErrorCode, ProducerReply, Receipt};
+use gyre_model::{BATCH_CONTENT_TYPE, BatchWriter, Event, JSON_LINES_CONTENT_TYPE, TopicError};
+use reqwest::header::CONTENT_TYPE;
+use reqwest::{Method, RequestBuilder, Url};
+
+use crate::client::{OverloadPolicy, read_json};
+use crate::{Client, ClientError};
+
+/// Events that are saved atomically, in one epoch.
+#[derive(Clone, Debug)]
+pub struct EventBatch {
+    body: Bytes,
+    content_type: &'static str,
+    /// Opaque text that is saved with the events, such as a position in the caller's source.
+    pub cursor: Option<String>,
+    /// Whether the events belong to epoch 0, which must still be open.
+    pub is_initial: bool,
+}
+
+impl EventBatch {
+    /// Wraps events in the JSON Lines format. The node validates them.
+    pub fn from_json_lines(body: impl Into<Bytes>) -> Self {
+        Self {
+            body: body.into(),
+            content_type: JSON_LINES_CONTENT_TYPE,
+            cursor: None,
+            is_initial: false,
+        }
+    }
+
+    /// Encodes `events` in the binary format.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`TopicError`] if a message exceeds a limit.
+    pub fn from_events(events: &[Event]) -> Result<Self, TopicError> {
+        let mut writer = BatchWriter::new();
+        events
+            .iter()
+            .try_for_each(|event| writer.push_event(event))?;
+        Ok(writer.into())
+    }
+
+    /// Returns the encoded events.
+    pub fn body(&self) -> &[u8] {
+        &self.body
+    }
+}
+
+impl From<BatchWriter> for EventBatch {
+    fn from(writer: BatchWriter) -> Self {
+        Self {
+            content_type: BATCH_CONTENT_TYPE,
+            ..Self::from_json_lines(writer.finish())
+        }
+    }
+}
+
+/// A named sender whose batches apply in order and exactly once.
+///
+/// If a send fails with a transient error or is cancelled, the batch may have been saved. Send
+/// the same batch again, or open the producer again and continue from its cursor.
+pub struct Producer {
+    client: Client,
+    name: String,
+    position: ProducerReply,
+}
+
+impl Client {
+    /// Opens the producer `name` at the position that the cluster has saved for it.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`ClientError`] if the name is invalid or no node answers.
+    pub async fn open_producer(&self, name: &str) -> Result<Producer, ClientError> {
+        let mut url = Url::parse("http://node/v1/producers").expect("the constant URL is valid");
+        url.path_segments_mut()
+            .expect("an HTTP URL has a path")
+            .push(name);
+        let position = self.request(Method::GET, url.path()).await?;
+        Ok(Producer {
+            client: self.clone(),
+            name: name.to_owned(),
+            position,
+        })
+    }
+}
+
+impl Producer {
+    /// Returns the name.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// Returns the number of batches saved so far, by any process.
+    pub fn next_sequence(&self) -> u64 {
+        self.position.next_sequence
+    }
+
+    /// Returns the most recently saved cursor.
+    pub fn cursor(&self) -> Option<&str> {
+        self.position.cursor.as_deref()
+    }
+
+    /// Saves `batch`, waiting while the cluster is overloaded.
+    ///
+    /// # Errors
+    ///
+    /// Returns the first permanent error, or the last transient one after `retry_timeout`.
+    pub async fn send(&mut self, batch: &EventBatch) -> Result<Receipt, ClientError> {
+        self.post_batch(batch, OverloadPolicy::Wait).await
+    }
+
+    /// Saves `batch`, or returns `None` if the cluster is overloaded and certainly did not save it.
+    ///
+    /// # Errors
+    ///
+    /// As for [`Self::send`].
+    pub async fn try_send(&mut self, batch: &EventBatch) -> Result<Option<Receipt>, ClientError> {
+        match self.post_batch(batch, OverloadPolicy::Return).await {
+            Err(error) if error.code() == Some(ErrorCode::Overloaded) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    async fn post_batch(
+        &mut self,
+        batch: &EventBatch,
+        policy: OverloadPolicy,
+    ) -> Result<Receipt, ClientError> {
+        let complete_request = |request: RequestBuilder| {
+            request
+                .query(&[
+                    ("producer", Some(&self.name)),
+                    ("cursor", batch.cursor.as_ref()),
+                ])
+                .query(&[("sequence", self.position.next_sequence)])
+                .query(&[("initial", batch.is_initial.then_some(true))])
+                .header(CONTENT_TYPE, batch.content_type)
+                .body(batch.body.clone())
+        };
+        let receipt = self
+            .client
+            .execute(
+                Method::POST,
+                "/v1/events",
+                policy,
+                complete_request,
+                read_json,
+            )
+            .await?;
+        self.position.next_sequence += 1;
+        if batch.cursor.is_some() {
+            self.position.cursor.clone_from(&batch.cursor);
+        }
+        Ok(receipt)
+    }
+}

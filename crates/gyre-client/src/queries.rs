@@ -1,0 +1,198 @@
+//! Typed requests for the read and sealing endpoints.
+
+use std::fmt;
+use std::num::ParseIntError;
+use std::str::FromStr;
+
+use futures::TryStreamExt;
+use gyre_model::api::{
+    AccountList, AccountRow, AccountsRequest, Complete, ErrorCode, ProvisionalAccountReply,
+    ProvisionalReply, SealReply, SeedList, Status,
+};
+use gyre_model::{AccountId, CommunityRow, Epoch, JobSettings, Summary};
+use reqwest::{Method, RequestBuilder};
+use tokio::io::AsyncBufRead;
+use tokio_util::io::StreamReader;
+
+use crate::client::{OverloadPolicy, read_json};
+use crate::{Client, ClientError};
+
+/// The epoch that a query refers to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EpochSelector {
+    /// The latest complete epoch.
+    Latest,
+    /// The epoch with this number.
+    Number(Epoch),
+}
+
+impl From<Epoch> for EpochSelector {
+    fn from(epoch: Epoch) -> Self {
+        Self::Number(epoch)
+    }
+}
+
+impl FromStr for EpochSelector {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        if text == "latest" {
+            Ok(Self::Latest)
+        } else {
+            text.parse().map(Self::Number)
+        }
+    }
+}
+
+impl fmt::Display for EpochSelector {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Latest => formatter.write_str("latest"),
+            Self::Number(epoch) => epoch.fmt(formatter),
+        }
+    }
+}
+
+/// What an export contains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExportFormat {
+    /// One [`ExportLine`](gyre_model::api::ExportLine) of JSON per line.
+    Results,
+    /// The graph as an edge list.
+    Edges,
+}
+
+/// Each request retries and fails as [`Client::request`] does, and waits while an old epoch is
+/// being rebuilt.
+impl Client {
+    /// Returns the state of the cluster.
+    pub async fn get_status(&self) -> Result<Status, ClientError> {
+        self.request(Method::GET, "/v1/status").await
+    }
+
+    /// Returns the job's settings.
+    pub async fn get_job_settings(&self) -> Result<JobSettings, ClientError> {
+        self.request(Method::GET, "/v1/job").await
+    }
+
+    /// Seals `epoch`, which must be open or already sealed. Sealing epoch 0 ends the initial load.
+    pub async fn seal_epoch(&self, epoch: Epoch) -> Result<SealReply, ClientError> {
+        self.request(Method::POST, &format!("/v1/epochs/seal?epoch={epoch}"))
+            .await
+    }
+
+    /// Returns the summary of a complete epoch.
+    pub async fn get_summary(&self, epoch: EpochSelector) -> Result<Summary, ClientError> {
+        self.request(Method::GET, &format!("/v1/epochs/{epoch}?wait_ms=0"))
+            .await
+    }
+
+    /// Waits until `epoch` is complete, however long that takes, and returns its summary.
+    pub async fn wait_for_summary(&self, epoch: EpochSelector) -> Result<Summary, ClientError> {
+        let wait_ms = (self.attempt_timeout() / 2).as_millis().min(5000);
+        loop {
+            match self
+                .request(
+                    Method::GET,
+                    &format!("/v1/epochs/{epoch}?wait_ms={wait_ms}"),
+                )
+                .await
+            {
+                Err(error) if error.code() == Some(ErrorCode::EpochNotComplete) => {}
+                result => return result,
+            }
+        }
+    }
+
+    /// Returns the results of one account.
+    pub async fn get_account(
+        &self,
+        epoch: EpochSelector,
+        account: AccountId,
+    ) -> Result<Complete<AccountRow>, ClientError> {
+        self.request(
+            Method::GET,
+            &format!("/v1/epochs/{epoch}/accounts/{account}"),
+        )
+        .await
+    }
+
+    /// Returns the results of several accounts, all from one epoch.
+    pub async fn get_accounts(
+        &self,
+        epoch: EpochSelector,
+        accounts: Vec<AccountId>,
+    ) -> Result<Complete<AccountList>, ClientError> {
+        let (path, body) = (
+            format!("/v1/epochs/{epoch}/accounts"),
+            AccountsRequest { accounts },
+        );
+        let add_body = |request: RequestBuilder| request.json(&body);
+        self.execute(
+            Method::POST,
+            &path,
+            OverloadPolicy::Wait,
+            add_body,
+            read_json,
+        )
+        .await
+    }
+
+    /// Returns the community that `member` belongs to.
+    pub async fn get_community(
+        &self,
+        epoch: EpochSelector,
+        member: AccountId,
+    ) -> Result<Complete<CommunityRow>, ClientError> {
+        self.request(
+            Method::GET,
+            &format!("/v1/epochs/{epoch}/communities/{member}"),
+        )
+        .await
+    }
+
+    /// Returns the seeds.
+    pub async fn get_seeds(&self, epoch: EpochSelector) -> Result<Complete<SeedList>, ClientError> {
+        self.request(Method::GET, &format!("/v1/epochs/{epoch}/seeds"))
+            .await
+    }
+
+    /// Returns the estimates of the epochs in flight.
+    pub async fn get_provisional(&self) -> Result<ProvisionalReply, ClientError> {
+        self.request(Method::GET, "/v1/provisional").await
+    }
+
+    /// Returns the estimates of one account in the epochs in flight.
+    pub async fn get_provisional_account(
+        &self,
+        account: AccountId,
+    ) -> Result<ProvisionalAccountReply, ClientError> {
+        self.request(Method::GET, &format!("/v1/provisional/accounts/{account}"))
+            .await
+    }
+
+    /// Starts an export. Reading fails if the node does not finish the reply.
+    pub async fn export(
+        &self,
+        epoch: EpochSelector,
+        format: ExportFormat,
+    ) -> Result<impl AsyncBufRead + Send + Unpin + use<>, ClientError> {
+        let query = if format == ExportFormat::Edges {
+            "?format=edges"
+        } else {
+            ""
+        };
+        self.open_reader(format!("/v1/epochs/{epoch}/export{query}"))
+            .await
+    }
+
+    pub(crate) async fn open_reader(
+        &self,
+        path: String,
+    ) -> Result<impl AsyncBufRead + Send + Unpin + use<>, ClientError> {
+        let response = self.open_stream(&path).await?;
+        Ok(StreamReader::new(
+            response.bytes_stream().map_err(std::io::Error::other),
+        ))
+    }
+}

@@ -1,0 +1,131 @@
+//! Epochs of a fixed size, as fast as the cluster completes them.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use gyre_model::Epoch;
+use tokio::time::{Instant, sleep};
+
+use super::Target;
+use super::readers::Readers;
+use super::recorder::{Recorder, Slice};
+use super::sender::{MAX_BATCH_EVENTS, StreamSender};
+use crate::parallel::split_range;
+use crate::workload_args::parse_count;
+
+/// An epoch takes the events of 100 ms of the stream, as in `gyre generate`.
+pub(super) const EPOCHS_PER_STREAM_SECOND: u64 = 10;
+const OVERLOAD_BACKOFF: Duration = Duration::from_millis(10);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Closed loop (needs interval_ms = 0 in the job file)")]
+pub(super) struct ClosedLoopArgs {
+    /// Send and seal epochs of this many events as fast as they complete
+    #[arg(long, value_name = "COUNT", value_parser = parse_count, conflicts_with_all = ["rate", "shard", "duration", "warmup"])]
+    pub events_per_epoch: Option<u64>,
+    /// Number of epochs
+    #[arg(
+        long,
+        value_name = "COUNT",
+        default_value_t = 100,
+        requires = "events_per_epoch"
+    )]
+    epochs: u64,
+    /// Number of epochs that may be sent but not complete
+    #[arg(long, value_name = "COUNT", default_value_t = 8, requires = "events_per_epoch", value_parser = clap::value_parser!(u64).range(1..))]
+    epochs_in_flight: u64,
+}
+
+impl ClosedLoopArgs {
+    pub async fn run(
+        &self,
+        target: &Target,
+        mut senders: Vec<StreamSender>,
+    ) -> Result<(Vec<StreamSender>, Recorder)> {
+        ensure!(
+            target.settings.epochs.interval().is_none(),
+            "--events-per-epoch needs a cluster whose job file has interval_ms = 0"
+        );
+        let recorder = Recorder::new(Instant::now(), Duration::ZERO);
+        let mut readers = Readers::start(target, &recorder);
+        let observer_indexes: Vec<_> = senders
+            .iter()
+            .map(|sender| readers.choose_observer(sender.node_index))
+            .collect();
+        let send_epochs = async {
+            let mut epochs = Vec::new();
+            for ordinal in 0..self.epochs {
+                if let Some(oldest_ordinal) = ordinal.checked_sub(self.epochs_in_flight) {
+                    recorder
+                        .wait_until_complete(epochs[oldest_ordinal as usize])
+                        .await;
+                }
+                let parts = senders.iter_mut().zip(&observer_indexes);
+                let parts = parts.map(|(sender, &observer_index)| {
+                    send_part(sender, observer_index, ordinal, &recorder)
+                });
+                let epoch = try_join_all(parts)
+                    .await?
+                    .into_iter()
+                    .flatten()
+                    .max()
+                    .expect("an epoch has at least one event");
+                target.cluster.client.seal_epoch(epoch).await?;
+                epochs.push(epoch);
+            }
+            if let Some(&epoch) = epochs.last() {
+                recorder.wait_until_complete(epoch).await;
+            }
+            anyhow::Ok(())
+        };
+        tokio::select! {
+            result = send_epochs => result?,
+            error = readers.wait_for_failure() => return Err(error),
+        }
+        recorder.lock().end_time = recorder.elapsed();
+        Ok((senders, recorder))
+    }
+}
+
+/// Sends one producer's events of the run's epoch `ordinal`, and returns the epoch that got them.
+async fn send_part(
+    sender: &mut StreamSender,
+    observer_index: usize,
+    ordinal: u64,
+    recorder: &Recorder,
+) -> Result<Option<Epoch>> {
+    let scheduled_at = recorder.elapsed();
+    let count_events = |ordinal| {
+        sender.stream.count_due_events(Duration::from_millis(
+            ordinal * 1000 / EPOCHS_PER_STREAM_SECOND,
+        ))
+    };
+    let mut last_epoch = None;
+    for chunk in split_range(
+        count_events(ordinal)..count_events(ordinal + 1),
+        MAX_BATCH_EVENTS,
+    ) {
+        let batch = sender.prepare_batch(chunk.end - chunk.start);
+        let sent_at = Instant::now();
+        let epoch = loop {
+            if let Some(epoch) = sender.try_send(&batch).await? {
+                break epoch;
+            }
+            recorder.lock().get_counts(scheduled_at).refused_events += batch.event_count;
+            sleep(OVERLOAD_BACKOFF).await;
+        };
+        let slice = Slice {
+            scheduled_at,
+            event_count: batch.event_count,
+        };
+        recorder.lock().record_acknowledgement(
+            observer_index,
+            epoch,
+            vec![slice],
+            sent_at.elapsed(),
+        );
+        last_epoch = Some(epoch);
+    }
+    Ok(last_epoch)
+}

@@ -1,0 +1,278 @@
+//! The report of a run, which merges with those of other shards.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use gyre_model::Epoch;
+use gyre_workload::WorkloadConfig;
+use indicatif::HumanCount;
+use serde::{Deserialize, Serialize};
+
+use super::histogram::{Histogram, Quantiles};
+use crate::output::format_table;
+use crate::shard::Shard;
+
+pub(super) const FORMAT_VERSION: u32 = 1;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Report {
+    pub format_version: u32,
+    pub workload: WorkloadConfig,
+    pub shards: Vec<Shard>,
+    pub warmup_seconds: f64,
+    pub measured_seconds: f64,
+    /// The first and last epoch with measured events.
+    pub measured_epochs: Option<[Epoch; 2]>,
+    /// The share of the trending window that this run had filled at those two epochs.
+    pub window_fill: [f64; 2],
+    pub longest_completion_gap_ms: f64,
+    #[serde(flatten)]
+    pub totals: Totals,
+    pub errors: Vec<String>,
+    pub series: Vec<Second>,
+    pub histograms: Histograms,
+}
+
+/// The figures that follow from the series and the histograms.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Totals {
+    /// The rate of acknowledged events after the warmup.
+    events_per_second: f64,
+    freshness_ms: Quantiles,
+    acknowledgement_ms: Quantiles,
+    query_ms: Quantiles,
+    /// The number of times that the committed checkpoint advanced after the warmup.
+    checkpoint_count: usize,
+    /// These include the warmup.
+    counts: Counts,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Histograms {
+    pub freshness: Histogram,
+    pub acknowledgement: Histogram,
+    pub query: Histogram,
+}
+
+/// Events and queries count at their scheduled time, the rest at their arrival.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Counts {
+    pub acknowledged_events: u64,
+    /// Events of batches that got 429, once per refusal.
+    pub refused_events: u64,
+    /// Events that were unsent or incomplete at the end of the drain timeout.
+    pub unfinished_events: u64,
+    pub queries: u64,
+    pub failed_queries: u64,
+    pub provisional_results: u64,
+    pub completed_epochs: u64,
+}
+
+/// One second of the run. In a merged report, each freshness figure is the worst shard's.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Second {
+    pub second: u64,
+    #[serde(flatten)]
+    pub counts: Counts,
+    pub freshness_p50_ms: f64,
+    pub freshness_p99_ms: f64,
+    pub freshness_max_ms: f64,
+    pub checkpoint_epoch: Option<Epoch>,
+}
+
+impl Counts {
+    fn add(&mut self, other: &Self) {
+        self.acknowledged_events += other.acknowledged_events;
+        self.refused_events += other.refused_events;
+        self.unfinished_events += other.unfinished_events;
+        self.queries += other.queries;
+        self.failed_queries += other.failed_queries;
+        self.provisional_results += other.provisional_results;
+        self.completed_epochs += other.completed_epochs;
+    }
+}
+
+impl Second {
+    fn merge(&mut self, other: &Self) {
+        // Every shard sees the same epochs, so the first shard's count stands.
+        self.counts.add(&Counts {
+            completed_epochs: 0,
+            ..other.counts
+        });
+        self.freshness_p50_ms = self.freshness_p50_ms.max(other.freshness_p50_ms);
+        self.freshness_p99_ms = self.freshness_p99_ms.max(other.freshness_p99_ms);
+        self.freshness_max_ms = self.freshness_max_ms.max(other.freshness_max_ms);
+        self.checkpoint_epoch = self.checkpoint_epoch.max(other.checkpoint_epoch);
+    }
+}
+
+impl Report {
+    pub fn compute_totals(&mut self) {
+        let measured_series = self.series.iter().skip(self.warmup_seconds as usize);
+        let checkpoints: BTreeSet<_> = measured_series
+            .filter_map(|second| second.checkpoint_epoch)
+            .collect();
+        let mut counts = Counts::default();
+        self.series
+            .iter()
+            .for_each(|second| counts.add(&second.counts));
+        let measured_event_count = self.histograms.acknowledgement.count_samples() as f64;
+        self.totals = Totals {
+            events_per_second: (measured_event_count / self.measured_seconds.max(1e-9)).round(),
+            freshness_ms: self.histograms.freshness.compute_quantiles(),
+            acknowledgement_ms: self.histograms.acknowledgement.compute_quantiles(),
+            query_ms: self.histograms.query.compute_quantiles(),
+            checkpoint_count: checkpoints.len().saturating_sub(1),
+            counts,
+        };
+    }
+
+    /// Merges the reports of all shards of one run.
+    pub fn merge_files(paths: &[PathBuf]) -> Result<Self> {
+        let read_report = |path: &PathBuf| {
+            let report: Self = serde_json::from_slice(&std::fs::read(path)?)?;
+            let version = report.format_version;
+            ensure!(
+                version == FORMAT_VERSION,
+                "format_version is {version}, expected {FORMAT_VERSION}"
+            );
+            Ok(report)
+        };
+        let mut reports = paths.iter().map(|path| {
+            read_report(path).with_context(|| format!("cannot read the report {}", path.display()))
+        });
+        let mut merged = reports.next().expect("paths must not be empty")?;
+        for report in reports {
+            merged.merge(report?)?;
+        }
+        merged.shards.sort_by_key(|shard| shard.index);
+        let count = merged.shards.first().map_or(1, |shard| shard.count);
+        if !merged
+            .shards
+            .iter()
+            .copied()
+            .eq((0..count).map(|index| Shard { index, count }))
+        {
+            let shards: Vec<_> = merged.shards.iter().map(Shard::to_string).collect();
+            merged.errors.push(format!(
+                "expected one report for each of {count} shards, got {}",
+                shards.join(", ")
+            ));
+        }
+        merged.compute_totals();
+        Ok(merged)
+    }
+
+    fn merge(&mut self, other: Self) -> Result<()> {
+        ensure!(
+            self.workload == other.workload,
+            "the reports are of different workloads"
+        );
+        self.shards.extend(other.shards);
+        self.errors.extend(other.errors);
+        self.measured_seconds = self.measured_seconds.max(other.measured_seconds);
+        let epoch_ranges = self
+            .measured_epochs
+            .into_iter()
+            .chain(other.measured_epochs);
+        self.measured_epochs =
+            epoch_ranges.reduce(|left, right| [left[0].min(right[0]), left[1].max(right[1])]);
+        self.window_fill =
+            [0, 1].map(|index| self.window_fill[index].min(other.window_fill[index]));
+        self.longest_completion_gap_ms = self
+            .longest_completion_gap_ms
+            .max(other.longest_completion_gap_ms);
+        self.histograms.freshness.merge(&other.histograms.freshness);
+        self.histograms
+            .acknowledgement
+            .merge(&other.histograms.acknowledgement);
+        self.histograms.query.merge(&other.histograms.query);
+        for (index, second) in other.series.into_iter().enumerate() {
+            match self.series.get_mut(index) {
+                Some(merged_second) => merged_second.merge(&second),
+                None => self.series.push(second),
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns an error if the figures do not describe a whole run.
+    pub fn check_outcome(&self) -> Result<()> {
+        if let Some(error) = self.errors.first() {
+            bail!("the run is invalid: {error}");
+        }
+        let event_count = self.totals.counts.unfinished_events;
+        ensure!(
+            event_count == 0,
+            "{event_count} events were not complete by the end of the run; their freshness is a lower bound"
+        );
+        Ok(())
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Totals {
+            counts,
+            events_per_second,
+            checkpoint_count,
+            ..
+        } = &self.totals;
+        let rows = [
+            ("freshness", self.totals.freshness_ms),
+            ("acknowledgement", self.totals.acknowledgement_ms),
+            ("point query", self.totals.query_ms),
+        ]
+        .into_iter()
+        .filter(|(_, quantiles)| quantiles.max > 0.0)
+        .map(
+            |(
+                name,
+                Quantiles {
+                    p50,
+                    p90,
+                    p99,
+                    p999,
+                    max,
+                },
+            )| {
+                let [p50, p90, p99, p999, max] =
+                    [p50, p90, p99, p999, max].map(|value| format!("{value:.1}"));
+                [name.to_owned(), p50, p90, p99, p999, max]
+            },
+        );
+        writeln!(
+            formatter,
+            "{}\n",
+            format_table(["MILLISECONDS", "P50", "P90", "P99", "P99.9", "MAX"], rows)
+        )?;
+        let [first_epoch, last_epoch] = self.measured_epochs.unwrap_or_default();
+        writeln!(
+            formatter,
+            "{} events/s for {:.1} s after {:.1} s of warmup; epochs {first_epoch} to {last_epoch}, {checkpoint_count} checkpoints",
+            HumanCount(*events_per_second as u64),
+            self.measured_seconds,
+            self.warmup_seconds,
+        )?;
+        let [acknowledged, refused, unfinished, queries, failed] = [
+            counts.acknowledged_events,
+            counts.refused_events,
+            counts.unfinished_events,
+            counts.queries,
+            counts.failed_queries,
+        ]
+        .map(HumanCount);
+        writeln!(
+            formatter,
+            "events: {acknowledged} acknowledged, {refused} refused, {unfinished} unfinished; queries: {queries} sent, {failed} failed"
+        )?;
+        let [first_fill, last_fill] = self.window_fill.map(|share| 100.0 * share);
+        write!(
+            formatter,
+            "longest completion gap {:.0} ms; trending window {first_fill:.0}% to {last_fill:.0}% full",
+            self.longest_completion_gap_ms,
+        )
+    }
+}

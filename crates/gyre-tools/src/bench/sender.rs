@@ -1,0 +1,104 @@
+//! Sending one generated stream through one producer.
+
+use anyhow::Result;
+use gyre_client::{EventBatch, Producer};
+use gyre_model::{BatchWriter, Epoch};
+use gyre_workload::{ProducerStream, Workload};
+
+use crate::connection::Cluster;
+use crate::receipts::StreamReceipts;
+use crate::upload::generate_producer_name;
+
+/// About 1.5 MB of JSON, and a few milliseconds of generation.
+pub(super) const MAX_BATCH_EVENTS: u64 = 20_000;
+
+/// Sends a stream's events in order, without gaps. The producer's cursor holds the next index, so
+/// a later run continues the standard stream; a scenario starts again.
+pub(super) struct StreamSender {
+    pub stream: ProducerStream,
+    /// The index of the node that the producer sends to until that fails.
+    pub node_index: usize,
+    pub receipts: StreamReceipts,
+    producer: Producer,
+    next_index: u64,
+    is_binary: bool,
+}
+
+/// A batch of the next `event_count` events.
+pub(super) struct PreparedBatch {
+    batch: EventBatch,
+    pub event_count: u64,
+}
+
+impl StreamSender {
+    pub async fn open(
+        cluster: &Cluster,
+        workload: &Workload,
+        stream_index: u64,
+        is_binary: bool,
+    ) -> Result<Self> {
+        let config = workload.config();
+        let group_name = if stream_index < config.producer_count {
+            let identity = (
+                config.random_seed,
+                config.edge_count,
+                config.mix,
+                config.producer_count,
+            );
+            format!(
+                "bench-{:016x}",
+                xxhash_rust::xxh3::xxh3_64(&serde_json::to_vec(&identity)?)
+            )
+        } else {
+            generate_producer_name("scenario")
+        };
+        let producer = cluster.open_producer(&group_name, stream_index).await?;
+        let first_index = producer.cursor().map_or(Ok(0), str::parse)?;
+        Ok(Self {
+            stream: workload.build_stream(stream_index),
+            node_index: cluster.get_producer_node(stream_index),
+            receipts: StreamReceipts {
+                stream_index,
+                first_index,
+                ..StreamReceipts::default()
+            },
+            producer,
+            next_index: first_index,
+            is_binary,
+        })
+    }
+
+    pub fn prepare_batch(&self, event_count: u64) -> PreparedBatch {
+        let end_index = self.next_index + event_count;
+        let events = (self.next_index..end_index).map(|index| self.stream.get_event(index));
+        let mut batch = if self.is_binary {
+            let mut writer = BatchWriter::new();
+            events.for_each(|event| {
+                writer
+                    .push_event(&event.into())
+                    .expect("generated topics are valid")
+            });
+            EventBatch::from(writer)
+        } else {
+            let mut body = Vec::with_capacity(80 * event_count as usize);
+            events.for_each(|event| event.write_json_line(&mut body));
+            EventBatch::from_json_lines(body)
+        };
+        batch.cursor = Some(end_index.to_string());
+        PreparedBatch { batch, event_count }
+    }
+
+    /// Returns the batch's epoch, or `None` if the cluster refused it with 429.
+    pub async fn try_send(&mut self, prepared: &PreparedBatch) -> Result<Option<Epoch>> {
+        // The flag stays set if the call fails or is cancelled.
+        self.receipts.has_unknown_outcome = true;
+        let receipt = self.producer.try_send(&prepared.batch).await?;
+        self.receipts.has_unknown_outcome = false;
+        if let Some(receipt) = receipt {
+            self.next_index += prepared.event_count;
+            self.receipts
+                .record_batch(receipt.epoch, prepared.event_count);
+        }
+        Ok(receipt.map(|receipt| receipt.epoch))
+    }
+}

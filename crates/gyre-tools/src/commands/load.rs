@@ -1,0 +1,297 @@
+//! `gyre load`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use gyre_model::{BatchWriter, GraphEvent};
+use gyre_workload::{Workload, WorkloadConfig};
+
+use crate::connection::{Cluster, ConnectionArgs};
+use crate::input::{EdgeListArgs, Table, can_read_twice, is_standard_input};
+use crate::output::{format_counts, print_json, print_line};
+use crate::parallel::{map_in_parallel, run_blocking, split_range};
+use crate::shard::Shard;
+use crate::upload::{Upload, UploadTotals, encode_graph_events, generate_producer_name};
+use crate::workload_args::{WorkloadArgs, parse_count};
+
+const GENERATED_EDGES_PER_BATCH: u64 = 1 << 15;
+/// Keeps several batches in flight per shard, and the shards' parts about equal.
+const MIN_PRODUCERS_PER_SHARD: u64 = 4;
+
+/// The arguments of `gyre load`.
+#[derive(clap::Args)]
+#[command(
+    group = clap::ArgGroup::new("action").args(["file", "seeds", "generate", "finish"]).multiple(true).required(true),
+    after_help = "Examples:
+  gyre load follows.csv                                  # into a running cluster
+  gyre load --initial edges.txt.gz --seeds seeds.txt --finish
+  gyre load --initial --generate 2B --shard 3/400        # on each of 400 machines
+  gyre load --finish                                     # once, afterwards"
+)]
+pub struct LoadArgs {
+    /// Edge list, or - for standard input
+    file: Option<PathBuf>,
+    /// File with one seed id per row
+    #[arg(long, value_name = "FILE")]
+    seeds: Option<PathBuf>,
+    /// Load the synthetic graph with this many edges, and its seeds, without a file
+    #[arg(long, value_name = "EDGES", value_parser = parse_count, conflicts_with_all = ["file", "seeds"])]
+    generate: Option<u64>,
+    /// Add to epoch 0, which must be open; the same command resumes an interrupted load
+    #[arg(long)]
+    initial: bool,
+    /// Seal epoch 0 and wait until it is complete
+    #[arg(long)]
+    finish: bool,
+    /// Load only this part of the input, which every shard reads alike
+    #[arg(long, value_name = "INDEX/COUNT", default_value_t = Shard::WHOLE)]
+    shard: Shard,
+    /// Prefix of the producer names; a repeated command with the same one resumes
+    #[arg(long, value_name = "NAME")]
+    producer: Option<String>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    edge_list: EdgeListArgs,
+    #[command(flatten)]
+    workload: WorkloadArgs,
+    #[command(flatten)]
+    connection: ConnectionArgs,
+}
+
+impl LoadArgs {
+    pub(super) async fn run(self) -> Result<()> {
+        ensure!(
+            !self.finish || self.shard.count == 1,
+            "--finish would cut off the other shards; run `gyre load --finish` after all have ended",
+        );
+        let is_initial = self.initial || self.finish;
+        let default_name = || {
+            if is_initial {
+                "initial".to_owned()
+            } else {
+                generate_producer_name("load")
+            }
+        };
+        let loader = Loader {
+            cluster: self.connection.discover_cluster().await?,
+            name_prefix: self.producer.unwrap_or_else(default_name),
+            is_initial,
+            shard: self.shard,
+        };
+        if self.generate.is_some() || self.file.is_some() || self.seeds.is_some() {
+            let totals = match self.generate {
+                Some(edge_count) => {
+                    loader
+                        .load_generated(self.workload.to_config(edge_count))
+                        .await?
+                }
+                None => {
+                    loader
+                        .load_files(self.file.as_deref(), self.seeds.as_deref(), self.edge_list)
+                        .await?
+                }
+            };
+            if self.json {
+                print_json(&totals)
+            } else {
+                print_line(totals)
+            }?;
+        }
+        if self.finish {
+            loader.cluster.client.seal_epoch(0).await?;
+            let summary = loader.cluster.client.wait_for_summary(0.into()).await?;
+            let text = format!("epoch 0 is complete: {}", format_counts(&summary));
+            if self.json {
+                print_json(&summary)
+            } else {
+                print_line(text)
+            }?;
+        }
+        Ok(())
+    }
+}
+
+/// Adds an edge list and a seeds file to epoch 0, without sealing it. A repeated call resumes.
+///
+/// # Errors
+///
+/// Returns an error if a file is invalid or the cluster at `urls` does not save it.
+pub async fn load_initial(
+    urls: &[String],
+    edges: Option<&Path>,
+    seeds: Option<&Path>,
+) -> Result<()> {
+    let loader = Loader::for_local_cluster(urls).await?;
+    loader
+        .load_files(edges, seeds, EdgeListArgs::default())
+        .await
+        .map(drop)
+}
+
+/// Spreads batches over all partitions: batch `b` belongs to producer `b` modulo the producer
+/// count, and each producer to one shard.
+pub(crate) struct Loader {
+    cluster: Cluster,
+    name_prefix: String,
+    is_initial: bool,
+    shard: Shard,
+}
+
+/// A validated input file.
+struct InputFile<const N: usize> {
+    table: Table<N>,
+    /// The number of this shard's events, unless the file can be read only once.
+    event_count: Option<u64>,
+}
+
+impl Loader {
+    pub async fn for_local_cluster(urls: &[String]) -> Result<Self> {
+        let cluster = Cluster::connect_locally(urls).await?;
+        Ok(Self {
+            cluster,
+            name_prefix: "initial".to_owned(),
+            is_initial: true,
+            shard: Shard::WHOLE,
+        })
+    }
+
+    pub async fn load_generated(&self, config: WorkloadConfig) -> Result<UploadTotals> {
+        let workload = Workload::new(config)?;
+        let edge_count = workload.initial_edge_count();
+        let identity = (
+            edge_count,
+            workload.get_initial_edge(0),
+            workload.seeds().count(),
+        );
+        let fingerprint = xxhash_rust::xxh3::xxh3_64(&serde_json::to_vec(&identity)?);
+        let is_selected = self.build_batch_filter();
+        let chunks = || (0..).zip(split_range(0..edge_count, GENERATED_EDGES_PER_BATCH));
+        let event_count = chunks()
+            .filter(|(index, _)| is_selected(*index))
+            .map(|(_, chunk)| chunk.end - chunk.start)
+            .sum();
+        let batches = map_in_parallel(
+            chunks().filter(move |(index, _)| is_selected(*index)),
+            move |(index, chunk)| {
+                let edges = chunk.map(|edge_index| workload.get_initial_edge(edge_index));
+                let follows = edges.map(|(source, target)| GraphEvent::Follow { source, target });
+                let seeds = workload
+                    .seeds()
+                    .filter(|_| index == 0)
+                    .map(|source| GraphEvent::AddSeed { source });
+                Ok((index, encode_graph_events(follows.chain(seeds))))
+            },
+        );
+        self.upload(
+            &format!("generated-{fingerprint:016x}"),
+            Some(event_count),
+            batches,
+        )
+        .await
+    }
+
+    async fn load_files(
+        &self,
+        edges: Option<&Path>,
+        seeds: Option<&Path>,
+        args: EdgeListArgs,
+    ) -> Result<UploadTotals> {
+        ensure!(
+            !(edges.is_some_and(is_standard_input) && seeds.is_some_and(is_standard_input)),
+            "only one of the edge list and --seeds can be standard input",
+        );
+        let seeds = self.open_file(seeds, Table::open_seeds).await?;
+        let edges = self
+            .open_file(edges, move |path| Table::open_edges(path, &args))
+            .await?;
+        let mut totals = self.upload_file("edges", edges).await?;
+        totals.add(self.upload_file("seeds", seeds).await?);
+        Ok(totals)
+    }
+
+    /// Opens `path`, after a first pass that finds invalid rows before anything is saved.
+    async fn open_file<const N: usize>(
+        &self,
+        path: Option<&Path>,
+        open_table: impl Fn(&Path) -> Result<Table<N>> + Send + 'static,
+    ) -> Result<Option<InputFile<N>>> {
+        let Some(path) = path.map(Path::to_owned) else {
+            return Ok(None);
+        };
+        let is_selected = self.build_batch_filter();
+        run_blocking(move || {
+            let mut event_count = None;
+            if can_read_twice(&path) {
+                let blocks = open_table(&path)?.read_selected_blocks(is_selected);
+                event_count = Some(
+                    blocks
+                        .map(|block| Ok(block?.1.len() as u64))
+                        .sum::<Result<_>>()?,
+                );
+            }
+            Ok(Some(InputFile {
+                table: open_table(&path)?,
+                event_count,
+            }))
+        })
+        .await
+    }
+
+    async fn upload_file<const N: usize>(
+        &self,
+        kind: &str,
+        file: Option<InputFile<N>>,
+    ) -> Result<UploadTotals> {
+        let Some(InputFile { table, event_count }) = file else {
+            return Ok(UploadTotals::default());
+        };
+        let name = format!("{kind}-{:016x}", table.compute_fingerprint());
+        let blocks = table.read_selected_blocks(self.build_batch_filter());
+        let batches =
+            blocks.map(|block| block.map(|(index, events)| (index, encode_graph_events(events))));
+        self.upload(&name, event_count, batches).await
+    }
+
+    /// Sends this shard's `batches`, each with its index in the whole input.
+    async fn upload(
+        &self,
+        input_name: &str,
+        event_count: Option<u64>,
+        batches: impl Iterator<Item = Result<(u64, BatchWriter)>> + Send + 'static,
+    ) -> Result<UploadTotals> {
+        let producer_count = self.count_producers();
+        let group_name = format!("{}-{input_name}-{producer_count}", self.name_prefix);
+        let indexes = self.shard.select_items(producer_count);
+        let producers = try_join_all(
+            indexes
+                .clone()
+                .map(|index| self.cluster.open_producer(&group_name, index)),
+        )
+        .await?;
+        let upload = Upload {
+            producers: indexes.zip(producers).collect(),
+            is_initial: self.is_initial,
+            event_count,
+        };
+        upload
+            .run(
+                batches.map(move |batch| {
+                    batch.map(|(index, writer)| (index % producer_count, writer))
+                }),
+            )
+            .await
+    }
+
+    fn count_producers(&self) -> u64 {
+        (MIN_PRODUCERS_PER_SHARD * self.shard.count)
+            .next_multiple_of(self.cluster.partition_count())
+    }
+
+    fn build_batch_filter(&self) -> impl Fn(u64) -> bool + Copy + Send + use<> {
+        let (shard, producer_count) = (self.shard, self.count_producers());
+        move |batch_index| shard.owns(batch_index % producer_count)
+    }
+}

@@ -1,0 +1,69 @@
+//! One module per command.
+
+mod export;
+mod generate;
+pub(crate) mod load;
+mod query;
+mod reference;
+mod send;
+mod status;
+mod verify;
+mod watch;
+
+use std::io;
+
+use anyhow::Result;
+
+use crate::bench::BenchArgs;
+use crate::parallel::run_blocking;
+
+/// A command that uses a cluster as a client or needs no cluster.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Send a file of events, in order and exactly once
+    Send(send::SendArgs),
+    /// Load an edge list, seeds or a synthetic graph
+    Load(load::LoadArgs),
+    /// Show the epochs, the nodes and what completion waits for
+    Status(status::StatusArgs),
+    /// Follow iterations as they converge and epochs as they complete
+    Watch(watch::WatchArgs),
+    /// Look up a summary, accounts, a community or provisional results
+    Query(query::QueryArgs),
+    /// Write all results or all edges of an epoch
+    Export(export::ExportArgs),
+    /// Write the synthetic graph and stream to files
+    Generate(generate::GenerateArgs),
+    /// Send the synthetic stream and report freshness
+    Bench(Box<BenchArgs>),
+    /// Compute summaries from scratch on this machine
+    Reference(reference::ReferenceArgs),
+    /// Compare a cluster's results with the reference
+    Verify(verify::VerifyArgs),
+}
+
+impl Command {
+    /// Runs the command on the current Tokio runtime.
+    ///
+    /// # Errors
+    ///
+    /// Returns an error for the user. A closed standard output, as under `head`, is not one.
+    pub async fn run(self) -> Result<()> {
+        let result = match self {
+            Self::Send(args) => args.run().await,
+            Self::Load(args) => args.run().await,
+            Self::Status(args) => args.run().await,
+            Self::Watch(args) => args.run().await,
+            Self::Query(args) => args.run().await,
+            Self::Export(args) => args.run().await,
+            Self::Generate(args) => run_blocking(move || args.run()).await,
+            Self::Bench(args) => args.run().await,
+            Self::Reference(args) => run_blocking(move || args.run()).await,
+            Self::Verify(args) => args.run().await,
+        };
+        result.or_else(|error| match error.downcast_ref::<io::Error>() {
+            Some(cause) if cause.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+            _ => Err(error),
+        })
+    }
+}

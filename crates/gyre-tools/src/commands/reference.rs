@@ -1,0 +1,101 @@
+//! `gyre reference`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use gyre_model::{Batch, Epoch, JobSettings};
+use gyre_reference::Reference;
+
+use crate::input::{EdgeListArgs, Table, is_standard_input, read_event_batches};
+use crate::output::print_json;
+
+/// The arguments of `gyre reference`.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  gyre reference --edges edges.txt --seeds seeds.txt epoch-1.jsonl epoch-2.jsonl
+  gyre reference --edges edges.txt --epoch 100 epoch-*.jsonl")]
+pub struct ReferenceArgs {
+    /// Events of epoch 1, 2 and so on, as JSON Lines; - is standard input
+    #[arg(value_name = "EPOCH_FILE")]
+    epoch_files: Vec<PathBuf>,
+    /// Edge list of epoch 0; may be repeated
+    #[arg(long, value_name = "FILE")]
+    edges: Vec<PathBuf>,
+    /// Seeds of epoch 0
+    #[arg(long, value_name = "FILE")]
+    seeds: Option<PathBuf>,
+    /// Job file
+    #[arg(long, value_name = "FILE")]
+    job: Option<PathBuf>,
+    /// Compute and print only these epochs [default: all]
+    #[arg(long = "epoch", value_name = "EPOCH", value_delimiter = ',')]
+    epochs: Vec<Epoch>,
+    #[command(flatten)]
+    edge_list: EdgeListArgs,
+}
+
+impl ReferenceArgs {
+    pub(super) fn run(self) -> Result<()> {
+        let paths = self
+            .edges
+            .iter()
+            .chain(&self.seeds)
+            .chain(&self.epoch_files);
+        ensure!(
+            paths.filter(|path| is_standard_input(path)).count() <= 1,
+            "only one file can be standard input"
+        );
+        let file_count = self.epoch_files.len() as Epoch;
+        let last_epoch = self.epochs.iter().copied().max().unwrap_or(file_count);
+        ensure!(
+            last_epoch <= file_count,
+            "--epoch {last_epoch} exceeds the number of epoch files, {file_count}"
+        );
+
+        let settings = self
+            .job
+            .as_deref()
+            .map(read_job_file)
+            .transpose()?
+            .unwrap_or_default();
+        let mut reference = Reference::new(&settings);
+        for path in &self.edges {
+            apply_table(&mut reference, Table::open_edges(path, &self.edge_list)?)?;
+        }
+        if let Some(path) = &self.seeds {
+            apply_table(&mut reference, Table::open_seeds(path)?)?;
+        }
+        self.finish_epoch(&mut reference)?;
+        for path in &self.epoch_files[..last_epoch as usize] {
+            for writer in read_event_batches(path)? {
+                Batch::new(&writer?.finish())?
+                    .events()
+                    .for_each(|event| reference.apply_event(&event));
+            }
+            self.finish_epoch(&mut reference)?;
+        }
+        Ok(())
+    }
+
+    fn finish_epoch(&self, reference: &mut Reference) -> Result<()> {
+        let epoch = reference.finish_epoch();
+        if self.epochs.is_empty() || self.epochs.contains(&epoch) {
+            print_json(&reference.compute_summary())?;
+        }
+        Ok(())
+    }
+}
+
+fn apply_table<const N: usize>(reference: &mut Reference, table: Table<N>) -> Result<()> {
+    for events in table.read_events() {
+        events?
+            .into_iter()
+            .for_each(|event| reference.apply_event(&event.into()));
+    }
+    Ok(())
+}
+
+fn read_job_file(path: &Path) -> Result<JobSettings> {
+    let read = || anyhow::Ok(JobSettings::from_toml(&std::fs::read_to_string(path)?)?);
+    read().with_context(|| format!("cannot read the job file {}", path.display()))
+}

@@ -1,0 +1,69 @@
+//! `gyre send`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+
+use crate::connection::ConnectionArgs;
+use crate::input::{can_read_twice, read_event_batches};
+use crate::output::{print_json, print_line};
+use crate::parallel::run_blocking;
+use crate::upload::{Upload, generate_producer_name};
+
+/// The arguments of `gyre send`.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  gyre send events.jsonl --wait
+  gyre send events.jsonl.gz --producer import-7    # run it again to resume
+  tail -f events.jsonl | gyre send -")]
+pub struct SendArgs {
+    /// JSON Lines file, or - for standard input
+    file: PathBuf,
+    /// Producer name; a repeated command with the same name skips what is already saved
+    #[arg(long, value_name = "NAME")]
+    producer: Option<String>,
+    /// Wait until the results include all events
+    #[arg(long)]
+    wait: bool,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArgs,
+}
+
+impl SendArgs {
+    pub(super) async fn run(self) -> Result<()> {
+        // A first pass finds invalid lines before anything is saved.
+        let mut event_count = None;
+        if can_read_twice(&self.file) {
+            let counts =
+                read_event_batches(&self.file)?.map(|batch| Ok(u64::from(batch?.event_count())));
+            event_count = Some(run_blocking(|| counts.sum::<Result<u64>>()).await?);
+        }
+        let client = self.connection.discover_cluster().await?.client;
+        let name = self
+            .producer
+            .unwrap_or_else(|| generate_producer_name("send"));
+        let producers = [(0, client.open_producer(&name).await?)].into();
+        let batches = run_blocking(move || read_event_batches(&self.file)).await?;
+        let upload = Upload {
+            producers,
+            is_initial: false,
+            event_count,
+        };
+        let totals = upload.run(batches.map(|batch| Ok((0, batch?)))).await?;
+
+        if let Some(epoch) = totals.last_epoch.filter(|_| self.wait) {
+            if client.get_job_settings().await?.epochs.interval().is_none() {
+                client.seal_epoch(epoch).await?;
+            }
+            client.wait_for_summary(epoch.into()).await?;
+        }
+        Ok(if self.json {
+            print_json(&totals)
+        } else {
+            print_line(totals)
+        }?)
+    }
+}

@@ -1,0 +1,100 @@
+//! `gyre verify`.
+
+mod checker;
+mod offline;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use gyre_client::EpochSelector;
+use gyre_model::{Batch, Epoch};
+use tokio::sync::mpsc;
+
+use self::checker::Checker;
+use crate::connection::ConnectionArgs;
+use crate::parallel::run_blocking;
+
+/// The arguments of `gyre verify`.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  gyre verify                              # the latest epoch, from the cluster's log
+  gyre verify --epoch 0,100,3000
+  gyre verify --receipts shard-*.receipts  # offline, after gyre bench --receipts")]
+pub struct VerifyArgs {
+    /// Epochs to check: numbers, or latest
+    #[arg(
+        long = "epoch",
+        value_name = "EPOCH",
+        value_delimiter = ',',
+        default_value = "latest"
+    )]
+    epochs: Vec<EpochSelector>,
+    /// Check offline, from the receipts files of all shards of all bench runs
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    receipts: Vec<PathBuf>,
+    /// JSON Lines file with further summaries of the cluster, for an offline check
+    #[arg(long, value_name = "FILE", requires = "receipts")]
+    summaries: Option<PathBuf>,
+    /// Check every epoch that has a saved summary, in an offline check
+    #[arg(long, requires = "receipts", conflicts_with = "epochs")]
+    all: bool,
+    /// Print one JSON object per epoch
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArgs,
+}
+
+impl VerifyArgs {
+    pub(super) async fn run(self) -> Result<()> {
+        if self.receipts.is_empty() {
+            self.verify_log().await
+        } else {
+            run_blocking(move || self.verify_receipts()).await
+        }
+    }
+
+    async fn verify_log(self) -> Result<()> {
+        let client = self.connection.connect()?;
+        let mut summaries = BTreeMap::new();
+        for &epoch in &self.epochs {
+            let summary = client.get_summary(epoch).await?;
+            summaries.insert(summary.epoch, summary);
+        }
+        let mut checker = Checker::new(&client.get_job_settings().await?, summaries, self.json);
+        let mut log = client.read_saved_batches(0..=checker.last_epoch());
+
+        // `None` marks the end of the log; a closed channel means that reading it failed.
+        let (sender, mut receiver) = mpsc::channel::<Option<(Epoch, Vec<u8>)>>(64);
+        let read_log = async move {
+            loop {
+                let batch = log.read_next().await.context("cannot read the input log")?;
+                let is_end = batch.is_none();
+                if sender
+                    .send(batch.map(|(header, payload)| (header.epoch, payload)))
+                    .await
+                    .is_err()
+                    || is_end
+                {
+                    return anyhow::Ok(());
+                }
+            }
+        };
+        let check_log = run_blocking(move || {
+            while let Some((epoch, payload)) = receiver
+                .blocking_recv()
+                .context("the input log ended early")?
+            {
+                ensure!(
+                    epoch >= checker.open_epoch(),
+                    "the input log has a batch of epoch {epoch} out of order"
+                );
+                checker.apply_events(epoch, Batch::validate(&payload)?.events())?;
+            }
+            checker.finish()
+        });
+        let (read_result, check_result) = tokio::join!(read_log, check_log);
+        read_result.and(check_result)
+    }
+}

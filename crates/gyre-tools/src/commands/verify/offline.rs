@@ -1,0 +1,195 @@
+//! Verification from the generator and bench's receipts, without the cluster.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use anyhow::{Context, Result, bail, ensure};
+use gyre_client::EpochSelector;
+use gyre_model::{Epoch, Event, Summary};
+use gyre_workload::{ProducerStream, Workload};
+
+use super::VerifyArgs;
+use super::checker::Checker;
+use crate::parallel::{map_in_parallel, split_range};
+use crate::receipts::Receipts;
+
+const CHUNK_SIZE: u64 = 1 << 15;
+
+impl VerifyArgs {
+    pub(super) fn verify_receipts(self) -> Result<()> {
+        let mut files = self
+            .receipts
+            .iter()
+            .map(|path| Receipts::read(path))
+            .collect::<Result<Vec<_>>>()?;
+        // The earliest run describes the initial graph, and a later run's events follow its own.
+        files.sort_by_key(|file| {
+            file.streams
+                .iter()
+                .filter_map(|stream| stream.last_epoch())
+                .max()
+                .unwrap_or(Epoch::MAX)
+        });
+        check_coverage(&files)?;
+        let mut checker = Checker::new(
+            &files[0].settings,
+            self.select_summaries(&files)?,
+            self.json,
+        );
+        let last_epoch = checker.last_epoch();
+
+        let workload = Workload::new(files[0].workload.clone())?;
+        let generate_edges = |chunk: Range<u64>| {
+            chunk
+                .map(|index| workload.get_initial_edge(index))
+                .collect::<Vec<_>>()
+        };
+        for edges in map_in_parallel(
+            split_range(0..workload.initial_edge_count(), CHUNK_SIZE),
+            generate_edges,
+        ) {
+            checker.apply_events(
+                0,
+                edges
+                    .into_iter()
+                    .map(|(source, target)| Event::Follow { source, target }),
+            )?;
+        }
+        let seeds: Vec<_> = workload
+            .seeds()
+            .map(|source| Event::AddSeed { source })
+            .collect();
+        checker.apply_events(0, seeds.into_iter())?;
+
+        let mut streams: Vec<ProducerStream> = Vec::new();
+        let mut chunks = Vec::new();
+        for file in &files {
+            let workload = Workload::new(file.workload.clone())?;
+            for receipts in &file.streams {
+                let (stream_index, known_epoch) =
+                    (receipts.stream_index, receipts.last_epoch().unwrap_or(1));
+                ensure!(
+                    stream_index < workload.stream_count(),
+                    "stream_index {stream_index} is not in the workload"
+                );
+                ensure!(
+                    !receipts.has_unknown_outcome || last_epoch < known_epoch,
+                    "stream {stream_index} has a batch with an unknown outcome, so only epochs before {known_epoch} can be checked offline",
+                );
+                for (epoch, indexes) in receipts
+                    .iter_epochs()
+                    .take_while(|(epoch, _)| *epoch <= last_epoch)
+                {
+                    chunks.extend(
+                        split_range(indexes, CHUNK_SIZE).map(|chunk| (epoch, streams.len(), chunk)),
+                    );
+                }
+                streams.push(workload.build_stream(stream_index));
+            }
+        }
+        chunks.sort_by_key(|(epoch, ..)| *epoch);
+        let generate_events = |(epoch, stream_index, chunk): (Epoch, usize, Range<u64>)| {
+            (
+                epoch,
+                chunk
+                    .map(|index| Event::from(streams[stream_index].get_event(index)))
+                    .collect::<Vec<_>>(),
+            )
+        };
+        for (epoch, events) in map_in_parallel(chunks.into_iter(), generate_events) {
+            checker.apply_events(epoch, events.into_iter())?;
+        }
+        checker.finish()
+    }
+
+    fn select_summaries(&self, files: &[Receipts]) -> Result<BTreeMap<Epoch, Summary>> {
+        let mut all_summaries: Vec<_> = files
+            .iter()
+            .flat_map(|file| file.summaries.clone())
+            .collect();
+        if let Some(path) = &self.summaries {
+            let describe_failure = || format!("cannot read --summaries {}", path.display());
+            let text = std::fs::read(path).with_context(describe_failure)?;
+            for summary in serde_json::Deserializer::from_slice(&text).into_iter() {
+                all_summaries.push(summary.with_context(describe_failure)?);
+            }
+        }
+        let mut summaries = BTreeMap::<Epoch, Summary>::new();
+        for summary in all_summaries {
+            let first_summary = summaries
+                .entry(summary.epoch)
+                .or_insert_with(|| summary.clone());
+            ensure!(
+                first_summary.content == summary.content,
+                "epoch {} has two different summaries",
+                summary.epoch
+            );
+        }
+        let latest_epoch = *summaries
+            .keys()
+            .next_back()
+            .context("the receipts hold no summary; pass --summaries")?;
+        if self.all {
+            return Ok(summaries);
+        }
+        let select_summary = |selector: &EpochSelector| {
+            let epoch = if let EpochSelector::Number(epoch) = *selector {
+                epoch
+            } else {
+                latest_epoch
+            };
+            match summaries.get(&epoch) {
+                Some(summary) => Ok((epoch, summary.clone())),
+                None => bail!(
+                    "epoch {epoch} has no saved summary; the saved epochs are {:?}",
+                    summaries.keys()
+                ),
+            }
+        };
+        self.epochs.iter().map(select_summary).collect()
+    }
+}
+
+/// Checks that `files`, in run order, hold each stream's events from its start, once each.
+fn check_coverage(files: &[Receipts]) -> Result<()> {
+    let get_graph_identity = |file: &Receipts| {
+        (
+            file.workload.random_seed,
+            file.workload.edge_count,
+            file.workload.seed_count,
+        )
+    };
+    for file in files {
+        ensure!(
+            get_graph_identity(file) == get_graph_identity(&files[0]),
+            "the receipts describe different graphs"
+        );
+        let producer_count = file.workload.producer_count;
+        let siblings = files.iter().filter(|other| {
+            other.workload.producer_count == producer_count
+                && other.workload.mix == file.workload.mix
+        });
+        let mut end_indexes = BTreeMap::new();
+        for stream in siblings
+            .flat_map(|other| &other.streams)
+            .filter(|stream| stream.stream_index < producer_count)
+        {
+            let end_index = end_indexes.entry(stream.stream_index).or_insert(0);
+            ensure!(
+                stream.first_index == *end_index,
+                "stream {} continues at event {}, expected {end_index}; pass the receipts of every run exactly once",
+                stream.stream_index,
+                stream.first_index,
+            );
+            *end_index += stream.event_counts.iter().sum::<u64>();
+        }
+        if let Some(stream_index) =
+            (0..producer_count).find(|index| !end_indexes.contains_key(index))
+        {
+            bail!(
+                "no receipts file has stream {stream_index} of {producer_count}; pass the files of all shards"
+            );
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,136 @@
+//! How commands reach a cluster.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use gyre_client::{Client, ClientConfig};
+
+/// The options that select a cluster and authenticate to it.
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct ConnectionArgs {
+    /// Node to contact; several, separated by commas, allow failover
+    #[arg(
+        long = "url",
+        value_name = "URL",
+        env = "GYRE_URL",
+        value_delimiter = ',',
+        default_value = "127.0.0.1:7400"
+    )]
+    urls: Vec<String>,
+    /// Bearer token
+    #[arg(long, env = "GYRE_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// PEM certificate of the cluster's authority; implies HTTPS
+    #[arg(long, value_name = "FILE", env = "GYRE_CA")]
+    ca: Option<PathBuf>,
+    /// How long to retry a request after transient errors
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
+    retry_timeout: Duration,
+    /// Use only the given URLs, not the node addresses that the cluster reports
+    #[arg(long)]
+    no_discovery: bool,
+}
+
+impl ConnectionArgs {
+    /// Returns a client for the given URLs.
+    ///
+    /// # Errors
+    ///
+    /// Returns an error if the certificate is unreadable or an option is invalid.
+    pub fn connect(&self) -> Result<Client> {
+        let read_certificate = |path: &PathBuf| {
+            std::fs::read(path).with_context(|| format!("cannot read --ca {}", path.display()))
+        };
+        Ok(Client::new(ClientConfig {
+            token: self.token.clone(),
+            ca_certificate: self.ca.as_ref().map(read_certificate).transpose()?,
+            retry_timeout: self.retry_timeout,
+            ..ClientConfig::new(&self.urls)
+        })?)
+    }
+
+    pub(crate) async fn discover_cluster(&self) -> Result<Cluster> {
+        Cluster::discover(self.connect()?, !self.no_discovery).await
+    }
+}
+
+/// A client for all nodes, and where each log partition is.
+#[derive(Clone)]
+pub(crate) struct Cluster {
+    pub client: Client,
+    /// For each partition, the index in `client.urls()` of the node that hosts its worker.
+    partition_nodes: Vec<usize>,
+}
+
+impl Cluster {
+    /// Connects to the loopback `urls` of a cluster that may still be starting.
+    pub async fn connect_locally(urls: &[String]) -> Result<Self> {
+        let config = ClientConfig {
+            waits_for_startup: true,
+            ..ClientConfig::new(urls)
+        };
+        Self::discover(Client::new(config)?, false).await
+    }
+
+    async fn discover(client: Client, uses_reported_addresses: bool) -> Result<Self> {
+        let mut status = client.get_status().await?;
+        status.nodes.retain(|node| node.state != "removed");
+        let client = if uses_reported_addresses && !status.nodes.is_empty() {
+            let first_url = &client.urls()[0];
+            let first_node = status
+                .nodes
+                .iter()
+                .position(|node| first_url.ends_with(&node.http_address));
+            let addresses = status.nodes.iter().map(|node| node.http_address.as_str());
+            client
+                .with_addresses(addresses)
+                .with_first_node(first_node.unwrap_or(0))
+        } else {
+            client
+        };
+        let find_node = |partition: u32| {
+            let host = status
+                .nodes
+                .iter()
+                .find(|node| node.workers.contains(&partition));
+            host.and_then(|host| {
+                client
+                    .urls()
+                    .iter()
+                    .position(|url| url.ends_with(&host.http_address))
+            })
+            .unwrap_or(partition as usize % client.urls().len())
+        };
+        let partition_nodes = (0..status.worker_count.max(1)).map(find_node).collect();
+        Ok(Self {
+            client,
+            partition_nodes,
+        })
+    }
+
+    pub fn partition_count(&self) -> u64 {
+        self.partition_nodes.len() as u64
+    }
+
+    /// Returns the node to which the producer `producer_index` of a group should send.
+    pub fn get_producer_node(&self, producer_index: u64) -> usize {
+        self.partition_nodes[(producer_index % self.partition_count()) as usize]
+    }
+
+    /// Opens the producer `producer_index` of the group `group_name`. The suffix of its name
+    /// selects a partition, so that a group's producers use the partitions evenly.
+    pub async fn open_producer(
+        &self,
+        group_name: &str,
+        producer_index: u64,
+    ) -> Result<gyre_client::Producer> {
+        let client = self
+            .client
+            .with_first_node(self.get_producer_node(producer_index));
+        Ok(client
+            .open_producer(&format!("{group_name}@{producer_index}"))
+            .await?)
+    }
+}

@@ -1,0 +1,174 @@
+//! Rows, fields and account ids in delimited text.
+
+use gyre_model::AccountId;
+
+/// What separates the fields of a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Separator {
+    /// Each occurrence of the byte; a field may be empty.
+    Byte(u8),
+    /// Each run of spaces and tabs.
+    Whitespace,
+}
+
+impl Separator {
+    /// In the order of trial: a comma may also be a decimal mark, and a space part of a name.
+    pub const ALL: [Self; 4] = [
+        Self::Byte(b'\t'),
+        Self::Byte(b';'),
+        Self::Byte(b','),
+        Self::Whitespace,
+    ];
+
+    pub fn matches(self, byte: u8) -> bool {
+        match self {
+            Self::Byte(separator) => byte == separator,
+            Self::Whitespace => byte == b' ' || byte == b'\t',
+        }
+    }
+
+    /// Returns the fields of `row`, without surrounding whitespace and quotes.
+    pub fn split(self, row: &[u8]) -> impl Iterator<Item = &[u8]> {
+        let mut remainder = Some(row);
+        std::iter::from_fn(move || {
+            let text = if self == Self::Whitespace {
+                remainder?.trim_ascii_start()
+            } else {
+                remainder?
+            };
+            let padding = text.iter().take_while(|&&byte| byte == b' ').count();
+            let quoted_length =
+                measure_quoted_field(&text[padding..]).map_or(0, |length| padding + length);
+            let end = text[quoted_length..]
+                .iter()
+                .position(|&byte| self.matches(byte));
+            remainder = end.map(|end| &text[quoted_length + end + 1..]);
+            let field = text[..end.map_or(text.len(), |end| quoted_length + end)].trim_ascii();
+            Some(match field {
+                [b'"', content @ .., b'"'] => content.trim_ascii(),
+                _ => field,
+            })
+        })
+    }
+}
+
+/// Returns the length of the quoted field at the start of `text`, if there is a complete one.
+fn measure_quoted_field(text: &[u8]) -> Option<usize> {
+    let mut length = 0;
+    // An escaped quote reads as two adjacent quoted strings.
+    while text.get(length) == Some(&b'"') {
+        length += memchr::memchr(b'"', &text[length + 1..])? + 2;
+    }
+    (length > 0).then_some(length)
+}
+
+fn is_any_separator(byte: u8) -> bool {
+    matches!(byte, b' ' | b'\t' | b',' | b';')
+}
+
+/// One row of a block. It spans several lines if a quoted field holds a line break.
+#[derive(Clone, Copy)]
+pub(super) struct Row<'a> {
+    pub text: &'a [u8],
+    /// The position of the row in its block.
+    pub offset: usize,
+}
+
+impl<'a> Row<'a> {
+    /// Returns the text after the marker if the row is a comment, which a spreadsheet may quote.
+    pub fn get_comment(self) -> Option<&'a [u8]> {
+        match self.text.trim_ascii_start() {
+            [b'#' | b'%', comment @ ..] | [b'"', b'#' | b'%', comment @ ..] => Some(comment),
+            _ => None,
+        }
+    }
+
+    /// Returns whether all fields are empty.
+    pub fn is_blank(self) -> bool {
+        // 0x1A is the end-of-file mark of old Windows programs.
+        self.text
+            .iter()
+            .all(|&byte| is_any_separator(byte) || matches!(byte, b'"' | 0x1A))
+    }
+}
+
+/// Splits `text` into rows at LF, CRLF and CR.
+pub(super) fn split_rows(text: &[u8]) -> impl Iterator<Item = Row<'_>> {
+    let mut offset = 0;
+    std::iter::from_fn(move || {
+        let remainder = text
+            .get(offset..)
+            .filter(|remainder| !remainder.is_empty())?;
+        let mut end = 0;
+        loop {
+            end += memchr::memchr3(b'\n', b'\r', b'"', &remainder[end..])
+                .unwrap_or(remainder.len() - end);
+            if remainder.get(end) != Some(&b'"') {
+                break;
+            }
+            // A quote is literal unless it encloses a whole field outside a comment.
+            let is_field_start = end == 0 || is_any_separator(remainder[end - 1]);
+            let is_field_end = |length: &usize| {
+                remainder
+                    .get(end + length)
+                    .is_none_or(|&byte| is_any_separator(byte) || byte.is_ascii_whitespace())
+            };
+            end += (is_field_start && !matches!(remainder[0], b'#' | b'%'))
+                .then(|| measure_quoted_field(&remainder[end..]).filter(is_field_end))
+                .flatten()
+                .unwrap_or(1);
+        }
+        let row = Row {
+            text: &remainder[..end],
+            offset,
+        };
+        offset += end
+            + if remainder[end..].starts_with(b"\r\n") {
+                2
+            } else {
+                1
+            };
+        Some(row)
+    })
+}
+
+/// Parses an id. The suffix `.0`, which pandas adds, is accepted where a float is exact.
+pub(super) fn parse_id(field: &[u8]) -> Option<AccountId> {
+    let parse_digits = |digits: &[u8]| {
+        let append_digit = |id: u64, byte: &u8| {
+            id.checked_mul(10)?
+                .checked_add(byte.is_ascii_digit().then(|| byte - b'0')?.into())
+        };
+        digits
+            .iter()
+            .try_fold(0, append_digit)
+            .filter(|_| !digits.is_empty())
+    };
+    match field.strip_suffix(b".0") {
+        Some(digits) => parse_digits(digits).filter(|&id| id < 1 << 53),
+        None => parse_digits(field),
+    }
+}
+
+/// Returns whether `field` is a number in any notation, which a title or a column name is not.
+pub(super) fn is_numeric(field: &[u8]) -> bool {
+    field.iter().any(u8::is_ascii_digit)
+        && String::from_utf8_lossy(field)
+            .replace([',', '.', ' '], "")
+            .parse::<f64>()
+            .is_ok()
+}
+
+/// Explains why `field` of the column `column_name` is not an id.
+pub(super) fn describe_invalid_id(column_name: &str, field: &[u8]) -> String {
+    let excerpt: String = String::from_utf8_lossy(field).chars().take(40).collect();
+    let is_rounded = is_numeric(field) && (excerpt.contains(['e', 'E']) || excerpt.ends_with(".0"));
+    let remedy = if is_rounded {
+        "; a spreadsheet or a floating-point column has rounded this id, so export the original ids as text"
+    } else if field.contains(&0) {
+        "; the file is binary, or UTF-16 without a byte order mark"
+    } else {
+        ""
+    };
+    format!("{column_name} must be an unsigned 64-bit integer, got {excerpt:?}{remedy}")
+}

@@ -1,0 +1,236 @@
+use std::io::Write;
+
+use gyre_model::GraphEvent;
+use tempfile::NamedTempFile;
+
+use super::{EdgeListArgs, Table, read_event_batches};
+
+const EDGES: [(u64, u64); 2] = [(1, 2), (u64::MAX, 30)];
+
+fn create_file(content: impl AsRef<[u8]>) -> NamedTempFile {
+    let mut file = NamedTempFile::new().unwrap();
+    file.write_all(content.as_ref()).unwrap();
+    file
+}
+
+/// Returns the edges, or the error without the file's name. `MAX` stands for 2^64 - 1.
+fn read_text(text: &str, args: &EdgeListArgs) -> Result<Vec<(u64, u64)>, String> {
+    read_bytes(text.replace("MAX", &u64::MAX.to_string()).as_bytes(), args)
+}
+
+fn read_bytes(content: &[u8], args: &EdgeListArgs) -> Result<Vec<(u64, u64)>, String> {
+    let file = create_file(content);
+    let blocks = Table::open_edges(file.path(), args)
+        .and_then(|table| table.read_events().collect::<anyhow::Result<Vec<_>>>())
+        .map_err(|error| error.to_string().replace(file.path().to_str().unwrap(), ""))?;
+    let get_edge = |event| match event {
+        GraphEvent::Follow { source, target } => (source, target),
+        _ => panic!("unexpected {event:?}"),
+    };
+    Ok(blocks.into_iter().flatten().map(get_edge).collect())
+}
+
+fn select_columns(source: &str, target: &str) -> EdgeListArgs {
+    EdgeListArgs {
+        source_column: source.parse().ok(),
+        target_column: target.parse().ok(),
+        undirected: false,
+    }
+}
+
+#[test]
+fn common_formats_give_the_same_edges() {
+    for text in [
+        "1 2\nMAX 30\n",
+        "  1   2 \r\n\r\nMAX\t30",
+        "1,2\rMAX,30\r",
+        "1\t2\nMAX 30\n\x1a",
+        "1, 2, 0.5\nMAX , 30, 0.5\n",
+        "1 2 0,5\nMAX 30 1,5\n",
+        "1.0,2.0\nMAX,30.0\n",
+        "# Directed graph, \"quoted\n# FromNodeId\tToNodeId\n1\t2\n# more\"\nMAX\t30\n",
+        "% asym unweighted\n% 2 4 4\n1 2 1 1082040961\nMAX 30 1 1082155839\n",
+        "%%MatrixMarket matrix coordinate real general\n%\n4 4 2\n1 2 1e-3\nMAX 30 7\n",
+        "\u{feff}\"a\";\"b\"\r\n\"1\";\"2\"\r\n;\r\n\"MAX\";\"30\"\r\n;\r\n",
+        "sep=;\nExport 2024 of followers;;\n;;\nwho;whom;weight\n1;2;0,5\nMAX;30;1,5\n",
+        "Edges from 2020 to 2024\n1 2\nMAX 30\n",
+        "Target,Source\n2,1\n30,MAX\n",
+        ",follower_id,followee_id\n0,1,2\n1,MAX,30\n",
+        "note,source,target\n\"a, \"\"b\"\"\n3,4\",1,2\n5\" disk,MAX,30\n",
+    ] {
+        assert_eq!(
+            read_text(text, &EdgeListArgs::default()),
+            Ok(EDGES.into()),
+            "{text:?}"
+        );
+    }
+    for text in ["", "\n", "source,target\n", "a,b\n", "# nothing\n"] {
+        assert_eq!(
+            read_text(text, &EdgeListArgs::default()),
+            Ok(Vec::new()),
+            "{text:?}"
+        );
+    }
+}
+
+#[test]
+fn utf16_and_gzip_are_decoded() {
+    let text = format!("\u{feff}source\ttarget\r\n1\t2\r\n{}\t30\r\n", u64::MAX);
+    let little_endian: Vec<_> = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let big_endian: Vec<_> = text.encode_utf16().flat_map(u16::to_be_bytes).collect();
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    encoder.write_all(&little_endian).unwrap();
+    let compressed = encoder.finish().unwrap();
+    for content in [&little_endian, &big_endian, &compressed] {
+        assert_eq!(
+            read_bytes(content, &EdgeListArgs::default()),
+            Ok(EDGES.into())
+        );
+    }
+    assert!(
+        read_bytes(
+            &compressed[..compressed.len() - 9],
+            &EdgeListArgs::default()
+        )
+        .is_err()
+    );
+}
+
+#[test]
+fn columns_are_selected_by_name_or_index() {
+    let text = "Name,To User,From User\nAda Byron,2,1\n\"Lee, Bo\",30,MAX\n";
+    for args in [
+        select_columns("from user", "To_User"),
+        select_columns("3", "2"),
+        select_columns("3", "to user"),
+    ] {
+        assert_eq!(read_text(text, &args), Ok(EDGES.into()));
+    }
+    assert_eq!(
+        read_text("# b a\n2 1\n30 MAX\n", &select_columns("a", "b")),
+        Ok(EDGES.into())
+    );
+    assert!(
+        read_text(text, &select_columns("nobody", "2"))
+            .unwrap_err()
+            .contains("\"nobody\"")
+    );
+    assert!(
+        read_text(text, &select_columns("2", "2"))
+            .unwrap_err()
+            .contains("both select column 2")
+    );
+}
+
+#[test]
+fn undirected_rows_give_both_directions() {
+    let expected_edges = Ok(vec![(2, 1), (1, 2), (3, 3)]);
+    let args = EdgeListArgs {
+        undirected: true,
+        ..EdgeListArgs::default()
+    };
+    assert_eq!(read_text("2 1\n3 3\n", &args), expected_edges);
+    for declaration in [
+        "%%MatrixMarket matrix coordinate pattern symmetric\n3 3 2",
+        "% sym unweighted",
+    ] {
+        assert_eq!(
+            read_text(
+                &format!("{declaration}\n2 1\n3 3\n"),
+                &EdgeListArgs::default()
+            ),
+            expected_edges
+        );
+    }
+}
+
+#[test]
+fn errors_name_the_line_and_the_cause() {
+    for (text, expected_prefix, expected_cause) in [
+        ("1 2\n3 -4\n", ":2: target", "got \"-4\""),
+        ("-1 2\n3 4\n", ":1: source", "got \"-1\""),
+        ("a,b\r\n1.23E+18,2\r\n", ":2: source", "spreadsheet"),
+        ("a;b\n1;2\n2;1,23E+18\n", ":3: target", "spreadsheet"),
+        ("1,2\n9007199254740992.0,2\n", ":2: source", "rounded"),
+        ("1.000;2.000\n", ":1: source", "got \"1.000\""),
+        ("\"1,000\",\"2,000\"\n", ":1: source", "got \"1,000\""),
+        ("1 2\r18446744073709551616 2\r", ":2: source", "64-bit"),
+        ("1\t2\n\t3\t4\n", ":2: source", "got \"\""),
+        ("1 2\n3\n", ":2: the row", "no column 2"),
+        ("x,2\n3,4\n", ":1: source", "got \"x\""),
+        ("a,b\nalice,bob\n", ":2: source", "got \"alice\""),
+        ("% bip unweighted\n1 1\n", ":1:", "bipartite"),
+        (
+            "%%MatrixMarket matrix array real general\n2 2\n",
+            ":1:",
+            "coordinate",
+        ),
+    ] {
+        let error = read_text(text, &EdgeListArgs::default()).unwrap_err();
+        assert!(
+            error.starts_with(expected_prefix) && error.contains(expected_cause),
+            "{text:?}: {error}"
+        );
+    }
+}
+
+#[test]
+fn rows_and_line_numbers_survive_block_boundaries() {
+    let expected_edges: Vec<_> = (0..100_000).map(|source| (source, source + 1)).collect();
+    for (suffix, lines_per_row) in [
+        ("\n", 1),
+        ("\r\n", 1),
+        ("\r", 1),
+        (",\"7,8\n9,10\n\"\n", 3),
+        (",5\" disk\n", 1),
+    ] {
+        let text: String = expected_edges
+            .iter()
+            .map(|(source, target)| format!("{source},{target}{suffix}"))
+            .collect();
+        assert!(
+            read_text(&text, &EdgeListArgs::default()).unwrap() == expected_edges,
+            "{suffix:?}"
+        );
+        let error = read_text(&(text + "1,x"), &EdgeListArgs::default()).unwrap_err();
+        assert!(
+            error.starts_with(&format!(":{}: target", 100_000 * lines_per_row + 1)),
+            "{error}"
+        );
+    }
+}
+
+#[test]
+fn seeds_files_take_a_header_and_extra_columns() {
+    for text in [
+        "7\n8\n",
+        "Trusted accounts\n\nseed\n7\n8",
+        "name,account_id\nAda,7\nBo,8\n",
+        "7 Ada\n8 Bo\n",
+    ] {
+        let file = create_file(text);
+        let blocks = Table::open_seeds(file.path()).unwrap().read_events();
+        let events: Vec<_> = blocks.flat_map(Result::unwrap).collect();
+        assert_eq!(
+            events,
+            [7, 8].map(|source| GraphEvent::AddSeed { source }),
+            "{text:?}"
+        );
+    }
+}
+
+#[test]
+fn event_errors_name_the_line_of_the_file() {
+    let file = create_file(
+        "{\"type\":\"add_seed\",\"source\":1}\n".repeat(50_000) + "{\"type\":\"follow\"}",
+    );
+    let error = read_event_batches(file.path())
+        .unwrap()
+        .find_map(Result::err)
+        .unwrap()
+        .to_string();
+    assert!(
+        error.contains(":50001: ") && error.contains("source"),
+        "{error}"
+    );
+}

@@ -1,0 +1,77 @@
+//! Formatting for terminals and programs.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+
+use comfy_table::{Table, presets};
+use gyre_model::{Summary, TopicCount};
+use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+
+/// Writes `text` and a newline to standard output. Unlike `println!`, it survives a closed pipe.
+pub(crate) fn print_line(text: impl Display) -> io::Result<()> {
+    writeln!(io::stdout(), "{text}")
+}
+
+pub(crate) fn print_json(value: &impl serde::Serialize) -> io::Result<()> {
+    print_line(serde_json::to_string(value)?)
+}
+
+/// Escapes control characters, so that untrusted `text` cannot drive the terminal.
+pub(crate) fn escape_text(text: &str) -> String {
+    text.escape_debug().to_string()
+}
+
+pub(crate) fn format_table<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let mut table = Table::new();
+    table
+        .load_style(presets::NOTHING)
+        .set_header(header)
+        .add_rows(rows);
+    table
+        .column_iter_mut()
+        .for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt()
+}
+
+pub(crate) fn format_optional(value: Option<impl Display>) -> String {
+    value.map_or("-".to_owned(), |value| escape_text(&value.to_string()))
+}
+
+pub(crate) fn format_topics(topics: &[TopicCount]) -> String {
+    let format_topic = |row: &TopicCount| format!("{} ({})", escape_text(&row.topic), row.count);
+    topics
+        .iter()
+        .map(format_topic)
+        .collect::<Vec<_>>()
+        .join(", ")
+}
+
+pub(crate) fn format_counts(summary: &Summary) -> String {
+    let content = &summary.content;
+    format!(
+        "{} events, {} edges, {} accounts, {} communities",
+        HumanCount(content.event_count),
+        HumanCount(content.edge_count),
+        HumanCount(content.account_count),
+        HumanCount(content.community_count),
+    )
+}
+
+/// Returns a bar that counts events on standard error, if that is a terminal.
+pub(crate) fn create_progress_bar(event_count: Option<u64>) -> ProgressBar {
+    let (bar, template) = match event_count {
+        Some(count) => (
+            ProgressBar::new(count),
+            "{wide_bar} {human_pos}/{human_len} events, {per_sec:0}, {eta} left",
+        ),
+        None => (
+            ProgressBar::no_length(),
+            "{spinner} {human_pos} events, {per_sec:0}",
+        ),
+    };
+    bar.with_style(ProgressStyle::with_template(template).expect("the template is valid"))
+        .with_finish(indicatif::ProgressFinish::AndClear)
+}

@@ -1,0 +1,98 @@
+//! The receipts file: which generated events each epoch received.
+//!
+//! It is gzipped JSON. With the generator, it replaces the input log for verification.
+
+use std::fs::File;
+use std::io::{BufReader, BufWriter, Write};
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use flate2::Compression;
+use flate2::read::GzDecoder;
+use flate2::write::GzEncoder;
+use gyre_model::{Epoch, JobSettings, Summary};
+use gyre_workload::WorkloadConfig;
+use serde::{Deserialize, Serialize};
+
+/// Covers the file's layout and the generator's output, because the file is useless without both.
+pub(crate) const FORMAT_VERSION: u32 = 1;
+
+/// What one shard of one bench run sent.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Receipts {
+    pub format_version: u32,
+    pub workload: WorkloadConfig,
+    pub settings: JobSettings,
+    pub streams: Vec<StreamReceipts>,
+    /// Summaries that the cluster announced during the run: a sample, and the last one.
+    pub summaries: Vec<Summary>,
+}
+
+/// The epochs of consecutive events of one stream.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct StreamReceipts {
+    pub stream_index: u64,
+    /// The index of the first event. It is positive if an earlier run sent the preceding ones.
+    pub first_index: u64,
+    /// The epoch of the first element of `event_counts`.
+    pub first_epoch: Epoch,
+    /// The number of events in each consecutive epoch.
+    pub event_counts: Vec<u64>,
+    /// Whether the run ended before the outcome of one further batch was known.
+    pub has_unknown_outcome: bool,
+}
+
+impl StreamReceipts {
+    pub fn record_batch(&mut self, epoch: Epoch, event_count: u64) {
+        if self.event_counts.is_empty() {
+            self.first_epoch = epoch;
+        }
+        assert!(
+            Some(epoch) >= self.last_epoch(),
+            "epoch {epoch} precedes the producer's previous one"
+        );
+        let index = (epoch - self.first_epoch) as usize;
+        self.event_counts.resize(index + 1, 0);
+        self.event_counts[index] += event_count;
+    }
+
+    pub fn last_epoch(&self) -> Option<Epoch> {
+        (self.event_counts.len() as u64)
+            .checked_sub(1)
+            .map(|index| self.first_epoch + index)
+    }
+
+    /// Returns each epoch with the indexes of its events.
+    pub fn iter_epochs(&self) -> impl Iterator<Item = (Epoch, Range<u64>)> {
+        (self.first_epoch..).zip(&self.event_counts).scan(
+            self.first_index,
+            |end, (epoch, count)| {
+                *end += count;
+                Some((epoch, *end - count..*end))
+            },
+        )
+    }
+}
+
+impl Receipts {
+    pub fn write(&self, file: File) -> Result<()> {
+        let mut encoder = GzEncoder::new(BufWriter::new(file), Compression::best());
+        encoder.write_all(&serde_json::to_vec(self)?)?;
+        Ok(encoder.finish()?.flush()?)
+    }
+
+    pub fn read(path: &Path) -> Result<Self> {
+        let read = || {
+            let receipts: Self =
+                serde_json::from_reader(BufReader::new(GzDecoder::new(File::open(path)?)))?;
+            let version = receipts.format_version;
+            ensure!(
+                version == FORMAT_VERSION,
+                "format_version is {version}, expected {FORMAT_VERSION}"
+            );
+            Ok(receipts)
+        };
+        read().with_context(|| format!("cannot read the receipts file {}", path.display()))
+    }
+}
