@@ -1,3 +1,8 @@
 //! The `gyre` binary.
 
-fn main() {}
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> std::process::ExitCode {
+    gyre::run_command_line()
+}

@@ -38,6 +38,7 @@ impl AppendParameters {
     fn into_producer(self) -> Result<Option<ProducerSequence>, ApiError> {
         let message = match (self.producer, self.sequence, self.cursor) {
             (None, None, None) => return Ok(None),
+            (Some(name), ..) if name.is_empty() => "producer must not be empty",
             (Some(name), Some(sequence), cursor) => {
                 return Ok(Some(ProducerSequence {
                     name,

@@ -1,0 +1,100 @@
+//! The directory that `gyre init` creates.
+//!
+//! | Entry | Content | Needed by |
+//! |---|---|---|
+//! | `cluster.json` | The founders, the job and the hashes of the tokens | Every founder |
+//! | `nodes/ID.json` | One founder's certificate and key | That founder |
+//! | `authority.json` | The key that signs certificates | A joining node |
+//! | `client/` | `ca.pem`, `urls` and one `SCOPE.token` per scope | Clients, a joining node |
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use gyre_cluster::{
+    CertificateAuthority, ClusterConfig, Credentials, NodeConfig, NodeDescriptor, NodeId,
+};
+use gyre_server::Scope;
+use serde::{Deserialize, Serialize};
+
+use crate::files::{read_json, write_json};
+use crate::node::{ServerFile, create_data_directory};
+
+/// Everything that a founder needs, except for its credentials.
+#[derive(Serialize, Deserialize)]
+pub struct Blueprint {
+    pub cluster: ClusterConfig,
+    pub server: ServerFile,
+    pub job_file: String,
+}
+
+impl Blueprint {
+    /// Creates the data directory of `founder` at `path`.
+    pub fn create_founder(
+        &self,
+        path: &Path,
+        founder: &NodeDescriptor,
+        credentials: Option<&Credentials>,
+    ) -> Result<()> {
+        let config = NodeConfig {
+            node: founder.clone(),
+            cluster: self.cluster.clone(),
+            join_view: None,
+        };
+        create_data_directory(path, &config, &self.server, &self.job_file, credentials)
+    }
+}
+
+/// The paths and files of a bundle.
+pub struct Bundle<'a>(pub &'a Path);
+
+impl Bundle<'_> {
+    pub fn read_blueprint(&self) -> Result<Blueprint> {
+        read_json(&self.blueprint_path())
+    }
+
+    pub fn write_blueprint(&self, blueprint: &Blueprint) -> Result<()> {
+        write_json(&self.blueprint_path(), blueprint)
+    }
+
+    pub fn read_credentials(&self, node: NodeId) -> Result<Credentials> {
+        read_json(&self.credentials_path(node))
+    }
+
+    pub fn write_credentials(&self, node: NodeId, credentials: &Credentials) -> Result<()> {
+        write_json(&self.credentials_path(node), credentials)
+    }
+
+    pub fn read_authority(&self) -> Result<CertificateAuthority> {
+        read_json(&self.authority_path())
+    }
+
+    pub fn write_authority(&self, authority: &CertificateAuthority) -> Result<()> {
+        write_json(&self.authority_path(), authority)
+    }
+
+    /// Returns the path of the authority's certificate, with which clients verify nodes.
+    pub fn certificate_path(&self) -> PathBuf {
+        self.0.join("client/ca.pem")
+    }
+
+    /// Returns the path of the founders' comma-separated URLs.
+    pub fn urls_path(&self) -> PathBuf {
+        self.0.join("client/urls")
+    }
+
+    pub fn token_path(&self, scope: Scope) -> PathBuf {
+        self.0.join(format!("client/{}.token", scope.name()))
+    }
+
+    pub fn blueprint_path(&self) -> PathBuf {
+        self.0.join("cluster.json")
+    }
+
+    fn credentials_path(&self, node: NodeId) -> PathBuf {
+        self.0.join(format!("nodes/{node}.json"))
+    }
+
+    fn authority_path(&self) -> PathBuf {
+        self.0.join("authority.json")
+    }
+}

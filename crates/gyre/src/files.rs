@@ -1,0 +1,81 @@
+//! Small configuration files.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use gyre_model::JobSettings;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct Versioned<T> {
+    format_version: u32,
+    #[serde(flatten)]
+    content: T,
+}
+
+/// Reads the text file at `path`.
+pub fn read_text(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Replaces the file at `path` atomically and durably, creating its directory if necessary.
+///
+/// Only the owner can read the file.
+pub fn write_text(path: &Path, text: &str) -> Result<()> {
+    let write = || -> io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let directory = path.parent().expect("a file has a directory");
+        let missing_count = directory
+            .ancestors()
+            .take_while(|path| !path.exists())
+            .count();
+        fs::create_dir_all(directory)?;
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        let mut changed_directories = directory.ancestors().take(missing_count + 1);
+        changed_directories.try_for_each(|directory| File::open(directory)?.sync_all())
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Reads a file that [`write_json`] wrote.
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    #[derive(Deserialize)]
+    struct Unparsed {}
+
+    let text = read_text(path)?;
+    let parse = || {
+        let version = serde_json::from_str::<Versioned<Unparsed>>(&text)?.format_version;
+        ensure!(
+            version == FORMAT_VERSION,
+            "format_version is {version}, but this build reads {FORMAT_VERSION}"
+        );
+        Ok(serde_json::from_str::<Versioned<T>>(&text)?.content)
+    };
+    parse().with_context(|| format!("{} is invalid", path.display()))
+}
+
+/// Writes `content` and a format version as JSON, as [`write_text`] does.
+pub fn write_json(path: &Path, content: &impl Serialize) -> Result<()> {
+    let document = Versioned {
+        format_version: FORMAT_VERSION,
+        content,
+    };
+    write_text(path, &(serde_json::to_string_pretty(&document)? + "\n"))
+}
+
+/// Reads the job file at `path`, or returns the default settings.
+pub fn read_job_settings(path: Option<&Path>) -> Result<JobSettings> {
+    let Some(path) = path else {
+        return Ok(JobSettings::default());
+    };
+    JobSettings::from_toml(&read_text(path)?)
+        .with_context(|| format!("job file {} is invalid", path.display()))
+}

@@ -1,0 +1,144 @@
+//! `gyre init`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use gyre_cluster::{CertificateAuthority, ClusterConfig, NodeId};
+use gyre_dataflow::Job;
+use gyre_server::{AccessConfig, Scope, Tokens};
+use gyre_social::SocialJob;
+
+use crate::bundle::{Blueprint, Bundle};
+use crate::files::{read_job_settings, read_text, write_text};
+use crate::hosts::{NodeAddress, parse_hosts};
+use crate::node::{ServerFile, choose_workers_per_node};
+
+/// Create the configuration and credentials of a cluster of several machines
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  printf '%s\\n' alpha beta gamma delta > hosts
+  gyre init --hosts hosts --spares 1 --output bundle
+  gyre node --bundle bundle --data-dir /var/lib/gyre     # on each host")]
+pub struct InitCommand {
+    /// A file with one HOST or HOST:PORT per line. A node serves HTTP on PORT (default 7400) and
+    /// accepts other nodes on PORT + 1000
+    #[arg(long, value_name = "FILE")]
+    hosts: PathBuf,
+    /// The directory to create
+    #[arg(long, short, value_name = "DIR", default_value = "gyre-bundle")]
+    output: PathBuf,
+    /// Keep the last N hosts free of workers until another host fails
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    spares: usize,
+    /// The workers on each host that is not a spare. The total is fixed for the cluster's lifetime
+    /// [default: suits a host with as many cores as this machine]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+    workers_per_node: Option<u8>,
+    /// The job file
+    #[arg(long, value_name = "FILE")]
+    job: Option<PathBuf>,
+    /// Keep epoch 0 open for `gyre load --initial` until `gyre load --finish`
+    #[arg(long)]
+    await_load: bool,
+    /// Do not use TLS. Anyone on the network can then read and change all data and steal the tokens
+    // It saves the CPU time of encryption. Use it only to measure that cost on an isolated network;
+    // see `journal/access-control.md`.
+    #[arg(long)]
+    insecure: bool,
+}
+
+impl InitCommand {
+    pub fn run(self) -> Result<()> {
+        let bundle = Bundle(&self.output);
+        ensure!(
+            !bundle.blueprint_path().exists(),
+            "{} already holds a cluster's credentials; choose another --output",
+            self.output.display()
+        );
+        let addresses = parse_hosts(&read_text(&self.hosts)?)
+            .with_context(|| format!("hosts file {}", self.hosts.display()))?;
+        let (node_count, spare_count) = (addresses.len(), self.spares);
+        ensure!(
+            spare_count < node_count,
+            "--spares must be less than the {node_count} hosts, got {spare_count}"
+        );
+        let settings = read_job_settings(self.job.as_deref())?;
+
+        let active_count = node_count - spare_count;
+        let workers_per_node = self.workers_per_node.map_or_else(
+            || {
+                choose_workers_per_node(
+                    addresses
+                        .iter()
+                        .filter(|address| address.host == addresses[0].host)
+                        .count(),
+                )
+            },
+            usize::from,
+        );
+        let worker_count = active_count * workers_per_node;
+        let founders = addresses
+            .iter()
+            .enumerate()
+            .map(|(index, address)| address.describe_founder(index, index >= active_count));
+        let tokens = Tokens::generate();
+        let blueprint = Blueprint {
+            job_file: settings.to_toml(),
+            cluster: ClusterConfig::generate(
+                founders.collect(),
+                worker_count,
+                SocialJob::new(settings).identity(),
+            ),
+            server: ServerFile {
+                access: AccessConfig::with_tokens(&tokens),
+                awaits_load: self.await_load,
+                is_insecure: self.insecure,
+            },
+        };
+
+        if !self.insecure {
+            write_certificates(&bundle, &addresses)?;
+        }
+        for (scope, token) in &tokens.0 {
+            write_text(&bundle.token_path(*scope), &format!("{token}\n"))?;
+        }
+        let scheme = if self.insecure { "http" } else { "https" };
+        let urls: Vec<_> = addresses
+            .iter()
+            .map(|address| format!("{scheme}://{address}"))
+            .collect();
+        write_text(&bundle.urls_path(), &(urls.join(",") + "\n"))?;
+        // The blueprint marks the bundle as whole, so it is written last.
+        bundle.write_blueprint(&blueprint)?;
+
+        let output = self.output.display();
+        println!(
+            "Created {output}: nodes {node_count}, spares {spare_count}, workers {worker_count}. It holds secrets.\n"
+        );
+        println!(
+            "Copy it to each host, and run there:\n  gyre node --bundle {output} --data-dir DIR\n"
+        );
+        println!("Set up a client with:");
+        println!("  export GYRE_URL=$(cat {})", bundle.urls_path().display());
+        println!(
+            "  export GYRE_TOKEN=$(cat {})",
+            bundle.token_path(Scope::Admin).display()
+        );
+        if !self.insecure {
+            println!(
+                "  export GYRE_CA={}",
+                std::path::absolute(bundle.certificate_path())?.display()
+            );
+        }
+        Ok(())
+    }
+}
+
+fn write_certificates(bundle: &Bundle, addresses: &[NodeAddress]) -> Result<()> {
+    let authority = CertificateAuthority::generate()?;
+    for (address, id) in addresses.iter().zip(0..) {
+        bundle.write_credentials(NodeId(id), &authority.issue_credentials(&[&address.host])?)?;
+    }
+    write_text(&bundle.certificate_path(), &authority.certificate)?;
+    bundle.write_authority(&authority)
+}

@@ -1,0 +1,112 @@
+//! `gyre drain` and `gyre remove`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use gyre_client::{Client, Method};
+use gyre_model::api::{MembershipReply, NodeStatus, Status};
+use gyre_tools::ConnectionArgs;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Move all work and data off a node, so that it can be stopped without a pause
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  gyre drain 2               Return once node 2 can be stopped. Restarting it ends the drain
+  gyre drain 2 --cancel      Let node 2 take work again")]
+pub struct DrainCommand {
+    /// The node's id or HTTP address, as in `gyre status`
+    node: String,
+    /// Return as soon as the drain has started
+    #[arg(long)]
+    no_wait: bool,
+    /// End the drain
+    #[arg(long, conflicts_with = "no_wait")]
+    cancel: bool,
+    #[command(flatten)]
+    connection: ConnectionArgs,
+}
+
+impl DrainCommand {
+    pub async fn run(self) -> Result<()> {
+        let client = self.connection.connect()?;
+        let id = find_node(&client.get_status().await?, &self.node)?.id;
+        let method = if self.cancel {
+            Method::DELETE
+        } else {
+            Method::POST
+        };
+        let _: MembershipReply = client
+            .request(method, &format!("/v1/nodes/{id}/drain"))
+            .await?;
+        if self.cancel {
+            println!("Node {id} may take work again.");
+        } else if self.no_wait {
+            println!("Node {id} is draining.");
+        } else {
+            wait_until_drained(&client, id).await?;
+            println!("Node {id} is drained and can be stopped.");
+        }
+        Ok(())
+    }
+}
+
+async fn wait_until_drained(client: &Client, id: u32) -> Result<()> {
+    let mut last_progress = String::new();
+    loop {
+        let status = client.get_status().await?;
+        let node = find_node(&status, &id.to_string())?;
+        let progress = match node.state.as_str() {
+            _ if !status.has_quorum => "the metadata group is unreachable".to_owned(),
+            "drained" => return Ok(()),
+            "draining" => format!(
+                "workers {}, log replicas {}, metadata replicas {}",
+                node.workers.len() + node.worker_copies.len(),
+                node.partitions.len(),
+                u8::from(node.is_metadata_replica)
+            ),
+            state => bail!("the drain of node {id} ended early: its state is {state}"),
+        };
+        if progress != last_progress {
+            eprintln!("Draining node {id}: {progress}");
+            last_progress = progress;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Forget a node that is drained or lost for good
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  gyre drain 2 && gyre remove 2
+
+The node's data directory can never be used again. Empty it to let the machine join as a new node.")]
+pub struct RemoveCommand {
+    /// The node's id or HTTP address, as in `gyre status`
+    node: String,
+    #[command(flatten)]
+    connection: ConnectionArgs,
+}
+
+impl RemoveCommand {
+    pub async fn run(self) -> Result<()> {
+        let client = self.connection.connect()?;
+        let id = find_node(&client.get_status().await?, &self.node)?.id;
+        let _: MembershipReply = client
+            .request(Method::DELETE, &format!("/v1/nodes/{id}"))
+            .await?;
+        println!("Node {id} is removed.");
+        Ok(())
+    }
+}
+
+/// Finds the member whose id or HTTP address is `name`. The newest member owns a reused address.
+fn find_node<'a>(status: &'a Status, name: &str) -> Result<&'a NodeStatus> {
+    let node = status
+        .nodes
+        .iter()
+        .rfind(|node| node.id.to_string() == name || node.http_address == name);
+    node.with_context(|| {
+        format!("there is no node {name:?}; `gyre status` lists the ids and addresses")
+    })
+}

@@ -1,0 +1,117 @@
+//! Creating and opening a node's data directory, together with the server's file in it.
+
+use std::net::UdpSocket;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use gyre_cluster::{Credentials, DataDirectory, DirectoryError, NodeConfig, NodeDescriptor};
+use gyre_server::AccessConfig;
+use serde::{Deserialize, Serialize};
+
+use crate::bundle::Bundle;
+use crate::files::{read_json, write_json};
+use crate::hosts::NodeAddress;
+
+const SERVER_FILE: &str = "server.json";
+
+/// How long to wait for the lock, which a killed predecessor holds until its memory is freed.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// The part of a node's configuration that `gyre-cluster` does not know.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ServerFile {
+    /// Who may use the API.
+    pub access: AccessConfig,
+    /// Whether the node leaves the seal of epoch 0 to someone else.
+    pub awaits_load: bool,
+    /// Whether the cluster was created with `--insecure`.
+    pub is_insecure: bool,
+}
+
+/// Returns the name of the data directory of node `index` of `gyre up`.
+pub fn format_directory_name(index: usize) -> String {
+    format!("node-{index}")
+}
+
+/// Returns the index in a path that ends with a name from [`format_directory_name`].
+pub fn parse_directory_index(path: &Path) -> Option<usize> {
+    path.file_name()?
+        .to_str()?
+        .strip_prefix("node-")?
+        .parse()
+        .ok()
+}
+
+/// Fails if `path` holds data of a node whose identity is lost, which a new node must not adopt.
+pub fn check_no_leftover_data(path: &Path) -> Result<()> {
+    for entry in path.read_dir().into_iter().flatten().flatten() {
+        let name = entry.file_name();
+        ensure!(
+            !entry.path().is_dir() || name == "tls" || name == "lost+found",
+            "{} holds no node, but is not empty: it contains {name:?}; empty it or choose another --data-dir",
+            path.display()
+        );
+    }
+    Ok(())
+}
+
+/// Creates the data directory at `path`. An interrupted call can be repeated.
+pub fn create_data_directory(
+    path: &Path,
+    config: &NodeConfig,
+    server: &ServerFile,
+    job_file: &str,
+    credentials: Option<&Credentials>,
+) -> Result<()> {
+    check_no_leftover_data(path)?;
+    write_json(&path.join(SERVER_FILE), server)?;
+    Ok(DataDirectory::create(path, config, job_file, credentials)?)
+}
+
+/// Creates the data directory of founder `id`, or of the only founder on this machine.
+pub fn create_from_bundle(path: &Path, bundle: &Bundle, id: Option<usize>) -> Result<()> {
+    let blueprint = bundle.read_blueprint()?;
+    let founders = &blueprint.cluster.founders;
+    let founder = match id {
+        Some(id) => founders.get(id).with_context(|| {
+            format!(
+                "--id must be less than the {} hosts, got {id}",
+                founders.len()
+            )
+        })?,
+        None => find_local_founder(founders)?,
+    };
+    let credentials = (!blueprint.server.is_insecure)
+        .then(|| bundle.read_credentials(founder.id))
+        .transpose()?;
+    blueprint.create_founder(path, founder, credentials.as_ref())
+}
+
+fn find_local_founder(founders: &[NodeDescriptor]) -> Result<&NodeDescriptor> {
+    let is_local = |founder: &&NodeDescriptor| {
+        let address = founder.http_address.parse::<NodeAddress>();
+        address.is_ok_and(|address| UdpSocket::bind((address.host, 0)).is_ok())
+    };
+    match founders.iter().filter(is_local).collect::<Vec<_>>()[..] {
+        [founder] => Ok(founder),
+        ref matches => bail!(
+            "{} of the bundle's hosts are addresses of this machine; pass --id with the host's index, counted from 0",
+            matches.len()
+        ),
+    }
+}
+
+/// Locks the data directory at `path` and reads its configuration.
+pub async fn open_data_directory(path: &Path) -> Result<(DataDirectory, ServerFile)> {
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match DataDirectory::open(path) {
+            Err(DirectoryError::Locked(_)) if Instant::now() < deadline => {
+                tokio::time::sleep(LOCK_RETRY_DELAY).await
+            }
+            result => return Ok((result?, read_json(&path.join(SERVER_FILE))?)),
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Adding a new or wiped node to a running cluster.
+
+use std::net::IpAddr;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use gyre_client::{Client, ClientConfig, Method};
+use gyre_cluster::{ClusterConfig, NodeConfig};
+use gyre_model::api::MembershipReply;
+use gyre_server::{ClusterDescription, Scope};
+
+use super::directory::{ServerFile, check_no_leftover_data, create_data_directory};
+use super::{bind_listener, parse_directory_index};
+use crate::bundle::Bundle;
+use crate::files::read_text;
+use crate::hosts::{NodeAddress, PEER_PORT_OFFSET};
+
+#[derive(clap::Args)]
+pub struct JoinOptions {
+    /// Join the cluster through these members' HTTP addresses. A member with this node's address is
+    /// replaced. A cluster from `gyre init` also needs --bundle
+    #[arg(id = "join", long, value_name = "ADDRESS", value_delimiter = ',')]
+    pub members: Vec<String>,
+    /// The HOST or HOST:PORT of the joining node [default on loopback: node 0's port + i for a data
+    /// directory named node-i, or else the next unused port]
+    #[arg(long, value_name = "ADDRESS", requires = "join")]
+    address: Option<NodeAddress>,
+    /// Keep the joining node free of workers until another node fails
+    #[arg(long, requires = "join")]
+    spare: bool,
+}
+
+impl JoinOptions {
+    /// Becomes a member and creates the new node's data directory at `path`.
+    pub async fn join_cluster(
+        &self,
+        path: &Path,
+        bundle: Option<&Bundle<'_>>,
+        listen_ip: Option<IpAddr>,
+    ) -> Result<()> {
+        check_no_leftover_data(path)?;
+        let mut client_config = ClientConfig {
+            waits_for_startup: true,
+            ..ClientConfig::new(self.members.iter().map(|member| add_default_port(member)))
+        };
+        let (mut authority, mut is_insecure) = (None, false);
+        if let Some(bundle) = bundle {
+            is_insecure = bundle.read_blueprint()?.server.is_insecure;
+            authority = (!is_insecure)
+                .then(|| bundle.read_authority())
+                .transpose()?;
+            client_config.ca_certificate = authority
+                .as_ref()
+                .map(|authority| authority.certificate.clone().into());
+            client_config.token = Some(read_text(&bundle.token_path(Scope::Admin))?);
+        }
+        let client = Client::new(client_config)?;
+        tracing::info!(members = self.members.join(","), "joining the cluster");
+        let description: ClusterDescription = client
+            .request(Method::GET, "/v1/cluster")
+            .await
+            .context(match bundle {
+                Some(_) => "cannot join",
+                None => "cannot join (a cluster from `gyre init` needs --bundle)",
+            })?;
+
+        let address = match &self.address {
+            Some(address) => address.clone(),
+            None => choose_loopback_address(&client, &description.cluster, path).await?,
+        };
+        ensure!(
+            address.is_loopback() || bundle.is_some(),
+            "--address {address} is not a loopback address, so it needs a cluster from `gyre init` and its --bundle"
+        );
+        // Joining evicts a member with the same address, so first prove that none is running there.
+        let peer_address = address.peer_address();
+        let listeners = (
+            bind_listener(&address.to_string(), listen_ip)?,
+            bind_listener(&peer_address, listen_ip)?,
+        );
+        drop(listeners);
+        let credentials = authority
+            .map(|authority| authority.issue_credentials(&[&address.host]))
+            .transpose()?;
+
+        remove_predecessor(&client, &address).await?;
+        let (join_token, is_spare) = (rand::random::<u64>(), self.spare);
+        let request = format!(
+            "/v1/nodes?join_token={join_token}&http_address={address}&peer_address={peer_address}&is_spare={is_spare}"
+        );
+        let config: NodeConfig = client
+            .request(Method::POST, &request)
+            .await
+            .context("cannot join")?;
+        let server = ServerFile {
+            access: description.access,
+            awaits_load: true,
+            is_insecure,
+        };
+        create_data_directory(
+            path,
+            &config,
+            &server,
+            &description.job_file,
+            credentials.as_ref(),
+        )
+    }
+}
+
+/// Removes the member that had `address`, if the metadata group has no quorum.
+///
+/// After a restart of the whole cluster, the other replicas wait for that member until it is
+/// removed. A join cannot commit without them.
+async fn remove_predecessor(client: &Client, address: &NodeAddress) -> Result<()> {
+    let status = client.get_status().await?;
+    let predecessor = status
+        .nodes
+        .iter()
+        .rfind(|node| node.http_address == address.to_string());
+    if let Some(node) = predecessor.filter(|_| !status.has_quorum) {
+        let path = format!("/v1/nodes/{}", node.id);
+        // A refusal means that there is a quorum by now, and the join then evicts the member.
+        if let Err(error) = client
+            .request::<MembershipReply>(Method::DELETE, &path)
+            .await
+        {
+            tracing::info!(%error, "the previous member at this address was not removed");
+        }
+    }
+    Ok(())
+}
+
+/// Appends the default port to a bare host, and leaves a URL as it is.
+fn add_default_port(member: &str) -> String {
+    member
+        .parse::<NodeAddress>()
+        .map_or_else(|_| member.to_owned(), |address| address.to_string())
+}
+
+async fn choose_loopback_address(
+    client: &Client,
+    cluster: &ClusterConfig,
+    path: &Path,
+) -> Result<NodeAddress> {
+    let first_address: NodeAddress = cluster.founders[0].http_address.parse()?;
+    ensure!(
+        first_address.is_loopback(),
+        "pass --address with this machine's HOST or HOST:PORT"
+    );
+    if let Some(index) = parse_directory_index(path) {
+        return first_address.add_port_offset(index);
+    }
+    let members = client.get_status().await?.nodes;
+    (0..PEER_PORT_OFFSET.into())
+        .filter_map(|offset| first_address.add_port_offset(offset).ok())
+        .find(|address| {
+            members
+                .iter()
+                .all(|member| member.http_address != address.to_string())
+        })
+        .context("no port is unused; pass --address")
+}

@@ -1,0 +1,235 @@
+//! `gyre node`.
+
+mod directory;
+mod join;
+
+use std::mem::ManuallyDrop;
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use gyre_cluster::{DataDirectory, Node, NodeHandle, Settings};
+use gyre_dataflow::Job;
+use gyre_model::JobSettings;
+use gyre_server::{ServerConfig, SocialApi, create_router, create_tls_acceptor, serve};
+use gyre_social::SocialJob;
+use tokio::net::{TcpListener, TcpSocket};
+
+pub use self::directory::{
+    ServerFile, create_data_directory, format_directory_name, open_data_directory,
+    parse_directory_index,
+};
+use crate::bundle::Bundle;
+use crate::files::read_job_settings;
+use crate::process::{self, LogFormat};
+use crate::tuning::{Override, apply_overrides};
+
+/// The most threads that serve HTTP. The workers need the remaining cores.
+pub const MAX_SERVER_THREADS: usize = 4;
+
+/// The number of founders that try to seal an empty epoch 0, so that any one of them may be down.
+const SEALING_FOUNDER_COUNT: u32 = 3;
+const SEAL_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+const LISTEN_BACKLOG: u32 = 4096;
+
+/// Returns the default number of workers of each of `node_count` nodes on this machine.
+pub fn choose_workers_per_node(node_count: usize) -> usize {
+    (process::count_cores() / node_count).clamp(1, 4)
+}
+
+/// The options that `gyre up` passes on to its nodes. They are not stored.
+#[derive(clap::Args)]
+pub struct RuntimeOptions {
+    /// The job file. After the first start, only keys that do not determine results may differ
+    #[arg(long, value_name = "FILE")]
+    pub job: Option<PathBuf>,
+    /// Let web pages of this origin, such as https://example.com, call the API
+    #[arg(
+        long,
+        value_name = "ORIGIN",
+        env = "GYRE_ALLOW_ORIGIN",
+        value_delimiter = ','
+    )]
+    pub allow_origin: Vec<String>,
+    /// Override a timer or limit, such as failure_timeout=2s. An unknown key lists all keys
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    pub overrides: Vec<Override>,
+}
+
+/// Run one node of a cluster
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  gyre node --data-dir /var/lib/gyre --bundle bundle     First start of a host listed in gyre init
+  gyre node --data-dir /var/lib/gyre                     Restart
+  gyre node --data-dir /var/lib/gyre --bundle bundle --join alpha --address epsilon
+                                                         Add a new or wiped machine
+  gyre node --data-dir gyre-data/node-3 --join 127.0.0.1:7400
+                                                         Add a node to the cluster of gyre up")]
+pub struct NodeCommand {
+    /// The node's data directory. If it holds a node, --bundle, --id and --join are ignored
+    #[arg(long, value_name = "DIR", env = "GYRE_DATA_DIR")]
+    data_dir: PathBuf,
+    /// The directory that `gyre init` created
+    #[arg(long, value_name = "DIR")]
+    bundle: Option<PathBuf>,
+    /// The index of this host in the hosts file, from 0 [default: the only host that is an address
+    /// of this machine]
+    #[arg(long, value_name = "N", requires = "bundle", conflicts_with = "join")]
+    id: Option<usize>,
+    #[command(flatten)]
+    join: join::JoinOptions,
+    /// Listen on this IP address, such as 0.0.0.0 [default: the address of the node's host]
+    #[arg(long, value_name = "IP")]
+    listen: Option<IpAddr>,
+    #[command(flatten)]
+    runtime: RuntimeOptions,
+    /// The format of the log on standard error. GYRE_LOG sets its level
+    #[arg(
+        long,
+        value_name = "FORMAT",
+        env = "GYRE_LOG_FORMAT",
+        default_value = "text"
+    )]
+    log_format: LogFormat,
+    /// Stop at the end of standard input. This ties a node's lifetime to that of `gyre up`
+    #[arg(long, hide = true)]
+    stop_with_stdin: bool,
+}
+
+impl NodeCommand {
+    pub async fn run(self) -> Result<()> {
+        process::start_logging(self.log_format);
+        let stop_signal = process::listen_for_stop_signal()?;
+        let end_of_stdin =
+            async { tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await };
+        tokio::select! {
+            result = self.run_node() => return result,
+            () = stop_signal => {}
+            _ = end_of_stdin, if self.stop_with_stdin => {}
+        }
+        tracing::info!("node stopped");
+        Ok(())
+    }
+
+    async fn run_node(&self) -> Result<()> {
+        if !DataDirectory::is_initialized(&self.data_dir) {
+            let bundle = self.bundle.as_deref().map(Bundle);
+            if !self.join.members.is_empty() {
+                self.join
+                    .join_cluster(&self.data_dir, bundle.as_ref(), self.listen)
+                    .await?;
+            } else if let Some(bundle) = bundle {
+                directory::create_from_bundle(&self.data_dir, &bundle, self.id)?;
+            }
+        }
+        let (mut directory, server) = open_data_directory(&self.data_dir).await?;
+        let job_settings = self.update_job_settings(&mut directory)?;
+        let settings = Settings {
+            epoch_interval: job_settings.epochs.interval().unwrap_or_default(),
+            allow_plaintext_peers: server.is_insecure,
+            ..apply_overrides(&self.runtime.overrides)?
+        };
+        let mut config = ServerConfig {
+            access: server.access,
+            job_file: directory.job_file().to_owned(),
+        };
+        let origins = self
+            .runtime
+            .allow_origin
+            .iter()
+            .map(|origin| origin.trim_end_matches('/').to_owned());
+        config.access.allowed_origins.extend(origins);
+
+        let descriptor = directory.config().node.clone();
+        let tls = directory
+            .credentials()
+            .map(create_tls_acceptor)
+            .transpose()?;
+        let http_listener = bind_listener(&descriptor.http_address, self.listen)?;
+        let peer_listener = bind_listener(&descriptor.peer_address, self.listen)?.into_std()?;
+        let ip = http_listener.local_addr()?.ip();
+        ensure!(
+            ip.is_loopback() || config.access.requires_token(),
+            "{ip} is not a loopback address, so it needs credentials from `gyre init`"
+        );
+
+        // Every acknowledged write is already synced, so the process exits without joining the
+        // node's threads, one of which may be inside a long computation.
+        let job = Arc::new(SocialJob::new(job_settings.clone()));
+        let node = ManuallyDrop::new(Node::start_with_listener(
+            directory,
+            job,
+            settings,
+            peer_listener,
+        )?);
+        let scheme = if tls.is_some() { "https" } else { "http" };
+        let url = format!("{scheme}://{}", descriptor.http_address);
+        tracing::info!(
+            node = descriptor.id.0,
+            url,
+            version = env!("CARGO_PKG_VERSION"),
+            "node started"
+        );
+        if server.is_insecure {
+            tracing::warn!(
+                "the cluster was created with --insecure: its traffic is not encrypted or authenticated"
+            );
+        }
+        if !server.awaits_load && descriptor.id.0 < SEALING_FOUNDER_COUNT {
+            tokio::spawn(seal_initial_epoch(node.handle()));
+        }
+        let router = create_router(node.handle(), config, |context| {
+            SocialApi::new(context, job_settings)
+        });
+        tokio::spawn(serve(http_listener, tls, router));
+        Err(node.wait_for_failure().await.into())
+    }
+
+    /// Returns the stored job settings, after replacing them with those of `--job` if it is given.
+    fn update_job_settings(&self, directory: &mut DataDirectory) -> Result<JobSettings> {
+        let Some(path) = &self.runtime.job else {
+            return JobSettings::from_toml(directory.job_file())
+                .context("the stored job file is invalid");
+        };
+        let settings = read_job_settings(Some(path))?;
+        directory
+            .config()
+            .cluster
+            .check_job_identity(&SocialJob::new(settings.clone()).identity())?;
+        directory.replace_job_file(&settings.to_toml())?;
+        Ok(settings)
+    }
+}
+
+/// Listens on `address`, or on its port at `listen_ip`.
+pub fn bind_listener(address: &str, listen_ip: Option<IpAddr>) -> Result<TcpListener> {
+    let bind = || {
+        let socket_address = match listen_ip {
+            Some(ip) => {
+                SocketAddr::new(ip, address.rsplit(':').next().unwrap_or_default().parse()?)
+            }
+            None => address
+                .to_socket_addrs()?
+                .next()
+                .context("the host has no address")?,
+        };
+        let socket = if socket_address.is_ipv4() {
+            TcpSocket::new_v4()
+        } else {
+            TcpSocket::new_v6()
+        }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(socket_address)?;
+        anyhow::Ok(socket.listen(LISTEN_BACKLOG)?)
+    };
+    bind().with_context(|| format!("cannot listen on {address}"))
+}
+
+async fn seal_initial_epoch(node: NodeHandle) {
+    while node.watch_complete().borrow().is_none() && node.seal(Some(0)).await.is_err() {
+        tokio::time::sleep(SEAL_RETRY_DELAY).await;
+    }
+}

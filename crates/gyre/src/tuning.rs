@@ -1,0 +1,101 @@
+//! Overrides of a node's timers and limits.
+
+use std::str::FromStr;
+
+use anyhow::{Context, Result, bail};
+use gyre_cluster::Settings;
+use serde_json::{Map, Value};
+
+/// The fields of [`Settings`] that come from the job file and from `gyre init`.
+const RESERVED_KEYS: [&str; 2] = ["epoch_interval", "allow_plaintext_peers"];
+
+/// One validated `KEY=VALUE` argument of `--set`.
+#[derive(Clone, Debug)]
+pub struct Override {
+    /// The argument as given.
+    pub text: String,
+    key: String,
+    value: Value,
+}
+
+impl FromStr for Override {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (key, value_text) = text.split_once('=').context("expected KEY=VALUE")?;
+        let Value::Object(mut defaults) = serde_json::to_value(Settings::default())? else {
+            unreachable!("Settings is a struct");
+        };
+        defaults.retain(|key, _| !RESERVED_KEYS.contains(&key.as_str()));
+        let Some(default) = defaults.get(key) else {
+            let keys: Vec<_> = defaults.keys().map(String::as_str).collect();
+            bail!("unknown key {key:?}; the keys are {}", keys.join(", "));
+        };
+        let value = if default.get("secs").is_some() {
+            let duration = humantime::parse_duration(value_text)
+                .ok()
+                .filter(|duration| !duration.is_zero());
+            serde_json::to_value(
+                duration
+                    .with_context(|| format!("{key} must be a positive duration such as 500ms"))?,
+            )?
+        } else {
+            serde_json::from_str(value_text).unwrap_or_else(|_| value_text.into())
+        };
+        let setting = Self {
+            text: text.to_owned(),
+            key: key.to_owned(),
+            value,
+        };
+        apply_overrides(std::slice::from_ref(&setting))?;
+        Ok(setting)
+    }
+}
+
+/// Returns the default settings with `overrides` applied in order.
+pub fn apply_overrides(overrides: &[Override]) -> Result<Settings> {
+    let fields: Map<_, _> = overrides
+        .iter()
+        .map(|setting| (setting.key.clone(), setting.value.clone()))
+        .collect();
+    Ok(serde_json::from_value(fields.into())?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn overrides_change_only_the_named_settings() {
+        let overrides = [
+            "failure_timeout=2s",
+            "hot_standby=true",
+            "max_pending_bytes=1000",
+        ];
+        let expected = Settings {
+            failure_timeout: Duration::from_secs(2),
+            hot_standby: true,
+            max_pending_bytes: 1000,
+            ..Settings::default()
+        };
+        assert_eq!(
+            apply_overrides(&overrides.map(|text| text.parse().unwrap())).unwrap(),
+            expected
+        );
+    }
+
+    #[test]
+    fn invalid_overrides_are_rejected() {
+        for text in [
+            "hot_standby",
+            "hot_standby=3",
+            "failure_timeout=0s",
+            "other=1",
+            "allow_plaintext_peers=true",
+        ] {
+            assert!(text.parse::<Override>().is_err(), "{text}");
+        }
+    }
+}

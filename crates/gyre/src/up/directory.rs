@@ -1,0 +1,179 @@
+//! The directory of a cluster on one machine: `up.json` and one `node-i` per node.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use gyre_cluster::{ClusterConfig, DataDirectory};
+use gyre_dataflow::Job;
+use gyre_model::JobSettings;
+use gyre_social::SocialJob;
+use serde::{Deserialize, Serialize};
+
+use crate::bundle::Blueprint;
+use crate::files::{read_json, write_json};
+use crate::hosts::NodeAddress;
+use crate::node::{ServerFile, format_directory_name, open_data_directory, parse_directory_index};
+
+const STATE_FILE: &str = "up.json";
+const LOCK_FILE: &str = "up.lock";
+
+/// The options that are fixed when the cluster is created.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Layout {
+    pub node_count: usize,
+    pub workers_per_node: usize,
+    pub port: usize,
+}
+
+impl Layout {
+    /// Returns the address of node `index`.
+    pub fn get_address(&self, index: usize) -> Result<NodeAddress> {
+        NodeAddress::new("127.0.0.1", self.port + index)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct State {
+    layout: Layout,
+    /// Whether all of epoch 0 has been saved. Until then the cluster refuses stream input.
+    is_loaded: bool,
+}
+
+/// A cluster's directory, locked against a second `gyre up`.
+pub struct ClusterDirectory {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl ClusterDirectory {
+    /// Locks the directory at `path`, creating it if necessary.
+    pub fn lock(path: &Path) -> Result<Self> {
+        let lock = fs::create_dir_all(path).and_then(|()| File::create(path.join(LOCK_FILE)));
+        let lock =
+            lock.with_context(|| format!("cannot write to --data-dir {}", path.display()))?;
+        lock.try_lock()
+            .with_context(|| format!("another `gyre up` is using {}", path.display()))?;
+        Ok(Self {
+            path: path.to_owned(),
+            _lock: lock,
+        })
+    }
+
+    /// Returns the layout of the cluster in the directory, if there is one.
+    ///
+    /// A cluster whose initial load did not finish holds only a part of the input files, which may
+    /// have been corrected since. It is set aside, and `None` is returned.
+    pub async fn recover_layout(&self) -> Result<Option<Layout>> {
+        let state_path = self.path.join(STATE_FILE);
+        if !state_path.exists() {
+            if let Some(index) = self.list_node_indexes(0)?.first() {
+                let path = self.get_node_path(*index);
+                bail!(
+                    "{} exists, but {} does not; choose an empty --data-dir",
+                    path.display(),
+                    state_path.display()
+                );
+            }
+            return Ok(None);
+        }
+        let State { layout, is_loaded } = read_json(&state_path)?;
+        if is_loaded {
+            return Ok(Some(layout));
+        }
+        self.set_nodes_aside().await?;
+        Ok(None)
+    }
+
+    /// Moves all node directories into a new subdirectory.
+    async fn set_nodes_aside(&self) -> Result<()> {
+        let archive = tempfile::Builder::new()
+            .prefix("unfinished-")
+            .tempdir_in(&self.path)?
+            .keep();
+        for index in self.list_node_indexes(0)? {
+            let path = self.get_node_path(index);
+            let is_initialized = DataDirectory::is_initialized(&path);
+            let _lock = if is_initialized {
+                Some(open_data_directory(&path).await?)
+            } else {
+                None
+            };
+            fs::rename(&path, archive.join(format_directory_name(index)))
+                .with_context(|| format!("cannot move {}", path.display()))?;
+        }
+        eprintln!(
+            "The previous initial load did not finish. Its data is now in {}, which can be deleted.",
+            archive.display()
+        );
+        Ok(())
+    }
+
+    /// Creates the data directories of a new cluster.
+    pub fn create_cluster(&self, layout: Layout, settings: JobSettings) -> Result<()> {
+        let describe_founder =
+            |index| Ok(layout.get_address(index)?.describe_founder(index, false));
+        let founders = (0..layout.node_count)
+            .map(describe_founder)
+            .collect::<Result<_>>()?;
+        let worker_count = layout.node_count * layout.workers_per_node;
+        let blueprint = Blueprint {
+            job_file: settings.to_toml(),
+            cluster: ClusterConfig::generate(
+                founders,
+                worker_count,
+                SocialJob::new(settings).identity(),
+            ),
+            server: ServerFile {
+                access: Default::default(),
+                awaits_load: true,
+                is_insecure: false,
+            },
+        };
+        write_json(
+            &self.path.join(STATE_FILE),
+            &State {
+                layout,
+                is_loaded: false,
+            },
+        )?;
+        for (index, founder) in blueprint.cluster.founders.iter().enumerate() {
+            blueprint.create_founder(&self.get_node_path(index), founder, None)?;
+        }
+        Ok(())
+    }
+
+    /// Records that epoch 0 is saved in full. It must precede the seal of epoch 0.
+    pub fn mark_loaded(&self, layout: Layout) -> Result<()> {
+        write_json(
+            &self.path.join(STATE_FILE),
+            &State {
+                layout,
+                is_loaded: true,
+            },
+        )
+    }
+
+    /// Returns the indexes of the first `node_count` nodes and of those added later, in order.
+    pub fn list_node_indexes(&self, node_count: usize) -> Result<Vec<usize>> {
+        let mut indexes: Vec<_> = (0..node_count).collect();
+        for entry in self.path.read_dir()? {
+            indexes
+                .extend(parse_directory_index(&entry?.path()).filter(|&index| index >= node_count));
+        }
+        indexes.sort_unstable();
+        ensure!(
+            node_count == 0
+                || indexes
+                    .iter()
+                    .any(|&index| DataDirectory::is_initialized(&self.get_node_path(index))),
+            "no node is left in {}; delete the directory to create a new cluster",
+            self.path.display()
+        );
+        Ok(indexes)
+    }
+
+    pub fn get_node_path(&self, index: usize) -> PathBuf {
+        self.path.join(format_directory_name(index))
+    }
+}

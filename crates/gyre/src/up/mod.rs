@@ -1,0 +1,227 @@
+//! `gyre up`.
+
+mod directory;
+mod processes;
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use futures::FutureExt;
+use gyre_client::{Client, ClientConfig, EpochSelector};
+
+use self::directory::{ClusterDirectory, Layout};
+use self::processes::{Exit, NodeProcesses};
+use crate::files::read_job_settings;
+use crate::hosts::DEFAULT_PORT;
+use crate::node::{RuntimeOptions, choose_workers_per_node};
+use crate::process::listen_for_stop_signal;
+
+const DEFAULT_NODE_COUNT: usize = 3;
+const DEMO_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Prints a line. Unlike `println!` it ignores a closed pipe, which must not stop the cluster.
+macro_rules! report {
+    ($($argument:tt)*) => { _ = writeln!(std::io::stdout(), $($argument)*) };
+}
+
+/// Start or restart a cluster of node processes on this machine
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  gyre up --demo                                   A synthetic graph under live load
+  gyre up --edges follows.csv --seeds seeds.txt    Your own graph
+  gyre up --nodes 5 --data-dir five --port 9000
+
+The cluster runs until Ctrl-C or SIGTERM. The same command restarts it.")]
+pub struct UpCommand {
+    /// The number of node processes [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1000))]
+    nodes: Option<u16>,
+    /// The worker threads of each node [default: suits this machine's cores]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+    workers_per_node: Option<u8>,
+    /// Node i keeps its data in DIR/node-i
+    #[arg(long, value_name = "DIR", default_value = "gyre-data")]
+    data_dir: PathBuf,
+    /// Node i serves HTTP on PORT + i and accepts other nodes on PORT + 1000 + i [default: 7400]
+    #[arg(long)]
+    port: Option<u16>,
+    /// The edge list of epoch 0. A restart ignores it
+    #[arg(long, value_name = "FILE")]
+    edges: Option<PathBuf>,
+    /// The seeds of epoch 0, one id per row. A restart ignores it
+    #[arg(long, value_name = "FILE")]
+    seeds: Option<PathBuf>,
+    /// Load a synthetic graph and keep sending synthetic events
+    #[arg(long, conflicts_with_all = ["edges", "seeds"])]
+    demo: bool,
+    #[command(flatten)]
+    runtime: RuntimeOptions,
+}
+
+impl UpCommand {
+    pub async fn run(self) -> Result<()> {
+        let stop_signal = listen_for_stop_signal()?;
+        let settings = read_job_settings(self.runtime.job.as_deref())?;
+        let directory = ClusterDirectory::lock(&self.data_dir)?;
+        let stored_layout = directory.recover_layout().await?;
+        let layout = self.choose_layout(stored_layout)?;
+        let is_new = stored_layout.is_none();
+        if is_new {
+            directory.create_cluster(layout, settings)?;
+        }
+
+        let mut processes = NodeProcesses::default();
+        let result = tokio::select! {
+            biased;
+            () = stop_signal => Ok(()),
+            result = self.run_cluster(&directory, layout, is_new, &mut processes) => result,
+        };
+        processes.stop().await;
+        result
+    }
+
+    fn choose_layout(&self, stored_layout: Option<Layout>) -> Result<Layout> {
+        let node_count = self.nodes.map(usize::from);
+        let workers_per_node = self.workers_per_node.map(usize::from);
+        let port = self.port.map(usize::from);
+        let Some(layout) = stored_layout else {
+            let node_count = node_count.unwrap_or(DEFAULT_NODE_COUNT);
+            return Ok(Layout {
+                node_count,
+                workers_per_node: workers_per_node
+                    .unwrap_or_else(|| choose_workers_per_node(node_count)),
+                port: port.unwrap_or(DEFAULT_PORT.into()),
+            });
+        };
+        for (option, given, stored) in [
+            ("--nodes", node_count, layout.node_count),
+            (
+                "--workers-per-node",
+                workers_per_node,
+                layout.workers_per_node,
+            ),
+            ("--port", port, layout.port),
+        ] {
+            ensure!(
+                given.is_none_or(|given| given == stored),
+                "the cluster in {} was created with {option} {stored}; omit the option, or choose another --data-dir",
+                self.data_dir.display()
+            );
+        }
+        Ok(layout)
+    }
+
+    /// Starts the nodes and reports their exits. It returns only with an error.
+    async fn run_cluster(
+        &self,
+        directory: &ClusterDirectory,
+        layout: Layout,
+        is_new: bool,
+        processes: &mut NodeProcesses,
+    ) -> Result<()> {
+        let indexes = directory.list_node_indexes(layout.node_count)?;
+        let urls: Vec<_> = indexes
+            .iter()
+            .map(|&index| Ok(format!("http://{}", layout.get_address(index)?)))
+            .collect::<Result<_>>()?;
+        let verb = if is_new { "Starting" } else { "Restarting" };
+        let worker_count = layout.node_count * layout.workers_per_node;
+        report!(
+            "{verb} the cluster in {}: nodes {}, workers {worker_count}",
+            self.data_dir.display(),
+            indexes.len()
+        );
+        if is_new {
+            // The load must not reach another cluster that occupies these ports.
+            for index in 0..layout.node_count {
+                crate::node::bind_listener(&layout.get_address(index)?.to_string(), None)?;
+            }
+        }
+        for &index in &indexes {
+            processes.spawn(&directory.get_node_path(index), &self.runtime, &urls)?;
+        }
+
+        let client = Client::new(ClientConfig {
+            waits_for_startup: true,
+            retry_timeout: Duration::MAX,
+            ..ClientConfig::new(&urls)
+        })?;
+        let mut startup = pin!(async {
+            if is_new {
+                self.load_initial_epoch(&urls).await?;
+                directory.mark_loaded(layout)?;
+            }
+            client.seal_epoch(0).await?;
+            anyhow::Ok(client.wait_for_summary(EpochSelector::Latest).await?)
+        });
+        let summary = loop {
+            tokio::select! {
+                summary = &mut startup => break summary?,
+                exit = processes.wait_for_exit() => {
+                    let exit = exit?;
+                    if is_new || processes.count_running() == 0 {
+                        bail!("the cluster did not start: {} ended with {}", exit.name, exit.status);
+                    }
+                    self.report_exit(&exit);
+                }
+            }
+        };
+        report!(
+            "Ready at epoch {}, with {} edges: {}",
+            summary.epoch,
+            summary.content.edge_count,
+            urls[0]
+        );
+        report!("Try `gyre status` or `gyre watch`. Ctrl-C stops the cluster.");
+
+        let mut demo = pin!(run_demo(&client, &urls).fuse());
+        loop {
+            tokio::select! {
+                exit = processes.wait_for_exit() => self.report_exit(&exit?),
+                Err(error) = &mut demo, if self.demo => report!("The demo load stopped: {error:#}"),
+            }
+        }
+    }
+
+    async fn load_initial_epoch(&self, urls: &[String]) -> Result<()> {
+        if self.demo {
+            gyre_tools::load_demo_graph(urls).await
+        } else {
+            gyre_tools::load_initial(urls, self.edges.as_deref(), self.seeds.as_deref()).await
+        }
+    }
+
+    fn report_exit(&self, Exit { name, status }: &Exit) {
+        let path = self.data_dir.join(name);
+        report!(
+            "{name} ended with {status}. Restart it with: gyre node --data-dir {}",
+            path.display()
+        );
+    }
+}
+
+/// Sends the demo load and prints the latest epoch periodically.
+async fn run_demo(client: &Client, urls: &[String]) -> Result<()> {
+    let report_epochs = async {
+        loop {
+            tokio::time::sleep(DEMO_REPORT_INTERVAL).await;
+            let summary = client.get_summary(EpochSelector::Latest).await?;
+            let content = &summary.content;
+            report!(
+                "Epoch {} is complete: {} events, {} edges, {} accounts, {} communities",
+                summary.epoch,
+                content.event_count,
+                content.edge_count,
+                content.account_count,
+                content.community_count
+            );
+        }
+    };
+    tokio::select! {
+        result = gyre_tools::run_demo_load(urls) => result,
+        result = report_epochs => result,
+    }
+}

@@ -1,0 +1,140 @@
+//! The node processes of `gyre up`.
+
+use std::io::Write;
+use std::path::Path;
+use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::node::RuntimeOptions;
+use crate::process::LOG_FILTER_VARIABLE;
+
+/// How long a node may take to stop before it is killed, as a paused one must be.
+const STOP_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A node process that has ended.
+pub struct Exit {
+    /// The name of its data directory.
+    pub name: String,
+    pub status: ExitStatus,
+}
+
+/// Child processes that run `gyre node`. They also stop if this process is killed.
+#[derive(Default)]
+pub struct NodeProcesses {
+    supervisors: JoinSet<Result<Exit>>,
+    stop_request: watch::Sender<()>,
+}
+
+impl NodeProcesses {
+    /// Starts the node in `directory`. If the directory is empty, the node joins through `urls`.
+    pub fn spawn(
+        &mut self,
+        directory: &Path,
+        options: &RuntimeOptions,
+        urls: &[String],
+    ) -> Result<()> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command
+            .arg("node")
+            .arg("--data-dir")
+            .arg(directory)
+            .arg("--stop-with-stdin");
+        if !gyre_cluster::DataDirectory::is_initialized(directory) {
+            command.args(["--join", &urls.join(",")]);
+        }
+        if let Some(path) = &options.job {
+            command.arg("--job").arg(path);
+        }
+        command.args(
+            options
+                .allow_origin
+                .iter()
+                .flat_map(|origin| ["--allow-origin", origin]),
+        );
+        command.args(
+            options
+                .overrides
+                .iter()
+                .flat_map(|setting| ["--set", &setting.text]),
+        );
+        if std::env::var_os(LOG_FILTER_VARIABLE).is_none() {
+            command.env(LOG_FILTER_VARIABLE, "warn");
+        }
+        command
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::piped());
+
+        let name = directory
+            .file_name()
+            .unwrap_or_default()
+            .to_string_lossy()
+            .into_owned();
+        let child = command
+            .spawn()
+            .with_context(|| format!("cannot start {name}"))?;
+        self.supervisors
+            .spawn(supervise_child(name, child, self.stop_request.subscribe()));
+        Ok(())
+    }
+
+    /// Returns the number of processes whose exit has not been returned yet.
+    pub fn count_running(&self) -> usize {
+        self.supervisors.len()
+    }
+
+    /// Waits for the next exit, forever if no process is left.
+    pub async fn wait_for_exit(&mut self) -> Result<Exit> {
+        match self.supervisors.join_next().await {
+            Some(exit) => exit?,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Stops all processes and waits until they have exited.
+    pub async fn stop(self) {
+        drop(self.stop_request);
+        self.supervisors.join_all().await;
+    }
+}
+
+/// Copies the log of `child` to standard error, with `name` before each line, until it exits.
+async fn supervise_child(
+    name: String,
+    mut child: Child,
+    mut stop_request: watch::Receiver<()>,
+) -> Result<Exit> {
+    let stdin = child.stdin.take();
+    let mut lines = BufReader::new(child.stderr.take().expect("stderr is piped")).split(b'\n');
+    let copy_log = async {
+        while let Ok(Some(line)) = lines.next_segment().await {
+            _ = writeln!(
+                std::io::stderr(),
+                "{name}: {}",
+                String::from_utf8_lossy(&line)
+            );
+        }
+    };
+    let wait = async {
+        tokio::select! {
+            status = child.wait() => return status,
+            _ = stop_request.changed() => drop(stdin),
+        }
+        if timeout(STOP_TIMEOUT, child.wait()).await.is_err() {
+            child.start_kill()?;
+        }
+        child.wait().await
+    };
+    let ((), status) = tokio::join!(copy_log, wait);
+    Ok(Exit {
+        name,
+        status: status?,
+    })
+}

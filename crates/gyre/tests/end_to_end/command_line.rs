@@ -1,0 +1,87 @@
+//! `gyre up` and its errors.
+
+use std::fs;
+use std::net::{TcpListener, TcpStream};
+
+use crate::support::{Cluster, MANUAL_SEAL_JOB, PortRange, Process, run_gyre, wait_until};
+
+#[test]
+fn demo_completes_epochs_that_the_reference_confirms() {
+    let mut cluster = Cluster::start_with_files(3, &[], "--demo");
+    cluster.up.wait_for_output("is complete");
+    let api = cluster.get_api(0);
+    let summary = api
+        .subscribe("from_epoch=1", None)
+        .find(|event| event.data["event_count"] != 0)
+        .unwrap()
+        .data;
+    assert_ne!(summary["total_rank_units"], 0);
+    cluster.run_client(1, &format!("verify --epoch {}", summary["epoch"]));
+}
+
+#[test]
+fn restart_with_other_fixed_settings_is_an_error_that_names_them() {
+    let mut cluster = Cluster::start(MANUAL_SEAL_JOB);
+    let error = run_gyre(cluster.path(), &cluster.up_arguments).unwrap_err();
+    assert!(error.contains("another `gyre up`"), "{error}");
+    cluster.up.stop(libc::SIGTERM);
+
+    let error = run_gyre(cluster.path(), "up --data-dir data --nodes 4").unwrap_err();
+    assert!(error.contains("--nodes 3"), "{error}");
+    fs::write(cluster.path().join("job.toml"), "[rank]\niterations = 5").unwrap();
+    let error = run_gyre(cluster.path(), &cluster.up_arguments).unwrap_err();
+    assert!(error.contains("rank.iterations"), "{error}");
+
+    fs::write(
+        cluster.path().join("job.toml"),
+        "[epochs]\ninterval_ms = 20",
+    )
+    .unwrap();
+    cluster.restart();
+    cluster.get_api(0).wait_for_summary(3);
+}
+
+#[test]
+fn failed_initial_load_is_repeated_from_the_corrected_file() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
+    let arguments = format!(
+        "up --workers-per-node 1 --port {} --edges edges",
+        ports.first_port
+    );
+    fs::write(directory.path().join("edges"), "1 2\n3 4\n5 -6\n").unwrap();
+    let error = run_gyre(directory.path(), &arguments).unwrap_err();
+    assert!(error.contains("edges:3"), "{error}");
+
+    fs::write(directory.path().join("edges"), "5 6\n").unwrap();
+    Process::spawn(directory.path(), &arguments).wait_for_output("with 1 edges");
+}
+
+#[test]
+fn occupied_port_is_an_error() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
+    let _listener = TcpListener::bind(ports.get_address(1)).unwrap();
+    let error = run_gyre(directory.path(), &format!("up --port {}", ports.first_port)).unwrap_err();
+    assert!(
+        error.contains(&format!("cannot listen on {}", ports.get_address(1))),
+        "{error}"
+    );
+}
+
+#[test]
+fn nodes_stop_when_gyre_up_is_killed() {
+    let mut cluster = Cluster::start("");
+    cluster.up.stop(libc::SIGKILL);
+    wait_until("the nodes to stop", || {
+        (0..3).all(|index| TcpStream::connect(cluster.ports.get_address(index)).is_err())
+    });
+}
+
+#[test]
+fn completions_list_the_commands() {
+    let script = run_gyre(&std::env::temp_dir(), "completions bash").unwrap();
+    assert!(
+        ["drain", "reference", "--workers-per-node"]
+            .iter()
+            .all(|word| script.contains(word))
+    );
+}

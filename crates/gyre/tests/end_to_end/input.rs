@@ -1,0 +1,160 @@
+//! Saving events and sealing epochs.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use gyre_model::{BATCH_CONTENT_TYPE, MAX_BATCH_BYTES, parse_json_lines};
+use reqwest::Method;
+use serde_json::json;
+
+use crate::support::{Cluster, MANUAL_SEAL_JOB, Reply};
+
+const FOLLOW: &str = "{\"type\":\"follow\",\"source\":1,\"target\":2}\n";
+const UNFOLLOW: &str = "{\"type\":\"unfollow\",\"source\":1,\"target\":2}\n";
+
+#[test]
+fn rejected_batches_save_nothing() {
+    let cluster = Cluster::start(MANUAL_SEAL_JOB);
+    let api = cluster.get_api(0);
+    let first_batch = "/v1/events?producer=p&sequence=0";
+
+    let body = format!("{FOLLOW}\n{{\"type\":\"follow\",\"source\":1,\"target\":-4}}\n");
+    let message = api
+        .post(first_batch, &body)
+        .expect_error(400, "invalid_event");
+    assert!(message.starts_with("line 3: \"target\""), "{message}");
+
+    let oversized_body = FOLLOW.repeat(MAX_BATCH_BYTES / FOLLOW.len() + 1);
+    api.post(first_batch, &oversized_body)
+        .expect_error(413, "payload_too_large");
+
+    let payload = parse_json_lines(FOLLOW.repeat(2).as_bytes())
+        .unwrap()
+        .finish();
+    let request = api
+        .create_request(Method::POST, first_batch)
+        .header("Content-Type", BATCH_CONTENT_TYPE);
+    Reply::receive(request.body(payload[..payload.len() - 1].to_vec()))
+        .expect_error(400, "invalid_event");
+
+    let long_name = format!("producer={}&sequence=0", "p".repeat(300));
+    for query in [
+        "producer=p",
+        "sequence=0",
+        "cursor=c",
+        "producer=&sequence=0",
+        "producer=p&sequence=-1",
+        &long_name,
+    ] {
+        api.post(&format!("/v1/events?{query}"), FOLLOW)
+            .expect_error(400, "invalid_request");
+    }
+    api.post("/v1/events?producer=p&sequence=1", FOLLOW)
+        .expect_error(409, "sequence_gap");
+    api.post("/v1/events?initial=true", FOLLOW)
+        .expect_error(409, "conflict");
+
+    let mut stream = TcpStream::connect(cluster.ports.get_address(0)).unwrap();
+    write!(
+        stream,
+        "POST {first_batch} HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1000\r\n\r\n{FOLLOW}"
+    )
+    .unwrap();
+    stream.shutdown(std::net::Shutdown::Write).unwrap();
+    stream.read_to_end(&mut Vec::new()).unwrap();
+
+    assert_eq!(api.complete_epoch()["event_count"], 0);
+    assert_eq!(
+        api.get("/v1/producers/p").expect_json(),
+        json!({"next_sequence": 0, "cursor": null})
+    );
+}
+
+#[test]
+fn empty_binary_and_largest_batches_are_saved() {
+    let cluster = Cluster::start(MANUAL_SEAL_JOB);
+    let api = cluster.get_api(1);
+    assert_eq!(api.post("/v1/events", "").expect_json()["event_count"], 0);
+
+    let payload = parse_json_lines(FOLLOW.as_bytes()).unwrap().finish();
+    let request = api
+        .create_request(Method::POST, "/v1/events")
+        .header("Content-Type", BATCH_CONTENT_TYPE);
+    assert_eq!(
+        Reply::receive(request.body(payload)).expect_json()["event_count"],
+        1
+    );
+    assert_eq!(api.complete_epoch()["edge_count"], 1);
+
+    let event_count = MAX_BATCH_BYTES / UNFOLLOW.len();
+    let body = UNFOLLOW.repeat(event_count) + &" ".repeat(MAX_BATCH_BYTES % UNFOLLOW.len());
+    assert_eq!(
+        api.post("/v1/events", &body).expect_json()["event_count"],
+        event_count
+    );
+    let summary = api.complete_epoch();
+    assert_eq!(
+        json!([summary["event_count"], summary["edge_count"]]),
+        json!([event_count, 0])
+    );
+}
+
+#[test]
+fn retry_on_any_node_returns_the_original_receipt() {
+    let cluster = Cluster::start(MANUAL_SEAL_JOB);
+    let apis = cluster.list_apis(3);
+    let send = |index: usize, sequence: u64, body| {
+        apis[index].post(
+            &format!("/v1/events?producer=a%2Fb%20%C3%A9&sequence={sequence}&cursor=at-{sequence}"),
+            body,
+        )
+    };
+    let receipt = send(0, 0, FOLLOW).expect_json();
+    assert_eq!(
+        json!([receipt["epoch"], receipt["offset"], receipt["event_count"]]),
+        json!([1, 0, 1])
+    );
+    assert_eq!(send(1, 1, UNFOLLOW).expect_json()["offset"], 1);
+    assert_eq!(apis[0].complete_epoch()["event_count"], 2);
+
+    assert_eq!(send(2, 0, FOLLOW).expect_json(), receipt);
+    send(2, 0, UNFOLLOW).expect_error(409, "sequence_conflict");
+    let summary = apis[1].complete_epoch();
+    assert_eq!(
+        json!([
+            summary["epoch"],
+            summary["event_count"],
+            summary["edge_count"]
+        ]),
+        json!([2, 0, 0])
+    );
+    assert_eq!(
+        apis[2].get("/v1/producers/a%2Fb%20%C3%A9").expect_json(),
+        json!({"next_sequence": 2, "cursor": "at-1"})
+    );
+
+    (2..64).for_each(|sequence| _ = send(0, sequence, "").expect_json());
+    assert_eq!(send(1, 0, FOLLOW).expect_json(), receipt);
+}
+
+#[test]
+fn seal_with_an_epoch_is_idempotent() {
+    let cluster = Cluster::start(MANUAL_SEAL_JOB);
+    let apis = cluster.list_apis(3);
+    for api in &apis {
+        assert_eq!(
+            api.post("/v1/epochs/seal?epoch=1", "").expect_json(),
+            json!({"epoch": 1})
+        );
+    }
+    apis[0]
+        .post("/v1/epochs/seal?epoch=3", "")
+        .expect_error(409, "conflict");
+    for (api, epoch) in apis.iter().zip(2..) {
+        assert_eq!(api.post("/v1/events", FOLLOW).expect_json()["epoch"], epoch);
+        assert_eq!(
+            api.post("/v1/epochs/seal", "").expect_json(),
+            json!({"epoch": epoch})
+        );
+    }
+}

@@ -1,0 +1,10 @@
+//! Tests that run the `gyre` binary as separate processes and use it over HTTP.
+
+mod access;
+mod command_line;
+mod input;
+mod membership;
+mod queries;
+mod recovery;
+mod subscriptions;
+mod support;

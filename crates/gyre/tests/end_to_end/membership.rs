@@ -1,0 +1,66 @@
+//! Joining, draining and removing nodes under load.
+
+use serde_json::json;
+
+use crate::support::{Cluster, Load, run_gyre, send_signal};
+
+#[test]
+fn node_is_replaced_by_join_drain_and_remove() {
+    let mut cluster = Cluster::start("");
+    let apis = cluster.list_apis(4);
+    let load = Load::start(apis.clone());
+    load.wait_for_progress(&apis[0]);
+
+    let _node = cluster.spawn_node(3, &format!("--join {}", cluster.ports.get_address(0)));
+    apis[3].wait_until_ready();
+    apis[3].wait_until_healthy(4);
+    let error = run_gyre(cluster.path(), &format!("remove 0 --url {}", apis[3].url)).unwrap_err();
+    assert!(error.contains("drain"), "{error}");
+
+    cluster.run_client(3, &format!("drain {}", cluster.ports.get_address(0)));
+    let node = &apis[3].get("/v1/status").expect_json()["nodes"][0];
+    assert_eq!(
+        json!([node["state"], node["workers"], node["partitions"]]),
+        json!(["drained", [], []])
+    );
+    cluster.run_client(3, "remove 0");
+    cluster.up.wait_for_output("node-0 ended");
+    apis[3].wait_until_healthy(3);
+    load.wait_for_progress(&apis[3]);
+    load.stop_and_verify(&apis[1..]);
+}
+
+#[test]
+fn rolling_restart_keeps_results_exact() {
+    let mut cluster = Cluster::start_with_files(4, &[], "");
+    let apis = cluster.list_apis(4);
+    let load = Load::start(apis.clone());
+    let mut restarted_nodes = Vec::new();
+    for index in 0..4 {
+        let other_index = (index + 1) % 4;
+        apis[other_index].wait_until_healthy(4);
+        cluster.run_client(other_index, &format!("drain {index}"));
+        send_signal(cluster.get_pid(index), libc::SIGTERM);
+        cluster.up.wait_for_output(&format!("node-{index} ended"));
+        restarted_nodes.push(cluster.spawn_node(index, ""));
+        load.wait_for_progress(&apis[index]);
+    }
+    apis[0].wait_until_healthy(4);
+    load.stop_and_verify(&apis);
+}
+
+#[test]
+fn join_does_not_evict_a_running_member() {
+    let cluster = Cluster::start("");
+    let address = cluster.ports.get_address(1);
+    let error = run_gyre(
+        cluster.path(),
+        &format!("node --data-dir other --join {address} --address {address}"),
+    )
+    .unwrap_err();
+    assert!(error.contains("cannot listen"), "{error}");
+    assert_eq!(
+        cluster.get_api(0).get("/v1/status").expect_json()["nodes"][1]["id"],
+        1
+    );
+}

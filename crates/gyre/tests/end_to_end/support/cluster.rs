@@ -1,0 +1,130 @@
+//! A cluster under `gyre up`, in a temporary directory and on free ports.
+
+use std::net::TcpListener;
+use std::path::Path;
+
+use tempfile::TempDir;
+
+use super::{Api, Process, run_gyre, wait_for};
+
+/// A job file with which the test decides where epochs end.
+pub const MANUAL_SEAL_JOB: &str = "[epochs]\ninterval_ms = 0\n";
+
+const PORTS_PER_RANGE: u16 = 10;
+
+/// Free HTTP ports from `first_port` on, with free peer ports.
+pub struct PortRange {
+    pub first_port: u16,
+    /// Occupies the last port, which keeps concurrent tests out of the range.
+    _lock: TcpListener,
+}
+
+impl PortRange {
+    pub fn reserve() -> Self {
+        wait_for("free ports", || {
+            // These ports lie below the ephemeral range, from which outgoing connections take theirs.
+            let first_port = 30_000 + rand::random_range(0..100) * PORTS_PER_RANGE;
+            let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+            let last_port = first_port + PORTS_PER_RANGE - 1;
+            let lock = bind(last_port)?;
+            let is_free =
+                (first_port..last_port).all(|port| bind(port).and(bind(port + 1000)).is_some());
+            is_free.then_some(Self {
+                first_port,
+                _lock: lock,
+            })
+        })
+    }
+
+    pub fn get_address(&self, index: usize) -> String {
+        format!("127.0.0.1:{}", usize::from(self.first_port) + index)
+    }
+}
+
+pub struct Cluster {
+    pub up: Process,
+    pub ports: PortRange,
+    pub up_arguments: String,
+    directory: TempDir,
+}
+
+impl Cluster {
+    /// Starts three nodes with the job file `job`, and waits until all are ready.
+    pub fn start(job: &str) -> Self {
+        Self::start_with_files(3, &[("job.toml", job)], "--job job.toml")
+    }
+
+    /// Starts the worked example of the manual at epoch 0.
+    pub fn start_worked_example() -> Self {
+        let files = [
+            ("job.toml", MANUAL_SEAL_JOB),
+            ("edges", "1 2\n2 3\n3 1\n1 3\n4 5\n"),
+            ("seeds", "1\n"),
+        ];
+        Self::start_with_files(3, &files, "--job job.toml --edges edges --seeds seeds")
+    }
+
+    /// Writes `files`, runs `gyre up` with `options`, and waits until all nodes are ready.
+    pub fn start_with_files(node_count: usize, files: &[(&str, &str)], options: &str) -> Self {
+        let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
+        for (name, content) in files {
+            std::fs::write(directory.path().join(name), content).unwrap();
+        }
+        let port = ports.first_port;
+        let up_arguments = format!(
+            "up --nodes {node_count} --workers-per-node 2 --data-dir data --port {port} {options}"
+        );
+        let mut cluster = Self {
+            up: Process::spawn(directory.path(), &up_arguments),
+            ports,
+            up_arguments,
+            directory,
+        };
+        cluster.up.wait_for_output("Ready");
+        (0..node_count).for_each(|index| cluster.get_api(index).wait_until_ready());
+        cluster
+    }
+
+    /// Runs the same `gyre up` again, after the previous one has exited.
+    pub fn restart(&mut self) {
+        self.up = Process::spawn(self.path(), &self.up_arguments);
+        self.up.wait_for_output("Ready");
+    }
+
+    pub fn path(&self) -> &Path {
+        self.directory.path()
+    }
+
+    pub fn get_api(&self, index: usize) -> Api {
+        Api::new(format!("http://{}", self.ports.get_address(index)), None)
+    }
+
+    pub fn list_apis(&self, node_count: usize) -> Vec<Api> {
+        (0..node_count).map(|index| self.get_api(index)).collect()
+    }
+
+    /// Returns the process id of founder `index`.
+    pub fn get_pid(&self, index: usize) -> u32 {
+        wait_for("a pid", || {
+            self.get_api(index).get("/v1/status").expect_json()["nodes"][index]["pid"].as_u64()
+        }) as u32
+    }
+
+    /// Runs `gyre node` on the directory `node-{index}`.
+    pub fn spawn_node(&self, index: usize, options: &str) -> Process {
+        Process::spawn(
+            self.path(),
+            &format!("node --data-dir data/node-{index} {options}"),
+        )
+    }
+
+    /// Runs a client command against node `index`, and returns its output.
+    #[track_caller]
+    pub fn run_client(&self, index: usize, arguments: &str) -> String {
+        run_gyre(
+            self.path(),
+            &format!("{arguments} --url {}", self.ports.get_address(index)),
+        )
+        .unwrap()
+    }
+}

@@ -1,0 +1,203 @@
+//! A plain HTTP client without retries, so that tests see every reply as it is.
+
+use std::io::{BufRead, BufReader};
+
+use reqwest::Method;
+use reqwest::blocking::{Client, RequestBuilder};
+use reqwest::header::HeaderMap;
+use serde_json::Value;
+
+use super::{TIMEOUT, wait_for, wait_until};
+
+/// The API of one node.
+#[derive(Clone)]
+pub struct Api {
+    client: Client,
+    pub url: String,
+    token: Option<String>,
+}
+
+/// A whole reply.
+#[derive(Debug)]
+pub struct Reply {
+    pub status: u16,
+    pub headers: HeaderMap,
+    pub text: String,
+}
+
+impl Reply {
+    /// Sends `request`. Returns `None` if the connection fails.
+    pub fn try_receive(request: RequestBuilder) -> Option<Self> {
+        let response = request.send().ok()?;
+        let (status, headers) = (response.status().as_u16(), response.headers().clone());
+        Some(Self {
+            status,
+            headers,
+            text: response.text().ok()?,
+        })
+    }
+
+    #[track_caller]
+    pub fn receive(request: RequestBuilder) -> Self {
+        Self::try_receive(request).expect("the connection failed")
+    }
+
+    #[track_caller]
+    pub fn expect_text(self) -> String {
+        assert_eq!(self.status, 200, "{}", self.text);
+        self.text
+    }
+
+    #[track_caller]
+    pub fn expect_json(self) -> Value {
+        serde_json::from_str(&self.expect_text()).unwrap()
+    }
+
+    #[track_caller]
+    pub fn expect_json_lines(self) -> Vec<Value> {
+        self.expect_text()
+            .lines()
+            .map(|line| serde_json::from_str(line).unwrap())
+            .collect()
+    }
+
+    /// Asserts the status and the error code, and returns the message.
+    #[track_caller]
+    pub fn expect_error(self, status: u16, code: &str) -> String {
+        assert_eq!(self.status, status, "{}", self.text);
+        let body: Value = serde_json::from_str(&self.text).unwrap();
+        assert_eq!(body["error"]["code"], code, "{body}");
+        body["error"]["message"].as_str().unwrap().to_owned()
+    }
+}
+
+/// One server-sent event.
+#[derive(Debug, Default)]
+pub struct ServerEvent {
+    pub name: String,
+    pub id: Option<u64>,
+    pub data: Value,
+}
+
+impl Api {
+    /// Creates a client that trusts only the PEM `authority`, if any.
+    pub fn new(url: String, authority: Option<&[u8]>) -> Self {
+        #[allow(deprecated, reason = "ring lacks only post-quantum key exchange")]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let roots = authority.map(|pem| reqwest::Certificate::from_pem(pem).unwrap());
+        let builder = Client::builder()
+            .no_proxy()
+            .timeout(TIMEOUT)
+            .pool_max_idle_per_host(0);
+        Self {
+            client: builder.tls_certs_only(roots).build().unwrap(),
+            url,
+            token: None,
+        }
+    }
+
+    pub fn with_token(&self, token: &str) -> Self {
+        Self {
+            token: Some(token.trim().to_owned()),
+            ..self.clone()
+        }
+    }
+
+    pub fn create_request(&self, method: Method, path: &str) -> RequestBuilder {
+        let request = self.client.request(method, format!("{}{path}", self.url));
+        self.token.iter().fold(request, RequestBuilder::bearer_auth)
+    }
+
+    #[track_caller]
+    pub fn get(&self, path: &str) -> Reply {
+        Reply::receive(self.create_request(Method::GET, path))
+    }
+
+    #[track_caller]
+    pub fn post(&self, path: &str, body: &str) -> Reply {
+        Reply::receive(
+            self.create_request(Method::POST, path)
+                .body(body.to_owned()),
+        )
+    }
+
+    /// Repeats a GET request while the node is unreachable or replies 503.
+    #[track_caller]
+    pub fn get_with_retries(&self, path: &str) -> Reply {
+        wait_for(path, || {
+            Reply::try_receive(self.create_request(Method::GET, path))
+                .filter(|reply| reply.status != 503)
+        })
+    }
+
+    /// Waits until `epoch` is complete, and returns its summary.
+    #[track_caller]
+    pub fn wait_for_summary(&self, epoch: u64) -> Value {
+        self.get_with_retries(&format!("/v1/epochs/{epoch}?wait_ms=100000"))
+            .expect_json()
+    }
+
+    /// Seals the open epoch, and returns its summary.
+    #[track_caller]
+    pub fn complete_epoch(&self) -> Value {
+        self.wait_for_summary(
+            self.post("/v1/epochs/seal", "").expect_json()["epoch"]
+                .as_u64()
+                .unwrap(),
+        )
+    }
+
+    #[track_caller]
+    pub fn wait_until_ready(&self) {
+        self.get_with_retries("/readyz").expect_text();
+    }
+
+    /// Waits until exactly `node_count` members exist, all of them up, and a failure is survivable.
+    #[track_caller]
+    pub fn wait_until_healthy(&self, node_count: usize) {
+        wait_until("full redundancy", || {
+            let status = self.get_with_retries("/v1/status").expect_json();
+            let nodes = status["nodes"].as_array().unwrap();
+            // A loaded test machine can make a node look slow.
+            let is_running = |node: &Value| {
+                (node["state"] == "up" || node["state"] == "slow") && node["pid"].is_u64()
+            };
+            status["redundancy"] == "full"
+                && nodes.len() == node_count
+                && nodes.iter().all(is_running)
+        });
+    }
+
+    /// Subscribes, and returns the events until the connection ends.
+    #[track_caller]
+    pub fn subscribe(
+        &self,
+        query: &str,
+        last_event_id: Option<u64>,
+    ) -> impl Iterator<Item = ServerEvent> + use<> {
+        let mut request = self.create_request(Method::GET, &format!("/v1/subscribe?{query}"));
+        if let Some(id) = last_event_id {
+            request = request.header("Last-Event-ID", id);
+        }
+        let response = request.send().unwrap().error_for_status().unwrap();
+        assert_eq!(response.headers()["content-type"], "text/event-stream");
+        let mut lines = BufReader::new(response).lines().map_while(Result::ok);
+        std::iter::from_fn(move || {
+            let deadline = std::time::Instant::now() + TIMEOUT;
+            let mut event = ServerEvent::default();
+            loop {
+                assert!(
+                    std::time::Instant::now() < deadline,
+                    "timed out waiting for an event"
+                );
+                match lines.next()?.split_once(": ") {
+                    Some(("event", name)) => event.name = name.to_owned(),
+                    Some(("id", id)) => event.id = Some(id.parse().unwrap()),
+                    Some(("data", data)) => event.data = serde_json::from_str(data).unwrap(),
+                    None if !event.name.is_empty() => return Some(event),
+                    _ => {}
+                }
+            }
+        })
+    }
+}

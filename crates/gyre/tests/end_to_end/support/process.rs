@@ -1,0 +1,108 @@
+//! Processes of the `gyre` binary.
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
+
+use super::{wait_for, wait_until};
+
+/// A running command. Dropping it kills the process.
+pub struct Process {
+    child: Child,
+    output: Arc<Mutex<String>>,
+    output_reader: Option<JoinHandle<()>>,
+}
+
+impl Process {
+    /// Runs `gyre` in `directory` with the space-separated `arguments`.
+    pub fn spawn(directory: &Path, arguments: &str) -> Self {
+        let (reader, writer) = std::io::pipe().unwrap();
+        let child = Command::new(env!("CARGO_BIN_EXE_gyre"))
+            .args(arguments.split_whitespace())
+            .current_dir(directory)
+            .env_clear()
+            .stdin(Stdio::null())
+            .stdout(writer.try_clone().unwrap())
+            .stderr(writer)
+            .spawn()
+            .unwrap();
+        let (output, pid) = (Arc::<Mutex<String>>::default(), child.id());
+        println!("[{pid}] $ gyre {arguments}");
+        let shared_output = Arc::clone(&output);
+        let output_reader = std::thread::spawn(move || {
+            for line in BufReader::new(reader).lines().map_while(Result::ok) {
+                println!("[{pid}] {line}");
+                shared_output.lock().unwrap().push_str(&(line + "\n"));
+            }
+        });
+        Self {
+            child,
+            output,
+            output_reader: Some(output_reader),
+        }
+    }
+
+    /// Waits until the process has printed `text`.
+    #[track_caller]
+    pub fn wait_for_output(&mut self, text: &str) {
+        wait_until(text, || {
+            let has_ended = self
+                .output_reader
+                .as_ref()
+                .is_none_or(JoinHandle::is_finished);
+            let is_found = self.output.lock().unwrap().contains(text);
+            assert!(
+                is_found || !has_ended,
+                "the process ended without printing {text:?}"
+            );
+            is_found
+        });
+    }
+
+    /// Waits for the exit, and returns its status and both output streams.
+    #[track_caller]
+    pub fn wait_for_exit(&mut self) -> (ExitStatus, String) {
+        let status = wait_for("the process to exit", || self.child.try_wait().unwrap());
+        if let Some(reader) = self.output_reader.take() {
+            reader.join().unwrap();
+        }
+        (status, self.output.lock().unwrap().clone())
+    }
+
+    /// Sends `signal` and waits for the exit.
+    #[track_caller]
+    pub fn stop(&mut self, signal: i32) -> ExitStatus {
+        send_signal(self.child.id(), signal);
+        self.wait_for_exit().0
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        _ = self.child.kill();
+        _ = self.child.wait();
+    }
+}
+
+/// Runs a command to its end. Returns its output, as an error if it failed.
+#[track_caller]
+pub fn run_gyre(directory: &Path, arguments: &str) -> Result<String, String> {
+    let (status, output) = Process::spawn(directory, arguments).wait_for_exit();
+    if status.success() {
+        Ok(output)
+    } else {
+        Err(output)
+    }
+}
+
+/// Sends `signal` to a process that the test started, directly or through `gyre up`.
+pub fn send_signal(pid: u32, signal: i32) {
+    // SAFETY: `kill` takes no pointers.
+    assert_eq!(
+        unsafe { libc::kill(pid as i32, signal) },
+        0,
+        "cannot signal process {pid}"
+    );
+}
