@@ -30,7 +30,7 @@ use gyre_model::AccountId;
 use serde::{Deserialize, Serialize};
 
 use self::contraction::Bounded;
-use self::parameters::Parameters;
+pub use self::parameters::Parameters;
 pub use self::query::{
     get_communities, get_provisional, get_provisional_account, list_communities, list_members,
 };
@@ -126,7 +126,8 @@ pub fn build(dataflow: &Dataflow, graph: &GraphOutput, top_k: usize) -> Communit
     build_with_parameters(dataflow, graph, top_k, Parameters::default())
 }
 
-fn build_with_parameters(
+/// Like [`build`], with other thresholds, for tests and experiments.
+pub fn build_with_parameters(
     dataflow: &Dataflow,
     graph: &GraphOutput,
     top_k: usize,

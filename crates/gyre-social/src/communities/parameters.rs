@@ -3,7 +3,7 @@
 /// The thresholds of the communities dataflow. They must not change during a cluster's life,
 /// because they determine its batches and its checkpointed state.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Parameters {
+pub struct Parameters {
     /// The greatest distance of a core's member from its root. Each unit costs one round.
     pub core_depth: u32,
     /// The least degree that is guaranteed to make an account a candidate for root, as a power of
