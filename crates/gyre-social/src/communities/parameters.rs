@@ -4,11 +4,11 @@
 /// because they determine its batches and its checkpointed state.
 #[derive(Clone, Copy, Debug)]
 pub struct Parameters {
-    /// The greatest distance of a core's member from its root. Each unit costs one round.
+    /// The number of stages, after its first, by which a core grows. Each costs one round.
     pub core_depth: u32,
-    /// The least degree that is guaranteed to make an account a candidate for root, as a power of
-    /// 4. Accounts of lower degree are sampled, so that few candidates are stored.
-    pub unsampled_degree_class: u32,
+    /// The least score (mainly the number of followers) that is certain to make an account a
+    /// candidate for root, as a power of 4. Lower scores are sampled, so that few are stored.
+    pub unsampled_score_class: u32,
     /// The least sum of degrees outside the earlier cores for which another core is grown.
     pub min_core_volume: u64,
     /// Another core is grown only for at least `1 / core_volume_divisor` of all degrees.
@@ -22,9 +22,9 @@ impl Default for Parameters {
     fn default() -> Self {
         Self {
             core_depth: 6,
-            unsampled_degree_class: 4,
+            unsampled_score_class: 4,
             min_core_volume: 1 << 14,
-            core_volume_divisor: 32,
+            core_volume_divisor: 64,
             min_cluster_size: 1024,
         }
     }

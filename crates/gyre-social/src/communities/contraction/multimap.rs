@@ -72,8 +72,12 @@ impl<T: Bounded, P: Record + Copy> MultiMap<T, P> {
         let mut dirty_keys = std::mem::take(&mut self.dirty_keys);
         dirty_keys.sort_unstable();
         dirty_keys.dedup();
-        for key in dirty_keys {
-            table.set_encoded(&key, self.entries.get(&key));
+        for key in &dirty_keys {
+            table.set_encoded(key, self.entries.get(key));
+        }
+        // Sorted insertions leave the tree's nodes half empty, and a rebuild fills them.
+        if dirty_keys.len() > self.entries.len() / 4 {
+            self.entries = std::mem::take(&mut self.entries).into_iter().collect();
         }
     }
 

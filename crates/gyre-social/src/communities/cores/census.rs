@@ -1,11 +1,11 @@
-//! The global figures that pass from each stage to the next.
+//! The global figures on which the stages base their decisions. A volume is a sum of degrees.
 
 use serde::{Deserialize, Serialize};
 
 use super::election::Candidate;
 use crate::communities::aggregate::Aggregate;
 
-/// The figures after one stage. A volume is a sum of degrees.
+/// The figures of one stage, summed over all workers.
 ///
 /// Every worker sends one in each stage of an epoch that changed the graph, so all stages run, and
 /// the loop ends in the same round, in each such epoch.
@@ -16,21 +16,7 @@ pub(super) struct Census {
     /// The volume of the accounts that the stage passes on.
     pub outside_volume: u64,
     /// The accounts that are members at this stage.
-    pub stage_members: Aggregate,
-    pub inherited: InheritedCensus,
-}
-
-/// The figures of earlier stages, which are equal on all workers.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct InheritedCensus {
-    /// The volume of all accounts.
-    pub total_volume: u64,
-    /// The volume of the accounts that belong to no earlier core.
-    pub eligible_volume: u64,
-    /// The volume of the members of the current core at earlier stages.
-    pub core_volume: u64,
-    /// The members of the current core at earlier stages.
-    pub core_members: Aggregate,
+    pub members: Aggregate,
 }
 
 impl Census {
@@ -38,11 +24,58 @@ impl Census {
     pub fn merge(&mut self, other: Self) {
         self.candidate = self.candidate.max(other.candidate);
         self.outside_volume += other.outside_volume;
-        self.stage_members = self.stage_members.merge(other.stage_members);
+        self.members = self.members.merge(other.members);
+    }
+}
+
+/// The figures of all stages so far. Every worker derives the same ones from the censuses.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Coverage {
+    /// The volume of all accounts.
+    pub total_volume: u64,
+    /// The volume of the accounts that are in no core.
+    pub outside_volume: u64,
+    /// The volume of the accounts that were reached from the current root.
+    pub reached_volume: u64,
+    /// The part of `reached_volume` that the last stage added.
+    pub added_volume: u64,
+    /// The members of the current core.
+    pub members: Aggregate,
+    /// Whether the current core continues the previous one instead of having a root.
+    pub is_extension: bool,
+}
+
+impl Coverage {
+    /// Adds the `census` of a stage that admits members.
+    pub fn add_stage(&mut self, census: &Census) {
+        self.added_volume = self.outside_volume - census.outside_volume;
+        self.reached_volume += self.added_volume;
+        self.outside_volume = census.outside_volume;
+        self.members = self.members.merge(census.members);
     }
 
-    /// Returns the members of the current core up to and including this stage.
-    pub fn get_core_members(&self) -> Aggregate {
-        self.inherited.core_members.merge(self.stage_members)
+    /// Starts the next core, given the `census` of its election stage.
+    pub fn start_core(&mut self, census: &Census) {
+        self.total_volume = self.total_volume.max(census.outside_volume);
+        self.outside_volume = census.outside_volume;
+        self.members = Aggregate::default();
+        if !self.is_extension {
+            (self.reached_volume, self.added_volume) = (0, 0);
+        }
+    }
+
+    /// Returns `scale` times the factor by which the next stage can be expected to multiply
+    /// `reached_volume`: no more than the last stage did, and no more than the outside allows.
+    pub fn estimate_growth(&self, scale: u64) -> u64 {
+        let divide = |numerator: u64, denominator| {
+            (numerator * scale)
+                .checked_div(denominator)
+                .unwrap_or(u64::MAX)
+        };
+        let last_growth = divide(self.reached_volume, self.reached_volume - self.added_volume);
+        last_growth.min(divide(
+            self.reached_volume + self.outside_volume,
+            self.reached_volume,
+        ))
     }
 }

@@ -1,8 +1,8 @@
-//! The choice of a core's root: the account with the most edges, with hysteresis.
+//! The choice of a core's root: the account with the highest score, with hysteresis.
 //!
-//! Replacing a root rebuilds its core, so accounts are compared by degree class (the logarithm to
+//! Replacing a root rebuilds its core, so accounts are compared by score class (the logarithm to
 //! base 4) and then by seniority in that class. The root changes only when another account reaches
-//! a higher class or the root loses half of its class's least degree.
+//! a higher class or the root loses half of its class's least score.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -10,16 +10,22 @@ use std::collections::BTreeSet;
 use gyre_dataflow::{DecodeError, Epoch, StateMap, TableDelta};
 use serde::{Deserialize, Serialize};
 
+use super::AccountUpdate;
+use super::output::Environment;
 use crate::communities::parameters::reaches_with_hysteresis;
-use crate::graph::Vertex;
+use crate::graph::{Direction, Vertex};
+
+/// An account's score is its followers plus this fraction of the accounts that it follows, which it
+/// can change at will.
+const FOLLOWING_DIVISOR: u32 = 8;
 
 /// An account that may become a root. The greatest candidate wins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Candidate {
-    degree_class: u32,
+    class: u32,
     entry_epoch: Reverse<Epoch>,
-    /// The degree at `entry_epoch`.
-    entry_degree: u32,
+    /// The score at `entry_epoch`.
+    entry_score: u32,
     pub vertex: Vertex,
 }
 
@@ -35,26 +41,55 @@ impl Candidates {
         self.ordered.last().copied()
     }
 
-    /// Records that `vertex` has `degree` at `epoch`. It is a candidate while its degree class is
-    /// at least `min_degree_class`, which must be positive and constant for the vertex.
-    pub fn update(&mut self, vertex: Vertex, degree: u32, min_degree_class: u32, epoch: Epoch) {
-        let degree_class = degree.checked_ilog2().unwrap_or(0) / 2;
+    /// Updates the candidacy of the account of `update`.
+    #[inline]
+    pub fn apply_update(&mut self, update: &AccountUpdate, environment: &Environment<'_>) {
+        let Environment { graph, epoch, .. } = *environment;
+        let vertex = graph.vertex(update.index);
+        // Each lower class is sampled 16 times more sparsely.
+        let discount = environment
+            .partitioner
+            .hash(vertex.0.into())
+            .trailing_zeros()
+            / 4;
+        let min_class = environment
+            .parameters
+            .unsampled_score_class
+            .saturating_sub(discount)
+            .max(1);
+        // A score is at most the degree, so most accounts neither were nor become candidates.
+        let max_degree = update.degree.max(update.previous_degree);
+        if get_class(max_degree.saturating_mul(2)) < min_class {
+            return;
+        }
+        let follower_count = graph.degree(Direction::In, update.index, epoch);
+        let score = follower_count + (update.degree - follower_count) / FOLLOWING_DIVISOR;
+        self.set_score(
+            vertex,
+            if update.is_eligible { score } else { 0 },
+            min_class,
+            epoch,
+        );
+    }
+
+    /// Records that `vertex` has `score` at `epoch`. It becomes a candidate when its class reaches
+    /// `min_class`, which must be positive.
+    fn set_score(&mut self, vertex: Vertex, score: u32, min_class: u32, epoch: Epoch) {
+        let class = get_class(score);
         if let Some(old) = self.by_vertex.get(&vertex).copied() {
-            let least_degree = 1 << (2 * old.degree_class);
-            if degree_class <= old.degree_class
-                && reaches_with_hysteresis(degree.into(), least_degree, true)
+            if class <= old.class
+                && reaches_with_hysteresis(score.into(), 1 << (2 * old.class), true)
             {
                 return;
             }
             self.ordered.remove(&old);
             self.by_vertex.remove(&vertex);
         }
-        if degree_class >= min_degree_class {
-            let entry_epoch = Reverse(epoch);
+        if class >= min_class {
             let candidate = Candidate {
-                degree_class,
-                entry_epoch,
-                entry_degree: degree,
+                class,
+                entry_epoch: Reverse(epoch),
+                entry_score: score,
                 vertex,
             };
             self.ordered.insert(candidate);
@@ -79,17 +114,21 @@ impl Candidates {
     }
 }
 
+fn get_class(score: u32) -> u32 {
+    score.checked_ilog2().unwrap_or(0) / 2
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn best_candidate_changes_only_across_degree_classes() {
+    fn best_candidate_changes_only_across_classes() {
         let mut candidates = Candidates::default();
         let mut epoch = 0;
-        let mut update = |vertex, degree| {
+        let mut update = |vertex, score| {
             epoch += 1;
-            candidates.update(Vertex(vertex), degree, 2, epoch);
+            candidates.set_score(Vertex(vertex), score, 2, epoch);
             candidates.get_best().map(|candidate| candidate.vertex.0)
         };
         assert_eq!(update(1, 15), None);

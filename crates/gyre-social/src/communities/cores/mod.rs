@@ -11,7 +11,8 @@
 //! | 1 | Makes the root a member |
 //! | 2 to `core_depth + 1` | Admits the accounts with enough support |
 //!
-//! Another core follows while the remaining accounts hold a significant part of all edges. Cores
+//! Another core follows while the remaining accounts hold a significant part of all edges. If the
+//! previous core was still growing, the next one has no root and starts from its neighbors. Cores
 //! need not be whole communities: the contraction joins them with each other and with the rest.
 
 mod census;
@@ -28,8 +29,8 @@ use gyre_dataflow::{
     StateWriter, Stream,
 };
 
-use self::census::Census;
-use self::output::Environment;
+use self::census::{Census, Coverage};
+use self::output::{Environment, StageOutput};
 use self::rule::Rule;
 use self::slots::CoreSet;
 use self::stage::{Stage, StageInput};
@@ -41,10 +42,6 @@ use super::{ClusterId, CommunityIndex, Group};
 use crate::graph::{Direction, Graph, GraphChanges, GraphOutput, GraphTotals, SharedGraph, Vertex};
 
 const MAX_CORE_COUNT: u8 = 4;
-
-const SLOT_TABLE: u8 = 0;
-const RULE_TABLE: u8 = 1;
-const CANDIDATE_TABLE: u8 = 2;
 
 /// Tells the next stage about a local account that was or is passed on, and may have changed.
 #[derive(Clone, Copy, Debug)]
@@ -77,6 +74,7 @@ pub(super) fn build(
 ) -> CoreStreams {
     let scope = dataflow.root().new_loop("community cores");
     let (census_feedback, censuses) = scope.feedback();
+    let (coverage_feedback, coverages) = scope.feedback();
     let (update_feedback, updates) = scope.feedback();
     let (gain_feedback, gains) = scope.feedback();
     let (loss_feedback, losses) = scope.feedback();
@@ -86,11 +84,13 @@ pub(super) fn build(
         graph_changes: builder.new_input(&graph.changes.enter(&scope)),
         graph_totals: builder.new_input(&graph.totals.enter(&scope)),
         census: builder.new_input(&censuses),
+        coverage: builder.new_input(&coverages),
         updates: builder.new_input(&updates),
         gained_support: builder.new_input(&gains),
         lost_support: builder.new_input(&losses),
     };
     let (census, censuses) = builder.new_output();
+    let (coverage, coverages) = builder.new_output();
     let (updates, update_stream) = builder.new_output();
     let (gained_support, gains) = builder.new_output();
     let (lost_support, losses) = builder.new_output();
@@ -101,6 +101,7 @@ pub(super) fn build(
         inputs,
         outputs: Outputs {
             census,
+            coverage,
             updates,
             gained_support,
             lost_support,
@@ -110,6 +111,7 @@ pub(super) fn build(
         },
         graph: graph.graph.clone(),
         index: index.clone(),
+        worker: dataflow.worker_index(),
         partitioner: dataflow.partitioner(),
         parameters,
         stages: Vec::new(),
@@ -117,6 +119,7 @@ pub(super) fn build(
 
     let space = graph.graph.borrow().space();
     census_feedback.connect(&censuses.all_reduce(Census::merge));
+    coverage_feedback.connect(&coverages);
     update_feedback.connect(&update_stream);
     gain_feedback.connect(&gains.send_to(move |&vertex| space.worker(vertex)));
     loss_feedback.connect(&losses.send_to(move |&vertex| space.worker(vertex)));
@@ -132,6 +135,7 @@ struct Inputs {
     /// Starts the loop on every worker if any worker has changes.
     graph_totals: Input<GraphTotals>,
     census: Input<Census>,
+    coverage: Input<Coverage>,
     updates: Input<AccountUpdate>,
     gained_support: Input<Vertex>,
     lost_support: Input<Vertex>,
@@ -139,6 +143,7 @@ struct Inputs {
 
 struct Outputs {
     census: Output<Census>,
+    coverage: Output<Coverage>,
     updates: Output<AccountUpdate>,
     gained_support: Output<Vertex>,
     lost_support: Output<Vertex>,
@@ -152,6 +157,7 @@ struct CoreOperator {
     outputs: Outputs,
     graph: SharedGraph,
     index: CommunityIndex,
+    worker: usize,
     partitioner: Partitioner,
     parameters: Parameters,
     /// The state of each iteration.
@@ -170,25 +176,37 @@ impl CoreOperator {
     }
 
     fn take_input(&self, context: &Context, graph: &Graph) -> StageInput {
-        let (census, updates) = if context.iteration().counter() == 0 {
-            self.inputs.graph_totals.take(context);
-            let changes = self.inputs.graph_changes.take(context).pop();
-            let updates = changes.map(|it| list_updates(&it, graph, context.epoch()));
-            (Census::default(), updates.unwrap_or_default())
-        } else {
-            let census = self.inputs.census.take(context).pop();
-            (
-                census.expect("a stage that sends records sends a census"),
-                self.inputs.updates.take(context),
-            )
-        };
-        let gained_support = self.inputs.gained_support.take(context);
-        let lost_support = self.inputs.lost_support.take(context);
+        let inputs = &self.inputs;
+        let mut updates = inputs.updates.take(context);
+        inputs.graph_totals.take(context);
+        if let Some(changes) = inputs.graph_changes.take(context).pop() {
+            updates = list_updates(&changes, graph, context.epoch());
+        }
+        // Only the first stage has no figures.
         StageInput {
-            census,
+            census: inputs.census.take(context).pop().unwrap_or_default(),
+            coverage: inputs.coverage.take(context).pop().unwrap_or_default(),
             updates,
-            gained_support,
-            lost_support,
+            gained_support: inputs.gained_support.take(context),
+            lost_support: inputs.lost_support.take(context),
+        }
+    }
+
+    fn send_output(&self, output: StageOutput) {
+        let outputs = &self.outputs;
+        if let Some((census, coverage)) = output.figures {
+            outputs.census.send(census);
+            outputs.coverage.send(coverage);
+        }
+        outputs.updates.send_all(output.updates);
+        outputs.gained_support.send_all(output.gained_support);
+        outputs.lost_support.send_all(output.lost_support);
+        outputs.groups.send_all(output.groups);
+        outputs.cores.buffer().extend(output.finished_core);
+        // The last stage starts the contraction even without changes, so that it takes the same
+        // number of rounds in every epoch that changed the graph.
+        if output.figures.is_none() || !output.residual.is_empty() {
+            outputs.residual.send(output.residual);
         }
     }
 }
@@ -197,45 +215,22 @@ impl Operator for CoreOperator {
     fn run(&mut self, context: &mut Context) {
         let (epoch, iteration) = (context.epoch(), context.iteration());
         let graph = self.graph.clone();
-        let graph = graph.borrow();
-        let input = self.take_input(context, &graph);
-        let census = input.census;
-
-        let (partitioner, parameters) = (self.partitioner, self.parameters);
-        let names = Names::new(&partitioner);
         let environment = Environment {
-            graph: &graph,
+            graph: &graph.borrow(),
             epoch,
-            names,
-            partitioner,
-            parameters,
+            worker: self.worker,
+            names: Names::new(&self.partitioner),
+            partitioner: self.partitioner,
+            parameters: self.parameters,
         };
-        let stage = self.get_stage(iteration);
-        let output = stage.run(input, &environment);
-        let finished_core = stage.get_finished_core();
-        let core = ClusterId::for_core(finished_core.unwrap_or(stage.get_core()));
+        let input = self.take_input(context, environment.graph);
         if iteration.counter() > 0 {
-            self.index
-                .progress
-                .borrow_mut()
-                .record_core_stage(epoch, core, census.stage_members);
+            let core = ClusterId::for_core(self.get_stage(iteration).get_previous_core());
+            let mut progress = self.index.progress.borrow_mut();
+            progress.record_core_stage(epoch, core, input.census.members);
         }
-
-        let outputs = &self.outputs;
-        outputs
-            .cores
-            .buffer()
-            .extend(finished_core.map(|_| (core, census.get_core_members())));
-        outputs.census.buffer().extend(output.census);
-        outputs.updates.send_all(output.updates);
-        outputs.gained_support.send_all(output.gained_support);
-        outputs.lost_support.send_all(output.lost_support);
-        outputs.groups.send_all(output.groups);
-        // The last stage starts the contraction even without changes, so that it takes the same
-        // number of rounds in every epoch that changed the graph.
-        if output.census.is_none() || !output.residual.is_empty() {
-            outputs.residual.send(output.residual);
-        }
+        let output = self.get_stage(iteration).run(input, &environment);
+        self.send_output(output);
     }
 
     fn checkpoint(&mut self, iteration: Iteration, writer: &mut StateWriter<'_>) {

@@ -3,9 +3,10 @@
 use gyre_dataflow::{Epoch, Partitioner};
 
 use super::AccountUpdate;
-use super::census::Census;
+use super::census::{Census, Coverage};
 use super::rule::Rule;
 use super::slots::{Role, Slot};
+use crate::communities::aggregate::Aggregate;
 use crate::communities::change::Change;
 use crate::communities::contraction::{GraphUpdate, Names};
 use crate::communities::parameters::Parameters;
@@ -17,6 +18,7 @@ use crate::graph::{Direction, Graph, Vertex};
 pub(super) struct Environment<'a> {
     pub graph: &'a Graph,
     pub epoch: Epoch,
+    pub worker: usize,
     pub names: Names,
     pub partitioner: Partitioner,
     pub parameters: Parameters,
@@ -66,7 +68,9 @@ impl Transition {
 #[derive(Default)]
 pub(super) struct StageOutput {
     /// `None` if the loop ends with this stage.
-    pub census: Option<Census>,
+    pub figures: Option<(Census, Coverage)>,
+    /// The members of the core that ends before this stage.
+    pub finished_core: Option<(ClusterId, Aggregate)>,
     pub updates: Vec<AccountUpdate>,
     pub gained_support: Vec<Vertex>,
     pub lost_support: Vec<Vertex>,
@@ -82,7 +86,7 @@ impl StageOutput {
         &mut self,
         transition: &Transition,
         core: u8,
-        rule: &Rule,
+        rule: Rule,
         environment: &Environment<'_>,
     ) {
         let roles = [transition.old_slot.role, transition.slot.role];
@@ -90,7 +94,7 @@ impl StageOutput {
             self.add_outside_transition(transition, rule);
         }
         if roles.contains(&Role::Member) {
-            self.add_member_transition(transition, core, rule, environment);
+            self.add_member_transition(transition, core, environment);
         }
         if roles.contains(&Role::Residual) {
             self.add_residual_transition(transition, environment);
@@ -106,11 +110,13 @@ impl StageOutput {
         }
     }
 
-    fn add_outside_transition(&mut self, transition: &Transition, rule: &Rule) {
-        // Support at an election stage belongs to the previous core and has become a contact.
-        let get_passed_support = |slot: Slot| match (slot.role, rule) {
-            (Role::Outside, Rule::Growth { .. }) => slot.support,
-            _ => 0,
+    fn add_outside_transition(&mut self, transition: &Transition, rule: Rule) {
+        let get_passed_support = |slot: Slot| {
+            if slot.role == Role::Outside && rule.passes_support() {
+                slot.support
+            } else {
+                0
+            }
         };
         let Transition {
             update,
@@ -130,7 +136,6 @@ impl StageOutput {
         &mut self,
         transition: &Transition,
         core: u8,
-        rule: &Rule,
         environment: &Environment<'_>,
     ) {
         transition.visit_edge_changes(Role::Member, environment, |neighbors, difference| {
@@ -146,12 +151,26 @@ impl StageOutput {
             let account = environment.graph.account_id(transition.update.index);
             self.groups
                 .push(Change::new(account, Group::Large(cluster), difference));
-            if matches!(rule, Rule::Root { .. }) {
-                let name = environment.names.name_core(core);
-                self.residual
-                    .clusters
-                    .push(Change::new(name, cluster, difference));
-            }
+        }
+    }
+
+    /// Reports the `members` of `core`. A core with members is a cluster of its level 0 vertex.
+    pub fn add_finished_core(
+        &mut self,
+        core: u8,
+        members: Aggregate,
+        was_present: bool,
+        environment: &Environment<'_>,
+    ) {
+        let cluster = ClusterId::for_core(core);
+        self.finished_core = Some((cluster, members));
+        let difference = i64::from(members.size > 0) - i64::from(was_present);
+        // All workers have the same figures.
+        if difference != 0 && environment.worker == 0 {
+            let name = environment.names.name_core(core);
+            self.residual
+                .clusters
+                .push(Change::new(name, cluster, difference));
         }
     }
 
@@ -192,7 +211,7 @@ impl StageOutput {
             Role::Outside | Role::Ineligible => return,
         };
         for other_core in slot.contacts.iter() {
-            let proxy = names.name_core_proxy(other_core, graph.space().worker(vertex));
+            let proxy = names.name_core_proxy(other_core, environment.worker);
             self.residual.add_edge(name, proxy, difference);
             self.residual
                 .add_edge(proxy, names.name_core(other_core), difference);

@@ -2,21 +2,31 @@
 
 use std::collections::BTreeSet;
 
+use gyre_dataflow::codec::decode;
 use gyre_dataflow::{DecodeError, Epoch, StateWriter};
 use gyre_model::AccountId;
 
-use super::census::Census;
+use super::census::{Census, Coverage};
+use super::election::Candidates;
 use super::output::{Environment, StageOutput, Transition};
-use super::rule::{Affected, Rule};
+use super::rule::{CoreKind, Rule, compute_join_divisor};
 use super::slots::{Role, Slot, Slots};
-use super::{AccountUpdate, SLOT_TABLE, get_degree};
+use super::{AccountUpdate, get_degree};
 use crate::communities::aggregate::Aggregate;
+use crate::communities::reject_table;
 use crate::graph::{Graph, Vertex};
 use crate::state::{Bitmap, PREFETCH_DISTANCE};
 
+const SLOT_TABLE: u8 = 0;
+const DECISION_TABLE: u8 = 1;
+const CANDIDATE_TABLE: u8 = 2;
+
 /// The records that reach one worker's stage in one epoch.
 pub(super) struct StageInput {
+    /// The figures of the previous stage.
     pub census: Census,
+    /// The figures of the stages before that one.
+    pub coverage: Coverage,
     pub updates: Vec<AccountUpdate>,
     /// The accounts that gained a neighbor among the previous stage's members, once per edge.
     pub gained_support: Vec<Vertex>,
@@ -41,6 +51,10 @@ pub(super) struct Stage {
     member_aggregate: Aggregate,
     /// The sum of the degrees of the accounts with [`Role::Outside`].
     outside_volume: u64,
+    /// Empty except at an election stage.
+    candidates: Candidates,
+    /// Whether the core that ends before this stage has members.
+    is_finished_core_present: bool,
     /// The accounts that have a [`Visit`] in the current run.
     visited: Bitmap,
 }
@@ -54,67 +68,70 @@ impl Stage {
             members: BTreeSet::new(),
             member_aggregate: Aggregate::default(),
             outside_volume: 0,
+            candidates: Candidates::default(),
+            is_finished_core_present: false,
             visited: Bitmap::default(),
         }
     }
 
-    pub fn get_core(&self) -> u8 {
-        self.core
+    /// Returns the core of the previous stage.
+    pub fn get_previous_core(&self) -> u8 {
+        self.get_finished_core().unwrap_or(self.core)
     }
 
-    /// Returns the core that is complete when this stage starts, if the previous stage was its last.
-    pub fn get_finished_core(&self) -> Option<u8> {
+    /// Returns the core of the previous stage, if that was the core's last.
+    fn get_finished_core(&self) -> Option<u8> {
         self.core
             .checked_sub(1)
-            .filter(|_| matches!(self.rule, Rule::Election { .. }))
+            .filter(|_| matches!(self.rule, Rule::Election(_)))
     }
 
     /// Applies `input` and returns the resulting changes.
     pub fn run(&mut self, input: StageInput, environment: &Environment<'_>) -> StageOutput {
-        let Environment {
-            graph,
-            ref parameters,
-            ..
-        } = *environment;
-        let (inherited, affected) = self.rule.apply_census(&input.census, self.core, parameters);
-        // A core that has just been disabled still has members to remove.
-        let is_last = matches!(
-            self.rule,
-            Rule::Election {
-                is_core_enabled: false,
-                ..
-            }
-        ) && matches!(affected, Affected::None);
-        self.slots.grow_to(graph.index_count());
+        let (old_rule, mut coverage) = (self.rule, input.coverage);
+        self.rule = old_rule.apply_census(
+            &input.census,
+            &mut coverage,
+            self.core,
+            &environment.parameters,
+        );
+        self.slots.grow_to(environment.graph.index_count());
 
         let mut visits = Vec::with_capacity(input.updates.len());
         self.apply_updates(input.updates, &mut visits);
         self.apply_support(&input.gained_support, 1, environment, &mut visits);
         self.apply_support(&input.lost_support, -1, environment, &mut visits);
-        for index in self.list_affected_indexes(affected, graph) {
+        for index in self.list_affected_indexes(old_rule, environment.graph) {
             self.add_visit(index, environment, &mut visits);
         }
 
         let mut output = StageOutput::default();
+        let join_divisor = compute_join_divisor(&coverage);
         for visit in visits {
             self.visited.remove(visit.update.index);
-            self.decide_role(visit, environment, &mut output);
+            let transition = self.decide_role(visit, join_divisor, environment.graph);
+            self.count_transition(&transition, environment);
+            output.add_transition(&transition, self.core, self.rule, environment);
         }
         self.member_aggregate.smallest_account = self.members.first().copied();
 
-        let candidate = match &self.rule {
-            Rule::Election {
-                is_core_enabled: true,
-                candidates,
-            } => candidates.get_best(),
-            _ => None,
-        };
-        output.census = (!is_last).then_some(Census {
-            candidate,
-            outside_volume: self.outside_volume,
-            stage_members: self.member_aggregate,
-            inherited,
-        });
+        if let Some(core) = self.get_finished_core() {
+            let was_present = std::mem::replace(
+                &mut self.is_finished_core_present,
+                coverage.members.size > 0,
+            );
+            output.add_finished_core(core, coverage.members, was_present, environment);
+        }
+        // A core that has just been disabled still has members to remove.
+        if [old_rule, self.rule] != [Rule::Election(CoreKind::Disabled); 2] {
+            let is_electing = self.rule == Rule::Election(CoreKind::Rooted);
+            let census = Census {
+                candidate: self.candidates.get_best().filter(|_| is_electing),
+                outside_volume: self.outside_volume,
+                members: self.member_aggregate,
+            };
+            output.figures = Some((census, coverage));
+        }
         output
     }
 
@@ -148,7 +165,10 @@ impl Stage {
                 self.slots.prefetch(space.index(later));
             }
             let index = space.index(vertex);
-            self.add_visit(index, environment, visits);
+            // More support cannot change the role of a member.
+            if difference < 0 || self.slots.get(index).role != Role::Member {
+                self.add_visit(index, environment, visits);
+            }
             self.slots.add_support(index, difference);
         }
     }
@@ -172,86 +192,90 @@ impl Stage {
         }
     }
 
-    fn list_affected_indexes(&self, affected: Affected, graph: &Graph) -> Vec<u32> {
-        match affected {
-            Affected::None => Vec::new(),
-            Affected::Roots(roots) => (roots.into_iter().flatten())
-                .map(|root| (root, graph.space().index(root)))
-                .filter_map(|(root, index)| (graph.vertex(index) == root).then_some(index))
+    /// Returns the accounts whose role may have changed with the replacement of `old_rule`.
+    fn list_affected_indexes(&self, old_rule: Rule, graph: &Graph) -> Vec<u32> {
+        match (old_rule, self.rule) {
+            (old_rule, rule) if old_rule == rule => Vec::new(),
+            (Rule::Root(old_root), Rule::Root(root)) => (old_root.into_iter().chain(root))
+                .map(|vertex| (vertex, graph.space().index(vertex)))
+                .filter_map(|(vertex, index)| (graph.vertex(index) == vertex).then_some(index))
                 .collect(),
-            Affected::All => self.slots.iter_eligible().map(|(index, _)| index).collect(),
+            _ => self.slots.iter_eligible().map(|(index, _)| index).collect(),
         }
     }
 
-    fn decide_role(
-        &mut self,
-        visit: Visit,
-        environment: &Environment<'_>,
-        output: &mut StageOutput,
-    ) {
-        let Environment {
-            graph,
-            epoch,
-            ref partitioner,
-            ref parameters,
-            ..
-        } = *environment;
+    #[inline]
+    fn decide_role(&mut self, visit: Visit, join_divisor: u64, graph: &Graph) -> Transition {
         let Visit { update, old_slot } = visit;
-        let vertex = graph.vertex(update.index);
         let support = self.slots.get(update.index).support;
         let mut slot = Slot {
             support,
             ..Slot::default()
         };
         if update.is_eligible {
-            slot.role = self
-                .rule
-                .decide_role(vertex, update.degree, support, old_slot.role);
+            let vertex = graph.vertex(update.index);
+            slot.role =
+                self.rule
+                    .decide_role(vertex, update.degree, support, old_slot.role, join_divisor);
             slot.contacts = update.contacts;
             if let Some(core) = self.get_finished_core() {
                 slot.contacts.set(core, support > 0);
             }
         }
         self.slots.set(update.index, slot);
-        let eligible_degree = if update.is_eligible { update.degree } else { 0 };
-        self.rule
-            .record_degree(vertex, eligible_degree, epoch, partitioner, parameters);
+        Transition {
+            update,
+            old_slot,
+            slot,
+        }
+    }
 
+    /// Updates the figures that the census reports.
+    #[inline]
+    fn count_transition(&mut self, transition: &Transition, environment: &Environment<'_>) {
+        let Transition {
+            update,
+            old_slot,
+            slot,
+        } = transition;
         if old_slot.role == Role::Outside {
             self.outside_volume -= u64::from(update.previous_degree);
         }
         if slot.role == Role::Outside {
             self.outside_volume += u64::from(update.degree);
         }
-        let transition = Transition {
-            update,
-            old_slot,
-            slot,
-        };
         if let Some(difference) = transition.get_role_difference(Role::Member) {
-            self.count_member(graph.account_id(update.index), difference);
+            let account = environment.graph.account_id(update.index);
+            self.member_aggregate.count_account(account, difference);
+            if difference > 0 {
+                self.members.insert(account);
+            } else {
+                self.members.remove(&account);
+            }
         }
-        output.add_transition(&transition, self.core, &self.rule, environment);
-    }
-
-    fn count_member(&mut self, account: AccountId, difference: i64) {
-        self.member_aggregate.count_account(account, difference);
-        if difference > 0 {
-            self.members.insert(account);
-        } else {
-            self.members.remove(&account);
+        if matches!(self.rule, Rule::Election(_)) {
+            self.candidates.apply_update(update, environment);
         }
     }
 
     pub fn checkpoint(&mut self, writer: &mut StateWriter<'_>) {
         self.slots.checkpoint(writer.table(SLOT_TABLE));
-        self.rule.checkpoint(writer);
+        let decisions = (self.rule, self.is_finished_core_present);
+        writer
+            .table(DECISION_TABLE)
+            .set_encoded(&(), Some(&decisions));
+        self.candidates.checkpoint(writer.table(CANDIDATE_TABLE));
     }
 
     pub fn restore(&mut self, table: u8, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
         match table {
             SLOT_TABLE => self.slots.restore(key, value),
-            _ => self.rule.restore(table, key, value),
+            DECISION_TABLE => {
+                (self.rule, self.is_finished_core_present) = decode(value)?;
+                Ok(())
+            }
+            CANDIDATE_TABLE => self.candidates.restore(key, value),
+            _ => reject_table(table),
         }
     }
 
@@ -268,8 +292,6 @@ impl Stage {
         self.outside_volume = list_indexes(Role::Outside)
             .map(|index| u64::from(get_degree(graph, index, epoch)))
             .sum();
-        if let Rule::Election { candidates, .. } = &mut self.rule {
-            candidates.finish_restore();
-        }
+        self.candidates.finish_restore();
     }
 }

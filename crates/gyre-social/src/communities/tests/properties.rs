@@ -17,7 +17,7 @@ use crate::communities::{get_provisional, get_provisional_account};
 /// Thresholds at which a graph of a hundred accounts has several cores and clusters.
 const SMALL_PARAMETERS: Parameters = Parameters {
     core_depth: 2,
-    unsampled_degree_class: 1,
+    unsampled_score_class: 1,
     min_core_volume: 12,
     core_volume_divisor: 8,
     min_cluster_size: 4,
@@ -34,14 +34,14 @@ fn generate_parameters() -> impl Strategy<Value = Parameters> {
         .prop_map(
             |(
                 core_depth,
-                unsampled_degree_class,
+                unsampled_score_class,
                 min_core_volume,
                 core_volume_divisor,
                 min_cluster_size,
             )| {
                 Parameters {
                     core_depth,
-                    unsampled_degree_class,
+                    unsampled_score_class,
                     min_core_volume,
                     core_volume_divisor,
                     min_cluster_size,
@@ -183,7 +183,7 @@ fn provisional_results_converge_by_iteration() {
         1,
     );
     let tree: Vec<Edge> = (2..=85).map(|child| (child, (child + 2) / 4)).collect();
-    let edges = [&tree[..], &[(1, 86), (1, 87), (100, 101)]].concat();
+    let edges = [&tree[..], &[(86, 1), (87, 1), (100, 101)]].concat();
     fixture.push_epoch(&edges, &[]);
 
     let (mut estimates, mut account_estimates) = (Vec::new(), Vec::new());

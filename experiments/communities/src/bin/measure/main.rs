@@ -8,13 +8,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
+use communities_experiments::{EdgeSource, InputArguments};
 use cpu_time::ProcessTime;
 use gyre_dataflow::testing::{ThreadedCluster, job_from_fn};
 use gyre_dataflow::{Context, Grid, InputBatch, Job, codec};
 use gyre_model::{BatchWriter, Event};
 use gyre_social::communities::{self, Parameters};
 use gyre_social::graph;
-use gyre_workload::{Scenario, Workload, WorkloadConfig};
 use rayon::prelude::*;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -29,8 +29,8 @@ enum Variant {
 
 #[derive(Parser)]
 struct Arguments {
-    #[arg(long, default_value_t = 40_000_000)]
-    edges: u64,
+    #[command(flatten)]
+    input: InputArguments,
     /// The number of workers along each hop.
     #[arg(long, value_delimiter = ',', default_value = "8")]
     grid: Vec<usize>,
@@ -39,11 +39,6 @@ struct Arguments {
     /// The number of epochs per printed row.
     #[arg(long, default_value_t = 100)]
     row_length: u64,
-    /// Multiplies the standard event rate.
-    #[arg(long, default_value_t = 1)]
-    rate_factor: u64,
-    #[arg(long)]
-    scenario: Option<Scenario>,
     #[arg(long, value_enum, default_value = "product")]
     variant: Variant,
     #[arg(long, default_value_t = Parameters::default().core_depth)]
@@ -57,10 +52,19 @@ struct Arguments {
 
 /// Returns a job whose output is the number of accounts that changed their group.
 fn create_job(arguments: &Arguments) -> Arc<dyn Job> {
-    let Arguments { variant, core_depth, min_cluster_size, .. } = *arguments;
-    let mut parameters = Parameters { core_depth, min_cluster_size, ..Parameters::default() };
+    let Arguments {
+        variant,
+        core_depth,
+        min_cluster_size,
+        ..
+    } = *arguments;
+    let mut parameters = Parameters {
+        core_depth,
+        min_cluster_size,
+        ..Parameters::default()
+    };
     if variant == Variant::ContractionOnly {
-        (parameters.unsampled_degree_class, parameters.core_depth) = (u32::MAX, 0);
+        (parameters.unsampled_score_class, parameters.core_depth) = (u32::MAX, 0);
         parameters.min_core_volume = u64::MAX;
     }
     job_from_fn(move |dataflow| {
@@ -68,7 +72,9 @@ fn create_job(arguments: &Arguments) -> Arc<dyn Job> {
         let mut counts = graph.changes.map(|_| 0);
         if variant != Variant::GraphOnly {
             let communities = communities::build_with_parameters(dataflow, &graph, 10, parameters);
-            counts = communities.group_changes.map_batch(|changes| vec![changes.len()]);
+            counts = communities
+                .group_changes
+                .map_batch(|changes| vec![changes.len()]);
         }
         let mut builder = dataflow.root().new_operator("output");
         builder.run_every_epoch();
@@ -84,7 +90,7 @@ fn create_job(arguments: &Arguments) -> Arc<dyn Job> {
     })
 }
 
-/// Encodes the edge events among `get_event(0..event_count)`, in consecutive parts by worker.
+/// Encodes the edge events `get_event(0..event_count)`, in consecutive parts by worker.
 fn encode_epoch(
     event_count: u64,
     worker_count: usize,
@@ -96,15 +102,21 @@ fn encode_epoch(
         let encode_batch = |first| {
             let mut writer = BatchWriter::new();
             for event in (first..end).take(BATCH_LENGTH).map(&get_event) {
-                if matches!(event, Event::Follow { .. } | Event::Unfollow { .. }) {
-                    writer.push_event(&event).expect("an edge event has no topics");
-                }
+                writer
+                    .push_event(&event)
+                    .expect("an edge event has no topics");
             }
             InputBatch::new(0, writer.event_count(), writer.finish())
         };
-        (start..end).step_by(BATCH_LENGTH).map(encode_batch).collect()
+        (start..end)
+            .step_by(BATCH_LENGTH)
+            .map(encode_batch)
+            .collect()
     };
-    (0..worker_count as u64).into_par_iter().map(encode_part).collect()
+    (0..worker_count as u64)
+        .into_par_iter()
+        .map(encode_part)
+        .collect()
 }
 
 #[derive(Default)]
@@ -118,8 +130,16 @@ struct EpochCost {
     sent_bytes_by_worker: Vec<u64>,
 }
 
-fn run_epoch(cluster: &mut ThreadedCluster, batches: Vec<Vec<InputBatch>>, epoch: u64) -> EpochCost {
-    let change_count = batches.iter().flatten().map(|batch| u64::from(batch.event_count)).sum();
+fn run_epoch(
+    cluster: &mut ThreadedCluster,
+    batches: Vec<Vec<InputBatch>>,
+    epoch: u64,
+) -> EpochCost {
+    let change_count = batches
+        .iter()
+        .flatten()
+        .map(|batch| u64::from(batch.event_count))
+        .sum();
     let before = cluster.collect_reports();
     let (start, cpu_start) = (Instant::now(), ProcessTime::now());
     cluster.push_epoch(batches, epoch.is_multiple_of(30));
@@ -137,8 +157,12 @@ fn run_epoch(cluster: &mut ThreadedCluster, batches: Vec<Vec<InputBatch>>, epoch
         wall_time,
         round_count: after[0].statistics.round_count - before[0].statistics.round_count,
         relabeled_count,
-        checkpoint_bytes: pairs().map(|(new, old)| (new.checkpoint_bytes - old.checkpoint_bytes) as u64).sum(),
-        sent_bytes_by_worker: pairs().map(|(new, old)| new.statistics.data_bytes - old.statistics.data_bytes).collect(),
+        checkpoint_bytes: pairs()
+            .map(|(new, old)| (new.checkpoint_bytes - old.checkpoint_bytes) as u64)
+            .sum(),
+        sent_bytes_by_worker: pairs()
+            .map(|(new, old)| new.statistics.data_bytes - old.statistics.data_bytes)
+            .collect(),
     }
 }
 
@@ -150,7 +174,12 @@ fn print_row(first_epoch: u64, costs: &[EpochCost], edge_count: u64) {
     let max = |get: fn(&EpochCost) -> u64| costs.iter().map(get).max().unwrap_or(0);
     let get_sent_bytes = |cost: &EpochCost| cost.sent_bytes_by_worker.iter().sum();
     let worker_count = costs[0].sent_bytes_by_worker.len();
-    let sum_worker = |worker: usize| costs.iter().map(|cost| cost.sent_bytes_by_worker[worker]).sum::<u64>();
+    let sum_worker = |worker: usize| {
+        costs
+            .iter()
+            .map(|cost| cost.sent_bytes_by_worker[worker])
+            .sum::<u64>()
+    };
     let busiest_bytes = (0..worker_count).map(sum_worker).max().unwrap_or(0);
     let change_count = sum(|cost| cost.change_count);
     let (live_bytes, peak_bytes) = heap::take_usage();
@@ -174,28 +203,31 @@ fn print_row(first_epoch: u64, costs: &[EpochCost], edge_count: u64) {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments = Arguments::parse();
-    let mut config = WorkloadConfig::standard(arguments.edges);
-    config.scenario = arguments.scenario;
-    config.events_per_second *= arguments.rate_factor;
-    let workload = Workload::new(config)?;
+    let workload = EdgeSource::new(&arguments.input)?;
     let grid = Grid::new(&arguments.grid);
     let (worker_count, edge_count) = (grid.worker_count(), workload.initial_edge_count());
     let mut cluster = ThreadedCluster::new(create_job(&arguments), grid, arguments.seed);
 
     println!("{HEADER}");
     let batches = encode_epoch(edge_count, worker_count, |index| {
-        let (source, target) = workload.get_initial_edge(index);
+        let (source, target) = workload.get_edge(index);
         Event::Follow { source, target }
     });
     print_row(0, &[run_epoch(&mut cluster, batches, 0)], edge_count);
     for first_epoch in (1..=arguments.epochs).step_by(arguments.row_length as usize) {
         let measure_epoch = |epoch| {
             let events = workload.generate_epoch(epoch);
-            let batches = encode_epoch(events.len() as u64, worker_count, |index| events[index as usize].clone());
+            let batches = encode_epoch(events.len() as u64, worker_count, |index| {
+                events[index as usize].clone()
+            });
             run_epoch(&mut cluster, batches, epoch)
         };
         let epochs = (first_epoch..=arguments.epochs).take(arguments.row_length as usize);
-        print_row(first_epoch, &epochs.map(measure_epoch).collect::<Vec<_>>(), edge_count);
+        print_row(
+            first_epoch,
+            &epochs.map(measure_epoch).collect::<Vec<_>>(),
+            edge_count,
+        );
     }
     Ok(())
 }
