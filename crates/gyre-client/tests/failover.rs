@@ -1,0 +1,248 @@
+//! Checks retries and failover against scripted nodes.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::http::{Request, Response};
+use gyre_client::{
+    Client, ClientConfig, ClientError, EventBatch, SubscriptionEvent, SubscriptionOptions,
+};
+use gyre_model::api::{ErrorCode, SavedBatchHeader};
+use gyre_model::{Event, Summary};
+use tokio::net::TcpListener;
+
+const NEW_PRODUCER: &str = r#"{"next_sequence":0,"cursor":null}"#;
+const RECEIPT: &str = r#"{"epoch":3,"partition":0,"offset":0,"event_count":1}"#;
+/// The status of a scripted reply that never arrives.
+const NO_REPLY: u16 = 0;
+
+type Reply = (u16, Vec<u8>);
+/// Each request that any node received, as `node_index uri`.
+type RequestLog = Arc<Mutex<Vec<String>>>;
+
+fn succeed(body: impl Into<Vec<u8>>) -> Reply {
+    (200, body.into())
+}
+
+fn fail(status: u16, code: &str) -> Reply {
+    (
+        status,
+        format!(r#"{{"error":{{"code":"{code}","message":"scripted"}}}}"#).into(),
+    )
+}
+
+/// Starts two nodes that take their replies from one script.
+async fn start_nodes(script: impl Into<VecDeque<Reply>>) -> (Client, RequestLog) {
+    let (script, log) = (Arc::new(Mutex::new(script.into())), RequestLog::default());
+    let mut urls = Vec::new();
+    for node_index in 0..2 {
+        let (script, log) = (Arc::clone(&script), Arc::clone(&log));
+        let handle_request = move |request: Request<Body>| async move {
+            log.lock()
+                .unwrap()
+                .push(format!("{node_index} {}", request.uri()));
+            let (status, body) = script
+                .lock()
+                .unwrap()
+                .pop_front()
+                .expect("the script has ended");
+            axum::body::to_bytes(request.into_body(), usize::MAX)
+                .await
+                .unwrap();
+            if status == NO_REPLY {
+                std::future::pending::<()>().await;
+            }
+            Response::builder()
+                .status(status)
+                .header("retry-after", "0")
+                .body(Body::from(body))
+                .unwrap()
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        urls.push(listener.local_addr().unwrap().to_string());
+        tokio::spawn(axum::serve(listener, Router::new().fallback(handle_request)).into_future());
+    }
+    let config = ClientConfig {
+        attempt_timeout: Duration::from_secs(3),
+        ..ClientConfig::new(urls)
+    };
+    (Client::new(config).unwrap(), log)
+}
+
+fn build_batch() -> EventBatch {
+    EventBatch::from_events(&[Event::AddSeed { source: 1 }]).unwrap()
+}
+
+fn format_summary(epoch: u64) -> String {
+    serde_json::to_string(&Summary::new(epoch, Default::default())).unwrap()
+}
+
+fn format_announcements(epochs: &[u64]) -> String {
+    epochs
+        .iter()
+        .map(|&epoch| {
+            format!(
+                "event: complete\nid: {epoch}\ndata: {}\n\n",
+                format_summary(epoch)
+            )
+        })
+        .collect()
+}
+
+#[tokio::test]
+async fn producer_repeats_its_sequence_on_the_next_node() {
+    let (client, log) = start_nodes([
+        succeed(NEW_PRODUCER),
+        (NO_REPLY, Vec::new()),
+        fail(503, "refused"),
+        succeed(RECEIPT),
+        succeed(RECEIPT),
+    ])
+    .await;
+    let mut producer = client.open_producer("a/b c").await.unwrap();
+    assert_eq!(producer.send(&build_batch()).await.unwrap().epoch, 3);
+    let mut batch = build_batch();
+    batch.cursor = Some("line=7".into());
+    producer.send(&batch).await.unwrap();
+    assert_eq!(
+        (producer.next_sequence(), producer.cursor()),
+        (2, Some("line=7"))
+    );
+    assert_eq!(
+        *log.lock().unwrap(),
+        [
+            "0 /v1/producers/a%2Fb%20c",
+            "0 /v1/events?producer=a%2Fb+c&sequence=0",
+            "1 /v1/events?producer=a%2Fb+c&sequence=0",
+            "0 /v1/events?producer=a%2Fb+c&sequence=0",
+            "0 /v1/events?producer=a%2Fb+c&cursor=line%3D7&sequence=1",
+        ],
+    );
+}
+
+#[tokio::test]
+async fn try_send_gives_up_only_on_a_batch_that_is_certainly_unsaved() {
+    let overloaded = || fail(429, "overloaded");
+    let (client, _) = start_nodes([
+        succeed(NEW_PRODUCER),
+        overloaded(),
+        fail(503, "outcome_unknown"),
+        overloaded(),
+        succeed(RECEIPT),
+    ])
+    .await;
+    let mut producer = client.open_producer("name").await.unwrap();
+    assert_eq!(producer.try_send(&build_batch()).await.unwrap(), None);
+    assert_eq!(producer.next_sequence(), 0);
+    assert!(producer.try_send(&build_batch()).await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn permanent_errors_are_not_retried() {
+    let (client, log) = start_nodes([fail(401, "unauthorized")]).await;
+    assert_eq!(
+        client.get_status().await.unwrap_err().code(),
+        Some(ErrorCode::Unauthorized)
+    );
+    assert_eq!(log.lock().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn queries_wait_for_a_rebuild_and_for_completion() {
+    let (client, _) = start_nodes([
+        fail(404, "epoch_not_complete"),
+        (202, "{}".into()),
+        succeed(format_summary(5)),
+    ])
+    .await;
+    assert_eq!(client.wait_for_summary(5.into()).await.unwrap().epoch, 5);
+}
+
+#[tokio::test]
+async fn subscription_resumes_after_its_last_epoch_and_rejects_gaps() {
+    let truncated_reply = format_announcements(&[4, 5]) + "event: complete\ndata: {\"sta";
+    let (client, log) = start_nodes([
+        succeed(truncated_reply),
+        succeed(format_announcements(&[6, 8])),
+    ])
+    .await;
+    let mut subscription = client.subscribe(SubscriptionOptions::default());
+    for expected_epoch in 4..=6 {
+        let event = subscription.read_next().await.unwrap();
+        assert!(
+            matches!(event, SubscriptionEvent::Complete(event) if event.summary.epoch == expected_epoch)
+        );
+    }
+    assert!(matches!(
+        subscription.read_next().await,
+        Err(ClientError::InvalidReply(_))
+    ));
+    assert_eq!(
+        log.lock().unwrap()[1],
+        "1 /v1/subscribe?provisional=false&from_epoch=6"
+    );
+}
+
+#[tokio::test]
+async fn saved_batches_resume_without_duplicates() {
+    let encode_frame = |(epoch, offset)| {
+        let batch = build_batch();
+        let header = SavedBatchHeader {
+            epoch,
+            partition: 0,
+            offset,
+            byte_count: batch.body().len() as u32,
+        };
+        [&header.encode(), batch.body()].concat()
+    };
+    let positions = [(0, 0), (1, 1), (1, 2), (2, 3)];
+    let frames = positions.map(encode_frame);
+    let whole_reply = [
+        frames[1..].concat(),
+        SavedBatchHeader::default().encode().into(),
+    ]
+    .concat();
+    let (client, log) = start_nodes([succeed(frames[..2].concat()), succeed(whole_reply)]).await;
+    let mut batches = client.read_saved_batches(0..=2);
+    for expected_position in positions {
+        let (header, _) = batches.read_next().await.unwrap().unwrap();
+        assert_eq!((header.epoch, header.offset), expected_position);
+    }
+    assert!(batches.read_next().await.unwrap().is_none());
+    assert_eq!(
+        log.lock().unwrap()[1],
+        "1 /v1/events?format=batches&from_epoch=1&to_epoch=2"
+    );
+}
+
+#[test]
+fn invalid_configurations_are_rejected() {
+    let valid_config = || ClientConfig::new(["localhost:7400/"]);
+    assert_eq!(
+        Client::new(valid_config()).unwrap().urls(),
+        ["http://localhost:7400"]
+    );
+    for config in [
+        ClientConfig::new(["ftp://localhost"]),
+        ClientConfig {
+            urls: Vec::new(),
+            ..valid_config()
+        },
+        ClientConfig {
+            token: Some("a\nb".into()),
+            ..valid_config()
+        },
+        ClientConfig {
+            ca_certificate: Some("not PEM".into()),
+            ..valid_config()
+        },
+    ] {
+        assert!(matches!(
+            Client::new(config),
+            Err(ClientError::InvalidConfig(_))
+        ));
+    }
+}
