@@ -89,6 +89,11 @@ impl EdgeChanges {
         self.entries.iter().map(|entry| self.view_entry(entry))
     }
 
+    /// Iterates over the local indexes of [`Self::iter`].
+    pub fn indexes(&self) -> impl ExactSizeIterator<Item = u32> {
+        self.entries.iter().map(|entry| entry.index)
+    }
+
     /// Returns the change at `position` in the order of [`Self::iter`].
     #[inline]
     pub fn get(&self, position: usize) -> Option<ListChange<'_>> {

@@ -1,74 +1,105 @@
 //! The rank changes of one epoch, compressed for the query history.
+//!
+//! A change is a varint that holds its distance from the previous index and, in the low two bits,
+//! its difference plus one. The value [`ESCAPE`] there means that a signed varint follows.
 
 use bytes::Bytes;
+use gyre_dataflow::DecodeError;
 use serde::{Deserialize, Serialize};
 
-use super::accumulator::RankChange;
+use super::changes::RankChange;
 use crate::state::{Decoder, write_signed, write_varint};
 
 /// The number of changes that a look-up decodes at most before it reaches its index.
-const SEGMENT_LENGTH: usize = 64;
+const SEGMENT_LENGTH: usize = 128;
+const ESCAPE: u64 = 3;
 
-/// Changes in ascending order of index, at about two bytes each.
+/// Changes in ascending order of index, at one to two bytes each.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct PackedChanges {
-    /// Per change: the distance from the previous index, and the signed difference.
     bytes: Bytes,
-    segments: Vec<Segment>,
+    segments: Box<[Segment]>,
 }
 
 /// A position in `bytes` at which decoding can start.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Segment {
     /// The index of the change before the segment, or 0.
     previous_index: u32,
     offset: u32,
 }
 
-impl PackedChanges {
-    /// Packs `changes`, whose indexes must be distinct and ascending.
-    pub fn new(changes: &[RankChange]) -> Self {
-        let mut bytes = Vec::with_capacity(3 * changes.len());
-        let mut previous_index = 0;
-        let pack_segment = |changes: &[RankChange]| {
-            let offset = u32::try_from(bytes.len()).expect("one epoch's rank changes exceed 4 GiB");
-            let segment = Segment {
-                previous_index,
+/// Builds [`PackedChanges`].
+#[derive(Debug, Default)]
+pub(super) struct ChangePacker {
+    bytes: Vec<u8>,
+    segments: Vec<Segment>,
+    previous_index: u32,
+}
+
+impl ChangePacker {
+    /// Appends `changes`, whose indexes must be ascending and above those appended before.
+    pub fn extend(&mut self, changes: &[RankChange]) {
+        for segment in changes.chunks(SEGMENT_LENGTH) {
+            let offset =
+                u32::try_from(self.bytes.len()).expect("one epoch's rank changes exceed 4 GiB");
+            self.segments.push(Segment {
+                previous_index: self.previous_index,
                 offset,
-            };
-            for change in changes {
-                write_varint(&mut bytes, (change.index - previous_index).into());
-                write_signed(&mut bytes, change.difference as i64);
-                previous_index = change.index;
+            });
+            for &RankChange { index, difference } in segment {
+                let code = (difference.wrapping_add(1) as u64).min(ESCAPE);
+                write_varint(
+                    &mut self.bytes,
+                    u64::from(index - self.previous_index) << 2 | code,
+                );
+                if code == ESCAPE {
+                    write_signed(&mut self.bytes, difference);
+                }
+                self.previous_index = index;
             }
-            segment
-        };
-        let segments = changes.chunks(SEGMENT_LENGTH).map(pack_segment).collect();
-        Self {
-            bytes: Bytes::copy_from_slice(&bytes),
-            segments,
         }
     }
 
+    /// Returns the changes, unless there are none.
+    pub fn finish(self) -> Option<PackedChanges> {
+        let (bytes, segments) = (
+            Bytes::copy_from_slice(&self.bytes),
+            self.segments[..].into(),
+        );
+        (!bytes.is_empty()).then_some(PackedChanges { bytes, segments })
+    }
+}
+
+fn read_change(decoder: &mut Decoder, previous_index: u32) -> Result<RankChange, DecodeError> {
+    let head = decoder.read_varint()?;
+    let difference = match head & 3 {
+        ESCAPE => decoder.read_signed()?,
+        code => code as i64 - 1,
+    };
+    Ok(RankChange {
+        index: previous_index + (head >> 2) as u32,
+        difference,
+    })
+}
+
+impl PackedChanges {
     /// Undoes the changes to `ranks`, which belong to consecutive indexes from `start_index`.
     pub fn undo(&self, start_index: u32, ranks: &mut [u64]) {
         let position = self
             .segments
             .partition_point(|it| it.previous_index < start_index);
-        let Some(segment) = self.segments.get(position.saturating_sub(1)) else {
-            return;
-        };
+        let segment = &self.segments[position.saturating_sub(1)];
         let mut decoder = Decoder::new(&self.bytes[segment.offset as usize..]);
         let mut index = segment.previous_index;
-        while let (Ok(next_index), Ok(difference)) =
-            (decoder.read_gap(index), decoder.read_signed())
-        {
-            index = next_index;
+        while !decoder.is_empty() {
+            let change = read_change(&mut decoder, index).expect("ChangePacker wrote these bytes");
+            index = change.index;
             if let Some(distance) = index.checked_sub(start_index) {
                 let Some(rank) = ranks.get_mut(distance as usize) else {
                     return;
                 };
-                *rank = rank.wrapping_sub(difference as u64);
+                *rank = rank.wrapping_sub_signed(change.difference);
             }
         }
     }
@@ -81,7 +112,7 @@ mod tests {
     #[test]
     fn undo_finds_every_index_across_segment_boundaries() {
         let get_difference = |index: u32| match index % 3 {
-            0 => (i64::from(index) - 500) as u64,
+            0 => [-1, 1, 2, i64::MIN, 500][index as usize % 5],
             _ => 0,
         };
         let changes: Vec<_> = (0..1_000)
@@ -91,9 +122,12 @@ mod tests {
                 difference: get_difference(index),
             })
             .collect();
-        let packed = PackedChanges::new(&changes);
+        let mut packer = ChangePacker::default();
+        changes.chunks(200).for_each(|chunk| packer.extend(chunk));
+        let packed = packer.finish().unwrap();
         for start_index in 0..998 {
-            let mut ranks = [start_index, start_index + 1].map(get_difference);
+            let mut ranks =
+                [start_index, start_index + 1].map(|index| get_difference(index) as u64);
             packed.undo(start_index, &mut ranks);
             assert_eq!(ranks, [0, 0], "start_index {start_index}");
         }

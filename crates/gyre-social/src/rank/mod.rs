@@ -4,9 +4,10 @@
 //! change, and the difference goes to its out-neighbors at the next iteration. Most differences
 //! vanish in the rounding of the next share, so a change reaches few accounts.
 
-mod accumulator;
+mod changes;
 mod history;
 mod masses;
+mod message;
 mod propagate;
 mod provisional;
 mod results;

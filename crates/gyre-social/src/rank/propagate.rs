@@ -9,12 +9,14 @@ use gyre_dataflow::{
 };
 use gyre_model::RankSettings;
 
-use super::accumulator::RankChange;
+use super::changes::RankChange;
 use super::masses::MassColumn;
-use super::step::{MassMessage, Step, StepContext};
+use super::message::MassMessage;
+use super::results::PendingEpoch;
+use super::step::{Step, StepContext};
 use super::units::Units;
 use super::{RankResults, RankSummary};
-use crate::graph::{Direction, EdgeChanges, Graph, SharedGraph};
+use crate::graph::{Direction, EdgeChanges, SharedGraph};
 use crate::state::grow_to;
 
 const MASSES_TABLE: u8 = 0;
@@ -88,26 +90,20 @@ struct Propagate {
 }
 
 /// Sets the masses of iteration 0 for the seeds that changed, or for all seeds after a rescale.
-fn assign_seed_masses(
-    step: &mut Step,
-    masses: &mut MassColumn,
-    graph: &Graph,
-    epoch: Epoch,
-    units: Units,
-) {
-    if let Some(changes) = graph.changes(epoch) {
+fn assign_seed_masses(step: &mut Step, context: &mut StepContext, units: Units) {
+    if let Some(changes) = context.graph.changes(context.epoch) {
         for (seeds, mass) in [
             (&changes.removed_seeds, 0),
             (&changes.added_seeds, units.current),
         ] {
             seeds
                 .iter()
-                .for_each(|&index| step.assign_mass(masses, index, mass));
+                .for_each(|&index| step.assign_mass(context, index, mass));
         }
     }
     if units.current != units.previous {
-        for index in graph.seeds(epoch) {
-            step.assign_mass(masses, index, units.current);
+        for index in context.graph.seeds(context.epoch) {
+            step.assign_mass(context, index, units.current);
         }
     }
 }
@@ -116,51 +112,66 @@ impl Operator for Propagate {
     fn run(&mut self, context: &mut Context) {
         let (epoch, iteration) = (context.epoch(), context.iteration().counter());
         let is_last_iteration = iteration == self.settings.iterations;
-        let graph = &*self.graph.borrow();
+        let (graph, results) = (&*self.graph.borrow(), &mut *self.results.borrow_mut());
         let no_changes = EdgeChanges::default();
         let edge_changes = graph.changes(epoch).filter(|_| !is_last_iteration);
-        let step_context = StepContext {
+        let edge_changes =
+            edge_changes.map_or(&no_changes, |changes| changes.edges(Direction::Out));
+        let pending = results
+            .pending_epochs
+            .entry(epoch)
+            .or_insert_with(|| PendingEpoch {
+                edited_ids: edge_changes
+                    .indexes()
+                    .map(|index| graph.account_id(index))
+                    .collect(),
+                ..PendingEpoch::default()
+            });
+        let Stage { masses, phase } = &mut self.stages[iteration as usize];
+        let step_context = &mut StepContext {
             graph,
-            edge_changes: edge_changes.map_or(&no_changes, |changes| changes.edges(Direction::Out)),
+            edge_changes,
+            edited_ids: &pending.edited_ids,
             epoch,
             iteration,
-            damping_percent: self.settings.damping_percent,
+            damping_percent: if is_last_iteration {
+                0
+            } else {
+                self.settings.damping_percent
+            },
+            masses,
+            rank_changes: &mut pending.changes,
+            messages: &mut self.message_output.buffer(),
         };
-        let stage = &mut self.stages[iteration as usize];
-        let masses = &mut stage.masses;
-        let messages = &mut *self.message_output.buffer();
 
-        if let Phase::Idle = stage.phase {
+        if let Phase::Idle = phase {
             let mut step = self.idle_steps.pop().unwrap_or_default();
-            step.start(&step_context, masses);
-            stage.phase = Phase::Receiving(step);
+            step.start(step_context);
+            *phase = Phase::Receiving(step);
         }
-        if let Phase::Receiving(step) = &mut stage.phase {
+        if let Phase::Receiving(step) = phase {
             for units in self.units.take(context) {
-                assign_seed_masses(step, masses, graph, epoch, units);
+                assign_seed_masses(step, step_context, units);
             }
-            step.receive_messages(graph, masses, &self.messages.take(context));
+            step.receive_messages(step_context, &self.messages.take(context));
             if !context.is_complete() {
                 return;
             }
-            if !is_last_iteration {
-                step.compare_shares(&step_context, masses, messages);
-                context.notify_at(context.iteration().next());
-            }
-            let results = &mut *self.results.borrow_mut();
-            step.drain_changes(masses, results.finish_iteration(epoch, iteration));
-            if is_last_iteration {
-                self.summary_output.send(results.finish_epoch(epoch, graph));
-            }
-            stage.phase = Phase::Sending(std::mem::take(step));
+            step.compare_shares(step_context);
+            pending.iteration = iteration;
+            *phase = Phase::Sending(std::mem::take(step));
         }
-        if let Phase::Sending(step) = &mut stage.phase {
-            if step.send_fan_outs(&step_context, messages) {
-                self.idle_steps.push(std::mem::take(step));
-                stage.phase = Phase::Idle;
-            } else {
-                context.resume_next_round();
+        if let Phase::Sending(step) = phase {
+            if !step.send_fan_outs(step_context) {
+                return context.resume_next_round();
             }
+            self.idle_steps.push(std::mem::take(step));
+            *phase = Phase::Idle;
+        }
+        if is_last_iteration {
+            self.summary_output.send(results.finish_epoch(epoch, graph));
+        } else {
+            context.notify_at(context.iteration().next());
         }
     }
 
@@ -194,13 +205,13 @@ impl Operator for Propagate {
     }
 
     fn finish_restore(&mut self, _: Epoch) {
-        let mut ranks = Vec::<u64>::new();
+        let mut ranks = Vec::<i64>::new();
         for masses in self.stages.iter().map(|stage| stage.masses.iter()) {
             grow_to(&mut ranks, masses.len());
             ranks
                 .iter_mut()
                 .zip(masses)
-                .for_each(|(rank, mass)| *rank = rank.wrapping_add(mass));
+                .for_each(|(rank, mass)| *rank = rank.wrapping_add_unsigned(mass));
         }
         let changes = (0..)
             .zip(ranks)
@@ -208,6 +219,7 @@ impl Operator for Propagate {
         let changes: Vec<_> = changes.collect();
         self.results
             .borrow_mut()
+            .finished
             .apply_changes(&changes, &self.graph.borrow());
     }
 

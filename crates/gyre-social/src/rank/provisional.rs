@@ -6,7 +6,7 @@
 use gyre_dataflow::Epoch;
 use serde::{Deserialize, Serialize};
 
-use super::accumulator::RankChange;
+use super::changes::{RankChange, RankChanges};
 use super::{RankResults, RankSummary, RankedAccount};
 use crate::graph::Graph;
 
@@ -44,16 +44,11 @@ impl<T> Estimates<T> {
 impl RankResults {
     /// Estimates the `rank_units` of the account at `index`, or of an unknown account.
     pub fn estimate_account(&self, index: Option<u32>) -> Estimates<u64> {
-        let finished = index.map_or(0, |index| self.get_newest_rank(index));
+        let finished = index.map_or(0, |index| self.finished.get(index));
         let mut value = finished;
         let pending = self.pending_epochs.iter().map(|(&epoch, pending)| {
-            for change in pending
-                .changes
-                .iter()
-                .filter(|change| Some(change.index) == index)
-            {
-                value = value.wrapping_add(change.difference);
-            }
+            value = value
+                .wrapping_add_signed(index.map_or(0, |index| pending.changes.sum_account(index)));
             Estimate {
                 epoch,
                 iteration: pending.iteration,
@@ -69,57 +64,48 @@ impl RankResults {
     /// Estimates this worker's total and top ranks, among the accounts that were near the top or
     /// have changed since. The digests are 0.
     pub fn estimate_summary(&mut self, graph: &Graph) -> Estimates<RankSummary> {
-        let candidates: Vec<_> = (self.top_candidates.indexes())
-            .map(|index| RankChange {
-                index,
-                difference: 0,
-            })
-            .collect();
-        let finished = self.summarize_changes(&candidates, graph);
-        let mut changes = Vec::new();
-        let mut estimates = Vec::new();
-        for (&epoch, pending) in &self.pending_epochs {
-            changes.extend_from_slice(&pending.changes);
-            self.accumulator.consolidate(&mut changes);
-            let unchanged_candidates = candidates.iter().filter(|candidate| {
-                changes
-                    .binary_search_by_key(&candidate.index, |change| change.index)
-                    .is_err()
+        let Self {
+            finished,
+            pending_epochs,
+            accumulator,
+            ..
+        } = self;
+        let mut summarize_changes = |parts: &[&RankChanges]| {
+            let mut total_rank_units = finished.total_rank_units;
+            let mut top_candidates = finished.top_candidates.clone();
+            accumulator.consolidate(parts, |changes| {
+                for &RankChange { index, difference } in changes {
+                    total_rank_units = total_rank_units.wrapping_add_signed(difference);
+                    let previous_units = finished.get(index);
+                    let rank_units = previous_units.wrapping_add_signed(difference);
+                    let ranked = RankedAccount {
+                        rank_units,
+                        account: graph.account_id(index),
+                    };
+                    top_candidates.update(index, previous_units, ranked);
+                }
             });
-            let value = self.summarize_changes(unchanged_candidates.chain(&changes), graph);
-            estimates.push(Estimate {
+            let (top_k, top_ranks) = (top_candidates.top_k(), top_candidates.list_top_candidates());
+            RankSummary {
+                total_rank_units,
+                digest: 0,
+                top_k,
+                top_ranks,
+            }
+        };
+        let mut parts = Vec::new();
+        let finished = summarize_changes(&parts);
+        let pending = pending_epochs.iter().map(|(&epoch, pending)| {
+            parts.push(&pending.changes);
+            Estimate {
                 epoch,
                 iteration: pending.iteration,
-                value,
-            });
-        }
+                value: summarize_changes(&parts),
+            }
+        });
         Estimates {
             finished,
-            pending: estimates,
+            pending: pending.collect(),
         }
-    }
-
-    fn summarize_changes<'a>(
-        &self,
-        changes: impl IntoIterator<Item = &'a RankChange>,
-        graph: &Graph,
-    ) -> RankSummary {
-        let mut summary = RankSummary {
-            total_rank_units: self.total_rank_units,
-            top_k: self.top_k,
-            ..Default::default()
-        };
-        for &RankChange { index, difference } in changes {
-            summary.total_rank_units = summary.total_rank_units.wrapping_add(difference);
-            let rank_units = self.get_newest_rank(index).wrapping_add(difference);
-            if rank_units > 0 {
-                summary.top_ranks.push(RankedAccount {
-                    rank_units,
-                    account: graph.account_id(index),
-                });
-            }
-        }
-        RankedAccount::keep_top(&mut summary.top_ranks, self.top_k);
-        summary
     }
 }

@@ -2,6 +2,21 @@
 
 use gyre_model::{AccountId, dither};
 
+/// How far a mass can move without changing its share, at least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Slack {
+    pub down: u64,
+    pub up: u64,
+}
+
+impl Slack {
+    pub const NONE: Self = Self { down: 0, up: 0 };
+    pub const UNBOUNDED: Self = Self {
+        down: u64::MAX,
+        up: u64::MAX,
+    };
+}
+
 /// The share of one account at one iteration, as a function of its mass.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct ShareFunction {
@@ -22,23 +37,27 @@ impl ShareFunction {
         }
     }
 
-    /// Returns the share for `mass`, or 0 if the account has no out-edge.
+    /// Returns the share for `mass`, which is 0 without out-edges, and its slack.
     #[inline]
-    pub fn evaluate(&self, mass: u64) -> u64 {
-        if mass >> 56 == 0 {
-            (self.damping_percent * mass + self.offset)
-                .checked_div(self.divisor)
-                .unwrap_or(0)
-        } else {
-            self.evaluate_wide(mass)
+    pub fn evaluate(&self, mass: u64) -> (u64, Slack) {
+        if self.divisor == 0 || self.damping_percent == 0 {
+            return (0, Slack::UNBOUNDED);
         }
+        if mass >> 56 != 0 {
+            return (self.evaluate_wide(mass), Slack::NONE);
+        }
+        let numerator = self.damping_percent * mass + self.offset;
+        let (share, remainder) = (numerator / self.divisor, numerator % self.divisor);
+        let [down, up] =
+            [remainder, self.divisor - 1 - remainder].map(|it| it / self.damping_percent);
+        (share, Slack { down, up })
     }
 
     #[cold]
     fn evaluate_wide(&self, mass: u64) -> u64 {
         let numerator =
             u128::from(self.damping_percent) * u128::from(mass) + u128::from(self.offset);
-        numerator.checked_div(self.divisor.into()).unwrap_or(0) as u64
+        (numerator / u128::from(self.divisor)) as u64
     }
 }
 
@@ -50,10 +69,25 @@ mod tests {
     fn narrow_and_wide_arithmetic_agree_at_the_largest_narrow_operands() {
         let function = ShareFunction::new(100, u64::MAX, 200, u32::MAX);
         let mass = (1 << 56) - 1;
-        assert_eq!(function.evaluate(mass), function.evaluate_wide(mass));
+        assert_eq!(function.evaluate(mass).0, function.evaluate_wide(mass));
         assert_eq!(
-            ShareFunction::new(100, 1, 0, 1).evaluate(u64::MAX),
+            ShareFunction::new(100, 1, 0, 1).evaluate(u64::MAX).0,
             u64::MAX
         );
+    }
+
+    #[test]
+    fn slack_ends_exactly_where_the_share_changes() {
+        for out_degree in 1..40 {
+            let function = ShareFunction::new(85, 7, 3, out_degree);
+            for mass in 100..200 {
+                let (share, Slack { down, up }) = function.evaluate(mass);
+                let masses = [mass - down - 1, mass - down, mass + up, mass + up + 1];
+                assert_eq!(
+                    masses.map(|it| function.evaluate(it).0),
+                    [share - 1, share, share, share + 1]
+                );
+            }
+        }
     }
 }

@@ -3,28 +3,23 @@
 //! The work is split into passes over lists, so that each pass can prefetch what it reads.
 
 use gyre_dataflow::Epoch;
-use serde::{Deserialize, Serialize};
+use gyre_model::AccountId;
 
-use super::accumulator::RankChange;
+use super::changes::RankChanges;
 use super::masses::MassColumn;
-use super::share::ShareFunction;
+use super::message::MassMessage;
+use super::share::{ShareFunction, Slack};
 use crate::graph::{Direction, EdgeChanges, Graph, Vertex};
 use crate::state::{Bitmap, PREFETCH_DISTANCE};
 
 /// A round starts no further fan-out once it has this many messages, which bounds a load's memory.
 const MAX_MESSAGES_PER_ROUND: usize = 1 << 18;
 
-/// A change of the share that one edge carries to `target`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct MassMessage {
-    pub target: Vertex,
-    pub difference: i64,
-}
-
 /// An account whose share may have changed.
 #[derive(Clone, Copy, Debug)]
 struct TouchedAccount {
     index: u32,
+    /// A mass that gives the previous epoch's share, and that the rank changes already include.
     previous_mass: u64,
 }
 
@@ -35,173 +30,146 @@ struct FanOut {
     difference: i64,
 }
 
-/// What an iteration reads besides its masses.
+/// The state that one iteration of one epoch reads and writes.
 pub(super) struct StepContext<'a> {
     pub graph: &'a Graph,
     /// The changes of `epoch` to the out-neighbors.
     pub edge_changes: &'a EdgeChanges,
+    /// The id of each account in `edge_changes`.
+    pub edited_ids: &'a [AccountId],
     pub epoch: Epoch,
     pub iteration: u32,
+    /// 0 at the last iteration, which passes nothing on.
     pub damping_percent: u32,
+    pub masses: &'a mut MassColumn,
+    pub rank_changes: &'a mut RankChanges,
+    pub messages: &'a mut Vec<MassMessage>,
+}
+
+impl StepContext<'_> {
+    #[inline]
+    fn create_share_function(&self, account: AccountId, out_degree: u32) -> ShareFunction {
+        ShareFunction::new(self.damping_percent, account, self.iteration, out_degree)
+    }
+
+    #[inline]
+    fn send_messages(&mut self, targets: &[Vertex], difference: i64) {
+        self.messages.extend(
+            targets
+                .iter()
+                .map(|&target| MassMessage { target, difference }),
+        );
+    }
 }
 
 /// The working memory of one iteration, which is empty before and after it.
 #[derive(Debug, Default)]
 pub(super) struct Step {
-    /// The accounts whose out-neighbors changed, in that order, and then the other accounts whose
-    /// mass changed, in the order of their first message.
+    /// The accounts whose out-neighbors changed, in that order, and then the accounts that received
+    /// more than their slack. None of them has any slack until the masses are final.
     touched_accounts: Vec<TouchedAccount>,
     touched_indexes: Bitmap,
+    /// In descending order of index, once the masses are final.
     fan_outs: Vec<FanOut>,
-    sent_count: usize,
 }
 
 impl Step {
     /// Starts an iteration. Its accounts with changed out-neighbors need no message to be visited.
-    pub fn start(&mut self, context: &StepContext, masses: &MassColumn) {
-        let mut lookahead = context.edge_changes.iter().skip(PREFETCH_DISTANCE);
-        for change in context.edge_changes.iter() {
+    pub fn start(&mut self, context: &mut StepContext) {
+        let mut lookahead = context.edge_changes.indexes().skip(PREFETCH_DISTANCE);
+        for index in context.edge_changes.indexes() {
             lookahead
                 .next()
-                .inspect(|later| masses.prefetch(later.index));
-            self.touch_account(change.index, masses.get(change.index));
+                .inspect(|&later| context.masses.prefetch(later));
+            self.touch_account(index, context.masses.get(index));
+            context.masses.set_slack(index, Slack::NONE);
         }
     }
 
     /// Sets the mass of the account at `index`.
-    pub fn assign_mass(&mut self, masses: &mut MassColumn, index: u32, mass: u64) {
-        self.touch_account(index, masses.get(index));
-        masses.set(index, mass);
+    pub fn assign_mass(&mut self, context: &mut StepContext, index: u32, mass: u64) {
+        self.touch_account(index, context.masses.get(index));
+        context.masses.set(index, mass);
     }
 
     /// Adds `messages` to the masses.
-    pub fn receive_messages(
-        &mut self,
-        graph: &Graph,
-        masses: &mut MassColumn,
-        messages: &[MassMessage],
-    ) {
-        let space = graph.space();
-        for (position, message) in messages.iter().enumerate() {
-            if let Some(later) = messages.get(position + PREFETCH_DISTANCE) {
-                masses.prefetch(space.index(later.target));
+    pub fn receive_messages(&mut self, context: &mut StepContext, messages: &[MassMessage]) {
+        let space = context.graph.space();
+        for (position, &MassMessage { target, difference }) in messages.iter().enumerate() {
+            if let Some(later) = messages.get(position + 2 * PREFETCH_DISTANCE) {
+                context.masses.prefetch(space.index(later.target));
             }
-            let index = space.index(message.target);
-            let mass = masses.get(index);
-            self.touch_account(index, mass);
-            masses.set(index, mass.wrapping_add_signed(message.difference));
+            let index = space.index(target);
+            if context.masses.add_within_slack(index, difference) {
+                context.rank_changes.push(index, difference);
+            } else {
+                let mass = context.masses.get(index);
+                self.touch_account(index, mass);
+                context
+                    .masses
+                    .set(index, mass.wrapping_add_signed(difference));
+            }
         }
     }
 
     /// Finds the shares that changed, once the masses are final.
     ///
-    /// An added edge gets the previous share and a removed edge loses it, as `messages`. After
-    /// that, every edge of the account's current list needs the same difference.
-    pub fn compare_shares(
-        &mut self,
-        context: &StepContext,
-        masses: &MassColumn,
-        messages: &mut Vec<MassMessage>,
-    ) {
-        let &StepContext {
+    /// An added edge gets the previous share at once, and a removed edge loses it. After that,
+    /// every edge of the account's current list needs the same difference.
+    pub fn compare_shares(&mut self, context: &mut StepContext) {
+        let mut touched_accounts = std::mem::take(&mut self.touched_accounts);
+        let &mut StepContext {
             graph,
             edge_changes,
+            edited_ids,
             epoch,
-            iteration,
-            damping_percent,
+            ..
         } = context;
-        let create_function = |index, degree| {
-            ShareFunction::new(damping_percent, graph.account_id(index), iteration, degree)
-        };
-        let mut record_shares = |index, previous_share: u64, share: u64| {
-            if share != previous_share {
-                self.fan_outs.push(FanOut {
-                    index,
-                    difference: share.wrapping_sub(previous_share) as i64,
-                });
-            }
-        };
+        let (edited_accounts, other_accounts) = touched_accounts.split_at(edge_changes.len());
 
-        let (edited_accounts, other_accounts) = self.touched_accounts.split_at(edge_changes.len());
-        for (
-            change,
-            &TouchedAccount {
-                index,
-                previous_mass,
-            },
-        ) in edge_changes.iter().zip(edited_accounts)
-        {
-            let previous_share =
-                create_function(index, change.previous_degree).evaluate(previous_mass);
+        for ((change, &id), &account) in edge_changes.iter().zip(edited_ids).zip(edited_accounts) {
+            let previous_function = context.create_share_function(id, change.previous_degree);
+            let (previous_share, _) = previous_function.evaluate(account.previous_mass);
             if previous_share != 0 {
-                let difference = previous_share as i64;
-                push_messages(messages, change.added, difference);
-                push_messages(messages, change.removed, difference.wrapping_neg());
+                context.send_messages(change.added, previous_share as i64);
+                context.send_messages(change.removed, (previous_share as i64).wrapping_neg());
             }
-            let share = create_function(index, change.degree()).evaluate(masses.get(index));
-            record_shares(index, previous_share, share);
+            let function = context.create_share_function(id, change.degree());
+            self.finish_account(context, account, previous_share, function);
         }
 
-        for (
-            position,
-            &TouchedAccount {
-                index,
-                previous_mass,
-            },
-        ) in other_accounts.iter().enumerate()
-        {
+        for (position, &account) in other_accounts.iter().enumerate() {
             if let Some(later) = other_accounts.get(position + PREFETCH_DISTANCE) {
                 graph.prefetch_account_id(later.index);
                 graph.prefetch_degree(Direction::Out, later.index);
+                context.masses.prefetch(later.index);
             }
-            let function = create_function(index, graph.degree(Direction::Out, index, epoch));
-            record_shares(
-                index,
-                function.evaluate(previous_mass),
-                function.evaluate(masses.get(index)),
-            );
+            let out_degree = graph.degree(Direction::Out, account.index, epoch);
+            let function =
+                context.create_share_function(graph.account_id(account.index), out_degree);
+            let (previous_share, _) = function.evaluate(account.previous_mass);
+            self.finish_account(context, account, previous_share, function);
         }
+
+        // The order of the touched accounts depends on the slack, which a restore forgets.
+        self.fan_outs
+            .sort_unstable_by_key(|fan_out| std::cmp::Reverse(fan_out.index));
+        touched_accounts.clear();
+        self.touched_accounts = touched_accounts;
     }
 
-    /// Appends the changes of the final masses to `rank_changes`, and forgets the touched accounts.
-    pub fn drain_changes(&mut self, masses: &MassColumn, rank_changes: &mut Vec<RankChange>) {
-        for TouchedAccount {
-            index,
-            previous_mass,
-        } in self.touched_accounts.drain(..)
+    /// Sends the next round's part of the fan-outs, and returns whether it was the last.
+    pub fn send_fan_outs(&mut self, context: &mut StepContext) -> bool {
+        let &mut StepContext { graph, epoch, .. } = context;
+        while context.messages.len() < MAX_MESSAGES_PER_ROUND
+            && let Some(FanOut { index, difference }) = self.fan_outs.pop()
         {
-            self.touched_indexes.remove(index);
-            let difference = masses.get(index).wrapping_sub(previous_mass);
-            if difference != 0 {
-                rank_changes.push(RankChange { index, difference });
-            }
-        }
-    }
-
-    /// Appends the next round's part of the fan-outs to `messages`, and returns whether it was the last.
-    pub fn send_fan_outs(
-        &mut self,
-        context: &StepContext,
-        messages: &mut Vec<MassMessage>,
-    ) -> bool {
-        let &StepContext { graph, epoch, .. } = context;
-        while let Some(&FanOut { index, difference }) = self.fan_outs.get(self.sent_count) {
-            if messages.len() >= MAX_MESSAGES_PER_ROUND {
-                return false;
-            }
-            if let Some(later) = self.fan_outs.get(self.sent_count + PREFETCH_DISTANCE / 2) {
+            if let Some(later) = self.fan_outs.iter().nth_back(PREFETCH_DISTANCE) {
                 graph.prefetch_neighbors(Direction::Out, later.index);
             }
-            push_messages(
-                messages,
-                &graph.neighbors(Direction::Out, index, epoch),
-                difference,
-            );
-            self.sent_count += 1;
+            context.send_messages(&graph.neighbors(Direction::Out, index, epoch), difference);
         }
-        self.fan_outs.clear();
-        self.sent_count = 0;
-        true
+        self.fan_outs.is_empty()
     }
 
     #[inline]
@@ -213,13 +181,32 @@ impl Step {
             });
         }
     }
-}
 
-#[inline]
-fn push_messages(messages: &mut Vec<MassMessage>, targets: &[Vertex], difference: i64) {
-    messages.extend(
-        targets
-            .iter()
-            .map(|&target| MassMessage { target, difference }),
-    );
+    #[inline]
+    fn finish_account(
+        &mut self,
+        context: &mut StepContext,
+        TouchedAccount {
+            index,
+            previous_mass,
+        }: TouchedAccount,
+        previous_share: u64,
+        function: ShareFunction,
+    ) {
+        self.touched_indexes.remove(index);
+        let mass = context.masses.get(index);
+        let (share, slack) = function.evaluate(mass);
+        context.masses.set_slack(index, slack);
+        if mass != previous_mass {
+            context
+                .rank_changes
+                .push(index, mass.wrapping_sub(previous_mass) as i64);
+        }
+        if share != previous_share {
+            self.fan_outs.push(FanOut {
+                index,
+                difference: share.wrapping_sub(previous_share) as i64,
+            });
+        }
+    }
 }

@@ -52,7 +52,7 @@ impl RankedAccount {
 /// Every account that sorts no later than a threshold, which is kept a few times `top_k` deep.
 ///
 /// The top list is exact for any threshold, so this needs no checkpoint.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct TopCandidates {
     top_k: usize,
     threshold: RankedAccount,
@@ -68,6 +68,10 @@ impl TopCandidates {
         }
     }
 
+    pub fn top_k(&self) -> usize {
+        self.top_k
+    }
+
     /// Records that the account at `index` went from `previous_units` to the rank in `ranked`.
     #[inline]
     pub fn update(&mut self, index: u32, previous_units: u64, ranked: RankedAccount) {
@@ -78,9 +82,11 @@ impl TopCandidates {
         }
     }
 
-    /// Returns the local indexes of the candidates, in an arbitrary order.
-    pub fn indexes(&self) -> impl Iterator<Item = u32> {
-        self.candidates.keys().copied()
+    /// Returns the `top_k` first candidates.
+    pub fn list_top_candidates(&self) -> Vec<RankedAccount> {
+        let mut top = self.candidates.values().copied().collect();
+        RankedAccount::keep_top(&mut top, self.top_k);
+        top
     }
 
     /// Returns the `top_k` first accounts with a nonzero rank.
@@ -95,9 +101,7 @@ impl TopCandidates {
             *self = Self::new(self.top_k);
             all_accounts.for_each(|(index, ranked)| self.update(index, 0, ranked));
         }
-        let mut top = self.candidates.values().copied().collect();
-        RankedAccount::keep_top(&mut top, self.top_k);
-        top
+        self.list_top_candidates()
     }
 
     #[inline(never)]

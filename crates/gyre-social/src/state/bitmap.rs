@@ -25,12 +25,13 @@ impl Bitmap {
         self.words[index as usize / 64] &= !(1 << (index % 64));
     }
 
-    /// Empties the set, and appends its elements to `indexes` in ascending order.
-    pub fn drain_into(&mut self, indexes: &mut Vec<u32>) {
+    /// Empties the set, and passes its elements to `visit` in ascending order.
+    #[inline]
+    pub fn drain(&mut self, mut visit: impl FnMut(u32)) {
         for (position, word) in self.words.iter_mut().enumerate() {
             let mut bits = std::mem::take(word);
             while bits != 0 {
-                indexes.push(position as u32 * 64 + bits.trailing_zeros());
+                visit(position as u32 * 64 + bits.trailing_zeros());
                 bits &= bits - 1;
             }
         }

@@ -9,11 +9,15 @@ pub const PREFETCH_DISTANCE: usize = 16;
 /// Capacity grows by an eighth rather than by doubling, because these arrays dominate memory.
 #[inline]
 pub fn grow_to<T: Clone + Default>(array: &mut Vec<T>, length: usize) {
-    if length > array.len() {
+    #[cold]
+    fn grow<T: Clone + Default>(array: &mut Vec<T>, length: usize) {
         if length > array.capacity() {
             array.reserve_exact(length + length / 8 + 16 - array.len());
         }
         array.resize(length, T::default());
+    }
+    if length > array.len() {
+        grow(array, length);
     }
 }
 

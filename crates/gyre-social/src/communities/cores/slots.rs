@@ -117,7 +117,7 @@ impl Slots {
             snapshot,
         } = self;
         let mut dirty_indexes = Vec::new();
-        dirty.drain_into(&mut dirty_indexes);
+        dirty.drain(|index| dirty_indexes.push(index));
         snapshot.record_changes(dirty_indexes.len(), slots.len(), |log| {
             encode_slots(slots, dirty_indexes.iter().copied(), log);
         });
