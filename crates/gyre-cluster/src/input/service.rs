@@ -97,6 +97,8 @@ impl LogService {
             info.is_none_or(|info| info.state == NodeState::Removed)
         });
         groups.set_lost_nodes(removed_nodes.collect());
+        let down_nodes = view.nodes.iter().filter(|(_, info)| !info.state.is_live());
+        groups.set_down_nodes(down_nodes.map(|(node, _)| node.0).collect());
         self.view = view;
     }
 

@@ -1,6 +1,7 @@
 //! A cluster of Log services in virtual time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -202,9 +203,13 @@ impl Cluster {
     }
 
     pub fn publish_view(&mut self) {
+        self.publish_view_to(0..self.nodes.len());
+    }
+
+    pub fn publish_view_to(&mut self, nodes: Range<usize>) {
         self.view.version += 1;
         let view = Arc::new(self.view.clone());
-        (0..self.nodes.len()).for_each(|node| self.notify(node, Notice::View(Arc::clone(&view))));
+        nodes.for_each(|node| self.notify(node, Notice::View(Arc::clone(&view))));
     }
 
     fn notify(&mut self, node: usize, notice: Notice) {

@@ -65,6 +65,31 @@ fn follower_that_hears_nothing_does_not_depose_the_leader() {
     }
 }
 
+#[test]
+fn leadership_reaches_a_preferred_leader_that_is_cut_off_from_the_current_one() {
+    let mut cluster = start_cluster(3);
+    cluster.blocked_links.extend([(0, 1), (1, 0)]);
+    cluster.view.partitions[0].preferred_leader = NodeId(1);
+    cluster.publish_view();
+    let duration = cluster.run_until("the new leader", |cluster| {
+        cluster.find_leader(0) == Some(1)
+    });
+    assert!(duration < Duration::from_secs(3), "{duration:?}");
+}
+
+#[test]
+fn followers_depose_a_leader_that_is_declared_down() {
+    let mut cluster = start_cluster(3);
+    let mut workload = Workload::new(&cluster);
+    cluster.view.nodes.get_mut(&NodeId(0)).unwrap().state = NodeState::Down;
+
+    cluster.view.partitions[0].preferred_leader = NodeId(2);
+    cluster.publish_view_to(1..3);
+    workload.run_for(&mut cluster, 1000);
+    assert_eq!(cluster.find_leader(0), Some(2));
+    workload.check_log(&mut cluster);
+}
+
 /// Commits a batch on nodes 0 and 1 only, rolls node 1 back to `image` or to a copy from before the
 /// batch, and cuts node 0 off. Returns whether nodes 1 and 2 then accept input.
 fn accepts_input_after_rollback(image: Option<DiskImage>) -> bool {
@@ -193,6 +218,42 @@ fn corrupt_archive_is_replaced_from_the_other_replicas() {
     assert!(cluster.is_healthy());
     assert_ne!(find_segment(&cluster, 0), corrupt_path);
     workload.check_log(&mut cluster);
+}
+
+#[test]
+fn scrubbing_finds_corruption_that_nobody_reads() {
+    let mut cluster = start_cluster(3);
+    let mut workload = Workload::new(&cluster);
+    workload.run_for(&mut cluster, 3000);
+    let corrupt_path = find_segment(&cluster, 2);
+    cluster.nodes[2].disk.corrupt_file(&corrupt_path, 1000);
+    cluster.run_until("the repair", |cluster| {
+        let files = cluster.nodes[2].disk.list_files();
+        cluster.is_healthy() && files.iter().all(|(path, _)| *path != corrupt_path)
+    });
+    cluster.crash_node(0);
+    cluster.view.partitions[0].preferred_leader = NodeId(2);
+    cluster.publish_view();
+    cluster.run_until("the new leader", |cluster| {
+        cluster.find_leader(0) == Some(2)
+    });
+    cluster.start_node(0);
+    workload.check_log(&mut cluster);
+}
+
+#[test]
+fn corruption_found_while_a_member_is_down_is_repaired_from_the_last_copy() {
+    let mut cluster = start_cluster(3);
+    let mut workload = Workload::new(&cluster);
+    workload.run_for(&mut cluster, 3000);
+    cluster.crash_node(2);
+    cluster.nodes[0]
+        .disk
+        .corrupt_file(&find_segment(&cluster, 0), 1000);
+    workload.check_log(&mut cluster);
+    cluster
+        .append(0, create_batch(None, "after the repair"))
+        .unwrap();
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use gyre_cluster::control::NodeState;
 use gyre_cluster::{NodeId, Settings};
 use gyre_storage::DiskImage;
 use rand::Rng;
@@ -16,7 +17,7 @@ use crate::workload::Workload;
 fn inject_transient_fault(cluster: &mut Cluster) {
     let node_count = cluster.nodes.len();
     let [node, peer] = [(); 2].map(|()| cluster.random.random_range(0..node_count));
-    match cluster.random.random_range(0..13) {
+    match cluster.random.random_range(0..14) {
         0 => cluster.crash_node(node),
         1 => cluster.stop_node(node, true),
         2 => cluster.start_node(node),
@@ -39,6 +40,11 @@ fn inject_transient_fault(cluster: &mut Cluster) {
                 .wall_offset_millis
                 .store(offset, Ordering::Relaxed);
         }
+        12 => {
+            let info = cluster.view.nodes.get_mut(&NodeId(node as u32)).unwrap();
+            info.state = NodeState::Down;
+            cluster.publish_view_to(0..peer);
+        }
         _ => move_replicas(cluster, NodeId(node as u32)),
     }
 }
@@ -59,6 +65,12 @@ fn move_replicas(cluster: &mut Cluster, node: NodeId) {
 
 fn heal_cluster(cluster: &mut Cluster, workload: &mut Workload) {
     cluster.blocked_links.clear();
+    cluster
+        .view
+        .nodes
+        .values_mut()
+        .for_each(|info| info.state = NodeState::Up);
+    cluster.publish_view();
     for _ in 0..30 {
         for node in 0..cluster.nodes.len() {
             cluster.nodes[node].is_paused = false;
@@ -106,7 +118,7 @@ pub fn run_schedule(seed: u64) {
                 }
                 4 => {
                     cluster.crash_node(victim);
-                    let name = ["log/wal-0", "log/wal-1"]
+                    let name = ["log", "log/wal-0", "log/wal-1"]
                         .choose(&mut cluster.random)
                         .unwrap();
                     cluster.nodes[victim]

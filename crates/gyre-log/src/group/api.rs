@@ -138,7 +138,7 @@ impl<S: StateMachine> Groups<S> {
     /// needs a deleted entry gets the state and the retained log instead.
     pub fn prune(&mut self, group: GroupId, index: u64) {
         if let Some(replica) = self.replicas.get_mut(&group) {
-            self.has_pruned |= replica.log_mut().prune(index);
+            replica.log_mut().prune(index);
         }
     }
 }

@@ -43,7 +43,9 @@ impl Directories {
         };
         if let Some((group, number)) = parse() {
             self.next_number = self.next_number.max(number + 1);
-            self.names.push((group, name));
+            if !self.names.iter().any(|(_, known_name)| *known_name == name) {
+                self.names.push((group, name));
+            }
         }
     }
 
@@ -63,14 +65,24 @@ impl Directories {
         ReplicaLog::recover(Arc::clone(&self.file_system), &self.parent, image, entries)
     }
 
-    /// Deletes the directories of `group`, except `kept_name`.
-    pub fn remove_obsolete(&mut self, group: GroupId, kept_name: Option<&str>) -> io::Result<()> {
-        let is_obsolete = |(owner, name): &mut (GroupId, String)| {
-            *owner == group && Some(name.as_str()) != kept_name
+    /// Returns the first directory for which `predicate(group, name)` holds.
+    pub fn find_name(&self, predicate: impl Fn(GroupId, &str) -> bool) -> Option<String> {
+        let mut names = self.names.iter();
+        names.find_map(|(group, name)| predicate(*group, name).then(|| name.clone()))
+    }
+
+    /// Deletes one file of the directory `name`, or the directory once it is empty. A long history
+    /// has many large files, and deleting them at once would stall the other replicas.
+    pub fn remove_one_file(&mut self, name: &str) -> io::Result<()> {
+        let directory = self.parent.join(name);
+        let file_names = match self.file_system.list_directory(&directory) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            result => result?,
         };
-        for (_, name) in self.names.extract_if(.., is_obsolete) {
-            self.file_system.remove_directory(&self.parent.join(name))?;
+        if let Some(file_name) = file_names.last() {
+            return self.file_system.remove_file(&directory.join(file_name));
         }
-        Ok(())
+        self.names.retain(|(_, known_name)| known_name != name);
+        self.file_system.remove_directory(&directory)
     }
 }

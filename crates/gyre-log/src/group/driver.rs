@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use gyre_storage::{corruption_error, is_corruption};
+use gyre_storage::corruption_error;
 use raft::eraftpb::MessageType;
 
 use super::directories::Directories;
 use super::message::{Body, ProbeReply};
 use super::replica::Replica;
 use super::{GroupEvent, GroupMessage, GroupsConfig, HEARTBEAT_TICKS, Placement, StateMachine};
-use crate::storage::{DiskActivity, Membership, Record, Wal, replay_records};
+use crate::storage::{DiskActivity, Record, Wal};
 use crate::{GroupId, NodeId};
 
 /// The replicas that one node holds of any number of Raft groups.
@@ -30,7 +30,7 @@ pub struct Groups<S: StateMachine> {
     /// Whether the previous poll postponed its sync so that its output could leave first.
     is_sync_postponed: bool,
     is_maintenance_due: bool,
-    pub(super) has_pruned: bool,
+    pub(super) tick_count: usize,
 }
 
 /// What the replicas of a node have in common.
@@ -43,12 +43,26 @@ pub(super) struct Shared<Output> {
     pub placements: Vec<Option<Placement>>,
     pub initial_leaders: Vec<NodeId>,
     pub lost_nodes: Vec<NodeId>,
+    pub down_nodes: Vec<NodeId>,
     pub next_nonce: u64,
     pub messages: Vec<(NodeId, GroupMessage)>,
     pub events: Vec<GroupEvent<Output>>,
 }
 
 impl<Output> Shared<Output> {
+    /// Returns whether the placement of `group` is known and excludes this node.
+    pub fn is_undesired(&self, group: GroupId) -> bool {
+        let placement = self.placements.get(group).and_then(Option::as_ref);
+        placement.is_some_and(|placement| !placement.replicas.contains(&self.node))
+    }
+
+    pub fn get_preferred_leader(&self, group: GroupId) -> NodeId {
+        let placement = self.placements[group].as_ref();
+        placement.map_or(self.initial_leaders[group], |placement| {
+            placement.preferred_leader
+        })
+    }
+
     pub fn send(&mut self, to: NodeId, group: GroupId, body: Body) {
         let is_bulk = false;
         let message = GroupMessage {
@@ -89,6 +103,7 @@ impl<S: StateMachine> Groups<S> {
                     .map(|initial| initial.preferred_leader)
                     .collect(),
                 lost_nodes: Vec::new(),
+                down_nodes: Vec::new(),
                 next_nonce: config.random_seed,
                 messages: Vec::new(),
                 events: Vec::new(),
@@ -97,7 +112,7 @@ impl<S: StateMachine> Groups<S> {
             next_tick_at: now,
             is_sync_postponed: false,
             is_maintenance_due: false,
-            has_pruned: false,
+            tick_count: 0,
         };
 
         let create_wal_error = || {
@@ -126,6 +141,12 @@ impl<S: StateMachine> Groups<S> {
     /// after all, or if the starting replica's disk is old.
     pub fn set_lost_nodes(&mut self, nodes: Vec<NodeId>) {
         self.shared.lost_nodes = nodes;
+    }
+
+    /// Declares that the rest of the cluster cannot reach `nodes`. Their followers then try to elect
+    /// another leader even though they still hear them.
+    pub fn set_down_nodes(&mut self, nodes: Vec<NodeId>) {
+        self.shared.down_nodes = nodes;
     }
 
     /// Handles a message that the node `from` drained.
@@ -219,76 +240,9 @@ impl<S: StateMachine> Groups<S> {
         self.shared.wal.activity()
     }
 
-    fn recover_replicas(
-        &mut self,
-        records: Vec<Record>,
-        create_wal_error: impl Fn() -> Option<io::Error>,
-    ) -> io::Result<()> {
-        for (group, recovered) in replay_records(records) {
-            let membership = recovered.snapshot.membership.clone();
-            if let Some(error) = create_wal_error() {
-                tolerate_damage(group, &membership, error)?;
-            }
-            match Replica::recover(group, recovered, &mut self.shared) {
-                Ok(replica) => drop(self.replicas.insert(group, replica)),
-                Err(error) => self.replace_damaged_replica(group, &membership, error)?,
-            }
-        }
-        Ok(())
-    }
-
-    /// Starts from the cluster's initial state. If the cluster is not new, that is just a very old
-    /// disk, which the rejoin rule handles.
-    fn create_initial_replicas(
-        &mut self,
-        config: &GroupsConfig,
-        create_wal_error: impl Fn() -> Option<io::Error>,
-    ) -> io::Result<()> {
-        for (group, placement) in config.initial_placements.iter().enumerate() {
-            if placement.replicas.contains(&config.node) {
-                let archive_error = (self.shared.directories.has_directory(group))
-                    .then(|| corruption_error(&config.directory, "it has no valid checkpoint"));
-                let replica = Replica::create_initial(group, placement, &mut self.shared);
-                if let Some(error) = create_wal_error().or(archive_error) {
-                    tolerate_damage(group, replica.membership(), error)?;
-                }
-                self.replicas.insert(group, replica);
-            }
-        }
-        Ok(())
-    }
-
-    fn replace_damaged_replica(
-        &mut self,
-        group: GroupId,
-        membership: &Membership,
-        error: io::Error,
-    ) -> io::Result<()> {
-        tolerate_damage(group, membership, error)?;
-        self.create_empty_replica(group, membership.iterate_members().collect());
-        Ok(())
-    }
-
-    fn create_empty_replica(&mut self, group: GroupId, contacts: Vec<NodeId>) {
-        let replica = Replica::create_empty(group, contacts, &mut self.shared);
-        self.replicas.insert(group, replica);
-        self.shared.events.push(GroupEvent::LeaderChanged { group });
-    }
-
-    fn replace_damaged_replicas(&mut self) -> io::Result<()> {
-        let damaged_groups: Vec<_> = (self.replicas.iter())
-            .filter_map(|(&group, replica)| {
-                let error = replica.log().take_read_error()?;
-                Some((group, replica.membership().clone(), error))
-            })
-            .collect();
-        for (group, membership, error) in damaged_groups {
-            self.replace_damaged_replica(group, &membership, error)?;
-        }
-        Ok(())
-    }
-
     fn tick_replicas(&mut self) -> io::Result<()> {
+        self.tick_count += 1;
+        self.tick_storage()?;
         let shared = &mut self.shared;
         for (group, _) in self
             .replicas
@@ -296,16 +250,11 @@ impl<S: StateMachine> Groups<S> {
         {
             tracing::info!(group, "deleting a replica that is no longer a member");
             shared.wal.stage(&Record::Remove { group });
-            shared.directories.remove_obsolete(group, None)?;
             shared.events.push(GroupEvent::LeaderChanged { group });
         }
-        for (&group, replica) in &mut self.replicas {
-            replica.tick(shared);
-            if replica.is_durably_current() {
-                let kept_name = replica.log().directory_name();
-                shared.directories.remove_obsolete(group, Some(kept_name))?;
-            }
-        }
+        self.replicas
+            .values_mut()
+            .for_each(|replica| replica.tick(shared));
         Ok(())
     }
 
@@ -314,60 +263,9 @@ impl<S: StateMachine> Groups<S> {
         replicas.try_for_each(|replica| replica.process_ready(&mut self.shared))
     }
 
-    fn complete_sync(&mut self) {
+    pub(super) fn complete_sync(&mut self) {
         for replica in self.replicas.values_mut() {
             replica.complete_sync(&mut self.shared);
         }
     }
-
-    fn is_checkpoint_due(&self, now: Duration) -> bool {
-        self.has_pruned || self.shared.wal.is_rotation_due(now)
-    }
-
-    fn find_fullest_replica(&self) -> Option<GroupId> {
-        let backlogs = self.replicas.iter().filter_map(|(&group, replica)| {
-            let backlog = replica.log().get_archive_backlog(replica.applied_index())?;
-            Some((backlog, group))
-        });
-        backlogs.max().map(|(_, group)| group)
-    }
-
-    /// Does one blocking step that no acknowledgement depends on. It runs in the poll after a
-    /// sync, when that sync's acknowledgements have left.
-    fn maintain_storage(&mut self, now: Duration) -> io::Result<()> {
-        if self.is_checkpoint_due(now) {
-            return self.write_checkpoint(now);
-        }
-        let fullest_group = self.find_fullest_replica();
-        if let Some(replica) = fullest_group.and_then(|group| self.replicas.get_mut(&group)) {
-            let applied_index = replica.applied_index();
-            replica.log_mut().archive_entries(applied_index)?;
-        }
-        Ok(())
-    }
-
-    fn write_checkpoint(&mut self, now: Duration) -> io::Result<()> {
-        let records = self.replicas.values().flat_map(Replica::build_checkpoint);
-        self.shared.wal.rotate(now, records)?;
-        self.complete_sync();
-        if std::mem::take(&mut self.has_pruned) {
-            for replica in self.replicas.values_mut() {
-                replica.log_mut().remove_pruned_segments()?;
-            }
-        }
-        Ok(())
-    }
-}
-
-/// Returns `error` unless it reports damaged data of which other members have a copy.
-fn tolerate_damage(group: GroupId, membership: &Membership, error: io::Error) -> io::Result<()> {
-    if !is_corruption(&error) && error.kind() != io::ErrorKind::NotFound {
-        return Err(error);
-    }
-    if membership.voters.len() == 1 {
-        let message = format!("{error}; group {group} has no other replica; restore a backup");
-        return Err(io::Error::new(error.kind(), message));
-    }
-    tracing::warn!(group, %error, "recovering a damaged replica from the other members");
-    Ok(())
 }

@@ -3,9 +3,11 @@
 mod api;
 mod directories;
 mod driver;
+mod maintenance;
 mod message;
 mod raft_adapter;
 mod reconfiguration;
+mod recovery;
 mod rejoin;
 mod replica;
 

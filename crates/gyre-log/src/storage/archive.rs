@@ -92,8 +92,7 @@ impl Archive {
             return Err(corruption_error(&self.directory, reason));
         }
         file.set_length(last_segment.length)?;
-        file.sync()?;
-        self.remove_segments_before(first_index)
+        file.sync()
     }
 
     pub fn manifest(&self) -> ArchiveManifest {
@@ -148,6 +147,12 @@ impl Archive {
         {
             return Ok(Rc::clone(block));
         }
+        let block = Rc::new(self.load_block(index)?);
+        *cached_block = Some(Rc::clone(&block));
+        Ok(block)
+    }
+
+    fn load_block(&self, index: u64) -> io::Result<Block> {
         let segment_index = self.segments.partition_point(|&first| first <= index) - 1;
         let path = build_segment_path(&self.directory, self.segments[segment_index]);
         let mut slot = self.reader.borrow_mut();
@@ -155,19 +160,26 @@ impl Archive {
             Some(reader) if reader.path() == path => reader,
             _ => SegmentReader::open(&*self.file_system, path)?,
         };
-        let block = Rc::new(slot.insert(reader).read_block(index)?);
-        *cached_block = Some(Rc::clone(&block));
-        Ok(block)
+        slot.insert(reader).read_block(index)
     }
 
-    /// Deletes the segments, except the last, whose entries all precede `index`.
-    pub fn remove_segments_before(&mut self, index: u64) -> io::Result<()> {
-        let started_count = self.segments.partition_point(|&first| first <= index);
-        for first_index in self.segments.drain(..started_count.saturating_sub(1)) {
-            *self.reader.get_mut() = None;
-            let path = build_segment_path(&self.directory, first_index);
-            self.file_system.remove_file(&path)?;
-        }
-        Ok(())
+    /// Returns whether all entries of the first segment precede `index`. The last segment stays.
+    pub fn has_segment_before(&self, index: u64) -> bool {
+        self.segments
+            .get(1)
+            .is_some_and(|&second_start| second_start <= index)
+    }
+
+    pub fn remove_first_segment(&mut self) -> io::Result<()> {
+        *self.reader.get_mut() = None;
+        let path = build_segment_path(&self.directory, self.segments.remove(0));
+        self.file_system.remove_file(&path)
+    }
+
+    /// Reads the block that holds `index` from its file, and returns the index that follows it.
+    pub fn verify_block(&mut self, index: u64) -> io::Result<u64> {
+        *self.reader.get_mut() = None;
+        let block = self.load_block(index)?;
+        Ok(block.first_index + block.entries.len() as u64)
     }
 }

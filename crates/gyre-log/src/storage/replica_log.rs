@@ -34,6 +34,10 @@ pub(crate) struct ReplicaLog {
     directory_name: String,
     base: Position,
     term_starts: Vec<Position>,
+    /// The first index as of the last checkpoint, which a restart would expect the archive to hold.
+    checkpointed_first_index: u64,
+    /// The next entry that [`Self::scrub_block`] verifies.
+    scrub_index: u64,
     archive: Archive,
     /// The entries after the archive. The write-ahead log makes them durable.
     tail: VecDeque<Entry>,
@@ -55,6 +59,8 @@ impl ReplicaLog {
             directory_name,
             base,
             term_starts: Vec::new(),
+            checkpointed_first_index: base.index + 1,
+            scrub_index: 0,
             tail: VecDeque::new(),
             tail_bytes: 0,
             read_error: Cell::new(None),
@@ -213,21 +219,52 @@ impl ReplicaLog {
         Ok(())
     }
 
-    /// Stops retaining the archived entries before `index`, and returns whether there were any.
-    ///
-    /// Call [`Self::remove_pruned_segments`] once a checkpoint has recorded the change.
-    pub fn prune(&mut self, index: u64) -> bool {
+    /// Stops retaining the archived entries before `index`.
+    pub fn prune(&mut self, index: u64) {
         let index = index.min(self.first_tail_index()).saturating_sub(1);
-        if index <= self.base.index {
-            return false;
+        if index > self.base.index {
+            let term = self.get_term(index);
+            self.base = Position { term, index };
+            self.term_starts.retain(|start| start.index > index);
         }
-        let term = self.get_term(index);
-        self.base = Position { term, index };
-        self.term_starts.retain(|start| start.index > index);
-        true
     }
 
-    pub fn remove_pruned_segments(&mut self) -> io::Result<()> {
-        self.archive.remove_segments_before(self.first_index())
+    /// Returns whether a pruned segment can be deleted only after another checkpoint.
+    pub fn needs_checkpoint(&self) -> bool {
+        self.archive.has_segment_before(self.first_index())
+            && !self
+                .archive
+                .has_segment_before(self.checkpointed_first_index)
+    }
+
+    /// Reports that a checkpoint with the current [`Self::capture_image`] is durable.
+    pub fn complete_checkpoint(&mut self) {
+        self.checkpointed_first_index = self.first_index();
+    }
+
+    /// Deletes one pruned segment, if there is any.
+    pub fn remove_pruned_segment(&mut self) -> io::Result<()> {
+        if self
+            .archive
+            .has_segment_before(self.checkpointed_first_index)
+        {
+            self.archive.remove_first_segment()?;
+        }
+        Ok(())
+    }
+
+    /// Verifies the next archived block, so that corruption is found while other copies exist.
+    /// A failure goes to [`Self::take_read_error`].
+    pub fn scrub_block(&mut self) {
+        let archived_range = self.first_index()..self.first_tail_index();
+        if !archived_range.contains(&self.scrub_index) {
+            self.scrub_index = archived_range.start;
+        }
+        if !archived_range.is_empty() {
+            match self.archive.verify_block(self.scrub_index) {
+                Ok(next_index) => self.scrub_index = next_index,
+                Err(error) => self.read_error.set(Some(error)),
+            }
+        }
     }
 }

@@ -3,15 +3,21 @@
 //! Voters campaign in a fixed order instead of at random times: the preferred leader first, the
 //! others a few ticks apart. That avoids split votes, and keeps simulations deterministic.
 
+use raft::StateRole;
+use raft::eraftpb::{self, MessageType};
+
 use super::Replica;
 use crate::NodeId;
 use crate::group::StateMachine;
 use crate::group::driver::Shared;
+use crate::group::raft_adapter::to_raft_id;
 
 /// The ticks between the campaigns of consecutive voters.
 const STAGGER_TICKS: usize = 2;
 /// The ticks after which an unanswered pre-vote is repeated.
 const RETRY_TICKS: usize = 2;
+/// The pre-votes after which the preferred leader is presumed cut off from the current one.
+const MAX_PREFERRED_PRE_VOTES: usize = 5;
 
 impl<S: StateMachine> Replica<S> {
     /// Stops waiting for heartbeats from `node`, if it is the leader.
@@ -32,23 +38,93 @@ impl<S: StateMachine> Replica<S> {
         if self.is_leader() || elapsed < shared.election_ticks + self.count_delay_ticks(shared) {
             return;
         }
-        if self.raw_node.raft.promotable() && self.has_reached_floor() {
+        if self.may_campaign() {
             // Winning the pre-vote resets the timer again, which leaves time for the real vote.
             self.raw_node.raft.election_elapsed = shared.election_ticks - RETRY_TICKS;
-            self.raw_node
-                .campaign()
-                .expect("Raft refused a local campaign");
+            self.campaign();
         } else {
             self.raw_node.raft.leader_id = raft::INVALID_ID;
         }
     }
 
+    pub(super) fn observe_vote_request(
+        &mut self,
+        message: &eraftpb::Message,
+        shared: &Shared<S::Output>,
+    ) {
+        let is_pre_vote = message.msg_type == MessageType::MsgRequestPreVote;
+        if is_pre_vote && message.from == to_raft_id(shared.get_preferred_leader(self.group)) {
+            self.preferred_pre_vote_count += 1;
+        }
+        // Raft ignores candidates for as long as it hears from its leader.
+        if (is_pre_vote || message.msg_type == MessageType::MsgRequestVote)
+            && self.is_leader_down(shared)
+        {
+            self.expire_election_timer(shared);
+        }
+    }
+
+    /// Campaigns soon if a candidate has just deposed the leader but has a worse log than this
+    /// replica. Its election may fail, and then nobody should wait for another timeout.
+    pub(super) fn compete_with_rejected_candidate(&mut self, shared: &Shared<S::Output>) {
+        let raft = &self.raw_node.raft;
+        if raft.vote == raft::INVALID_ID && raft.leader_id == raft::INVALID_ID {
+            self.expire_election_timer(shared);
+        }
+    }
+
+    /// Campaigns against a leader that this follower hears but the nodes that need it do not.
+    ///
+    /// A failed challenge delays this follower's acknowledgements by one tick. After a successful
+    /// one, it hands over to the preferred leader once that has caught up.
+    pub(super) fn challenge_unreachable_leader(&mut self, shared: &Shared<S::Output>) {
+        let preferred_leader = shared.get_preferred_leader(self.group);
+        if self
+            .get_raft_leader()
+            .is_none_or(|leader| leader == self.node || leader == preferred_leader)
+        {
+            self.preferred_pre_vote_count = 0;
+        }
+        let period = STAGGER_TICKS * self.membership.voters.len().max(1);
+        let is_own_turn = self.tick_count % period == self.count_delay_ticks(shared);
+        let is_unreachable =
+            self.is_leader_down(shared) || self.preferred_pre_vote_count >= MAX_PREFERRED_PRE_VOTES;
+        if is_unreachable && is_own_turn && self.may_campaign() {
+            self.preferred_pre_vote_count = 0;
+            self.challenge_tick = Some(self.tick_count);
+            self.campaign();
+        }
+    }
+
+    /// Returns whether `message` would end a challenge before the pre-votes have had time to arrive.
+    pub(super) fn would_abort_challenge(&self, message: &eraftpb::Message) -> bool {
+        self.challenge_tick == Some(self.tick_count)
+            && message.term == self.raw_node.raft.term
+            && self.raw_node.raft.state == StateRole::PreCandidate
+            && matches!(
+                message.msg_type,
+                MessageType::MsgAppend | MessageType::MsgHeartbeat
+            )
+    }
+
+    fn is_leader_down(&self, shared: &Shared<S::Output>) -> bool {
+        let leader = self.get_raft_leader().filter(|_| !self.is_leader());
+        leader.is_some_and(|leader| shared.down_nodes.contains(&leader))
+    }
+
+    fn may_campaign(&self) -> bool {
+        self.raw_node.raft.promotable() && self.has_reached_floor()
+    }
+
+    fn campaign(&mut self) {
+        self.raw_node
+            .campaign()
+            .expect("Raft refused a local campaign");
+    }
+
     /// Returns the ticks by which this replica's campaign follows the first voter's.
     fn count_delay_ticks(&self, shared: &Shared<S::Output>) -> usize {
-        let placement = shared.placements[self.group].as_ref();
-        let preferred_leader = placement.map_or(shared.initial_leaders[self.group], |placement| {
-            placement.preferred_leader
-        });
+        let preferred_leader = shared.get_preferred_leader(self.group);
         let get_order = |node| {
             (
                 Some(node) == self.previous_leader,

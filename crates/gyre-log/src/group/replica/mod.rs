@@ -58,6 +58,12 @@ pub(super) struct Replica<S> {
     announced_leader: (Option<NodeId>, Option<u64>),
     /// The last known leader, which is presumed dead during an election.
     previous_leader: Option<NodeId>,
+    /// The pre-votes that the preferred leader has asked for since this replica's last campaign.
+    preferred_pre_vote_count: usize,
+    /// The tick in which this replica last challenged its leader.
+    challenge_tick: Option<usize>,
+    /// The ticks since the start.
+    tick_count: usize,
 }
 
 impl<S: StateMachine> Replica<S> {
@@ -145,6 +151,9 @@ impl<S: StateMachine> Replica<S> {
             leadership: None,
             announced_leader: (None, None),
             previous_leader: None,
+            preferred_pre_vote_count: 0,
+            challenge_tick: None,
+            tick_count: 0,
         };
         replica.start_rejoin(shared);
         replica
@@ -174,9 +183,9 @@ impl<S: StateMachine> Replica<S> {
         self.is_removed
     }
 
-    /// Returns whether the replica has caught up since it started, and has synced its log.
-    pub fn is_durably_current(&self) -> bool {
-        self.rejoin.is_none() && self.unsynced_ready.is_none()
+    /// Returns whether the replica has yet to catch up since it started.
+    pub fn is_rejoining(&self) -> bool {
+        self.rejoin.is_some()
     }
 
     pub fn get_leader(&self) -> Option<NodeId> {
@@ -193,7 +202,7 @@ impl<S: StateMachine> Replica<S> {
             leader: self.get_leader(),
             membership: self.membership.clone(),
             healthy_voters: self.list_healthy_voters(shared),
-            is_rejoining: self.rejoin.is_some(),
+            is_rejoining: self.is_rejoining(),
             awaited_members: self.list_awaited_members(shared),
             first_index: self.log().first_index(),
             applied_index: self.applied_index(),
@@ -238,10 +247,16 @@ impl<S: StateMachine> Replica<S> {
     }
 
     fn step_raft(&mut self, message: eraftpb::Message, shared: &mut Shared<S::Output>) {
-        if self.is_message_allowed(&message, shared) {
+        if self.is_message_allowed(&message, shared) && !self.would_abort_challenge(&message) {
             self.record_response(&message);
+            self.observe_vote_request(&message, shared);
+            let is_new_election = message.msg_type == MessageType::MsgRequestVote
+                && message.term > self.raw_node.raft.term;
             // Raft refuses only responses from nodes that are not members.
             let _ = self.raw_node.step(message);
+            if is_new_election {
+                self.compete_with_rejected_candidate(shared);
+            }
             self.update_leadership();
         }
     }
@@ -252,12 +267,14 @@ impl<S: StateMachine> Replica<S> {
     }
 
     pub fn tick(&mut self, shared: &mut Shared<S::Output>) {
+        self.tick_count += 1;
         self.tick_probing(shared);
         if self.floor.is_some() {
             self.submit_proposals();
             self.tick_leadership(shared);
             self.raw_node.tick();
             self.campaign_if_due(shared);
+            self.challenge_unreachable_leader(shared);
             self.update_leadership();
         }
     }

@@ -10,6 +10,9 @@ use crate::group::rejoin::{Admission, Rejoin};
 use crate::group::{HEARTBEAT_TICKS, StateMachine};
 use crate::storage::Position;
 
+/// The ticks between two warnings that a replica cannot rejoin.
+const WARNING_TICKS: usize = 800;
+
 impl<S: StateMachine> Replica<S> {
     /// Leaves Raft until the other members have answered a new round of probes.
     pub(super) fn start_rejoin(&mut self, shared: &mut Shared<S::Output>) {
@@ -50,11 +53,13 @@ impl<S: StateMachine> Replica<S> {
                     .is_some_and(|floor| Position { term, index } >= floor)
             }
             MessageType::MsgTimeoutNow => self.has_reached_floor(),
-            // The leader counts on entries that this replica lacks. A new probe corrects it.
+            // The leader counts on entries that this replica lacks. A probe corrects it.
             MessageType::MsgHeartbeat
                 if message.term >= raft.term && message.commit > raft.raft_log.last_index() =>
             {
-                self.start_rejoin(shared);
+                if !self.is_rejoining() {
+                    self.start_rejoin(shared);
+                }
                 false
             }
             _ => true,
@@ -63,9 +68,17 @@ impl<S: StateMachine> Replica<S> {
 
     pub(super) fn tick_probing(&mut self, shared: &mut Shared<S::Output>) {
         self.evaluate_rejoin(shared);
+        if self.floor.is_none() && self.tick_count % WARNING_TICKS == WARNING_TICKS / 4 {
+            tracing::warn!(
+                group = self.group,
+                awaited_nodes = ?self.list_awaited_members(shared),
+                "a restarted replica needs every other member, and a quorum with intact disks; \
+                 start the awaited nodes, or remove them if they are lost for good"
+            );
+        }
         // A leader stops sending to a member that it removes, so such a member has to ask.
         let placement = shared.placements[self.group].as_ref();
-        let may_be_removed = self.is_undesired(shared) && self.get_raft_leader().is_none();
+        let may_be_removed = shared.is_undesired(self.group) && self.get_raft_leader().is_none();
         if self.rejoin.is_none() && !may_be_removed {
             return;
         }
@@ -93,7 +106,7 @@ impl<S: StateMachine> Replica<S> {
         if to != self.node && !shared.lost_nodes.contains(&to) {
             let probe = Body::Probe {
                 nonce: self.nonce,
-                is_rejoining: self.floor.is_none(),
+                is_rejoining: self.is_rejoining(),
             };
             shared.send(to, self.group, probe);
         }
@@ -144,7 +157,7 @@ impl<S: StateMachine> Replica<S> {
             return;
         }
         if let Some(summary) = &reply.replica {
-            self.is_removed |= self.is_undesired(shared)
+            self.is_removed |= shared.is_undesired(self.group)
                 && summary.is_leader
                 && summary.membership.index >= self.membership.index
                 && !summary.membership.contains(self.node);
@@ -174,10 +187,21 @@ impl<S: StateMachine> Replica<S> {
         let Some(rejoin) = &self.rejoin else {
             return;
         };
-        let admission = rejoin.evaluate(self.node, &self.summarize(), &shared.lost_nodes);
-        let Some(Admission { term, floor }) = admission else {
-            return;
-        };
+        if let Some(admission) = rejoin.evaluate(self.node, &self.summarize(), &shared.lost_nodes) {
+            self.admit(admission, shared);
+        }
+    }
+
+    /// Returns what this replica has promised its group, unless it is unsure itself.
+    pub fn get_commitments(&self) -> Option<Admission> {
+        Some(Admission {
+            term: self.raw_node.raft.term,
+            floor: self.floor?.max(self.get_last_position()),
+        })
+    }
+
+    /// Lets the replica take part in Raft. A later call can only lower the floor.
+    pub fn admit(&mut self, Admission { term, floor }: Admission, shared: &Shared<S::Output>) {
         if let Some(previous_floor) = &mut self.floor {
             *previous_floor = floor.min(*previous_floor);
             return;
@@ -191,11 +215,6 @@ impl<S: StateMachine> Replica<S> {
         self.expire_election_timer(shared);
         self.campaign_if_due(shared);
         self.update_leadership();
-    }
-
-    fn is_undesired(&self, shared: &Shared<S::Output>) -> bool {
-        let placement = shared.placements[self.group].as_ref();
-        placement.is_some_and(|placement| !placement.replicas.contains(&self.node))
     }
 
     fn summarize(&self) -> ReplicaSummary {
