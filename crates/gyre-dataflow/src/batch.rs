@@ -8,11 +8,13 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{DecodeError, decode_next, encode_into};
+use crate::codec::{DecodeError, decode_next, encode, encode_into};
 use crate::progress::Pointstamp;
 use crate::{Epoch, Iteration};
 
 const FORMAT_VERSION: u8 = 1;
+/// A writer keeps a larger buffer only while its payloads need it.
+const MAX_REUSED_BYTES: usize = 64 << 10;
 const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// Everything that one worker sends to one neighbor in one hop of one round.
@@ -34,8 +36,8 @@ pub struct Batch {
     pub payload: Bytes,
 }
 
-/// Builds a batch's payload.
-#[derive(Clone)]
+/// Builds the payloads of successive batches in one buffer.
+#[derive(Clone, Default)]
 pub(crate) struct PayloadWriter {
     pub(crate) bytes: Vec<u8>,
     section_start: usize,
@@ -43,14 +45,24 @@ pub(crate) struct PayloadWriter {
 }
 
 impl PayloadWriter {
-    pub(crate) fn new(checkpoint: bool, frontier: &[Pointstamp]) -> Self {
-        let mut bytes = Vec::new();
-        encode_into(&(FORMAT_VERSION, checkpoint, frontier), &mut bytes);
-        Self {
-            bytes,
-            section_start: 0,
-            records_start: 0,
+    /// Encodes the part of a payload that precedes its sections.
+    pub(crate) fn encode_header(checkpoint: bool, frontier: &[Pointstamp]) -> Vec<u8> {
+        encode(&(FORMAT_VERSION, checkpoint, frontier))
+    }
+
+    /// Discards the previous payload, and starts one with `header`.
+    pub(crate) fn begin_payload(&mut self, header: &[u8]) {
+        self.bytes.clear();
+        self.bytes.extend_from_slice(header);
+    }
+
+    /// Returns the payload without spare capacity, since the driver retains it for seconds.
+    pub(crate) fn finish_payload(&mut self) -> Bytes {
+        let payload = Bytes::copy_from_slice(&self.bytes);
+        if self.bytes.capacity() > MAX_REUSED_BYTES.max(4 * payload.len()) {
+            self.bytes = Vec::new();
         }
+        payload
     }
 
     /// Starts a section, whose records the caller appends to `bytes`.

@@ -48,6 +48,15 @@ pub fn decode_next<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, De
     Ok(value)
 }
 
+/// Removes and returns the first `N` of `bytes`.
+#[inline]
+pub fn take_array<const N: usize>(bytes: &mut &[u8]) -> Result<[u8; N], DecodeError> {
+    let (array, remainder) =
+        (bytes.split_first_chunk()).ok_or_else(|| describe_error::<[u8; N]>(bytes.len()))?;
+    *bytes = remainder;
+    Ok(*array)
+}
+
 #[cold]
 fn describe_error<T>(error: impl std::fmt::Debug) -> DecodeError {
     DecodeError(format!(

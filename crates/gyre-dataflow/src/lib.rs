@@ -46,7 +46,9 @@ mod worker;
 
 pub use batch::Batch;
 pub use codec::DecodeError;
-pub use graph::{Dataflow, Feedback, Input, OperatorBuilder, Output, Record, Scope, Stream};
+pub use graph::{
+    Dataflow, Feedback, Input, Message, OperatorBuilder, Output, Record, Scope, Stream,
+};
 pub use grid::Grid;
 pub use job::{EpochInput, InputBatch, Job, QueryError, QueryHandler, QueryTransport};
 pub use operator::{Context, Operator};

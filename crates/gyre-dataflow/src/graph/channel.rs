@@ -1,19 +1,11 @@
 //! Channels: the records of one exchange while they travel along the grid.
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-
 use super::port::RecordQueue;
-use super::{Output, Shared};
+use super::{Message, Output, Shared};
 use crate::batch::PayloadWriter;
-use crate::codec::{DecodeError, decode_next, encode_into};
+use crate::codec::DecodeError;
 use crate::progress::{Location, Pointstamp};
 use crate::{Epoch, Iteration, Timestamp};
-
-/// A value that can be sent to another worker. Its encoding must have at least one byte.
-pub trait Record: Clone + Serialize + DeserializeOwned + 'static {}
-
-impl<T: Clone + Serialize + DeserializeOwned + 'static> Record for T {}
 
 pub(super) type Combiner<T> = Box<dyn Fn(&mut Vec<T>)>;
 
@@ -58,7 +50,7 @@ pub(super) struct TypedChannel<T, F> {
     output: Output<T>,
 }
 
-impl<T: Record, F: Fn(&T) -> usize> TypedChannel<T, F> {
+impl<T: Message, F: Fn(&T) -> usize> TypedChannel<T, F> {
     pub(super) fn new(
         index: usize,
         shared: &Shared,
@@ -96,15 +88,13 @@ impl<T: Record, F: Fn(&T) -> usize> TypedChannel<T, F> {
             Route::To(select_worker) => records.retain(|record| {
                 let coordinate = usize::from(coordinates[select_worker(record)]);
                 if coordinate != own_coordinate {
-                    encode_record(record, &mut writers[coordinate].bytes);
+                    record.encode(&mut writers[coordinate].bytes);
                 }
                 coordinate == own_coordinate
             }),
             Route::All => {
                 let mut bytes = Vec::new();
-                records
-                    .iter()
-                    .for_each(|record| encode_record(record, &mut bytes));
+                records.iter().for_each(|record| record.encode(&mut bytes));
                 for (coordinate, writer) in writers.iter_mut().enumerate() {
                     if coordinate != own_coordinate {
                         writer.bytes.extend_from_slice(&bytes);
@@ -113,17 +103,6 @@ impl<T: Record, F: Fn(&T) -> usize> TypedChannel<T, F> {
             }
         }
     }
-}
-
-#[inline]
-fn encode_record<T: Record>(record: &T, bytes: &mut Vec<u8>) {
-    const {
-        assert!(
-            size_of::<T>() > 0,
-            "a zero-sized record has no encoding; send a bool"
-        )
-    };
-    encode_into(record, bytes);
 }
 
 fn span_epoch(epoch: Epoch) -> std::ops::Range<Timestamp> {
@@ -142,7 +121,7 @@ fn remove_epoch<T>(queue: &RecordQueue<T>, epoch: Epoch) -> Vec<(Timestamp, Vec<
         .collect()
 }
 
-impl<T: Record, F: Fn(&T) -> usize> Channel for TypedChannel<T, F> {
+impl<T: Message, F: Fn(&T) -> usize> Channel for TypedChannel<T, F> {
     fn receiver(&self) -> Location {
         self.output.0.location
     }
@@ -181,7 +160,7 @@ impl<T: Record, F: Fn(&T) -> usize> Channel for TypedChannel<T, F> {
         let mut in_transit = self.in_transit.0.borrow_mut();
         let decoded = in_transit.entry(timestamp).or_default();
         while !records.is_empty() {
-            decoded.push(decode_next(&mut records)?);
+            decoded.push(T::decode(&mut records)?);
         }
         Ok(())
     }

@@ -4,12 +4,12 @@
 
 use std::rc::Rc;
 
-use super::channel::{Combiner, Record, Route, TypedChannel};
-use super::{Source, Stream};
+use super::channel::{Combiner, Route, TypedChannel};
+use super::{Message, Source, Stream};
 use crate::Context;
 use crate::progress::{Edge, PathSummary};
 
-impl<T: Record> Stream<T> {
+impl<T: Message> Stream<T> {
     /// Sends each record to the worker that [owns](crate::Partitioner::worker_for) its `key`.
     pub fn exchange(&self, key: impl Fn(&T) -> u64 + 'static) -> Self {
         let partitioner = self.scope.partitioner();

@@ -3,6 +3,7 @@
 mod builder;
 mod channel;
 mod exchange;
+mod message;
 mod port;
 mod scope;
 mod stream;
@@ -12,7 +13,7 @@ use std::rc::Rc;
 
 pub use builder::OperatorBuilder;
 pub(crate) use channel::Channel;
-pub use channel::Record;
+pub use message::{Message, Record};
 pub use port::{Input, Output};
 pub(crate) use port::{InputPort, OutputPort};
 pub use scope::{Feedback, Scope};

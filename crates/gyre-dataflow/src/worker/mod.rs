@@ -15,6 +15,7 @@ use epoch::{EpochState, Phase, Task};
 use inbox::Inbox;
 pub use status::{EpochProgress, FrontierElement, Waiting, WorkerStatistics};
 
+use crate::batch::PayloadWriter;
 use crate::graph::{Channel, Schedule, Vertex};
 use crate::progress::{Edge, Location, Pointstamp, Reachability};
 use crate::{
@@ -109,6 +110,8 @@ pub struct Worker {
     /// The input of the epochs after those in flight.
     queued_inputs: VecDeque<EpochInput>,
     inbox: Inbox,
+    /// One per neighbor of the widest hop.
+    writers: Vec<PayloadWriter>,
     stages: Stages,
     events: VecDeque<WorkerEvent>,
     statistics: WorkerStatistics,
@@ -144,7 +147,9 @@ impl Worker {
                 vertices[location].name
             )
         });
+        let max_line_length = config.grid.dimensions().iter().copied().max().unwrap_or(0);
         Self {
+            writers: vec![PayloadWriter::default(); max_line_length],
             config,
             stages: Stages::new(vertices.len()),
             vertices,

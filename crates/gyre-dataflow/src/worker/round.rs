@@ -75,20 +75,20 @@ impl Worker {
         let state = &mut self.epochs[index];
         let (sender, epoch, round) = (self.config.index, state.epoch, state.round);
         state.phase = Phase::Exchanging { hop };
-        let header = PayloadWriter::new(state.is_checkpoint, &state.next_frontier);
-        let header_length = header.bytes.len();
-        let mut writers = vec![header; self.config.grid.dimensions()[hop]];
+        let header = PayloadWriter::encode_header(state.is_checkpoint, &state.next_frontier);
+        let writers = &mut self.writers[..self.config.grid.dimensions()[hop]];
+        writers
+            .iter_mut()
+            .for_each(|writer| writer.begin_payload(&header));
         for channel in &self.channels {
-            channel.send(epoch, hop, &mut writers);
+            channel.send(epoch, hop, writers);
         }
-        for (receiver, mut writer) in self.config.grid.line(sender, hop).zip(writers) {
+        for (receiver, writer) in self.config.grid.line(sender, hop).zip(writers) {
             if receiver != sender {
+                let payload = writer.finish_payload();
                 self.statistics.batch_count += 1;
-                self.statistics.progress_bytes += header_length as u64;
-                self.statistics.data_bytes += (writer.bytes.len() - header_length) as u64;
-                // The driver retains the payload until a later checkpoint.
-                writer.bytes.shrink_to_fit();
-                let payload = writer.bytes.into();
+                self.statistics.progress_bytes += header.len() as u64;
+                self.statistics.data_bytes += (payload.len() - header.len()) as u64;
                 let batch = Batch {
                     sender,
                     receiver,

@@ -2,11 +2,11 @@
 
 use std::collections::VecDeque;
 
-use gyre_dataflow::{Context, Dataflow, InputBatch, Stream};
+use gyre_dataflow::{Context, Dataflow, DecodeError, InputBatch, Message, Stream, codec};
 use gyre_model::{AccountId, Batch, GraphEvent};
-use serde::{Deserialize, Serialize};
 
-use super::Direction;
+use super::{Direction, Vertex};
+use crate::state::write_varint;
 
 /// A round takes no further batch once it has this many records, which bounds a load's memory.
 const MAX_RECORDS_PER_ROUND: usize = 1 << 17;
@@ -15,7 +15,7 @@ const MAX_RECORDS_PER_ROUND: usize = 1 << 17;
 ///
 /// The last event for an edge wins, in the order (partition, offset). A large epoch is sent over
 /// several rounds, which keeps each partition's order but interleaves the partitions.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Action(u32);
 
 impl Action {
@@ -49,24 +49,39 @@ impl Action {
 }
 
 /// An event as one of its accounts sees it. In a seed event, `neighbor` is the account itself.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct AccountEvent<Neighbor> {
-    #[serde(with = "postcard::fixint::le")]
+///
+/// `neighbor` holds the little-endian bytes of an id in the first round, and of a handle after it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct AccountEvent<const NEIGHBOR_BYTES: usize> {
     pub account: AccountId,
-    pub neighbor: Neighbor,
+    pub neighbor: [u8; NEIGHBOR_BYTES],
     pub action: Action,
 }
 
-/// The id of a neighbor that has no handle yet.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct NeighborId(#[serde(with = "postcard::fixint::le")] pub AccountId);
+pub(super) type UnresolvedEvent = AccountEvent<{ size_of::<AccountId>() }>;
+pub(super) type ResolvedEvent = AccountEvent<{ size_of::<Vertex>() }>;
+
+impl<const NEIGHBOR_BYTES: usize> Message for AccountEvent<NEIGHBOR_BYTES> {
+    #[inline]
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        bytes.extend_from_slice(&self.account.to_le_bytes());
+        bytes.extend_from_slice(&self.neighbor);
+        write_varint(bytes, self.action.0.into());
+    }
+
+    #[inline]
+    fn decode(bytes: &mut &[u8]) -> Result<Self, DecodeError> {
+        Ok(Self {
+            account: AccountId::from_le_bytes(codec::take_array(bytes)?),
+            neighbor: codec::take_array(bytes)?,
+            action: Action(codec::decode_next(bytes)?),
+        })
+    }
+}
 
 /// Returns each edge event of `input` on the workers of both its accounts, and each seed event on
 /// the worker of its account.
-pub(super) fn build(
-    dataflow: &Dataflow,
-    input: &Stream<InputBatch>,
-) -> Stream<AccountEvent<NeighborId>> {
+pub(super) fn build(dataflow: &Dataflow, input: &Stream<InputBatch>) -> Stream<UnresolvedEvent> {
     let mut builder = dataflow.root().new_operator("graph.decode");
     let input = builder.new_input(input);
     let (output, events) = builder.new_output();
@@ -87,11 +102,7 @@ pub(super) fn build(
     events.exchange(|event| event.account)
 }
 
-fn decode_batch(
-    batch: &InputBatch,
-    partition_bits: u32,
-    records: &mut Vec<AccountEvent<NeighborId>>,
-) {
+fn decode_batch(batch: &InputBatch, partition_bits: u32, records: &mut Vec<UnresolvedEvent>) {
     let events = Batch::new(&batch.payload)
         .unwrap_or_else(|error| panic!("the batch at offset {} is invalid: {error}", batch.offset))
         .graph_events();
@@ -111,14 +122,14 @@ fn decode_batch(
         let action = Action(partition_bits | flags);
         records.push(AccountEvent {
             account: source,
-            neighbor: NeighborId(target),
+            neighbor: target.to_le_bytes(),
             action,
         });
         if source != target {
             let action = action.reverse();
             records.push(AccountEvent {
                 account: target,
-                neighbor: NeighborId(source),
+                neighbor: source.to_le_bytes(),
                 action,
             });
         }

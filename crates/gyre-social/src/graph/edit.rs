@@ -9,7 +9,7 @@ use gyre_dataflow::{
 
 use super::adjacency::{Adjacency, Assignment};
 use super::checkpoint::{ListSnapshot, decode_changes, encode_changes};
-use super::decode::{AccountEvent, Action};
+use super::decode::{AccountEvent, Action, ResolvedEvent};
 use super::{Direction, EdgeChanges, Graph, GraphChanges, SharedGraph, Vertex};
 
 const OUT_LISTS_TABLE: u8 = Direction::Out as u8;
@@ -22,7 +22,7 @@ const HISTORY_TABLE: u8 = 4;
 pub(super) fn build(
     dataflow: &Dataflow,
     graph: &SharedGraph,
-    events: &Stream<AccountEvent<Vertex>>,
+    events: &Stream<ResolvedEvent>,
 ) -> Stream<Rc<GraphChanges>> {
     let mut builder = dataflow.root().new_operator("graph.edit");
     let input = builder.new_input(events);
@@ -50,7 +50,7 @@ struct LocalEvent {
 
 /// The only operator that modifies the neighbor lists and the seed set.
 struct Edit {
-    input: Input<AccountEvent<Vertex>>,
+    input: Input<ResolvedEvent>,
     output: Output<Rc<GraphChanges>>,
     graph: SharedGraph,
     /// The events of the current epoch so far, by direction.
@@ -149,6 +149,7 @@ impl Operator for Edit {
                 Some(direction) => &mut self.edge_events[direction as usize],
                 None => &mut self.seed_events,
             };
+            let neighbor = Vertex(u32::from_le_bytes(neighbor));
             events.push(LocalEvent {
                 index,
                 neighbor,

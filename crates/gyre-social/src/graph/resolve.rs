@@ -7,8 +7,8 @@ use gyre_dataflow::{
 use gyre_model::AccountId;
 
 use super::accounts::AccountDirectory;
-use super::decode::{AccountEvent, NeighborId};
-use super::{Graph, SharedGraph, Vertex};
+use super::decode::{AccountEvent, ResolvedEvent, UnresolvedEvent};
+use super::{Graph, SharedGraph};
 use crate::state::{Decoder, RollingSnapshot, SnapshotRecord, grow_to, write_varint};
 
 /// The number of epochs without an edge or an event after which an account loses its index.
@@ -26,8 +26,8 @@ const BLOCK_LENGTH: usize = 1024;
 pub(super) fn build(
     dataflow: &Dataflow,
     graph: &SharedGraph,
-    events: &Stream<AccountEvent<NeighborId>>,
-) -> Stream<AccountEvent<Vertex>> {
+    events: &Stream<UnresolvedEvent>,
+) -> Stream<ResolvedEvent> {
     let mut builder = dataflow.root().new_operator("graph.resolve");
     let input = builder.new_input(events);
     let (output, resolved) = builder.new_output();
@@ -45,8 +45,8 @@ pub(super) fn build(
 
 /// The only operator that modifies the account directory.
 struct Resolve {
-    input: Input<AccountEvent<NeighborId>>,
-    output: Output<AccountEvent<Vertex>>,
+    input: Input<UnresolvedEvent>,
+    output: Output<ResolvedEvent>,
     graph: SharedGraph,
     /// The newest epoch with an event for each account; 0 if that precedes the last restore.
     referenced_epochs: Vec<Epoch>,
@@ -123,8 +123,8 @@ impl Operator for Resolve {
                 self.referenced_epochs[index as usize] = context.epoch();
                 let action = action.reverse();
                 AccountEvent {
-                    account: neighbor.0,
-                    neighbor: graph.vertex(index),
+                    account: AccountId::from_le_bytes(neighbor),
+                    neighbor: graph.vertex(index).0.to_le_bytes(),
                     action,
                 }
             },

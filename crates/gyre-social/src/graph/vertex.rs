@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The handle of an account: its worker in the high bits and its local index in the low bits.
+/// The handle of an account: its local index in the high bits and its worker in the low bits.
 ///
 /// A handle is a deterministic function of the input log and is checkpointed, so operators may
 /// send it, sort by it and store it. It is reassigned only after its account has had no edge for
@@ -16,38 +16,38 @@ pub struct Vertex(#[serde(with = "postcard::fixint::le")] pub u32);
 /// The division of the 32 bits of a [`Vertex`] between the worker and the local index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct VertexSpace {
-    index_bits: u32,
+    worker_bits: u32,
 }
 
 impl VertexSpace {
     /// Returns the space of a cluster with `worker_count` workers.
     pub fn new(worker_count: usize) -> Self {
         Self {
-            index_bits: u32::BITS - worker_count.next_power_of_two().trailing_zeros(),
+            worker_bits: worker_count.next_power_of_two().trailing_zeros(),
         }
     }
 
     /// Returns the number of local indexes that one worker can assign.
     pub fn index_capacity(self) -> u64 {
-        1 << self.index_bits
+        1 << (u32::BITS - self.worker_bits)
     }
 
     /// Returns the handle of the account at `index` on `worker`.
     #[inline]
     pub fn vertex(self, worker: usize, index: u32) -> Vertex {
-        Vertex(((worker as u64) << self.index_bits) as u32 | index)
+        Vertex(index << self.worker_bits | worker as u32)
     }
 
     /// Returns the worker that holds `vertex`.
     #[inline]
     pub fn worker(self, vertex: Vertex) -> usize {
-        (u64::from(vertex.0) >> self.index_bits) as usize
+        (vertex.0 & ((1 << self.worker_bits) - 1)) as usize
     }
 
     /// Returns the local index of `vertex` on its worker.
     #[inline]
     pub fn index(self, vertex: Vertex) -> u32 {
-        vertex.0 & (self.index_capacity() - 1) as u32
+        vertex.0 >> self.worker_bits
     }
 }
 

@@ -11,7 +11,7 @@ use gyre_model::RankSettings;
 
 use super::changes::RankChange;
 use super::masses::MassColumn;
-use super::message::MassMessage;
+use super::message::{MassMessage, combine_messages};
 use super::results::PendingEpoch;
 use super::step::{Step, StepContext};
 use super::units::Units;
@@ -56,7 +56,8 @@ pub(super) fn build(
     });
 
     let space = graph.borrow().space();
-    feedback.connect(&sent_messages.send_to(move |message| space.worker(message.target)));
+    let get_worker = move |message: &MassMessage| space.worker(message.target);
+    feedback.connect(&sent_messages.send_to_combined(get_worker, combine_messages));
     summaries.leave()
 }
 
