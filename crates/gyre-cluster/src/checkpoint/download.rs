@@ -12,7 +12,7 @@ use crate::{Instant, NodeId};
 /// The length of one read request.
 pub const CHUNK_LENGTH: u64 = 256 << 10;
 
-/// The silence after which a download is abandoned.
+/// The silence after which a download is interrupted.
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A transfer of consecutive runs. The receiver paces it by limiting its outstanding reads.
@@ -28,12 +28,17 @@ pub struct Download {
 
 impl Download {
     /// Starts to copy `runs`, which are not empty, from `source`.
-    pub fn new(now: Instant, source: NodeId, runs: &[RunInfo]) -> Self {
+    ///
+    /// If `interrupted` stopped within the first of `runs`, the transfer continues from there. Its
+    /// source may have been another node, because a run's id determines its bytes.
+    pub fn new(now: Instant, source: NodeId, runs: &[RunInfo], interrupted: Option<Self>) -> Self {
+        let resumed = interrupted.filter(|interrupted| interrupted.runs[0] == runs[0]);
+        let file = resumed.and_then(|resumed| resumed.file);
         Self {
             source,
             runs: runs.iter().copied().collect(),
-            file: None,
-            requested_length: 0,
+            requested_length: file.as_ref().map_or(0, PendingFile::length),
+            file,
             verifier: None,
             deadline: now + TRANSFER_TIMEOUT,
         }
@@ -74,7 +79,7 @@ impl Download {
         self.runs.front()?.id.parent
     }
 
-    /// Stores a chunk if it is the next one. Others belong to an abandoned download.
+    /// Stores a chunk if it is the next one. Others belong to an interrupted download.
     pub fn handle_chunk(
         &mut self,
         now: Instant,

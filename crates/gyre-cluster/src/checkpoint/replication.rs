@@ -68,6 +68,8 @@ pub struct Replicator {
     /// The nodes with a transfer from this node, and when it counts as abandoned.
     readers: BTreeMap<NodeId, Instant>,
     download: Option<Download>,
+    /// A download whose source stopped answering, which the next one may continue.
+    interrupted_download: Option<Download>,
     /// The last offer that arrived during `download`.
     deferred_offer: Option<(NodeId, Vec<RunInfo>)>,
     /// Selects the holder that is asked next for the committed checkpoint.
@@ -84,6 +86,7 @@ impl Replicator {
             holders: BTreeMap::new(),
             readers: BTreeMap::new(),
             download: None,
+            interrupted_download: None,
             deferred_offer: None,
             request_count: 0,
             request_time: Instant::ZERO,
@@ -101,9 +104,14 @@ impl Replicator {
         self.download.as_ref()?.get_parent()
     }
 
-    /// Abandons a download from `node`.
+    /// Removes the partial file of an interrupted download.
+    pub fn discard_interrupted_download(&mut self) {
+        self.interrupted_download = None;
+    }
+
+    /// Interrupts a download from `node`.
     pub fn handle_unreachable_node(&mut self, node: NodeId) {
-        self.download.take_if(|download| download.source() == node);
+        self.interrupt_download_if(|download| download.source() == node);
         self.deferred_offer.take_if(|(source, _)| *source == node);
     }
 
@@ -225,10 +233,8 @@ impl Replicator {
         directory: &RunDirectory,
         outbox: &mut Outbox,
     ) -> Result<Option<RunInfo>, RunError> {
-        let download = self
-            .download
-            .take()
-            .filter(|download| !download.has_timed_out(now));
+        self.interrupt_download_if(|download| download.has_timed_out(now));
+        let download = self.download.take();
         let Some(mut download) = download.or_else(|| self.accept_offer(now, catalog, outbox))
         else {
             return Ok(None);
@@ -267,6 +273,12 @@ impl Replicator {
         }
     }
 
+    fn interrupt_download_if(&mut self, predicate: impl FnOnce(&mut Download) -> bool) {
+        if let Some(download) = self.download.take_if(predicate) {
+            self.interrupted_download = Some(download);
+        }
+    }
+
     fn accept_offer(
         &mut self,
         now: Instant,
@@ -280,7 +292,13 @@ impl Replicator {
             .rposition(is_stored)
             .map_or(0, |index| index + 1);
         if stored_count < runs.len() {
-            return Some(Download::new(now, source, &runs[stored_count..]));
+            let interrupted = self.interrupted_download.take();
+            return Some(Download::new(
+                now,
+                source,
+                &runs[stored_count..],
+                interrupted,
+            ));
         }
         let checkpoint = runs.last()?.id.checkpoint;
         self.sender

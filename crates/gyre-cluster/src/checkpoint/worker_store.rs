@@ -103,7 +103,7 @@ impl WorkerStore {
         })
     }
 
-    /// Abandons a download from `node`.
+    /// Interrupts a download from `node`.
     pub fn handle_unreachable_node(&mut self, node: NodeId) {
         self.replicator.handle_unreachable_node(node);
     }
@@ -305,6 +305,9 @@ impl WorkerStore {
     /// A checkpoint from the committed epoch on is kept whether or not the view assigns it to this
     /// node, so a stale view never causes the removal of a copy that the controller counts on.
     fn collect_garbage(&mut self, now: Instant, view: &ClusterView) -> io::Result<Option<Instant>> {
+        if !self.is_assigned(view) {
+            self.replicator.discard_interrupted_download();
+        }
         let Some(committed_epoch) = view.checkpoint_epoch() else {
             return Ok(None);
         };

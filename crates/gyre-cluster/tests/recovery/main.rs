@@ -245,6 +245,29 @@ fn only_changes_are_replicated_and_old_runs_are_removed() {
 }
 
 #[test]
+fn download_continues_after_each_disconnection() {
+    let mut cluster = create_cluster(2, LARGE, 0);
+    cluster.commit_epochs(1);
+    cluster.view.workers[0].checkpoint_holders = vec![NodeId(0), NodeId(2)];
+    cluster.publish_view();
+    let get_written_bytes = |cluster: &Cluster| cluster.disks[2].statistics().written_bytes;
+    let initial_bytes = get_written_bytes(&cluster);
+    let mut disconnection_count = 0;
+    while !cluster.is_stored(NodeId(2), 0, 0) {
+        let previous_bytes = get_written_bytes(&cluster);
+        cluster.run_until(|cluster| {
+            get_written_bytes(cluster) > previous_bytes || cluster.is_stored(NodeId(2), 0, 0)
+        });
+        (0..2).for_each(|node| cluster.disconnect_nodes(NodeId(node), NodeId(2)));
+        disconnection_count += 1;
+        assert!(disconnection_count < 100);
+    }
+    assert!(disconnection_count > 2);
+    let run_bytes = cluster.get_metric(0, "checkpoint_saved_bytes");
+    assert_eq!(get_written_bytes(&cluster) - initial_bytes, run_bytes);
+}
+
+#[test]
 fn former_holder_removes_its_runs() {
     let mut cluster = create_cluster(2, SMALL, 0);
     cluster.commit_epochs(6);
