@@ -10,8 +10,8 @@ use std::collections::BTreeSet;
 use gyre_dataflow::{DecodeError, Epoch, StateMap, TableDelta};
 use serde::{Deserialize, Serialize};
 
-use super::AccountUpdate;
 use super::output::Environment;
+use super::update::AccountUpdate;
 use crate::communities::parameters::reaches_with_hysteresis;
 use crate::graph::{Direction, Vertex};
 

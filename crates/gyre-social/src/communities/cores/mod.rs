@@ -21,6 +21,7 @@ mod output;
 mod rule;
 mod slots;
 mod stage;
+mod update;
 
 use std::rc::Rc;
 
@@ -32,28 +33,16 @@ use gyre_dataflow::{
 use self::census::{Census, Coverage};
 use self::output::{Environment, StageOutput};
 use self::rule::Rule;
-use self::slots::CoreSet;
 use self::stage::{Stage, StageInput};
+use self::update::{AccountUpdate, list_updates};
 use super::aggregate::Aggregate;
 use super::change::Change;
 use super::contraction::{GraphUpdate, Names};
 use super::parameters::Parameters;
 use super::{ClusterId, CommunityIndex, Group};
-use crate::graph::{Direction, Graph, GraphChanges, GraphOutput, GraphTotals, SharedGraph, Vertex};
+use crate::graph::{Graph, GraphChanges, GraphOutput, GraphTotals, SharedGraph, Vertex};
 
 const MAX_CORE_COUNT: u8 = 4;
-
-/// Tells the next stage about a local account that was or is passed on, and may have changed.
-#[derive(Clone, Copy, Debug)]
-struct AccountUpdate {
-    index: u32,
-    /// The number of edges, in both directions, at the end of the previous epoch.
-    previous_degree: u32,
-    degree: u32,
-    is_eligible: bool,
-    contacts: CoreSet,
-    support_difference: i32,
-}
 
 /// The streams that leave the core loop.
 pub(super) struct CoreStreams {
@@ -215,8 +204,10 @@ impl Operator for CoreOperator {
     fn run(&mut self, context: &mut Context) {
         let (epoch, iteration) = (context.epoch(), context.iteration());
         let graph = self.graph.clone();
+        let graph = graph.borrow();
         let environment = Environment {
-            graph: &graph.borrow(),
+            graph: &graph,
+            changes: graph.changes(epoch).map(Rc::as_ref),
             epoch,
             worker: self.worker,
             names: Names::new(&self.partitioner),
@@ -252,42 +243,4 @@ impl Operator for CoreOperator {
             stage.finish_restore(&self.graph.borrow(), epoch);
         }
     }
-}
-
-/// Returns the first stage's updates: one for each account in `changes`, in order of index.
-fn list_updates(changes: &GraphChanges, graph: &Graph, epoch: Epoch) -> Vec<AccountUpdate> {
-    let mut lists = Direction::BOTH.map(|direction| changes.edges(direction).iter().peekable());
-    let mut updates = Vec::new();
-    while let Some(index) = lists
-        .iter_mut()
-        .filter_map(|list| Some(list.peek()?.index))
-        .min()
-    {
-        let (mut previous_degree, mut degree) = (0, 0);
-        for (list, direction) in lists.iter_mut().zip(Direction::BOTH) {
-            let (before, after) = match list.next_if(|change| change.index == index) {
-                Some(change) => (change.previous_degree, change.degree()),
-                None => [graph.degree(direction, index, epoch); 2].into(),
-            };
-            previous_degree += before;
-            degree += after;
-        }
-        updates.push(AccountUpdate {
-            index,
-            previous_degree,
-            degree,
-            is_eligible: degree > 0,
-            contacts: CoreSet::default(),
-            support_difference: 0,
-        });
-    }
-    updates
-}
-
-/// Returns the number of edges, in both directions, of the account at `index` at the end of `epoch`.
-fn get_degree(graph: &Graph, index: u32, epoch: Epoch) -> u32 {
-    Direction::BOTH
-        .iter()
-        .map(|&direction| graph.degree(direction, index, epoch))
-        .sum()
 }

@@ -2,21 +2,23 @@
 
 use gyre_dataflow::{Epoch, Partitioner};
 
-use super::AccountUpdate;
 use super::census::{Census, Coverage};
 use super::rule::Rule;
 use super::slots::{Role, Slot};
+use super::update::AccountUpdate;
 use crate::communities::aggregate::Aggregate;
 use crate::communities::change::Change;
 use crate::communities::contraction::{GraphUpdate, Names};
 use crate::communities::parameters::Parameters;
 use crate::communities::{ClusterId, Group};
-use crate::graph::{Direction, Graph, Vertex};
+use crate::graph::{Direction, Graph, GraphChanges, Vertex};
 
 /// What a stage reads but does not own.
 #[derive(Clone, Copy)]
 pub(super) struct Environment<'a> {
     pub graph: &'a Graph,
+    /// The epoch's changes on this worker, if it has any.
+    pub changes: Option<&'a GraphChanges>,
     pub epoch: Epoch,
     pub worker: usize,
     pub names: Names,
@@ -53,8 +55,11 @@ impl Transition {
                 (false, true) => visit(&graph.neighbors(direction, index, epoch), 1),
                 (true, false) => visit(&graph.neighbors(direction, index, epoch - 1), -1),
                 (true, true) => {
-                    let changes = graph.changes(epoch);
-                    if let Some(change) = changes.and_then(|it| it.edges(direction).find(index)) {
+                    if let Some(position) = self.update.change_positions[direction as usize] {
+                        let change = environment
+                            .changes
+                            .and_then(|it| it.edges(direction).get(position as usize));
+                        let change = change.expect("the position is that of a changed list");
                         visit(change.added, 1);
                         visit(change.removed, -1);
                     }

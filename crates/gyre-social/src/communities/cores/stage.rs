@@ -11,7 +11,7 @@ use super::election::Candidates;
 use super::output::{Environment, StageOutput, Transition};
 use super::rule::{CoreKind, Rule, compute_join_divisor};
 use super::slots::{Role, Slot, Slots};
-use super::{AccountUpdate, get_degree};
+use super::update::{AccountUpdate, get_degree};
 use crate::communities::aggregate::Aggregate;
 use crate::communities::reject_table;
 use crate::graph::{Graph, Vertex};
@@ -179,15 +179,9 @@ impl Stage {
     fn add_visit(&mut self, index: u32, environment: &Environment<'_>, visits: &mut Vec<Visit>) {
         let old_slot = self.slots.get(index);
         if old_slot.role != Role::Ineligible && self.visited.insert(index) {
-            let degree = get_degree(environment.graph, index, environment.epoch);
-            let update = AccountUpdate {
-                index,
-                previous_degree: degree,
-                degree,
-                is_eligible: true,
-                contacts: old_slot.contacts,
-                support_difference: 0,
-            };
+            let Environment { graph, epoch, .. } = *environment;
+            let update =
+                AccountUpdate::for_unchanged_account(graph, index, epoch, old_slot.contacts);
             visits.push(Visit { update, old_slot });
         }
     }
