@@ -13,6 +13,9 @@ pub struct Parameters {
     pub min_core_volume: u64,
     /// Another core is grown only for at least `1 / core_volume_divisor` of all degrees.
     pub core_volume_divisor: u64,
+    /// Another core is also grown if the degrees outside the earlier cores exceed `hub_degree` by
+    /// `hub_degree` in all, because the contraction stores all edges of a hub on one worker.
+    pub hub_degree: u64,
     /// The number of accounts at which a contracted vertex becomes a cluster. It bounds the number
     /// of accounts that change their group when two communities merge or split.
     pub min_cluster_size: u64,
@@ -25,6 +28,7 @@ impl Default for Parameters {
             unsampled_score_class: 4,
             min_core_volume: 1 << 14,
             core_volume_divisor: 64,
+            hub_degree: 1 << 14,
             min_cluster_size: 1024,
         }
     }

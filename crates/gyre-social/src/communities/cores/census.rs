@@ -4,6 +4,29 @@ use serde::{Deserialize, Serialize};
 
 use super::election::Candidate;
 use crate::communities::aggregate::Aggregate;
+use crate::communities::parameters::Parameters;
+
+/// The volume of a set of accounts.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Volume {
+    pub total: u64,
+    /// The part by which degrees exceed [`Parameters::hub_degree`].
+    pub hub_excess: u64,
+}
+
+impl Volume {
+    #[inline]
+    pub fn add_account(&mut self, degree: u32, parameters: &Parameters) {
+        self.total += u64::from(degree);
+        self.hub_excess += u64::from(degree).saturating_sub(parameters.hub_degree);
+    }
+
+    #[inline]
+    pub fn remove_account(&mut self, degree: u32, parameters: &Parameters) {
+        self.total -= u64::from(degree);
+        self.hub_excess -= u64::from(degree).saturating_sub(parameters.hub_degree);
+    }
+}
 
 /// The figures of one stage, summed over all workers.
 ///
@@ -13,8 +36,8 @@ use crate::communities::aggregate::Aggregate;
 pub(super) struct Census {
     /// The best candidate for root. Only an election stage sets it.
     pub candidate: Option<Candidate>,
-    /// The volume of the accounts that the stage passes on.
-    pub outside_volume: u64,
+    /// The accounts that the stage passes on.
+    pub outside: Volume,
     /// The accounts that are members at this stage.
     pub members: Aggregate,
 }
@@ -23,7 +46,8 @@ impl Census {
     /// Adds the figures of other workers.
     pub fn merge(&mut self, other: Self) {
         self.candidate = self.candidate.max(other.candidate);
-        self.outside_volume += other.outside_volume;
+        self.outside.total += other.outside.total;
+        self.outside.hub_excess += other.outside.hub_excess;
         self.members = self.members.merge(other.members);
     }
 }
@@ -48,16 +72,16 @@ pub(super) struct Coverage {
 impl Coverage {
     /// Adds the `census` of a stage that admits members.
     pub fn add_stage(&mut self, census: &Census) {
-        self.added_volume = self.outside_volume - census.outside_volume;
+        self.added_volume = self.outside_volume - census.outside.total;
         self.reached_volume += self.added_volume;
-        self.outside_volume = census.outside_volume;
+        self.outside_volume = census.outside.total;
         self.members = self.members.merge(census.members);
     }
 
     /// Starts the next core, given the `census` of its election stage.
     pub fn start_core(&mut self, census: &Census) {
-        self.total_volume = self.total_volume.max(census.outside_volume);
-        self.outside_volume = census.outside_volume;
+        self.total_volume = self.total_volume.max(census.outside.total);
+        self.outside_volume = census.outside.total;
         self.members = Aggregate::default();
         if !self.is_extension {
             (self.reached_volume, self.added_volume) = (0, 0);

@@ -11,9 +11,10 @@
 //! | 1 | Makes the root a member |
 //! | 2 to `core_depth + 1` | Admits the accounts with enough support |
 //!
-//! Another core follows while the remaining accounts hold a significant part of all edges. If the
-//! previous core was still growing, the next one has no root and starts from its neighbors. Cores
-//! need not be whole communities: the contraction joins them with each other and with the rest.
+//! Another core follows while the remaining accounts hold a significant part of all edges or
+//! include a hub. If the previous core was still growing, the next one has no root and starts from
+//! its neighbors. Cores need not be whole communities: the contraction joins them with each other
+//! and with the rest.
 
 mod census;
 mod election;
@@ -240,7 +241,7 @@ impl Operator for CoreOperator {
 
     fn finish_restore(&mut self, epoch: Epoch) {
         for stage in &mut self.stages {
-            stage.finish_restore(&self.graph.borrow(), epoch);
+            stage.finish_restore(&self.graph.borrow(), epoch, &self.parameters);
         }
     }
 }

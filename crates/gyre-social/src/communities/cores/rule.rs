@@ -63,7 +63,7 @@ impl Rule {
         match self {
             Self::Election(old_kind) => {
                 coverage.add_stage(census);
-                let kind = select_core_kind(core, coverage, old_kind, parameters);
+                let kind = select_core_kind(core, census, coverage, old_kind, parameters);
                 coverage.is_extension = kind == CoreKind::Extension;
                 Self::Election(kind)
             }
@@ -133,6 +133,7 @@ pub(super) fn compute_join_divisor(coverage: &Coverage) -> u64 {
 
 fn select_core_kind(
     core: u8,
+    census: &Census,
     coverage: &Coverage,
     old_kind: CoreKind,
     parameters: &Parameters,
@@ -144,32 +145,29 @@ fn select_core_kind(
         added_volume,
         ..
     } = *coverage;
-    let was_enabled = old_kind != CoreKind::Disabled;
-    let min_volume =
-        (total_volume / parameters.core_volume_divisor).max(parameters.min_core_volume);
-    let min_added_volume = (reached_volume.min(outside_volume) / GROWTH_DIVISOR).max(1);
-    // If a second root reached little, the remaining accounts have no dense part.
-    let min_reached_volume = if core > 1 {
-        outside_volume / parameters.core_volume_divisor
-    } else {
-        0
+    let divisor = parameters.core_volume_divisor;
+    let reaches = |value, threshold| {
+        reaches_with_hysteresis(value, threshold, old_kind != CoreKind::Disabled)
     };
-
-    if core == 0 {
-        CoreKind::Rooted
-    } else if core == MAX_CORE_COUNT
-        || !reaches_with_hysteresis(outside_volume, min_volume, was_enabled)
-    {
-        CoreKind::Disabled
-    } else if reaches_with_hysteresis(
+    let is_much_outside = reaches(
+        outside_volume,
+        (total_volume / divisor).max(parameters.min_core_volume),
+    );
+    let has_hub_outside = reaches(census.outside.hub_excess, parameters.hub_degree);
+    // If a second root reached little, the remaining accounts have no dense part.
+    let is_promising = core == 1 || reaches(reached_volume, outside_volume / divisor);
+    let min_added_volume = (reached_volume.min(outside_volume) / GROWTH_DIVISOR).max(1);
+    let is_growing = reaches_with_hysteresis(
         added_volume,
         min_added_volume,
         old_kind == CoreKind::Extension,
-    ) {
-        CoreKind::Extension
-    } else if reaches_with_hysteresis(reached_volume, min_reached_volume, was_enabled) {
-        CoreKind::Rooted
-    } else {
-        CoreKind::Disabled
+    );
+
+    match core {
+        0 => CoreKind::Rooted,
+        MAX_CORE_COUNT => CoreKind::Disabled,
+        _ if is_much_outside && is_growing => CoreKind::Extension,
+        _ if is_much_outside && is_promising || has_hub_outside => CoreKind::Rooted,
+        _ => CoreKind::Disabled,
     }
 }

@@ -6,13 +6,14 @@ use gyre_dataflow::codec::decode;
 use gyre_dataflow::{DecodeError, Epoch, StateWriter};
 use gyre_model::AccountId;
 
-use super::census::{Census, Coverage};
+use super::census::{Census, Coverage, Volume};
 use super::election::Candidates;
 use super::output::{Environment, StageOutput, Transition};
 use super::rule::{CoreKind, Rule, compute_join_divisor};
 use super::slots::{Role, Slot, Slots};
 use super::update::{AccountUpdate, get_degree};
 use crate::communities::aggregate::Aggregate;
+use crate::communities::parameters::Parameters;
 use crate::communities::reject_table;
 use crate::graph::{Graph, Vertex};
 use crate::state::{Bitmap, PREFETCH_DISTANCE};
@@ -49,8 +50,8 @@ pub(super) struct Stage {
     /// The accounts with [`Role::Member`].
     members: BTreeSet<AccountId>,
     member_aggregate: Aggregate,
-    /// The sum of the degrees of the accounts with [`Role::Outside`].
-    outside_volume: u64,
+    /// The accounts with [`Role::Outside`].
+    outside: Volume,
     /// Empty except at an election stage.
     candidates: Candidates,
     /// Whether the core that ends before this stage has members.
@@ -67,7 +68,7 @@ impl Stage {
             slots: Slots::default(),
             members: BTreeSet::new(),
             member_aggregate: Aggregate::default(),
-            outside_volume: 0,
+            outside: Volume::default(),
             candidates: Candidates::default(),
             is_finished_core_present: false,
             visited: Bitmap::default(),
@@ -127,7 +128,7 @@ impl Stage {
             let is_electing = self.rule == Rule::Election(CoreKind::Rooted);
             let census = Census {
                 candidate: self.candidates.get_best().filter(|_| is_electing),
-                outside_volume: self.outside_volume,
+                outside: self.outside,
                 members: self.member_aggregate,
             };
             output.figures = Some((census, coverage));
@@ -233,10 +234,12 @@ impl Stage {
             slot,
         } = transition;
         if old_slot.role == Role::Outside {
-            self.outside_volume -= u64::from(update.previous_degree);
+            self.outside
+                .remove_account(update.previous_degree, &environment.parameters);
         }
         if slot.role == Role::Outside {
-            self.outside_volume += u64::from(update.degree);
+            self.outside
+                .add_account(update.degree, &environment.parameters);
         }
         if let Some(difference) = transition.get_role_difference(Role::Member) {
             let account = environment.graph.account_id(update.index);
@@ -274,7 +277,7 @@ impl Stage {
     }
 
     /// Derives the state that is not checkpointed from the slots and from `graph` as of `epoch`.
-    pub fn finish_restore(&mut self, graph: &Graph, epoch: Epoch) {
+    pub fn finish_restore(&mut self, graph: &Graph, epoch: Epoch, parameters: &Parameters) {
         let list_indexes = |role| {
             let slots = self.slots.iter_eligible();
             slots.filter_map(move |(index, slot)| (slot.role == role).then_some(index))
@@ -283,9 +286,10 @@ impl Stage {
             .map(|index| graph.account_id(index))
             .collect();
         self.member_aggregate = self.members.iter().copied().collect();
-        self.outside_volume = list_indexes(Role::Outside)
-            .map(|index| u64::from(get_degree(graph, index, epoch)))
-            .sum();
+        for index in list_indexes(Role::Outside) {
+            self.outside
+                .add_account(get_degree(graph, index, epoch), parameters);
+        }
         self.candidates.finish_restore();
     }
 }

@@ -20,34 +20,29 @@ const SMALL_PARAMETERS: Parameters = Parameters {
     unsampled_score_class: 1,
     min_core_volume: 12,
     core_volume_divisor: 8,
+    hub_degree: 6,
     min_cluster_size: 4,
 };
 
-fn generate_parameters() -> impl Strategy<Value = Parameters> {
-    (
-        0..4_u32,
-        prop_oneof![4 => 1..3_u32, 1 => Just(20)],
-        1..60_u64,
-        2..32_u64,
-        1..12_u64,
-    )
-        .prop_map(
-            |(
-                core_depth,
-                unsampled_score_class,
-                min_core_volume,
-                core_volume_divisor,
-                min_cluster_size,
-            )| {
-                Parameters {
-                    core_depth,
-                    unsampled_score_class,
-                    min_core_volume,
-                    core_volume_divisor,
-                    min_cluster_size,
-                }
-            },
-        )
+prop_compose! {
+    fn generate_parameters()(
+        core_depth in 0..4_u32,
+        // The class 20 leaves the whole graph to the contraction.
+        unsampled_score_class in prop_oneof![4 => 1..3_u32, 1 => Just(20)],
+        min_core_volume in 1..200_u64,
+        core_volume_divisor in 2..32_u64,
+        hub_degree in 2..20_u64,
+        min_cluster_size in 1..12_u64,
+    ) -> Parameters {
+        Parameters {
+            core_depth,
+            unsampled_score_class,
+            min_core_volume,
+            core_volume_divisor,
+            hub_degree,
+            min_cluster_size,
+        }
+    }
 }
 
 /// Returns an edge that mostly stays within one of a few blocks, and favors a block's first accounts.

@@ -1,6 +1,6 @@
 //! Adversarial graphs under the default thresholds. Costs are counted in rounds, bytes and labels.
 
-use gyre_model::AccountId;
+use gyre_model::{AccountId, mix};
 use gyre_workload::{Workload, WorkloadConfig};
 
 use super::fixture::{EpochCost, Fixture};
@@ -188,4 +188,30 @@ fn removing_the_root_relabels_few_accounts() {
     assert!(cost.relabeled_count < 100, "{cost:?}");
     fixture.run_epoch(&[], &edges);
     fixture.check_queries(2, 100);
+}
+
+#[test]
+fn isolated_hub_gets_a_core_however_small_its_share_of_all_edges() {
+    let parameters = Parameters {
+        core_volume_divisor: 1,
+        unsampled_score_class: 1,
+        hub_degree: 32,
+        ..Parameters::default()
+    };
+    let mut fixture = Fixture::new(parameters, &[2], 1);
+    fixture.run_epoch(&generate_social_graph(100_000, 1), &[]);
+    let star: Vec<Edge> = (1..200).map(|fan| (2 * fan, 0)).collect();
+    let cost = fixture.run_epoch(&star, &[]);
+    // The contraction would send several records of 17 bytes for each edge.
+    assert!(cost.byte_count < 60 * star.len() as u64, "{cost:?}");
+}
+
+#[test]
+fn sparse_random_graph_is_covered_by_extended_cores() {
+    let get_account = |number| mix(number) % 30_000;
+    let edges: Vec<Edge> = (0..60_000)
+        .map(|it| (get_account(2 * it), get_account(2 * it + 1)))
+        .collect();
+    let (_, load) = start_fixture(&edges);
+    assert!(load.byte_count < 60 * edges.len() as u64, "{load:?}");
 }

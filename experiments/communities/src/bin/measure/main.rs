@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use clap::{Parser, ValueEnum};
 use communities_experiments::{EdgeSource, InputArguments};
 use cpu_time::ProcessTime;
-use gyre_dataflow::testing::{ThreadedCluster, job_from_fn};
+use gyre_dataflow::testing::{TestCluster, ThreadedCluster, job_from_fn};
 use gyre_dataflow::{Context, Grid, InputBatch, Job, codec};
 use gyre_model::{BatchWriter, Event};
 use gyre_social::communities::{self, Parameters};
@@ -48,6 +48,9 @@ struct Arguments {
     /// The seed of the partitioner and of the contraction's priorities.
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Measures the restore of one worker after the initial load, and nothing else.
+    #[arg(long)]
+    restore: bool,
 }
 
 /// Returns a job whose output is the number of accounts that changed their group.
@@ -65,7 +68,7 @@ fn create_job(arguments: &Arguments) -> Arc<dyn Job> {
     };
     if variant == Variant::ContractionOnly {
         (parameters.unsampled_score_class, parameters.core_depth) = (u32::MAX, 0);
-        parameters.min_core_volume = u64::MAX;
+        (parameters.min_core_volume, parameters.hub_degree) = (u64::MAX, u64::MAX);
     }
     job_from_fn(move |dataflow| {
         let graph = graph::build(dataflow, &dataflow.input());
@@ -201,18 +204,38 @@ fn print_row(first_epoch: u64, costs: &[EpochCost], edge_count: u64) {
     );
 }
 
+fn measure_restore(mut cluster: TestCluster, batches: Vec<Vec<InputBatch>>) {
+    cluster.push_epoch(batches);
+    cluster.run_until_complete();
+    for _ in 0..3 {
+        let start = ProcessTime::now();
+        cluster.fail_worker(0);
+        println!(
+            "restoring one worker from memory took {:?} of CPU",
+            start.elapsed()
+        );
+    }
+}
+
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments = Arguments::parse();
     let workload = EdgeSource::new(&arguments.input)?;
     let grid = Grid::new(&arguments.grid);
     let (worker_count, edge_count) = (grid.worker_count(), workload.initial_edge_count());
-    let mut cluster = ThreadedCluster::new(create_job(&arguments), grid, arguments.seed);
-
-    println!("{HEADER}");
     let batches = encode_epoch(edge_count, worker_count, |index| {
         let (source, target) = workload.get_edge(index);
         Event::Follow { source, target }
     });
+    if arguments.restore {
+        measure_restore(
+            TestCluster::new(create_job(&arguments), grid, arguments.seed),
+            batches,
+        );
+        return Ok(());
+    }
+
+    let mut cluster = ThreadedCluster::new(create_job(&arguments), grid, arguments.seed);
+    println!("{HEADER}");
     print_row(0, &[run_epoch(&mut cluster, batches, 0)], edge_count);
     for first_epoch in (1..=arguments.epochs).step_by(arguments.row_length as usize) {
         let measure_epoch = |epoch| {
