@@ -1,8 +1,8 @@
-//! The faults, and the schedules in which they are injected.
+//! The faults that can be injected.
 
 use std::path::Path;
+use std::time::Duration;
 
-use futures::future::try_join_all;
 use gyre_cluster::NodeId;
 use rand::seq::SliceRandom;
 
@@ -10,11 +10,11 @@ use crate::handle::WorldHandle;
 use crate::operator::{replace_node, retire_node, wait_for_health, wait_for_progress};
 use crate::scenario::choose;
 use crate::world::{MachineIndex, Shutdown};
-use crate::{Profile, Violation};
+use crate::{FaultRecord, Profile, Violation};
 
 /// A fault of one machine, from its injection until the operator has undone it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Fault {
+pub enum Fault {
     Restart(Shutdown),
     /// Power fails in the middle of a sequence of disk operations.
     PowerLossDuringWrite,
@@ -25,6 +25,8 @@ enum Fault {
     },
     /// The machine and one other cannot reach each other.
     CutLink,
+    /// The machine and a random subset of the others are separated from the rest.
+    Split,
     ResetConnections,
     SlowMachine,
     ClockJump,
@@ -33,6 +35,9 @@ enum Fault {
     FullDisk,
     /// The machine restarts from an earlier image of its disk.
     OldDisk,
+    /// The machine restarts from the directory that it was created with.
+    InitialDisk,
+    /// The machine joins again under a new node id.
     EmptyDisk,
     CorruptDisk,
     FailedSync,
@@ -43,124 +48,13 @@ enum Fault {
     ClusterRestart(Shutdown),
 }
 
-const SHUTDOWNS: [Shutdown; 3] = [
-    Shutdown::Crash,
-    Shutdown::PowerLoss,
-    Shutdown::TornPowerLoss,
-];
-
-/// The faults that leave synced data intact, and that may therefore overlap freely.
-const TRANSIENT_FAULTS: [Fault; 15] = [
-    Fault::Restart(Shutdown::Crash),
-    Fault::Restart(Shutdown::Crash),
-    Fault::Restart(Shutdown::PowerLoss),
-    Fault::Restart(Shutdown::TornPowerLoss),
-    Fault::PowerLossDuringWrite,
-    Fault::Pause,
-    Fault::Pause,
-    Fault::Isolate {
-        inbound: true,
-        outbound: true,
-    },
-    Fault::Isolate {
-        inbound: true,
-        outbound: false,
-    },
-    Fault::Isolate {
-        inbound: false,
-        outbound: true,
-    },
-    Fault::CutLink,
-    Fault::ResetConnections,
-    Fault::SlowMachine,
-    Fault::ClockJump,
-    Fault::NearlyFullDisk,
-];
-
-/// Injects the scenario's faults, and returns with all of them undone and the cluster healthy.
-pub async fn inject_faults(handle: &WorldHandle) -> Result<(), Violation> {
-    let scenario = handle.world().scenario.clone();
-    for index in 0..scenario.fault_count {
-        // A first burst of overlapping faults may hit the cluster while it forms.
-        let is_forming =
-            index == 0 && scenario.profile == Profile::Overlapping && handle.draw_bool(0.5);
-        if !is_forming {
-            wait_for_health(handle).await?;
-        }
-        handle.world().checker.faulty_nodes.clear();
-        handle.sleep_millis(0..1000).await;
-        match scenario.profile {
-            Profile::Calm => {}
-            Profile::Sequential => {
-                run_fault(handle, draw_single_fault(handle), handle.draw_machine()).await?
-            }
-            Profile::Overlapping => run_burst(handle, is_forming).await?,
-        }
-    }
-    wait_for_health(handle).await
-}
-
-fn draw_single_fault(handle: &WorldHandle) -> Fault {
-    let world = &mut *handle.world();
-    let random = &mut world.scheduler.random;
-    let mut faults = TRANSIENT_FAULTS.to_vec();
-    faults.extend([Fault::ClusterRestart(choose(random, &SHUTDOWNS)); 2]);
-    if world.scenario.node_count >= 3 {
-        faults.extend([
-            Fault::OldDisk,
-            Fault::OldDisk,
-            Fault::EmptyDisk,
-            Fault::EmptyDisk,
-        ]);
-        faults.extend([Fault::FullDisk, Fault::AddMachine]);
-        // Damage can stay undetected, so a second damaged disk would be a second failure.
-        if world.machines.iter().all(|machine| !machine.may_fail) {
-            faults.extend([Fault::CorruptDisk, Fault::CorruptDisk, Fault::FailedSync]);
-        }
-    }
-    if world.machines.len() >= 4 {
-        faults.extend([Fault::DrainAndJoin; 2]);
-    }
-    choose(random, &faults)
-}
-
-/// Runs a sequence of faults on each of several machines at the same time.
-async fn run_burst(handle: &WorldHandle, is_forming: bool) -> Result<(), Violation> {
-    let machine_count = handle.world().machines.len();
-    let mut machines: Vec<_> = (0..machine_count).collect();
-    machines.shuffle(&mut *handle.random());
-    machines.truncate(1 + handle.draw_number(0..machine_count as u64) as usize);
-    let has_old_disk = machine_count >= 3 && !is_forming && handle.draw_bool(0.4);
-    let run_sequence = async |(position, machine)| {
-        if has_old_disk && position == 0 {
-            return run_fault(handle, Fault::OldDisk, machine).await;
-        }
-        for _ in 0..handle.draw_number(1..4) {
-            handle.sleep_millis(0..3000).await;
-            let fault = choose(&mut handle.random(), &TRANSIENT_FAULTS);
-            run_fault(handle, fault, machine).await?;
-        }
-        Ok(())
-    };
-    try_join_all(machines.into_iter().enumerate().map(run_sequence)).await?;
-    if handle.draw_bool(0.3) {
-        handle.sleep_millis(0..2000).await;
-        let shutdown = choose(&mut handle.random(), &SHUTDOWNS);
-        run_fault(handle, Fault::ClusterRestart(shutdown), 0).await?;
-    }
-    Ok(())
-}
-
-async fn run_fault(
+/// Injects `fault` on `machine`, holds it for a while and undoes it.
+pub async fn run_fault(
     handle: &WorldHandle,
     fault: Fault,
     machine: MachineIndex,
 ) -> Result<(), Violation> {
-    tracing::info!(time = ?handle.now(), "injecting {fault:?} on machine {machine}");
-    handle
-        .world()
-        .fault_log
-        .push(format!("{fault:?}@{machine}"));
+    record_fault(handle, format!("{fault:?}"), machine);
     mark_faulty(handle, machine);
     let disk = handle.world().machines[machine].disk.clone();
     match fault {
@@ -184,14 +78,7 @@ async fn run_fault(
             handle.world().set_paused(machine, false);
         }
         Fault::Isolate { inbound, outbound } => {
-            let machine_count = handle.world().machines.len();
-            let others = (0..machine_count).filter(|&other| other != machine);
-            let mut pairs: Vec<_> = others
-                .clone()
-                .filter(|_| inbound)
-                .map(|other| (other, machine))
-                .collect();
-            pairs.extend(others.filter(|_| outbound).map(|other| (machine, other)));
+            let pairs = list_pairs(handle, machine, inbound, outbound);
             set_blocked(handle, &pairs, true);
             hold_outage(handle).await?;
             set_blocked(handle, &pairs, false);
@@ -200,6 +87,20 @@ async fn run_fault(
             let other = handle.draw_machine();
             mark_faulty(handle, other);
             let pairs = [(machine, other), (other, machine)];
+            set_blocked(handle, &pairs, true);
+            hold_outage(handle).await?;
+            set_blocked(handle, &pairs, false);
+        }
+        Fault::Split => {
+            let machine_count = handle.world().machines.len();
+            let (inside, outside): (Vec<_>, Vec<_>) =
+                (0..machine_count).partition(|&other| other == machine || handle.draw_bool(0.4));
+            let pairs = inside.iter().flat_map(|&first| {
+                outside
+                    .iter()
+                    .flat_map(move |&second| [(first, second), (second, first)])
+            });
+            let pairs: Vec<_> = pairs.collect();
             set_blocked(handle, &pairs, true);
             hold_outage(handle).await?;
             set_blocked(handle, &pairs, false);
@@ -235,8 +136,13 @@ async fn run_fault(
             disk.set_capacity(u64::MAX);
             set_may_fail(handle, machine, may_fail);
         }
-        Fault::OldDisk => {
-            let image = disk.capture_image();
+        Fault::OldDisk | Fault::InitialDisk => {
+            let initial_image = handle.world().machines[machine].initial_image.clone();
+            let image = if fault == Fault::OldDisk {
+                disk.capture_image()
+            } else {
+                initial_image
+            };
             handle.sleep_millis(0..5000).await;
             handle.world().stop_process(machine, Shutdown::PowerLoss);
             handle.world().has_damaged_disk = true;
@@ -259,7 +165,11 @@ async fn run_fault(
             if handle.draw_bool(0.7) {
                 handle.world().stop_process(machine, Shutdown::Crash);
                 hold_outage(handle).await?;
+                handle.world().start_process(machine);
             }
+            // Until a scrub has found the damage, the next fault would be a second failure.
+            let scrub_interval = handle.world().scenario.settings.checkpoint_scrub_interval;
+            handle.sleep(2 * scrub_interval).await;
         }
         Fault::FailedSync => {
             handle.world().has_damaged_disk = true;
@@ -280,21 +190,33 @@ async fn run_fault(
         Fault::ClusterRestart(shutdown) => restart_cluster(handle, shutdown).await,
     }
     tracing::info!(time = ?handle.now(), "undoing {fault:?} on machine {machine}");
-    handle.world().start_process(machine);
+    // A node that fails again on a damaged disk is left for the operator to replace.
+    if fault != Fault::CorruptDisk {
+        handle.world().start_process(machine);
+    }
     Ok(())
 }
 
 /// Leaves a machine unavailable for a while.
 ///
 /// If it is the only failure in a cluster that tolerates one, the job has to go on without it.
+/// If it is stopped and there are enough others, redundancy has to return without it.
 async fn hold_outage(handle: &WorldHandle) -> Result<(), Violation> {
     let scenario = handle.world().scenario.clone();
     let is_tolerated = scenario.profile == Profile::Sequential && scenario.node_count >= 3;
-    match handle.draw_number(0..3) {
+    let can_heal = is_tolerated && {
+        let machines = &handle.world().machines;
+        machines.len() >= 4 && machines.iter().any(|machine| machine.process.is_none())
+    };
+    match handle.draw_number(0..4) {
         0 => handle.sleep_millis(0..500).await,
         1 if is_tolerated => {
             handle.sleep_millis(100..1000).await;
             wait_for_progress(handle).await?;
+        }
+        2 if can_heal => {
+            handle.sleep_millis(3000..4000).await;
+            wait_for_health(handle).await?;
         }
         _ => handle.sleep_millis(500..8000).await,
     }
@@ -325,6 +247,33 @@ async fn wait_for_failure(handle: &WorldHandle, machine: MachineIndex) {
     }
 }
 
+pub fn record_fault(handle: &WorldHandle, name: String, machine: MachineIndex) {
+    tracing::info!(time = ?handle.now(), "injecting {name} on machine {machine}");
+    let record = FaultRecord {
+        name,
+        machine,
+        longest_gap: Duration::ZERO,
+    };
+    handle.world().checker.faults.push(record);
+}
+
+/// Returns the (sender, receiver) pairs between `machine` and all others, in the given directions.
+pub fn list_pairs(
+    handle: &WorldHandle,
+    machine: MachineIndex,
+    inbound: bool,
+    outbound: bool,
+) -> Vec<(MachineIndex, MachineIndex)> {
+    let others = (0..handle.world().machines.len()).filter(|&other| other != machine);
+    let pairs = others.flat_map(|other| {
+        [
+            inbound.then_some((other, machine)),
+            outbound.then_some((machine, other)),
+        ]
+    });
+    pairs.flatten().collect()
+}
+
 fn mark_faulty(handle: &WorldHandle, machine: MachineIndex) {
     let mut world = handle.world();
     let node_id = world.machines[machine].node_id;
@@ -336,7 +285,7 @@ fn set_may_fail(handle: &WorldHandle, machine: MachineIndex, may_fail: bool) -> 
     std::mem::replace(&mut handle.world().machines[machine].may_fail, may_fail)
 }
 
-fn set_blocked(handle: &WorldHandle, pairs: &[(MachineIndex, MachineIndex)], is_blocked: bool) {
+pub fn set_blocked(handle: &WorldHandle, pairs: &[(MachineIndex, MachineIndex)], is_blocked: bool) {
     let world = &mut *handle.world();
     for &(sender, receiver) in pairs {
         world

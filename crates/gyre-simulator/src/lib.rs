@@ -17,11 +17,13 @@ mod handle;
 mod operator;
 mod readers;
 mod scenario;
+mod schedule;
 mod workload;
 mod world;
 mod writers;
 
 use std::fmt;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -64,13 +66,24 @@ pub enum Violation {
     Stall(String),
 }
 
+/// An injected fault.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FaultRecord {
+    /// The kind of fault.
+    pub name: String,
+    /// The index of the machine.
+    pub machine: usize,
+    /// The longest time between two completions, from this fault until the next.
+    pub longest_gap: Duration,
+}
+
 /// The outcome of a run.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
     /// The first broken promise, which ended the run.
     pub violation: Option<Violation>,
-    /// The injected faults, each with its machine.
-    pub faults: Vec<String>,
+    /// The injected faults, in order.
+    pub faults: Vec<FaultRecord>,
     /// The virtual time that the run took.
     pub duration: Duration,
     /// The last complete epoch.
@@ -83,6 +96,10 @@ pub struct Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let faults = self
+            .faults
+            .iter()
+            .map(|fault| format!("{}@{}", fault.name, fault.machine));
         write!(
             formatter,
             "{:.3?}, {} epochs, {} receipts, {} repeated fragments, faults [{}]",
@@ -90,7 +107,7 @@ impl fmt::Display for Report {
             self.complete_epoch.map_or(0, |epoch| epoch + 1),
             self.receipt_count,
             self.repeated_fragment_count,
-            self.faults.join(", "),
+            faults.collect::<Vec<_>>().join(", "),
         )?;
         self.violation
             .iter()
@@ -98,8 +115,36 @@ impl fmt::Display for Report {
     }
 }
 
+/// Runs `scenarios` on `thread_count` threads, and passes each report to `handle_report`.
+pub fn run_simulations(
+    scenarios: impl Iterator<Item = Scenario> + Send,
+    thread_count: usize,
+    handle_report: impl Fn(Scenario, Report) + Sync,
+) {
+    let scenarios = Mutex::new(scenarios);
+    let take_scenario = || {
+        scenarios
+            .lock()
+            .expect("a simulation thread panicked")
+            .next()
+    };
+    let run_thread = || {
+        // The reference then runs on this thread: its graphs are too small to share among threads.
+        let builder = rayon::ThreadPoolBuilder::new()
+            .num_threads(1)
+            .use_current_thread();
+        let _pool = builder.build().expect("a new thread belongs to no pool");
+        while let Some(scenario) = take_scenario() {
+            let report = run_simulation(&scenario);
+            handle_report(scenario, report);
+        }
+    };
+    std::thread::scope(|scope| (0..thread_count).for_each(|_| drop(scope.spawn(run_thread))));
+}
+
 /// Runs `scenario` to its end or to its first violation.
 pub fn run_simulation(scenario: &Scenario) -> Report {
+    tracing::info!("{scenario:?}");
     let handle = WorldHandle::new(World::new(scenario));
     let mut pool = LocalPool::new();
     let mut outcome = (pool
@@ -118,7 +163,7 @@ pub fn run_simulation(scenario: &Scenario) -> Report {
     let world = handle.world();
     Report {
         violation: result.err(),
-        faults: world.fault_log.clone(),
+        faults: world.checker.faults.clone(),
         duration: world.scheduler.now(),
         complete_epoch: world.checker.announced_epoch,
         receipt_count: world.checker.input.count_receipts(),
@@ -145,11 +190,11 @@ async fn run_clients(handle: WorldHandle) -> Result<(), Violation> {
         ];
         select_all(clients).await.0
     };
-    let schedule = async {
-        faults::inject_faults(handle).await?;
+    let faults = async {
+        schedule::inject_faults(handle).await?;
         audit_history(handle).await
     };
-    match select(std::pin::pin!(workload), std::pin::pin!(schedule)).await {
+    match select(std::pin::pin!(workload), std::pin::pin!(faults)).await {
         Either::Left((Err(violation), _)) => Err(violation),
         Either::Right((result, _)) => result,
     }

@@ -1,11 +1,18 @@
 //! Runs the simulator over a range of seeds.
 
+use std::collections::BTreeMap;
+use std::num::NonZero;
 use std::process::ExitCode;
+use std::sync::mpsc;
+use std::thread::available_parallelism;
 
 use clap::Parser;
-use gyre_simulator::{Profile, Report, Scenario, run_simulation};
-use rayon::prelude::*;
+use gyre_simulator::{Profile, Report, Scenario, run_simulations};
+
 use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Runs whole Gyre clusters deterministically under injected faults.
 ///
@@ -23,8 +30,11 @@ struct Arguments {
     #[arg(long)]
     profile: Option<Profile>,
     /// The number of seeds to run at once. By default, one per core.
-    #[arg(long, default_value_t = 0, hide_default_value = true)]
-    threads: usize,
+    #[arg(long)]
+    threads: Option<NonZero<usize>>,
+    /// Prints the gaps in completions for each kind of single fault.
+    #[arg(long)]
+    gaps: bool,
 }
 
 fn main() -> ExitCode {
@@ -35,16 +45,17 @@ fn main() -> ExitCode {
         .without_time()
         .with_ansi(false)
         .init();
-    let pool = rayon::ThreadPoolBuilder::new()
-        .num_threads(arguments.threads)
-        .build();
     let seeds = arguments.seed..arguments.seed.saturating_add(arguments.count);
-    let run_seed = |seed| {
-        let scenario = Scenario::generate(seed, arguments.profile);
-        tracing::info!("{scenario:?}");
-        let report = run_simulation(&scenario);
+    let scenarios = seeds.map(|seed| Scenario::generate(seed, arguments.profile));
+    let thread_count = arguments
+        .threads
+        .or(available_parallelism().ok())
+        .map_or(1, NonZero::get);
+    let (sender, receiver) = mpsc::channel();
+    run_simulations(scenarios, thread_count, |scenario, report| {
         if report.violation.is_some() || arguments.count == 1 {
             let Scenario {
+                seed,
                 profile,
                 node_count,
                 worker_count,
@@ -54,11 +65,15 @@ fn main() -> ExitCode {
                 "seed {seed}: {profile:?}, {node_count} nodes, {worker_count} workers, {report}"
             );
         }
-        report
-    };
-    let reports: Vec<Report> = (pool.expect("cannot start the threads"))
-        .install(|| seeds.par_bridge().map(run_seed).collect());
+        sender
+            .send((scenario, report))
+            .expect("the receiver is alive");
+    });
+    let (scenarios, reports): (Vec<_>, Vec<_>) = receiver.try_iter().unzip();
 
+    if arguments.gaps {
+        print_gaps(&scenarios, &reports);
+    }
     let failure_count = reports
         .iter()
         .filter(|report| report.violation.is_some())
@@ -81,5 +96,38 @@ fn main() -> ExitCode {
         ExitCode::SUCCESS
     } else {
         ExitCode::FAILURE
+    }
+}
+
+/// Prints the gaps of the runs in which a timer seals epochs and one failure is tolerated.
+fn print_gaps(scenarios: &[Scenario], reports: &[Report]) {
+    let mut gaps_by_fault: BTreeMap<&str, Vec<_>> = BTreeMap::new();
+    for (scenario, report) in scenarios.iter().zip(reports) {
+        let has_timer = !scenario.settings.epoch_interval.is_zero();
+        if scenario.profile == Profile::Sequential && scenario.node_count >= 3 && has_timer {
+            for fault in &report.faults {
+                gaps_by_fault
+                    .entry(&fault.name)
+                    .or_default()
+                    .push((fault.longest_gap, scenario.seed));
+            }
+        }
+    }
+    println!(
+        "{:44} {:>6} {:>7} {:>7} {:>7}  seed",
+        "fault", "count", "p50", "p90", "max"
+    );
+    for (name, mut gaps) in gaps_by_fault {
+        gaps.sort_unstable();
+        let [median, p90, max] =
+            [50, 90, 100].map(|percent| gaps[(gaps.len() - 1) * percent / 100]);
+        println!(
+            "{name:44} {:6} {:>7.1?} {:>7.1?} {:>7.1?}  {}",
+            gaps.len(),
+            median.0,
+            p90.0,
+            max.0,
+            max.1
+        );
     }
 }

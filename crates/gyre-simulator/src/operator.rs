@@ -129,6 +129,7 @@ pub async fn replace_node(handle: &WorldHandle, machine: MachineIndex) -> Result
     save_view(&disk, &view).expect("an empty disk is writable");
     let mut world = handle.world();
     world.machines[machine].node_id = node_id;
+    world.machines[machine].initial_image = disk.capture_image();
     world.machines[machine].disk = disk;
     world.machines[machine].may_fail = false;
     world.start_process(machine);

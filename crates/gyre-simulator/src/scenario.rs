@@ -56,7 +56,10 @@ impl Scenario {
             _ if is_even => Profile::Overlapping,
             _ => Profile::Sequential,
         });
-        let node_count = choose(random, &[1, 2, 3, 3, 3, 4, 4, 4, 5, 5, 5, 6, 7, 9]);
+        let node_count = match random.random_bool(0.03) {
+            true => choose(random, &[12, 17, 25]),
+            false => choose(random, &[1, 2, 3, 3, 3, 4, 4, 4, 5, 5, 5, 6, 7, 9]),
+        };
         let spare_count = usize::from(node_count > 3 && random.random_bool(0.5));
         let workers_per_node = if node_count < 5 {
             choose(random, &[1, 1, 2])
@@ -76,7 +79,7 @@ impl Scenario {
             hot_standby: random.random_bool(0.15),
             shared_tick: random.random_bool(0.5),
             max_resident_batch_bytes: choose(random, &[1 << 10, 64 << 10, 64 << 20]),
-            checkpoint_scrub_interval: Duration::from_secs(choose(random, &[2, 20])),
+            checkpoint_scrub_interval: Duration::from_secs(choose(random, &[2, 5])),
             ..Settings::default()
         };
         Self {

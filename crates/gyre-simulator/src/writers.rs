@@ -2,16 +2,12 @@
 
 use std::convert::Infallible;
 
-use gyre_cluster::input::{
-    AppendRequest, LogError, LogRequest, LogResponse, ProducerSequence, Receipt,
-};
-use gyre_storage::{FileSystem, SimulatedFileSystem};
+use gyre_cluster::input::{AppendRequest, LogError, LogRequest, LogResponse, ProducerSequence};
 
 use crate::Violation;
 use crate::checker::BatchId;
 use crate::handle::WorldHandle;
 use crate::workload::generate_batch;
-use crate::world::Machine;
 
 /// A batch that the checker knows about.
 struct PreparedBatch {
@@ -100,7 +96,13 @@ pub async fn run_anonymous_producer(handle: &WorldHandle) -> Result<Infallible, 
             .await
         {
             Ok(LogResponse::Appended(receipt)) => {
-                record_receipt(handle, &batch, receipt)?;
+                let mut world = handle.world();
+                if let Some(copy_count) = world.sample_missing_copies(batch.marker.as_bytes()) {
+                    return Err(Violation::LostInput(format!(
+                        "a batch got {receipt:?} with {copy_count} synced copies"
+                    )));
+                }
+                world.checker.input.record_receipt(batch.id, receipt)?;
                 predecessor = Some((batch.id, node_id));
             }
             Err(LogError::Refused(_) | LogError::Overloaded { .. }) => {
@@ -171,7 +173,13 @@ async fn append_until_saved(handle: &WorldHandle, batch: &PreparedBatch) -> Resu
             .request_log(machine, LogRequest::Append(batch.request.clone()))
             .await
         {
-            Ok(LogResponse::Appended(receipt)) => return record_receipt(handle, batch, receipt),
+            Ok(LogResponse::Appended(receipt)) => {
+                return handle
+                    .world()
+                    .checker
+                    .input
+                    .record_receipt(batch.id, receipt);
+            }
             Err(
                 LogError::Refused(_) | LogError::Overloaded { .. } | LogError::OutcomeUnknown(_),
             ) => {
@@ -185,37 +193,4 @@ async fn append_until_saved(handle: &WorldHandle, batch: &PreparedBatch) -> Resu
             }
         }
     }
-}
-
-/// Records `receipt`, and for a sample of batches checks that enough disks have synced them.
-fn record_receipt(
-    handle: &WorldHandle,
-    batch: &PreparedBatch,
-    receipt: Receipt,
-) -> Result<(), Violation> {
-    let is_sampled = handle.draw_bool(0.05);
-    let mut world = handle.world();
-    if is_sampled && !world.has_damaged_disk {
-        let machines = world.machines.iter();
-        let copy_count = machines
-            .filter(|machine| has_synced(machine, &batch.marker))
-            .count();
-        if copy_count < world.scenario.node_count.min(2) {
-            let id = batch.id;
-            return Err(Violation::LostInput(format!(
-                "batch {id} got {receipt:?} with {copy_count} synced copies"
-            )));
-        }
-    }
-    world.checker.input.record_receipt(batch.id, receipt)
-}
-
-/// Returns whether `marker` would be on the disk of `machine` after a power loss.
-fn has_synced(machine: &Machine, marker: &str) -> bool {
-    let disk = SimulatedFileSystem::new(0);
-    disk.restore_image(&machine.disk.capture_image());
-    disk.list_files().into_iter().any(|(path, _)| {
-        let bytes = disk.read_file(&path).expect("a listed file is readable");
-        memchr::memmem::find(&bytes, marker.as_bytes()).is_some()
-    })
 }

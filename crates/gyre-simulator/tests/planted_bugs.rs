@@ -5,10 +5,13 @@ use gyre_simulator::{Profile, Scenario, Violation, run_simulation};
 
 const MAX_SEED_COUNT: u64 = 200;
 
-/// Finds a seed that passes without `bug` and has an expected violation with it.
+/// Finds a three-node seed that passes without `bug` and has an expected violation with it.
 fn assert_caught(bug: PlantedBug, profile: Profile, is_expected: fn(&Violation) -> bool) {
     for seed in 0..MAX_SEED_COUNT {
         let scenario = Scenario::generate(seed, Some(profile));
+        if scenario.node_count != 3 {
+            continue;
+        }
         plant_bug(Some(bug));
         let report = run_simulation(&scenario);
         plant_bug(None);
@@ -20,9 +23,6 @@ fn assert_caught(bug: PlantedBug, profile: Profile, is_expected: fn(&Violation) 
                 "seed {seed} fails without the bug"
             );
             return;
-        }
-        if report.violation.is_some() {
-            println!("OTHER {bug:?} {seed} {report}");
         }
     }
     panic!("none of {MAX_SEED_COUNT} seeds catches {bug:?}");
@@ -48,10 +48,10 @@ fn skipped_replay_changes_batches_or_results() {
 }
 
 #[test]
-fn early_completion_breaks_the_order_of_announcements() {
+fn early_completion_announces_a_summary_that_is_not_durable() {
     assert_caught(
         PlantedBug::CompleteEarly,
-        Profile::Overlapping,
+        Profile::Sequential,
         |violation| matches!(violation, Violation::WrongAnnouncement(_)),
     );
 }

@@ -1,12 +1,11 @@
 //! A fixed set of seeds that is quick enough for every commit.
 
-use gyre_simulator::{Scenario, run_simulation};
-use rayon::prelude::*;
+use gyre_simulator::{Scenario, run_simulation, run_simulations};
 
 #[test]
 fn fixed_seeds_keep_every_promise() {
-    (0..16u64).into_par_iter().for_each(|seed| {
-        let report = run_simulation(&Scenario::generate(seed, None));
+    let scenarios = (0..16).map(|seed| Scenario::generate(seed, None));
+    run_simulations(scenarios, 4, |Scenario { seed, .. }, report| {
         assert!(report.violation.is_none(), "seed {seed}: {report}");
         assert!(
             report.receipt_count > 0 && report.complete_epoch > Some(0),

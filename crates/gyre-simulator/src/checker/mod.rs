@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::input::{BatchId, InputHistory};
 pub use self::results::ResultHistory;
-use crate::{Profile, Scenario, Violation};
+use crate::{FaultRecord, Profile, Scenario, Violation};
 
 /// Identifies a part of a sealed batch, whichever instances exchange it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -33,6 +33,10 @@ pub struct Checker {
     pub results: ResultHistory,
     /// The last epoch that any node has announced.
     pub announced_epoch: Option<Epoch>,
+    /// When `announced_epoch` last advanced.
+    announcement_time: Duration,
+    /// The faults injected so far.
+    pub faults: Vec<FaultRecord>,
     /// The newest view that any node has adopted.
     pub view: Option<Arc<ClusterView>>,
     /// The nodes that the current fault affects, and that may therefore restore their workers.
@@ -51,6 +55,8 @@ impl Checker {
             input: InputHistory::new(scenario.worker_count),
             results: ResultHistory::new(scenario),
             announced_epoch: None,
+            announcement_time: Duration::ZERO,
+            faults: Vec::new(),
             view: None,
             faulty_nodes: BTreeSet::new(),
             repeated_fragment_count: 0,
@@ -95,6 +101,7 @@ impl Checker {
     /// Checks that `node`, which last announced `previous_epoch`, may announce `epoch`.
     pub fn observe_announcement(
         &mut self,
+        now: Duration,
         node: NodeId,
         previous_epoch: Option<Epoch>,
         epoch: Epoch,
@@ -104,7 +111,13 @@ impl Checker {
                 "node {node} announced epoch {epoch} after {previous_epoch:?}"
             )));
         }
-        self.announced_epoch = self.announced_epoch.max(Some(epoch));
+        if Some(epoch) > self.announced_epoch {
+            self.announced_epoch = Some(epoch);
+            let gap = now - std::mem::replace(&mut self.announcement_time, now);
+            if let Some(fault) = self.faults.last_mut() {
+                fault.longest_gap = fault.longest_gap.max(gap);
+            }
+        }
         self.results.compute_expected(&self.input, epoch).map(drop)
     }
 

@@ -55,6 +55,11 @@ impl ResultHistory {
         Ok(&self.expected[epoch as usize])
     }
 
+    /// Returns the expected summary payload of the complete `epoch`.
+    pub fn encode_summary(&self, epoch: Epoch) -> Vec<u8> {
+        self.expected[epoch as usize].summary().content.encode()
+    }
+
     /// Checks the payload of a summary.
     pub fn check_payload(
         &mut self,

@@ -12,12 +12,14 @@ use gyre_cluster::{
     ServiceContext, ServiceId, create_service,
 };
 use gyre_dataflow::{Epoch, Job};
-use gyre_storage::SimulatedFileSystem;
+use gyre_storage::{DiskImage, FileSystem, SimulatedFileSystem};
 
 /// A machine, which outlives its processes and even its node id.
 pub struct Machine {
     pub node_id: NodeId,
     pub disk: SimulatedFileSystem,
+    /// The disk before the node first started.
+    pub initial_image: DiskImage,
     pub process: Option<Process>,
     /// The wall clock at the start of the run, in microseconds since 1970.
     pub wall_clock_origin: u64,
@@ -25,6 +27,18 @@ pub struct Machine {
     pub slowdown: u32,
     /// Whether an injected disk fault entitles the process to stop with an error.
     pub may_fail: bool,
+}
+
+impl Machine {
+    /// Returns whether some file would contain `bytes` after a power loss.
+    pub fn has_synced(&self, bytes: &[u8]) -> bool {
+        let disk = SimulatedFileSystem::new(0);
+        disk.restore_image(&self.disk.capture_image());
+        disk.list_files().into_iter().any(|(path, _)| {
+            let contents = disk.read_file(&path).expect("a listed file is readable");
+            memchr::memmem::find(&contents, bytes).is_some()
+        })
+    }
 }
 
 /// A running node.

@@ -15,11 +15,10 @@ use gyre_cluster::{
 };
 use gyre_dataflow::Job;
 use gyre_social::SocialJob;
-use gyre_storage::SimulatedFileSystem;
+use gyre_storage::{DiskImage, SimulatedFileSystem};
 use rand::Rng;
 
-pub use self::machine::Machine;
-use self::machine::{Process, ServiceThread, VirtualClock};
+use self::machine::{Machine, Process, ServiceThread, VirtualClock};
 use self::network::{Listener, Network};
 pub use self::scheduler::{Event, Scheduler};
 use crate::checker::Checker;
@@ -56,8 +55,6 @@ pub struct World {
     pub has_damaged_disk: bool,
     /// The machines whose process has stopped with an error and has not been started again.
     pub failed_machines: BTreeSet<MachineIndex>,
-    /// The faults injected so far.
-    pub fault_log: Vec<String>,
     job: Arc<dyn Job>,
     /// Whether a client's future has been woken since the clients last ran.
     has_woken_client: bool,
@@ -97,7 +94,7 @@ impl World {
             checker: Checker::new(scenario),
             has_damaged_disk: false,
             failed_machines: BTreeSet::new(),
-            fault_log: Vec::new(),
+
             job,
             has_woken_client: false,
         };
@@ -113,6 +110,7 @@ impl World {
         self.machines.push(Machine {
             node_id,
             disk: SimulatedFileSystem::new(random.random()),
+            initial_image: DiskImage::default(),
             process: None,
             wall_clock_origin: 1_800_000_000_000_000 + random.random_range(0..2_000_000),
             slowdown: 1,
@@ -202,6 +200,22 @@ impl World {
     /// Ends the connections of machine `index` as a transient error would.
     pub fn reset_connections(&mut self, index: MachineIndex) {
         self.network.reset_connections(index, &mut self.scheduler);
+    }
+
+    /// Checks, for a sample of the calls, that two disks have synced `bytes`, or the only one has.
+    ///
+    /// Returns the number of copies if there are too few. The bytes must have just been committed,
+    /// because the log later compresses them.
+    pub fn sample_missing_copies(&mut self, bytes: &[u8]) -> Option<usize> {
+        if self.has_damaged_disk || !self.scheduler.random.random_bool(0.03) {
+            return None;
+        }
+        let required_count = self.scenario.node_count.min(2);
+        let copies = self
+            .machines
+            .iter()
+            .filter(|machine| machine.has_synced(bytes));
+        Some(copies.take(required_count).count()).filter(|&count| count < required_count)
     }
 
     /// Processes events until one of them wakes a client.

@@ -206,8 +206,19 @@ impl World {
             }
             &Notice::Complete(epoch) => {
                 let previous_epoch = process.complete_epoch.replace(epoch);
-                self.checker
-                    .observe_announcement(node_id, previous_epoch, epoch)?;
+                let is_first = Some(epoch) > self.checker.announced_epoch;
+                self.checker.observe_announcement(
+                    self.scheduler.now(),
+                    node_id,
+                    previous_epoch,
+                    epoch,
+                )?;
+                let payload = self.checker.results.encode_summary(epoch);
+                if is_first && let Some(copy_count) = self.sample_missing_copies(&payload) {
+                    return Err(Violation::WrongAnnouncement(format!(
+                        "node {node_id} announced epoch {epoch} with {copy_count} synced copies of its summary"
+                    )));
+                }
                 self.publish_notice(index, Some(from), &notice);
             }
             _ => self.publish_notice(index, Some(from), &notice),

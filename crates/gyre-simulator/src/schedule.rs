@@ -1,0 +1,207 @@
+//! The orders and combinations in which faults are injected.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use rand::seq::SliceRandom;
+
+use crate::faults::{Fault, list_pairs, record_fault, run_fault, set_blocked};
+use crate::handle::WorldHandle;
+use crate::operator::wait_for_health;
+use crate::scenario::choose;
+use crate::world::Shutdown;
+use crate::{Profile, Violation};
+
+const SHUTDOWNS: [Shutdown; 3] = [
+    Shutdown::Crash,
+    Shutdown::PowerLoss,
+    Shutdown::TornPowerLoss,
+];
+
+/// The faults that leave synced data intact, and that may therefore overlap freely.
+const TRANSIENT_FAULTS: [Fault; 15] = [
+    Fault::Restart(Shutdown::Crash),
+    Fault::Restart(Shutdown::Crash),
+    Fault::Restart(Shutdown::PowerLoss),
+    Fault::Restart(Shutdown::TornPowerLoss),
+    Fault::PowerLossDuringWrite,
+    Fault::Pause,
+    Fault::Pause,
+    Fault::Isolate {
+        inbound: true,
+        outbound: true,
+    },
+    Fault::Isolate {
+        inbound: true,
+        outbound: false,
+    },
+    Fault::Isolate {
+        inbound: false,
+        outbound: true,
+    },
+    Fault::CutLink,
+    Fault::ResetConnections,
+    Fault::SlowMachine,
+    Fault::ClockJump,
+    Fault::NearlyFullDisk,
+];
+
+/// Injects the scenario's faults, and returns with all of them undone and the cluster healthy.
+pub async fn inject_faults(handle: &WorldHandle) -> Result<(), Violation> {
+    let scenario = handle.world().scenario.clone();
+    for index in 0..scenario.fault_count {
+        // A first burst of overlapping faults may hit the cluster while it forms.
+        let is_forming =
+            index == 0 && scenario.profile == Profile::Overlapping && handle.draw_bool(0.5);
+        if !is_forming {
+            wait_for_health(handle).await?;
+        }
+        handle.world().checker.faulty_nodes.clear();
+        match handle.draw_bool(0.3) {
+            true => wait_for_view_change(handle).await,
+            false => handle.sleep_millis(0..1000).await,
+        }
+        match scenario.profile {
+            Profile::Calm => {}
+            Profile::Sequential => {
+                run_fault(handle, draw_single_fault(handle), handle.draw_machine()).await?
+            }
+            Profile::Overlapping
+                if !is_forming && scenario.node_count >= 3 && handle.draw_bool(0.15) =>
+            {
+                run_stale_quorum(handle).await;
+            }
+            Profile::Overlapping => run_burst(handle, is_forming).await?,
+        }
+    }
+    wait_for_health(handle).await
+}
+
+fn draw_single_fault(handle: &WorldHandle) -> Fault {
+    let world = &mut *handle.world();
+    let random = &mut world.scheduler.random;
+    let mut faults = TRANSIENT_FAULTS.to_vec();
+    faults.extend([Fault::ClusterRestart(choose(random, &SHUTDOWNS)); 2]);
+    if world.scenario.node_count >= 3 {
+        faults.extend([
+            Fault::OldDisk,
+            Fault::OldDisk,
+            Fault::EmptyDisk,
+            Fault::EmptyDisk,
+        ]);
+        faults.extend([Fault::InitialDisk, Fault::FullDisk, Fault::AddMachine]);
+        // Damage can stay undetected, so a second damaged disk would be a second failure.
+        if world.machines.iter().all(|machine| !machine.may_fail) {
+            faults.extend([Fault::CorruptDisk, Fault::CorruptDisk, Fault::FailedSync]);
+        }
+    }
+    if world.machines.len() >= 4 {
+        faults.extend([Fault::DrainAndJoin; 2]);
+    }
+    choose(random, &faults)
+}
+
+/// Runs a sequence of faults on each of several machines at the same time.
+async fn run_burst(handle: &WorldHandle, is_forming: bool) -> Result<(), Violation> {
+    let machine_count = handle.world().machines.len();
+    let mut machines: Vec<_> = (0..machine_count).collect();
+    machines.shuffle(&mut *handle.random());
+    machines.truncate(1 + handle.draw_number(0..machine_count as u64) as usize);
+    let mut special_faults = vec![None; 4];
+    if machine_count >= 3 && !is_forming {
+        special_faults.extend(
+            [
+                Fault::OldDisk,
+                Fault::OldDisk,
+                Fault::InitialDisk,
+                Fault::AddMachine,
+            ]
+            .map(Some),
+        );
+    }
+    if machine_count >= 4 && !is_forming {
+        special_faults.extend([Some(Fault::DrainAndJoin); 2]);
+    }
+    let special_fault = choose(&mut handle.random(), &special_faults);
+    let run_sequence = async |(position, machine)| {
+        if let Some(fault) = special_fault.filter(|_| position == 0) {
+            return run_fault(handle, fault, machine).await;
+        }
+        for _ in 0..handle.draw_number(1..4) {
+            match handle.draw_bool(0.5) {
+                true => wait_for_view_change(handle).await,
+                false => handle.sleep_millis(0..3000).await,
+            }
+            let fault = match handle.draw_bool(0.1) {
+                true => Fault::Split,
+                false => choose(&mut handle.random(), &TRANSIENT_FAULTS),
+            };
+            run_fault(handle, fault, machine).await?;
+        }
+        Ok(())
+    };
+    try_join_all(machines.into_iter().enumerate().map(run_sequence)).await?;
+    if handle.draw_bool(0.3) {
+        handle.sleep_millis(0..2000).await;
+        let shutdown = choose(&mut handle.random(), &SHUTDOWNS);
+        run_fault(handle, Fault::ClusterRestart(shutdown), 0).await?;
+    }
+    Ok(())
+}
+
+/// Leaves the newest entries of one group only on an unreachable machine, while the other two
+/// members, one lagging and one with an old disk, could form a quorum.
+async fn run_stale_quorum(handle: &WorldHandle) {
+    let mut members = {
+        let world = &mut *handle.world();
+        let view = world.checker.view.as_ref().expect("the cluster is healthy");
+        let groups = view.partitions.iter().map(|partition| &partition.replicas);
+        let groups: Vec<_> = groups.chain([&view.metadata_replicas]).collect();
+        let replicas = choose(&mut world.scheduler.random, &groups);
+        let machines = 0..world.machines.len();
+        machines
+            .filter(|&index| replicas.contains(&world.machines[index].node_id))
+            .collect::<Vec<_>>()
+    };
+    members.shuffle(&mut *handle.random());
+    let [lagging, rolled_back, current, ..] = members[..] else {
+        return;
+    };
+    record_fault(handle, "StaleQuorum".to_owned(), rolled_back);
+    let disk = handle.world().machines[rolled_back].disk.clone();
+    let image = disk.capture_image();
+    let lagging_pairs = list_pairs(handle, lagging, true, true);
+    set_blocked(handle, &lagging_pairs, true);
+    handle.sleep_millis(200..4000).await;
+
+    handle
+        .world()
+        .stop_process(rolled_back, Shutdown::PowerLoss);
+    handle.world().has_damaged_disk = true;
+    disk.restore_image(&image);
+    set_blocked(handle, &lagging_pairs, false);
+    let current_pairs = list_pairs(handle, current, true, true);
+    set_blocked(handle, &current_pairs, true);
+    handle.world().start_process(rolled_back);
+    handle.sleep_millis(3000..12_000).await;
+    set_blocked(handle, &current_pairs, false);
+}
+
+/// Waits until just after the next view, or for a few seconds, so that the next fault interrupts a
+/// checkpoint, a recovery or a change of membership.
+async fn wait_for_view_change(handle: &WorldHandle) {
+    let get_version = || {
+        handle
+            .world()
+            .checker
+            .view
+            .as_ref()
+            .map(|view| view.version)
+    };
+    let (initial_version, deadline) = (get_version(), handle.now() + Duration::from_secs(4));
+    while get_version() == initial_version && handle.now() < deadline {
+        handle.sleep_millis(1..10).await;
+    }
+    let max_delay = choose(&mut handle.random(), &[1, 20, 300]);
+    handle.sleep_millis(0..max_delay).await;
+}
