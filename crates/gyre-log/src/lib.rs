@@ -7,6 +7,46 @@
 //!
 //! The crate has no sockets, threads or clocks. Callers deliver messages and pass the time, and
 //! all file I/O goes through [`gyre_storage::FileSystem`].
+//!
+//! # Example
+//!
+//! A group with one member counts the bytes of its commands:
+//!
+//! ```
+//! use std::{io, sync::Arc, time::Duration};
+//! use gyre_log::{Groups, GroupsConfig, Placement, StateMachine};
+//!
+//! #[derive(Default, serde::Serialize, serde::Deserialize)]
+//! struct ByteCount(usize);
+//!
+//! impl StateMachine for ByteCount {
+//!     type Output = ();
+//!     fn apply(&mut self, _index: u64, command: &bytes::Bytes) -> io::Result<()> {
+//!         self.0 += command.len();
+//!         Ok(())
+//!     }
+//! }
+//!
+//! let config = GroupsConfig {
+//!     node: 0,
+//!     file_system: Arc::new(gyre_storage::SimulatedFileSystem::new(0)),
+//!     directory: "log".into(),
+//!     initial_placements: vec![Placement { replicas: vec![0], preferred_leader: 0 }],
+//!     heartbeat_interval: Duration::from_millis(200),
+//!     election_timeout: Duration::from_millis(800),
+//!     random_seed: 1,
+//! };
+//! let now = Duration::ZERO;
+//! let mut groups = Groups::<ByteCount>::open(config, now)?;
+//! while groups.propose(0, "hello".into()).is_err() {
+//!     groups.poll(now)?;
+//! }
+//! while groups.get_deadline() <= now {
+//!     groups.poll(now)?;
+//! }
+//! assert_eq!(groups.get_state(0).unwrap().0, 5);
+//! # Ok::<(), io::Error>(())
+//! ```
 
 mod codec;
 mod group;

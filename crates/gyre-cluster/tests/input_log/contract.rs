@@ -328,15 +328,15 @@ fn pruning_frees_segments_and_new_replicas_get_the_rest() {
             })
             .count()
     };
-    assert_eq!(count_segments(&cluster), 2);
+    assert!(count_segments(&cluster) > 10);
     cluster.view.oldest_epoch = 125;
     cluster.view.committed_checkpoint = Some(CommittedCheckpoint {
         epoch: 119,
         holders: Vec::new(),
     });
     cluster.publish_view();
-    cluster.run_for(500);
-    assert_eq!(count_segments(&cluster), 1);
+    cluster.run_for(1000);
+    assert!((1..=2).contains(&count_segments(&cluster)));
 
     let placement = &mut cluster.view.partitions[0];
     (placement.replicas[0].0, placement.preferred_leader.0) = (3, 3);

@@ -28,6 +28,7 @@ pub(super) fn choose_step(
     leader: NodeId,
     membership: &Membership,
     placement: &Placement,
+    down_nodes: &[NodeId],
     may_transfer: bool,
     is_caught_up: impl Fn(NodeId) -> bool,
 ) -> Option<Step> {
@@ -37,10 +38,12 @@ pub(super) fn choose_step(
         voters, learners, ..
     } = membership;
 
-    // A leader that is to be removed first hands over to any voter that stays.
-    let fallbacks = placement.replicas.iter().filter(|_| !is_desired(&leader));
+    // A leader that is to be removed or is declared down hands over to any voter that stays.
+    let must_hand_over = !is_desired(&leader) || down_nodes.contains(&leader);
+    let fallbacks = placement.replicas.iter().filter(|_| must_hand_over);
     let mut successors = std::iter::once(&placement.preferred_leader).chain(fallbacks);
-    let successor = successors.find(|node| voters.contains(node) && is_available(node));
+    let successor = successors
+        .find(|node| voters.contains(node) && is_available(node) && !down_nodes.contains(node));
     if let Some(&successor) = successor.filter(|&&node| node != leader && may_transfer) {
         return Some(Step::TransferLeadership(successor));
     }
@@ -86,7 +89,8 @@ mod tests {
         };
         let (mut leader, mut trace) = (0, Vec::new());
         let is_caught_up = |node| !down_nodes.contains(&node);
-        while let Some(step) = choose_step(leader, &membership, &placement, true, is_caught_up) {
+        while let Some(step) = choose_step(leader, &membership, &placement, &[], true, is_caught_up)
+        {
             match step {
                 Step::TransferLeadership(node) => leader = node,
                 Step::ChangeMembership(next) => membership = next,
@@ -120,6 +124,20 @@ mod tests {
             "3 [1, 2, 3] []",
         ];
         assert_eq!(trace_steps(&[3, 1, 2], &[]), expected);
+    }
+
+    #[test]
+    fn leader_that_is_declared_down_hands_over_to_any_reachable_voter() {
+        let membership = Membership {
+            voters: vec![0, 1, 2],
+            ..Default::default()
+        };
+        let placement = Placement {
+            replicas: vec![0, 1, 2],
+            preferred_leader: 1,
+        };
+        let step = choose_step(0, &membership, &placement, &[0], true, |node| node == 2);
+        assert_eq!(step, Some(Step::TransferLeadership(2)));
     }
 
     #[test]

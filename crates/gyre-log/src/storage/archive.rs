@@ -13,7 +13,9 @@ use super::segment::{
     Block, SegmentReader, build_segment_path, encode_segment_header, parse_segment_name,
 };
 
-/// A segment is closed at this length. Pruning deletes whole segments.
+/// Pruning deletes whole segments, so a short history has short ones: the length at which a segment
+/// is closed grows by this step with each segment that the archive has, up to the maximum.
+const SEGMENT_STEP_BYTES: u64 = 1 << 20;
 const MAX_SEGMENT_BYTES: u64 = 64 << 20;
 /// A segment is also closed at this many blocks, which bounds the reads that locate a block.
 const MAX_SEGMENT_BLOCKS: u32 = 256;
@@ -106,8 +108,9 @@ impl Archive {
             self.manifest.last_index + 1,
             "first_index of a block must follow the archive's last_index"
         );
+        let max_length = MAX_SEGMENT_BYTES.min(SEGMENT_STEP_BYTES * self.segments.len() as u64);
         let open_segment = self.manifest.last_segment.filter(|segment| {
-            segment.length < MAX_SEGMENT_BYTES && segment.block_count < MAX_SEGMENT_BLOCKS
+            segment.length < max_length && segment.block_count < MAX_SEGMENT_BLOCKS
         });
         let mut segment = open_segment.unwrap_or(LastSegment {
             first_index: block.first_index,

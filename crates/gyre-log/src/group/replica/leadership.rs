@@ -355,6 +355,7 @@ impl<S: StateMachine> Replica<S> {
             self.node,
             &self.membership,
             placement,
+            &shared.down_nodes,
             may_transfer,
             is_caught_up,
         ) {
