@@ -10,8 +10,8 @@ use gyre_cluster::control::{ClusterStatus, NodeState, Redundancy, Summary};
 use gyre_cluster::metrics::{MetricFamily, MetricKind};
 use prometheus::core::Collector;
 use prometheus::{
-    CounterVec, Gauge, GaugeVec, Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec,
-    Opts, Registry, TextEncoder,
+    CounterVec, Gauge, GaugeVec, Histogram, HistogramOpts, HistogramVec, IntCounterVec, Opts,
+    Registry, TextEncoder,
 };
 
 const LATENCY_BUCKETS: [f64; 14] = [
@@ -25,7 +25,6 @@ pub(crate) struct ServerMetrics {
     requests: IntCounterVec,
     request_duration: HistogramVec,
     completion_lag: Histogram,
-    pub acknowledged_events: IntCounter,
 }
 
 impl Default for ServerMetrics {
@@ -49,10 +48,6 @@ impl Default for ServerMetrics {
                     "completion_lag_seconds",
                     "Time from the seal of an epoch to its announcement on this node, by wall clocks.",
                 ))?,
-                acknowledged_events: IntCounter::new(
-                    "acknowledged_events_total",
-                    "Events in batches that this node acknowledged, retries included.",
-                )?,
             })
         };
         create().expect(VALID_DEFINITION)
@@ -106,7 +101,7 @@ impl Exposition {
         exposition.register(Ok(metrics.requests.clone()));
         exposition.register(Ok(metrics.request_duration.clone()));
         exposition.register(Ok(metrics.completion_lag.clone()));
-        exposition.register(Ok(metrics.acknowledged_events.clone()));
+
         let options = Opts::new("build_info", "The version of this node's binary.");
         let options = options.const_label("version", env!("CARGO_PKG_VERSION"));
         exposition.register(Gauge::with_opts(options)).set(1.0);

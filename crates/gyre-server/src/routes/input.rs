@@ -106,10 +106,6 @@ pub(super) async fn append_events(
         .await?;
     drop(body.reservation);
 
-    server
-        .metrics
-        .acknowledged_events
-        .inc_by(receipt.event_count.into());
     Ok(Json(Receipt {
         epoch: receipt.epoch,
         partition: receipt.partition as u32,

@@ -311,7 +311,7 @@ fn status_metrics_and_api_description_are_served() {
     let metrics = api.get("/metrics").expect_text();
     for sample in [
         "gyre_announced_epoch 1\n",
-        "gyre_acknowledged_events_total ",
+        "gyre_log_acknowledged_events_total ",
         "gyre_cluster_redundancy_full 1\n",
     ] {
         assert!(

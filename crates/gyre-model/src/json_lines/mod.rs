@@ -1,5 +1,7 @@
 //! Parsing of the JSON Lines input format.
 
+mod fast_path;
+
 use std::borrow::Cow;
 use std::fmt;
 
@@ -52,7 +54,15 @@ pub fn parse_json_line(
     line_number: usize,
     writer: &mut BatchWriter,
 ) -> Result<(), LineError> {
-    append_event(line, writer).map_err(|reason| LineError {
+    let result = match str::from_utf8(line) {
+        Ok(line) if fast_path::append_event(line, writer).is_some() => Ok(()),
+        Ok(line) => append_event(line, writer),
+        Err(error) => Err(format!(
+            "invalid UTF-8 at column {}",
+            error.valid_up_to() + 1
+        )),
+    };
+    result.map_err(|reason| LineError {
         line_number,
         reason,
     })
@@ -71,9 +81,8 @@ struct Fields<'a> {
     topics: Option<&'a RawValue>,
 }
 
-fn append_event(line: &[u8], writer: &mut BatchWriter) -> Result<(), String> {
-    let line = str::from_utf8(line)
-        .map_err(|error| format!("invalid UTF-8 at column {}", error.valid_up_to() + 1))?;
+/// The general parser. Its error is the reason why `line` is invalid.
+fn append_event(line: &str, writer: &mut BatchWriter) -> Result<(), String> {
     let line = line.strip_prefix('\u{feff}').unwrap_or(line);
     match line.trim_ascii_start().as_bytes().first() {
         None => return Ok(()),
@@ -156,6 +165,8 @@ fn append_message(source: AccountId, json: &str, writer: &mut BatchWriter) -> Re
         .map_err(|error| error.to_string())
 }
 
+type TopicList<T> = smallvec::SmallVec<[T; 4]>;
+
 #[derive(Deserialize)]
 struct Topic<'a>(#[serde(borrow)] Cow<'a, str>);
 
@@ -163,7 +174,7 @@ struct Topic<'a>(#[serde(borrow)] Cow<'a, str>);
 struct TopicListVisitor;
 
 impl<'a> Visitor<'a> for TopicListVisitor {
-    type Value = smallvec::SmallVec<[Topic<'a>; 4]>;
+    type Value = TopicList<Topic<'a>>;
 
     fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str("an array of strings")
