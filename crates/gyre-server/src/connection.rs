@@ -28,6 +28,10 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time allowed for a complete header, counted from the end of the previous reply.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// How long a client may leave a reply unread. Until then, a download keeps its resources.
+#[cfg(target_os = "linux")]
+const WRITE_TIMEOUT: Duration = Duration::from_secs(300);
+
 /// How long a finished connection discards input before it closes.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -90,6 +94,8 @@ async fn serve_connection(
     router: Router,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(WRITE_TIMEOUT))?;
     let result = match tls {
         Some(tls) => {
             let session = timeout(HANDSHAKE_TIMEOUT, tls.accept(&mut stream)).await??;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use gyre_cluster::{CertificateAuthority, ClusterConfig, NodeId};
-use gyre_dataflow::Job;
+use gyre_dataflow::{Grid, Job};
 use gyre_server::{AccessConfig, Scope, Tokens};
 use gyre_social::SocialJob;
 
@@ -77,6 +77,12 @@ impl InitCommand {
             usize::from,
         );
         let worker_count = active_count * workers_per_node;
+        if let Some(better_count) = find_cheaper_node_count(active_count, workers_per_node) {
+            eprintln!(
+                "warning: {worker_count} workers form a grid with many neighbors per worker; --spares {} would send far fewer packets",
+                node_count - better_count
+            );
+        }
         let founders = addresses
             .iter()
             .enumerate()
@@ -134,6 +140,14 @@ impl InitCommand {
     }
 }
 
+/// Returns a slightly lower number of active nodes whose grid is much cheaper, if there is one.
+fn find_cheaper_node_count(active_count: usize, workers_per_node: usize) -> Option<usize> {
+    let get_cost = |node_count| Grid::for_worker_count(node_count * workers_per_node).round_cost();
+    let candidates = (active_count - active_count / 10..active_count).rev();
+    let best_count = candidates.min_by_key(|&node_count| get_cost(node_count))?;
+    (3 * get_cost(best_count) < 2 * get_cost(active_count)).then_some(best_count)
+}
+
 fn write_certificates(bundle: &Bundle, addresses: &[NodeAddress]) -> Result<()> {
     let authority = CertificateAuthority::generate()?;
     for (address, id) in addresses.iter().zip(0..) {
@@ -141,4 +155,17 @@ fn write_certificates(bundle: &Bundle, addresses: &[NodeAddress]) -> Result<()> 
     }
     write_text(&bundle.certificate_path(), &authority.certificate)?;
     bundle.write_authority(&authority)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_poorly_factoring_worker_count_gets_a_suggestion() {
+        assert!(find_cheaper_node_count(397, 1).is_some_and(|count| (358..397).contains(&count)));
+        for active_count in [1, 3, 16, 392] {
+            assert_eq!(find_cheaper_node_count(active_count, 1), None);
+        }
+    }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::{HeaderMap, Uri};
-use axum::response::sse::{Event, KeepAlive, Sse};
+use axum::response::sse::{Event, Sse};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
 use gyre_cluster::control::Summary;
@@ -21,7 +21,7 @@ use super::Server;
 use crate::extract::Query;
 use crate::{ApiError, EpochTracker, Subscription};
 
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// The number of attempts at one event, after which the client is told to reconnect.
@@ -38,7 +38,7 @@ pub(super) struct SubscribeParameters {
     /// Also send `provisional` events.
     #[serde(default)]
     provisional: bool,
-    /// Without `from_epoch`, start at the latest epoch that this node knows, even without a quorum.
+    /// Choose the default `from_epoch` and send heartbeats without consulting a quorum.
     #[serde(default)]
     allow_stale: bool,
 }
@@ -70,6 +70,7 @@ pub(super) async fn subscribe(
     server.epochs.check_retained(next_epoch)?;
     let subscriber = Subscriber {
         epochs: server.epochs.clone(),
+        allow_stale: parameters.allow_stale,
         provisional_events: if parameters.provisional {
             subscription.stream_provisional()
         } else {
@@ -86,7 +87,7 @@ pub(super) async fn subscribe(
             Err(error) => (Ok(create_error_event(error)), None),
         })
     });
-    Ok(Sse::new(events).keep_alive(KeepAlive::new().interval(KEEP_ALIVE_INTERVAL)))
+    Ok(Sse::new(events))
 }
 
 fn get_resumed_epoch(headers: &HeaderMap) -> Result<Option<Epoch>, ApiError> {
@@ -113,8 +114,23 @@ fn create_error_event(error: ApiError) -> Event {
         .expect("an error is serializable")
 }
 
+/// Waits for one heartbeat interval, and then until it is certain that `epoch` is incomplete.
+///
+/// A node that is cut off therefore sends no heartbeat, and its subscribers can fail over.
+async fn confirm_incomplete(epochs: &EpochTracker, epoch: Epoch, allow_stale: bool) {
+    loop {
+        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        match epochs.get_latest(allow_stale).await {
+            Ok(latest) if latest.epoch >= epoch => {}
+            Err(error) if error.is_transient() => {}
+            _ => return,
+        }
+    }
+}
+
 struct Subscriber {
     epochs: EpochTracker,
+    allow_stale: bool,
     subscription: Box<dyn Subscription>,
     provisional_events: BoxStream<'static, (Epoch, String)>,
     next_epoch: Epoch,
@@ -128,6 +144,9 @@ impl Subscriber {
             tokio::select! {
                 biased;
                 () = self.epochs.wait_until_announced(self.next_epoch) => break,
+                () = confirm_incomplete(&self.epochs, self.next_epoch, self.allow_stale) => {
+                    return Ok(Event::default().comment("heartbeat"));
+                }
                 Some((epoch, data)) = self.provisional_events.next() => {
                     // An estimate must not follow the complete result of its epoch.
                     if epoch >= self.next_epoch {

@@ -1,6 +1,5 @@
 //! Streamed replies: the export of an epoch and the saved events.
 
-use std::io::Write;
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -72,8 +71,12 @@ fn format_json_lines(rows: impl IntoIterator<Item = impl Serialize>) -> Vec<u8> 
 
 fn format_edges(edges: Vec<(AccountId, AccountId)>) -> Vec<u8> {
     let mut chunk = Vec::new();
+    let mut digits = itoa::Buffer::new();
     for (source, target) in edges {
-        writeln!(chunk, "{source} {target}").expect("writing to memory succeeds");
+        for (id, separator) in [(source, b' '), (target, b'\n')] {
+            chunk.extend_from_slice(digits.format(id).as_bytes());
+            chunk.push(separator);
+        }
     }
     chunk
 }

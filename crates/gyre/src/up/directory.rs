@@ -24,6 +24,9 @@ pub struct Layout {
     pub node_count: usize,
     pub workers_per_node: usize,
     pub port: usize,
+    /// Whether `gyre load --finish` seals epoch 0, instead of `gyre up`.
+    #[serde(default)]
+    pub awaits_load: bool,
 }
 
 impl Layout {
@@ -36,7 +39,7 @@ impl Layout {
 #[derive(Serialize, Deserialize)]
 struct State {
     layout: Layout,
-    /// Whether all of epoch 0 has been saved. Until then the cluster refuses stream input.
+    /// Whether the input files of `gyre up` have been saved in full.
     is_loaded: bool,
 }
 
@@ -143,7 +146,7 @@ impl ClusterDirectory {
         Ok(())
     }
 
-    /// Records that epoch 0 is saved in full. It must precede the seal of epoch 0.
+    /// Records that the input files are saved in full. It must precede the seal of epoch 0.
     pub fn mark_loaded(&self, layout: Layout) -> Result<()> {
         write_json(
             &self.path.join(STATE_FILE),

@@ -57,6 +57,9 @@ pub struct UpCommand {
     /// Load a synthetic graph and keep sending synthetic events
     #[arg(long, conflicts_with_all = ["edges", "seeds"])]
     demo: bool,
+    /// Keep epoch 0 open for `gyre load --initial` until `gyre load --finish`
+    #[arg(long, conflicts_with = "demo")]
+    await_load: bool,
     #[command(flatten)]
     runtime: RuntimeOptions,
 }
@@ -94,6 +97,7 @@ impl UpCommand {
                 workers_per_node: workers_per_node
                     .unwrap_or_else(|| choose_workers_per_node(node_count)),
                 port: port.unwrap_or(DEFAULT_PORT.into()),
+                awaits_load: self.await_load,
             });
         };
         for (option, given, stored) in [
@@ -154,7 +158,14 @@ impl UpCommand {
                 self.load_initial_epoch(&urls).await?;
                 directory.mark_loaded(layout)?;
             }
-            client.seal_epoch(0).await?;
+            if !layout.awaits_load {
+                client.seal_epoch(0).await?;
+            } else if client.get_status().await?.open_epoch == 0 {
+                report!(
+                    "Awaiting the initial load at {}: run `gyre load --initial`, then `gyre load --finish`",
+                    urls[0]
+                );
+            }
             anyhow::Ok(client.wait_for_summary(EpochSelector::Latest).await?)
         });
         let summary = loop {
@@ -162,7 +173,7 @@ impl UpCommand {
                 summary = &mut startup => break summary?,
                 exit = processes.wait_for_exit() => {
                     let exit = exit?;
-                    if is_new || processes.count_running() == 0 {
+                    if is_new && !layout.awaits_load || processes.count_running() == 0 {
                         bail!("the cluster did not start: {} ended with {}", exit.name, exit.status);
                     }
                     self.report_exit(&exit);

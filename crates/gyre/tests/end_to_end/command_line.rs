@@ -57,6 +57,40 @@ fn failed_initial_load_is_repeated_from_the_corrected_file() {
 }
 
 #[test]
+fn awaited_load_stays_open_across_a_restart() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
+    let path = directory.path();
+    let start = |options: &str| {
+        let mut up = Process::spawn(
+            path,
+            &format!(
+                "up --workers-per-node 1 --port {} {options}",
+                ports.first_port
+            ),
+        );
+        up.wait_for_output("Awaiting");
+        up
+    };
+    let load = |edges: &str, options: &str| {
+        fs::write(path.join("edges"), edges).unwrap();
+        run_gyre(
+            path,
+            &format!(
+                "load --initial edges --url {} {options}",
+                ports.get_address(0)
+            ),
+        )
+        .unwrap();
+    };
+    let mut up = start("--await-load");
+    load("1 2\n", "--producer first");
+    up.stop(libc::SIGTERM);
+    let mut up = start("");
+    load("3 4\n", "--producer second --finish");
+    up.wait_for_output("with 2 edges");
+}
+
+#[test]
 fn occupied_port_is_an_error() {
     let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
     let _listener = TcpListener::bind(ports.get_address(1)).unwrap();

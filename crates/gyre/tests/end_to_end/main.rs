@@ -4,6 +4,7 @@ mod access;
 mod command_line;
 mod input;
 mod membership;
+mod monitoring;
 mod queries;
 mod recovery;
 mod subscriptions;

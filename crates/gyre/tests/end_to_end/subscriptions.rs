@@ -1,5 +1,7 @@
 //! Server-sent events and provisional results.
 
+use std::io::{BufRead, BufReader};
+
 use serde_json::json;
 
 use crate::queries::EXAMPLE_EPOCH_1;
@@ -24,6 +26,20 @@ fn subscription_resumes_on_another_node_without_gaps() {
         assert_eq!(event.data, apis[2].wait_for_summary(epoch));
     }
     load.stop_and_verify(&apis[1..]);
+}
+
+#[test]
+fn idle_subscription_gets_heartbeats() {
+    let cluster = Cluster::start(MANUAL_SEAL_JOB);
+    let request = cluster
+        .get_api(1)
+        .create_request(reqwest::Method::GET, "/v1/subscribe?from_epoch=1");
+    let first_line = BufReader::new(request.send().unwrap())
+        .lines()
+        .next()
+        .unwrap()
+        .unwrap();
+    assert_eq!(first_line, ": heartbeat");
 }
 
 #[test]

@@ -100,9 +100,6 @@ pub fn run_gyre(directory: &Path, arguments: &str) -> Result<String, String> {
 /// Sends `signal` to a process that the test started, directly or through `gyre up`.
 pub fn send_signal(pid: u32, signal: i32) {
     // SAFETY: `kill` takes no pointers.
-    assert_eq!(
-        unsafe { libc::kill(pid as i32, signal) },
-        0,
-        "cannot signal process {pid}"
-    );
+    let result = unsafe { libc::kill(pid as i32, signal) };
+    assert_eq!(result, 0, "cannot signal process {pid}");
 }
