@@ -1,0 +1,66 @@
+# docs/runbook.md has a section for each alert.
+groups:
+  - name: gyre
+    rules:
+      # Remove this rule for a job with interval_ms = 0, whose epochs age until the next seal.
+      - alert: GyreResultsStale
+        expr: min by (job) (gyre_freshness_seconds) > 10
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No node has a complete epoch that was sealed in the last 10 seconds.
+
+      - alert: GyreNoQuorum
+        expr: max by (job) (gyre_cluster_has_quorum) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: The metadata group has no leader.
+
+      - alert: GyreCompletionSlow
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(gyre_completion_lag_seconds_bucket[5m]))) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Over 1% of epochs take more than a second to complete.
+
+      - alert: GyreRedundancyDegraded
+        expr: max by (job) (gyre_cluster_redundancy_full) == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The cluster might not survive the loss of another machine.
+
+      - alert: GyreNodeDown
+        expr: up{job=~"gyre.*"} == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped."
+
+      - alert: GyreNodeSlow
+        expr: max by (job) (gyre_cluster_nodes{state="slow"}) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: A machine is being kept free of work because it delayed the others.
+
+      - alert: GyreCheckpointOld
+        expr: min by (job) (gyre_checkpoint_age_seconds) > 120 and min by (job) (gyre_freshness_seconds) < 10
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Epochs complete, but no checkpoint has been committed for two minutes.
+
+      - alert: GyreInputRefused
+        expr: sum by (job) (rate(gyre_http_requests_total{route="POST /v1/events", status=~"429|503"}[2m])) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Batches keep getting 429 or 503.
+
+      - alert: GyreCorruptFile
+        expr: increase(gyre_checkpoint_corrupt_runs_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: A checkpoint file on {{ $labels.instance }} failed verification.

@@ -1,0 +1,44 @@
+# promtool test rules deploy/alerts_test.yml
+rule_files:
+  - alerts.yml
+
+tests:
+  - name: one node that lags behind raises nothing
+    interval: 1m
+    input_series:
+      - { series: 'gyre_freshness_seconds{job="gyre", instance="a"}', values: 0.2x30 }
+      - { series: 'gyre_freshness_seconds{job="gyre", instance="b"}', values: 0+60x30 }
+      - { series: 'gyre_cluster_has_quorum{job="gyre", instance="a"}', values: 1x30 }
+      - { series: 'gyre_cluster_has_quorum{job="gyre", instance="b"}', values: 0x30 }
+      - { series: 'gyre_checkpoint_age_seconds{job="gyre", instance="a"}', values: 3x30 }
+    promql_expr_test:
+      - { expr: count(ALERTS), eval_time: 30m, exp_samples: [] }
+
+  - name: a lost quorum raises the critical alerts
+    interval: 1m
+    input_series:
+      - { series: 'gyre_freshness_seconds{job="gyre", instance="a"}', values: 0+60x30 }
+      - { series: 'gyre_cluster_has_quorum{job="gyre", instance="a"}', values: 0x30 }
+      - { series: 'gyre_checkpoint_age_seconds{job="gyre", instance="a"}', values: 0+60x30 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="GyreResultsStale"}', value: 1 }
+          - { labels: '{alertname="GyreNoQuorum"}', value: 1 }
+
+  - name: each lasting degradation raises its warning
+    interval: 1m
+    input_series:
+      - { series: 'gyre_freshness_seconds{job="gyre", instance="a"}', values: 2x30 }
+      - { series: 'gyre_completion_lag_seconds_bucket{job="gyre", instance="a", le="1"}', values: 0+300x30 }
+      - { series: 'gyre_completion_lag_seconds_bucket{job="gyre", instance="a", le="2.5"}', values: 0+600x30 }
+      - { series: 'gyre_completion_lag_seconds_bucket{job="gyre", instance="a", le="+Inf"}', values: 0+600x30 }
+      - { series: 'gyre_cluster_redundancy_full{job="gyre", instance="a"}', values: 0x30 }
+      - { series: 'up{job="gyre", instance="b"}', values: 0x30 }
+      - { series: 'gyre_cluster_nodes{job="gyre", instance="a", state="slow"}', values: 1x30 }
+      - { series: 'gyre_checkpoint_age_seconds{job="gyre", instance="a"}', values: 0+60x30 }
+      - { series: 'gyre_http_requests_total{job="gyre", instance="a", route="POST /v1/events", status="429"}', values: 0+5x30 }
+      - { series: 'gyre_checkpoint_corrupt_runs_total{job="gyre", instance="a"}', values: 0x10 1x20 }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertstate="firing", severity="warning"})', eval_time: 30m, exp_samples: [{ value: 7 }] }
