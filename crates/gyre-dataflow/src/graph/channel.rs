@@ -25,13 +25,11 @@ pub(crate) trait Channel {
     fn list_pointstamps(&self, epoch: Epoch, pointstamps: &mut Vec<Pointstamp>);
 
     /// Encodes each record of `epoch` in transit for its next worker, by coordinate along `hop`.
-    /// Records that stay on this worker are set aside until [`Self::receive_own`].
+    ///
+    /// Records that stay on this worker are encoded too, which costs less than the mispredicted
+    /// branch that would set them aside.
     fn send(&self, epoch: Epoch, hop: usize, writers: &mut [PayloadWriter]);
-
-    /// Puts the records that [`Self::send`] set aside back in transit.
-    fn receive_own(&self, epoch: Epoch);
-
-    /// Puts a neighbor's encoded `records` in transit.
+    /// Puts encoded `records` in transit.
     fn receive(&self, timestamp: Timestamp, records: &[u8]) -> Result<(), DecodeError>;
 
     /// Moves the records at `timestamp` to the receiver's output, after the last hop.
@@ -40,13 +38,11 @@ pub(crate) trait Channel {
 
 pub(super) struct TypedChannel<T, F> {
     index: usize,
-    worker_index: usize,
     /// Indexed by hop, then worker.
     coordinates: Vec<Vec<u16>>,
     route: Route<F>,
     combine: Option<Combiner<T>>,
     in_transit: RecordQueue<T>,
-    set_aside: RecordQueue<T>,
     output: Output<T>,
 }
 
@@ -66,12 +62,10 @@ impl<T: Message, F: Fn(&T) -> usize> TypedChannel<T, F> {
         };
         Self {
             index,
-            worker_index: shared.worker_index,
             coordinates: (0..grid.hop_count()).map(list_coordinates).collect(),
             route,
             combine,
             in_transit: RecordQueue::default(),
-            set_aside: RecordQueue::default(),
             output,
         }
     }
@@ -80,26 +74,21 @@ impl<T: Message, F: Fn(&T) -> usize> TypedChannel<T, F> {
         self.in_transit.append(timestamp, records);
     }
 
-    /// Encodes the `records` that leave this worker at `hop`, and keeps the others.
-    fn encode_records(&self, records: &mut Vec<T>, hop: usize, writers: &mut [PayloadWriter]) {
-        let coordinates = &self.coordinates[hop];
-        let own_coordinate = usize::from(coordinates[self.worker_index]);
+    fn encode_records(&self, records: &[T], hop: usize, writers: &mut [PayloadWriter]) {
         match &self.route {
-            Route::To(select_worker) => records.retain(|record| {
-                let coordinate = usize::from(coordinates[select_worker(record)]);
-                if coordinate != own_coordinate {
+            Route::To(select_worker) => {
+                let coordinates = &self.coordinates[hop][..];
+                for record in records {
+                    let coordinate = usize::from(coordinates[select_worker(record)]);
                     record.encode(&mut writers[coordinate].bytes);
                 }
-                coordinate == own_coordinate
-            }),
+            }
             Route::All => {
                 let mut bytes = Vec::new();
                 records.iter().for_each(|record| record.encode(&mut bytes));
-                for (coordinate, writer) in writers.iter_mut().enumerate() {
-                    if coordinate != own_coordinate {
-                        writer.bytes.extend_from_slice(&bytes);
-                    }
-                }
+                writers
+                    .iter_mut()
+                    .for_each(|writer| writer.bytes.extend_from_slice(&bytes));
             }
         }
     }
@@ -111,14 +100,6 @@ fn span_epoch(epoch: Epoch) -> std::ops::Range<Timestamp> {
         iteration: Iteration::ROOT,
     };
     start_of(epoch)..start_of(epoch + 1)
-}
-
-fn remove_epoch<T>(queue: &RecordQueue<T>, epoch: Epoch) -> Vec<(Timestamp, Vec<T>)> {
-    queue
-        .0
-        .borrow_mut()
-        .extract_if(span_epoch(epoch), |_, _| true)
-        .collect()
 }
 
 impl<T: Message, F: Fn(&T) -> usize> Channel for TypedChannel<T, F> {
@@ -137,22 +118,16 @@ impl<T: Message, F: Fn(&T) -> usize> Channel for TypedChannel<T, F> {
     }
 
     fn send(&self, epoch: Epoch, hop: usize, writers: &mut [PayloadWriter]) {
-        for (timestamp, mut records) in remove_epoch(&self.in_transit, epoch) {
+        let mut in_transit = self.in_transit.0.borrow_mut();
+        for (timestamp, mut records) in in_transit.extract_if(span_epoch(epoch), |_, _| true) {
             if let Some(combine) = &self.combine {
                 combine(&mut records);
             }
             for writer in &mut *writers {
                 writer.begin_section(self.index, timestamp.iteration);
             }
-            self.encode_records(&mut records, hop, writers);
+            self.encode_records(&records, hop, writers);
             writers.iter_mut().for_each(PayloadWriter::end_section);
-            self.set_aside.append(timestamp, records);
-        }
-    }
-
-    fn receive_own(&self, epoch: Epoch) {
-        for (timestamp, records) in remove_epoch(&self.set_aside, epoch) {
-            self.in_transit.append(timestamp, records);
         }
     }
 

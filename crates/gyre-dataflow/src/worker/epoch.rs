@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
+
 use crate::Epoch;
 use crate::graph::{Schedule, Vertex};
 use crate::progress::{Pointstamp, Reachability};
@@ -45,6 +47,8 @@ pub(super) struct EpochState {
     pub(super) frontier: Vec<Pointstamp>,
     /// The minimal pointstamps at the end of this round of the workers heard from so far.
     pub(super) next_frontier: Vec<Pointstamp>,
+    /// What this worker sent to itself in the current hop.
+    pub(super) own_payload: Bytes,
     /// This worker's pointstamps.
     pending: BTreeMap<Pointstamp, Pending>,
 }
@@ -58,6 +62,7 @@ impl EpochState {
             is_checkpoint,
             frontier: Vec::new(),
             next_frontier: Vec::new(),
+            own_payload: Bytes::new(),
             pending: BTreeMap::new(),
         }
     }

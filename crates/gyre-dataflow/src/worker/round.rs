@@ -84,8 +84,10 @@ impl Worker {
             channel.send(epoch, hop, writers);
         }
         for (receiver, writer) in self.config.grid.line(sender, hop).zip(writers) {
-            if receiver != sender {
-                let payload = writer.finish_payload();
+            let payload = writer.finish_payload();
+            if receiver == sender {
+                state.own_payload = payload;
+            } else {
                 self.statistics.batch_count += 1;
                 self.statistics.progress_bytes += header.len() as u64;
                 self.statistics.data_bytes += (payload.len() - header.len()) as u64;
@@ -106,25 +108,22 @@ impl Worker {
     pub(super) fn receive_hop(&mut self, index: usize, hop: usize) -> Result<bool, WorkerError> {
         let (epoch, round) = (self.epochs[index].epoch, self.epochs[index].round);
         let sender_count = self.config.grid.dimensions()[hop] - 1;
-        let Some(payloads) = self.inbox.take_hop((epoch, round, hop), sender_count) else {
+        let Some(mut payloads) = self.inbox.take_hop((epoch, round, hop), sender_count) else {
             return Ok(false);
         };
-        let mut payloads = payloads.into_iter();
-        for sender in self.config.grid.line(self.config.index, hop) {
-            if sender == self.config.index {
-                self.channels
-                    .iter()
-                    .for_each(|channel| channel.receive_own(epoch));
-            } else if let Some((_, payload)) = payloads.next() {
-                self.receive_payload(index, &payload).map_err(|cause| {
-                    WorkerError::InvalidBatch {
-                        sender,
-                        epoch,
-                        round,
-                        cause,
-                    }
-                })?;
-            }
+        let own_index = self.config.index;
+        let own_payload = std::mem::take(&mut self.epochs[index].own_payload);
+        payloads.insert(
+            self.config.grid.coordinate(own_index, hop),
+            (own_index, own_payload),
+        );
+        for (sender, payload) in payloads {
+            (self.receive_payload(index, &payload)).map_err(|cause| WorkerError::InvalidBatch {
+                sender,
+                epoch,
+                round,
+                cause,
+            })?;
         }
         if hop + 1 < self.config.grid.hop_count() {
             self.send_hop(index, hop + 1);

@@ -19,9 +19,6 @@ use gyre_reference::Reference;
 use gyre_social::{SocialJob, graph, rank};
 use gyre_workload::{Mix, Scenario, Workload, WorkloadConfig};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 #[derive(Parser)]
 struct Arguments {
     /// The number of edges in the initial graph.
@@ -121,12 +118,12 @@ fn create_rank_job() -> Arc<dyn Job> {
 }
 
 const ROW_HEADER: &str = "     epochs  seconds  events/s/core  cpu ms/epoch  p50 ms  p99 ms  max ms  rounds  \
-    wire kB  checkpoint kB  bytes/edge  peak";
+    wire kB  checkpoint kB  bytes/edge";
 
 /// Runs `epochs` in a closed loop, prints one row, and returns the last summary.
 ///
 /// `cpu`, `rounds`, `wire` and `checkpoint` are means per worker and epoch. `bytes/edge` is the
-/// resident memory afterwards divided by the initial edge count.
+/// heap in use afterwards divided by the initial edge count.
 fn run_epochs(
     cluster: &mut ThreadedCluster,
     epochs: Vec<Vec<Vec<InputBatch>>>,
@@ -163,8 +160,8 @@ fn run_epochs(
         usage::get_cpu_time() - cpu_time_before,
     );
 
-    // Lets the workers finish their checkpoints, and the allocator return freed memory.
-    std::thread::sleep(Duration::from_millis(1500));
+    // Lets the workers finish their checkpoints.
+    std::thread::sleep(Duration::from_millis(500));
     let reports = cluster.collect_reports();
     let worker_epochs = (reports.len() * epoch_count) as f64;
     let average = |get: fn(&ThreadedReport) -> u64| {
@@ -174,9 +171,8 @@ fn run_epochs(
     latencies.sort_unstable();
     let get_latency =
         |percent: usize| latencies[(epoch_count - 1) * percent / 100].as_secs_f64() * 1e3;
-    let memory = usage::read_memory()?;
     println!(
-        "{:>11} {seconds:8.2} {:14.0} {:13.3} {:7.1} {:7.1} {:7.1} {:7.1} {:8.1} {:14.1} {:11.1} {:5.1}",
+        "{:>11} {seconds:8.2} {:14.0} {:13.3} {:7.1} {:7.1} {:7.1} {:7.1} {:8.1} {:14.1} {:11.1}",
         format!("{first_epoch}-{}", first_epoch + epoch_count as u64 - 1),
         event_count as f64 / seconds / reports.len() as f64,
         cpu_time.as_secs_f64() * 1e3 / worker_epochs,
@@ -186,8 +182,7 @@ fn run_epochs(
         average(|report| report.statistics.round_count),
         average(|report| report.statistics.data_bytes) / 1e3,
         average(|report| report.checkpoint_bytes as u64) / 1e3,
-        memory.resident_bytes as f64 / arguments.edges as f64,
-        memory.peak_bytes as f64 / arguments.edges as f64,
+        usage::count_heap_bytes() as f64 / arguments.edges as f64,
     );
     Ok(SummaryContent::decode(&payload)?)
 }

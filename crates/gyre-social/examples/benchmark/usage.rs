@@ -1,28 +1,59 @@
-//! The resource usage of this process, on Linux.
+//! The resource usage of this process.
 
+use std::alloc::{GlobalAlloc, Layout};
 use std::io;
+use std::sync::atomic::{AtomicIsize, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-/// The resident memory of the process.
-pub struct Memory {
-    pub resident_bytes: u64,
-    pub peak_bytes: u64,
+use mimalloc::MiMalloc;
+
+/// A counter on its own cache line.
+#[repr(align(128))]
+struct Counter(AtomicIsize);
+
+/// Threads use different counters, so that counting does not slow allocation.
+static COUNTERS: [Counter; 64] = [const { Counter(AtomicIsize::new(0)) }; 64];
+static THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+thread_local! {
+    static COUNTER: &'static Counter = &COUNTERS[THREAD_COUNT.fetch_add(1, Relaxed) % COUNTERS.len()];
 }
 
-pub fn read_memory() -> io::Result<Memory> {
-    let status = std::fs::read_to_string("/proc/self/status")?;
-    let read_field = |name: &str| {
-        let line = status.lines().find_map(|line| line.strip_prefix(name));
-        let kibibytes =
-            line.and_then(|line| line.trim_end_matches("kB").trim().parse::<u64>().ok());
-        kibibytes
-            .map(|count| count << 10)
-            .ok_or_else(|| io::Error::other(format!("no {name} in /proc/self/status")))
-    };
-    Ok(Memory {
-        resident_bytes: read_field("VmRSS:")?,
-        peak_bytes: read_field("VmHWM:")?,
-    })
+fn count_bytes(difference: isize) {
+    COUNTER.with(|counter| counter.0.fetch_add(difference, Relaxed));
+}
+
+/// The product's allocator, counting the bytes in use. Resident memory would also include what the
+/// allocator retains of the benchmark's own input.
+struct CountingAllocator;
+
+#[global_allocator]
+static ALLOCATOR: CountingAllocator = CountingAllocator;
+
+// SAFETY: Every method passes its arguments to `MiMalloc`, and returns its result.
+unsafe impl GlobalAlloc for CountingAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        count_bytes(layout.size() as isize);
+        // SAFETY: The caller upholds the contract of `alloc`.
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        count_bytes(-(layout.size() as isize));
+        // SAFETY: The caller upholds the contract of `dealloc`.
+        unsafe { MiMalloc.dealloc(pointer, layout) }
+    }
+
+    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        count_bytes(new_size as isize - layout.size() as isize);
+        // SAFETY: The caller upholds the contract of `realloc`.
+        unsafe { MiMalloc.realloc(pointer, layout, new_size) }
+    }
+}
+
+/// Returns the number of allocated bytes that have not been freed.
+pub fn count_heap_bytes() -> isize {
+    COUNTERS.iter().map(|counter| counter.0.load(Relaxed)).sum()
 }
 
 /// Returns the user and system time of all threads.
