@@ -248,6 +248,7 @@ impl Loader {
         let Some(InputFile { table, event_count }) = file else {
             return Ok(UploadTotals::default());
         };
+        table.print_warnings();
         let name = format!("{kind}-{:016x}", table.compute_fingerprint());
         let blocks = table.read_selected_blocks(self.build_batch_filter());
         let batches =

@@ -87,6 +87,7 @@ impl ReferenceArgs {
 }
 
 fn apply_table<const N: usize>(reference: &mut Reference, table: Table<N>) -> Result<()> {
+    table.print_warnings();
     for events in table.read_events() {
         events?
             .into_iter()

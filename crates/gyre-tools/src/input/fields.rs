@@ -2,6 +2,11 @@
 
 use gyre_model::AccountId;
 
+/// Error values of spreadsheets, without their `#`. They stand for an id, not for a comment.
+const SPREADSHEET_ERRORS: [&[u8]; 8] = [
+    b"N/A", b"REF!", b"VALUE!", b"DIV/0!", b"NAME?", b"NUM!", b"NULL!", b"SPILL!",
+];
+
 /// What separates the fields of a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Separator {
@@ -78,7 +83,13 @@ impl<'a> Row<'a> {
     /// Returns the text after the marker if the row is a comment, which a spreadsheet may quote.
     pub fn get_comment(self) -> Option<&'a [u8]> {
         match self.text.trim_ascii_start() {
-            [b'#' | b'%', comment @ ..] | [b'"', b'#' | b'%', comment @ ..] => Some(comment),
+            [b'#' | b'%', comment @ ..] | [b'"', b'#' | b'%', comment @ ..]
+                if !SPREADSHEET_ERRORS
+                    .iter()
+                    .any(|error| comment.starts_with(error)) =>
+            {
+                Some(comment)
+            }
             _ => None,
         }
     }

@@ -23,6 +23,8 @@ pub(super) struct Layout<const N: usize> {
     pub data_offset: usize,
     /// Whether the file declares that each row stands for both directions.
     pub is_symmetric: bool,
+    /// The positions of the rows that were taken for titles or for headers with unknown names.
+    pub skipped_offsets: Vec<usize>,
 }
 
 impl<const N: usize> Layout<N> {
@@ -40,6 +42,7 @@ impl<const N: usize> Layout<N> {
             names: columns.each_ref().map(|column| column.name),
             data_offset: text.len(),
             is_symmetric: declaration.is_symmetric,
+            skipped_offsets: Vec::new(),
         };
         let mut missing_name = columns.iter().find_map(|column| match &column.selector {
             Some(ColumnSelector::Name(name)) => Some(name),
@@ -57,6 +60,7 @@ impl<const N: usize> Layout<N> {
             {
                 (layout.separator, layout.indexes, missing_name) = (separator, indexes, None);
                 has_header = true;
+                preamble.clear();
                 continue;
             }
             if row.get_comment().is_some() || std::mem::take(&mut has_size_row) {
@@ -78,10 +82,7 @@ impl<const N: usize> Layout<N> {
                 reason: format!("no header row has all selected columns, such as {name:?}"),
             });
         }
-        if let Some(&row) = preamble
-            .get(usize::from(!has_header))
-            .filter(|_| layout.data_offset == text.len())
-        {
+        if let Some(&row) = preamble.get(1).filter(|_| layout.data_offset == text.len()) {
             let occurs =
                 |separator: &Separator| row.text.iter().any(|&byte| separator.matches(byte));
             layout.separator = Separator::ALL
@@ -98,11 +99,12 @@ impl<const N: usize> Layout<N> {
             );
             return Err(RowError { offset: 0, reason });
         }
+        layout.skipped_offsets = preamble.iter().map(|row| row.offset).collect();
         Ok(layout)
     }
 
-    /// Returns the separator of `row` unless it is a title or a header. A row with a malformed
-    /// number is data, so that it is reported rather than skipped.
+    /// Returns the separator of `row` unless it is a title or a header. A row after the header or
+    /// with a malformed number is data, so that it is reported rather than skipped.
     fn find_data_separator(&self, row: Row, has_header: bool) -> Option<Separator> {
         let has_number = |&separator: &Separator| {
             let fields: Vec<_> = separator.split(row.text).collect();
@@ -123,10 +125,12 @@ impl<const N: usize> Layout<N> {
             separators = vec![self.separator];
         }
         let separators = separators.into_iter();
-        separators
-            .clone()
-            .find(is_valid)
-            .or_else(|| separators.clone().find(has_number))
+        let find_invalid = || {
+            separators
+                .clone()
+                .find(|separator| has_header || has_number(separator))
+        };
+        separators.clone().find(is_valid).or_else(find_invalid)
     }
 
     /// Returns the ids of a data row. A row that lacks the file's separator may use another.

@@ -108,6 +108,34 @@ impl<const N: usize> Table<N> {
         })
     }
 
+    /// Returns messages about skipped rows, which may have been meant as data, and a lack of data.
+    pub fn list_warnings(&self) -> Vec<String> {
+        let (name, block) = (&self.blocks.name, &self.first_block);
+        let describe_row = |&offset| {
+            format!(
+                "{name}:{}: skipped as a title or header",
+                find_line_number(block, offset)
+            )
+        };
+        let mut warnings: Vec<_> = self
+            .layout
+            .skipped_offsets
+            .iter()
+            .map(describe_row)
+            .collect();
+        if self.layout.data_offset == block.text.len() {
+            warnings.push(format!("{name}: no row of ids was found"));
+        }
+        warnings
+    }
+
+    /// Prints [`Self::list_warnings`] to standard error.
+    pub fn print_warnings(&self) {
+        self.list_warnings()
+            .iter()
+            .for_each(|warning| eprintln!("warning: {warning}"));
+    }
+
     /// Returns a hash of the file's first block.
     pub fn compute_fingerprint(&self) -> u64 {
         xxhash_rust::xxh3::xxh3_64(&self.first_block.text)
@@ -152,7 +180,14 @@ impl<const N: usize> Table<N> {
 }
 
 fn locate_error(file_name: &str, block: &Block, error: RowError) -> anyhow::Error {
-    let count_preceding = |byte| memchr::memchr_iter(byte, &block.text[..error.offset]).count();
-    let line_number = block.first_line_number + count_preceding(b'\n').max(count_preceding(b'\r'));
-    anyhow!("{file_name}:{line_number}: {}", error.reason)
+    anyhow!(
+        "{file_name}:{}: {}",
+        find_line_number(block, error.offset),
+        error.reason
+    )
+}
+
+fn find_line_number(block: &Block, offset: usize) -> usize {
+    let count_preceding = |byte| memchr::memchr_iter(byte, &block.text[..offset]).count();
+    block.first_line_number + count_preceding(b'\n').max(count_preceding(b'\r'))
 }

@@ -157,6 +157,8 @@ fn errors_name_the_line_and_the_cause() {
         ("1 2\r18446744073709551616 2\r", ":2: source", "64-bit"),
         ("1\t2\n\t3\t4\n", ":2: source", "got \"\""),
         ("1 2\n3\n", ":2: the row", "no column 2"),
+        ("1,2\n#REF!,3\n", ":2: source", "got \"#REF!\""),
+        ("source,target\nn/a,n/a\n1,2\n", ":2: source", "got \"n/a\""),
         ("x,2\n3,4\n", ":1: source", "got \"x\""),
         ("a,b\nalice,bob\n", ":2: source", "got \"alice\""),
         ("% bip unweighted\n1 1\n", ":1:", "bipartite"),
@@ -215,6 +217,25 @@ fn seeds_files_take_a_header_and_extra_columns() {
             events,
             [7, 8].map(|source| GraphEvent::AddSeed { source }),
             "{text:?}"
+        );
+    }
+}
+
+#[test]
+fn unrecognized_rows_and_empty_files_cause_warnings() {
+    for (text, expected_suffixes) in [
+        ("Title\nseed\n7\n", &[][..]),
+        ("\nn/a\n7\n", &[":2: skipped as a title or header"]),
+        ("seed\n", &[": no row of ids was found"]),
+    ] {
+        let file = create_file(text);
+        let expected_warnings: Vec<_> = expected_suffixes
+            .iter()
+            .map(|suffix| format!("{}{suffix}", file.path().display()))
+            .collect();
+        assert_eq!(
+            Table::open_seeds(file.path()).unwrap().list_warnings(),
+            expected_warnings
         );
     }
 }
