@@ -9,3 +9,4 @@ mod queries;
 mod recovery;
 mod subscriptions;
 mod support;
+mod tools;

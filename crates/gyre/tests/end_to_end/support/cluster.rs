@@ -66,6 +66,20 @@ impl Cluster {
 
     /// Writes `files`, runs `gyre up` with `options`, and waits until all nodes are ready.
     pub fn start_with_files(node_count: usize, files: &[(&str, &str)], options: &str) -> Self {
+        let mut cluster = Self::spawn(node_count, files, options);
+        cluster.up.wait_for_output("Ready");
+        (0..node_count).for_each(|index| cluster.get_api(index).wait_until_ready());
+        cluster
+    }
+
+    /// Starts three nodes with the job file `job`, and waits until epoch 0 accepts input.
+    pub fn start_awaiting_load(job: &str) -> Self {
+        let mut cluster = Self::spawn(3, &[("job.toml", job)], "--job job.toml --await-load");
+        cluster.up.wait_for_output("Awaiting");
+        cluster
+    }
+
+    fn spawn(node_count: usize, files: &[(&str, &str)], options: &str) -> Self {
         let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
         for (name, content) in files {
             std::fs::write(directory.path().join(name), content).unwrap();
@@ -74,15 +88,12 @@ impl Cluster {
         let up_arguments = format!(
             "up --nodes {node_count} --workers-per-node 2 --data-dir data --port {port} {options}"
         );
-        let mut cluster = Self {
+        Self {
             up: Process::spawn(directory.path(), &up_arguments),
             ports,
             up_arguments,
             directory,
-        };
-        cluster.up.wait_for_output("Ready");
-        (0..node_count).for_each(|index| cluster.get_api(index).wait_until_ready());
-        cluster
+        }
     }
 
     /// Runs the same `gyre up` again, after the previous one has exited.
