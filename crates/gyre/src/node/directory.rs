@@ -115,3 +115,9 @@ pub async fn open_data_directory(path: &Path) -> Result<(DataDirectory, ServerFi
         }
     }
 }
+
+/// Returns whether a running node holds the lock of the data directory at `path`.
+pub async fn is_in_use(path: &Path) -> bool {
+    let error = open_data_directory(path).await.err();
+    error.is_some_and(|error| matches!(error.downcast_ref(), Some(DirectoryError::Locked(_))))
+}

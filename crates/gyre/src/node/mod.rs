@@ -18,7 +18,7 @@ use gyre_social::SocialJob;
 use tokio::net::{TcpListener, TcpSocket};
 
 pub use self::directory::{
-    ServerFile, create_data_directory, format_directory_name, open_data_directory,
+    ServerFile, create_data_directory, format_directory_name, is_in_use, open_data_directory,
     parse_directory_index,
 };
 use crate::bundle::Bundle;

@@ -16,7 +16,7 @@ use self::directory::{ClusterDirectory, Layout};
 use self::processes::{Exit, NodeProcesses};
 use crate::files::read_job_settings;
 use crate::hosts::DEFAULT_PORT;
-use crate::node::{RuntimeOptions, choose_workers_per_node};
+use crate::node::{RuntimeOptions, bind_listener, choose_workers_per_node, is_in_use};
 use crate::process::listen_for_stop_signal;
 
 const DEFAULT_NODE_COUNT: usize = 3;
@@ -138,14 +138,19 @@ impl UpCommand {
             self.data_dir.display(),
             indexes.len()
         );
-        if is_new {
-            // The load must not reach another cluster that occupies these ports.
-            for index in 0..layout.node_count {
-                crate::node::bind_listener(&layout.get_address(index)?.to_string(), None)?;
+        let mut stopped_paths = Vec::new();
+        for index in indexes {
+            let path = directory.get_node_path(index);
+            if is_in_use(&path).await {
+                report!("{} is already running and is left alone.", path.display());
+            } else {
+                // Requests must not reach another cluster that occupies this port.
+                bind_listener(&layout.get_address(index)?.to_string(), None)?;
+                stopped_paths.push(path);
             }
         }
-        for &index in &indexes {
-            processes.spawn(&directory.get_node_path(index), &self.runtime, &urls)?;
+        for path in stopped_paths {
+            processes.spawn(&path, &self.runtime, &urls)?;
         }
 
         let client = Client::new(ClientConfig {

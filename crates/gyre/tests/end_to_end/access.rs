@@ -184,6 +184,36 @@ fn tls_cluster_awaits_its_load_and_replaces_a_wiped_node() {
 }
 
 #[test]
+fn wiped_founder_that_starts_from_the_bundle_again_catches_up() {
+    let mut deployment = Deployment::start("");
+    let api = deployment
+        .get_tls_api(0)
+        .with_token(&deployment.read_token("admin"));
+    api.wait_until_ready();
+    let send_batch = || api.post("/v1/events?producer=p&sequence=0", FOLLOW);
+    let receipt = send_batch().expect_json();
+    let summary = api.complete_epoch();
+    api.wait_until_healthy(3);
+
+    deployment.nodes[0].stop(libc::SIGKILL);
+    let path = deployment.directory.path();
+    fs::remove_dir_all(path.join("0")).unwrap();
+    let _node = Process::spawn(path, "node --bundle bundle --id 0 --data-dir 0");
+    assert_eq!(
+        api.get_with_retries("/v1/epochs/latest").expect_json(),
+        summary
+    );
+    assert_eq!(
+        api.get_with_retries("/v1/epochs/1/accounts/2")
+            .expect_json()["in_degree"],
+        1
+    );
+    api.wait_until_healthy(3);
+    assert_eq!(send_batch().expect_json(), receipt);
+    assert_eq!(api.complete_epoch()["digests"], summary["digests"]);
+}
+
+#[test]
 fn insecure_cluster_warns_and_still_needs_tokens() {
     let mut deployment = Deployment::start("--insecure");
     deployment.nodes[0].wait_for_output("--insecure");

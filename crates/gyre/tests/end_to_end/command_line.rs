@@ -102,6 +102,22 @@ fn occupied_port_is_an_error() {
 }
 
 #[test]
+fn restart_leaves_its_own_running_node_alone_but_rejects_a_foreign_listener() {
+    let mut cluster = Cluster::start(MANUAL_SEAL_JOB);
+    cluster.up.stop(libc::SIGTERM);
+    let listener = TcpListener::bind(cluster.ports.get_address(2)).unwrap();
+    let error = run_gyre(cluster.path(), &cluster.up_arguments).unwrap_err();
+    assert!(error.contains("cannot listen on"), "{error}");
+    drop(listener);
+
+    let mut node = cluster.spawn_node(2, "");
+    node.wait_for_output("node started");
+    cluster.restart();
+    cluster.up.wait_for_output("node-2 is already running");
+    assert_eq!(cluster.get_api(2).complete_epoch()["epoch"], 1);
+}
+
+#[test]
 fn nodes_stop_when_gyre_up_is_killed() {
     let mut cluster = Cluster::start("");
     cluster.up.stop(libc::SIGKILL);
