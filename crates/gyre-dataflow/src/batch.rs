@@ -1,14 +1,15 @@
 //! Sealed batches and their wire format.
 //!
 //! ```text
-//! payload = version:u8 checkpoint:bool frontier:[pointstamp] section*
+//! payload = version:u8 length:varint progress section*
+//! progress = checkpoint:bool frontier:[pointstamp]
 //! section = channel:varint iteration length:u32le records
 //! ```
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{DecodeError, decode_next, encode, encode_into};
+use crate::codec::{DecodeError, decode, decode_next, encode, encode_into};
 use crate::progress::Pointstamp;
 use crate::{Epoch, Iteration};
 
@@ -47,7 +48,7 @@ pub(crate) struct PayloadWriter {
 impl PayloadWriter {
     /// Encodes the part of a payload that precedes its sections.
     pub(crate) fn encode_header(checkpoint: bool, frontier: &[Pointstamp]) -> Vec<u8> {
-        encode(&(FORMAT_VERSION, checkpoint, frontier))
+        encode(&(FORMAT_VERSION, encode(&(checkpoint, frontier))))
     }
 
     /// Discards the previous payload, and starts one with `header`.
@@ -56,13 +57,21 @@ impl PayloadWriter {
         self.bytes.extend_from_slice(header);
     }
 
-    /// Returns the payload without spare capacity, since the driver retains it for seconds.
-    pub(crate) fn finish_payload(&mut self) -> Bytes {
-        let payload = Bytes::copy_from_slice(&self.bytes);
-        if self.bytes.capacity() > MAX_REUSED_BYTES.max(4 * payload.len()) {
-            self.bytes = Vec::new();
-        }
-        payload
+    /// Returns the payload of each of `writers`, without spare capacity, since the driver retains
+    /// them for seconds. They share one allocation.
+    pub(crate) fn finish_payloads(writers: &mut [Self]) -> impl Iterator<Item = Bytes> {
+        let mut bytes = Vec::with_capacity(writers.iter().map(|writer| writer.bytes.len()).sum());
+        writers
+            .iter()
+            .for_each(|writer| bytes.extend_from_slice(&writer.bytes));
+        let mut bytes = Bytes::from(bytes);
+        writers.iter_mut().map(move |writer| {
+            let length = writer.bytes.len();
+            if writer.bytes.capacity() > MAX_REUSED_BYTES.max(4 * length) {
+                writer.bytes = Vec::new();
+            }
+            bytes.split_to(length)
+        })
     }
 
     /// Starts a section, whose records the caller appends to `bytes`.
@@ -94,11 +103,11 @@ pub(crate) struct Section<'a> {
     pub(crate) records: &'a [u8],
 }
 
-/// A parsed payload.
+/// A payload, whose parts are decoded on demand.
 pub(crate) struct Payload<'a> {
-    pub(crate) checkpoint: bool,
-    pub(crate) frontier: Vec<Pointstamp>,
-    pub(crate) sections: Vec<Section<'a>>,
+    /// The encoded checkpoint flag and frontier. Most senders of a hop have the same.
+    pub(crate) progress: &'a [u8],
+    sections: &'a [u8],
 }
 
 impl<'a> Payload<'a> {
@@ -109,24 +118,31 @@ impl<'a> Payload<'a> {
                 "batch format version is {version}, expected {FORMAT_VERSION}"
             )));
         }
-        let (checkpoint, frontier) = decode_next(&mut bytes)?;
-        let mut sections = Vec::new();
-        while !bytes.is_empty() {
-            let (channel, iteration, length) = decode_next(&mut bytes)?;
-            let length = u32::from_le_bytes(length) as usize;
-            let records = bytes.split_off(..length).ok_or_else(|| {
-                DecodeError::new(format!("section length {length} exceeds the batch"))
-            })?;
-            sections.push(Section {
-                channel,
-                iteration,
-                records,
-            });
-        }
         Ok(Self {
-            checkpoint,
-            frontier,
-            sections,
+            progress: decode_next(&mut bytes)?,
+            sections: bytes,
         })
+    }
+
+    /// Returns the checkpoint flag and the frontier.
+    pub(crate) fn decode_progress(&self) -> Result<(bool, Vec<Pointstamp>), DecodeError> {
+        decode(self.progress)
+    }
+
+    /// Removes and returns the next section, if there is one.
+    pub(crate) fn take_section(&mut self) -> Result<Option<Section<'a>>, DecodeError> {
+        if self.sections.is_empty() {
+            return Ok(None);
+        }
+        let (channel, iteration, length) = decode_next(&mut self.sections)?;
+        let length = u32::from_le_bytes(length) as usize;
+        let records = (self.sections.split_off(..length)).ok_or_else(|| {
+            DecodeError::new(format!("section length {length} exceeds the batch"))
+        })?;
+        Ok(Some(Section {
+            channel,
+            iteration,
+            records,
+        }))
     }
 }

@@ -1,5 +1,7 @@
 //! Channels: the records of one exchange while they travel along the grid.
 
+use std::cell::Cell;
+
 use super::port::RecordQueue;
 use super::{Message, Output, Shared};
 use crate::batch::PayloadWriter;
@@ -43,6 +45,8 @@ pub(super) struct TypedChannel<T, F> {
     route: Route<F>,
     combine: Option<Combiner<T>>,
     in_transit: RecordQueue<T>,
+    /// The number of records of the last hop received, which sizes the next one's buffer.
+    expected_count: Cell<usize>,
     output: Output<T>,
 }
 
@@ -66,6 +70,7 @@ impl<T: Message, F: Fn(&T) -> usize> TypedChannel<T, F> {
             route,
             combine,
             in_transit: RecordQueue::default(),
+            expected_count: Cell::new(0),
             output,
         }
     }
@@ -133,10 +138,13 @@ impl<T: Message, F: Fn(&T) -> usize> Channel for TypedChannel<T, F> {
 
     fn receive(&self, timestamp: Timestamp, mut records: &[u8]) -> Result<(), DecodeError> {
         let mut in_transit = self.in_transit.0.borrow_mut();
-        let decoded = in_transit.entry(timestamp).or_default();
+        let decoded = in_transit
+            .entry(timestamp)
+            .or_insert_with(|| Vec::with_capacity(self.expected_count.get() * 5 / 4));
         while !records.is_empty() {
             decoded.push(T::decode(&mut records)?);
         }
+        self.expected_count.set(decoded.len());
         Ok(())
     }
 

@@ -95,7 +95,8 @@ impl Reachability {
         let could_result_in = |source: &Pointstamp, target: &Pointstamp| {
             self.reaches_locally(source, target) || self.reaches_remotely(source, target)
         };
-        if insert_minimal(frontier, pointstamp, could_result_in) {
+        if !frontier.contains(&pointstamp) && insert_minimal(frontier, pointstamp, could_result_in)
+        {
             frontier.sort_unstable();
         }
     }

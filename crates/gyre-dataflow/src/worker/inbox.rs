@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::batch::Payload;
-use crate::{Batch, DecodeError, Epoch, codec};
+use crate::{Batch, DecodeError, Epoch};
 
 /// The epoch, round and hop of an exchange.
 pub(super) type HopId = (Epoch, u32, usize);
@@ -16,13 +16,13 @@ pub(super) type HopId = (Epoch, u32, usize);
 type Fingerprint = SmallVec<[(Option<usize>, u64); 3]>;
 
 fn compute_fingerprint(payload: &[u8]) -> Result<Fingerprint, DecodeError> {
-    let payload = Payload::parse(payload)?;
-    let header = codec::encode(&(payload.checkpoint, &payload.frontier));
-    let sections = payload
-        .sections
-        .iter()
-        .map(|section| (Some(section.channel), xxh3_64(section.records)));
-    Ok(sections.chain([(None, xxh3_64(&header))]).collect())
+    let mut payload = Payload::parse(payload)?;
+    let mut fingerprint = Fingerprint::new();
+    while let Some(section) = payload.take_section()? {
+        fingerprint.push((Some(section.channel), xxh3_64(section.records)));
+    }
+    fingerprint.push((None, xxh3_64(payload.progress)));
+    Ok(fingerprint)
 }
 
 /// How a batch relates to those received before.
@@ -33,11 +33,20 @@ pub(super) enum Arrival {
     Different { channel: Option<usize> },
 }
 
-#[derive(Default)]
 struct ReceivedHop {
-    fingerprints: BTreeMap<usize, Fingerprint>,
+    /// By sender, in order of arrival.
+    fingerprints: Vec<(usize, Fingerprint)>,
     /// By sender; emptied when the hop is consumed.
     payloads: Vec<(usize, Bytes)>,
+}
+
+impl ReceivedHop {
+    fn find_fingerprint(&self, sender: usize) -> Option<&Fingerprint> {
+        self.fingerprints
+            .iter()
+            .find(|(other, _)| *other == sender)
+            .map(|(_, fingerprint)| fingerprint)
+    }
 }
 
 /// The batches of the epochs that are not retired.
@@ -47,15 +56,23 @@ pub(super) struct Inbox {
 }
 
 impl Inbox {
-    pub(super) fn insert(&mut self, batch: &Batch) -> Result<Arrival, DecodeError> {
+    /// Stores `batch`, whose hop is exchanged among `line_length` workers.
+    pub(super) fn insert(
+        &mut self,
+        batch: Batch,
+        line_length: usize,
+    ) -> Result<Arrival, DecodeError> {
         let fingerprint = compute_fingerprint(&batch.payload)?;
         let hop = self
             .hops
             .entry((batch.epoch, batch.round, batch.hop))
-            .or_default();
-        let Some(original) = hop.fingerprints.get(&batch.sender) else {
-            hop.fingerprints.insert(batch.sender, fingerprint);
-            hop.payloads.push((batch.sender, batch.payload.clone()));
+            .or_insert_with(|| ReceivedHop {
+                fingerprints: Vec::with_capacity(line_length),
+                payloads: Vec::with_capacity(line_length),
+            });
+        let Some(original) = hop.find_fingerprint(batch.sender) else {
+            hop.fingerprints.push((batch.sender, fingerprint));
+            hop.payloads.push((batch.sender, batch.payload));
             return Ok(Arrival::Consistent);
         };
         Ok(
@@ -75,7 +92,7 @@ impl Inbox {
     pub(super) fn contains(&self, id: HopId, sender: usize) -> bool {
         self.hops
             .get(&id)
-            .is_some_and(|hop| hop.fingerprints.contains_key(&sender))
+            .is_some_and(|hop| hop.find_fingerprint(sender).is_some())
     }
 
     /// Removes the payloads of a hop, ordered by sender, once all `sender_count` have arrived.

@@ -34,7 +34,11 @@ impl Worker {
                 "receiver {receiver} and hop {hop} do not lead to worker {index}"
             ))));
         }
-        match self.inbox.insert(&batch).map_err(reject)? {
+        match self
+            .inbox
+            .insert(batch, grid.dimensions()[hop])
+            .map_err(reject)?
+        {
             Arrival::Consistent => Ok(()),
             Arrival::Different { channel } => {
                 let channel = channel.and_then(|channel| self.channels.get(channel));
@@ -83,8 +87,8 @@ impl Worker {
         for channel in &self.channels {
             channel.send(epoch, hop, writers);
         }
-        for (receiver, writer) in self.config.grid.line(sender, hop).zip(writers) {
-            let payload = writer.finish_payload();
+        let payloads = PayloadWriter::finish_payloads(writers);
+        for (receiver, payload) in self.config.grid.line(sender, hop).zip(payloads) {
             if receiver == sender {
                 state.own_payload = payload;
             } else {
@@ -117,12 +121,15 @@ impl Worker {
             self.config.grid.coordinate(own_index, hop),
             (own_index, own_payload),
         );
-        for (sender, payload) in payloads {
-            (self.receive_payload(index, &payload)).map_err(|cause| WorkerError::InvalidBatch {
-                sender,
-                epoch,
-                round,
-                cause,
+        let mut previous_progress = None;
+        for &(sender, ref payload) in &payloads {
+            (self.receive_payload(index, payload, &mut previous_progress)).map_err(|cause| {
+                WorkerError::InvalidBatch {
+                    sender,
+                    epoch,
+                    round,
+                    cause,
+                }
             })?;
         }
         if hop + 1 < self.config.grid.hop_count() {
@@ -133,8 +140,14 @@ impl Worker {
         Ok(true)
     }
 
-    fn receive_payload(&mut self, index: usize, payload: &[u8]) -> Result<(), DecodeError> {
-        let payload = Payload::parse(payload)?;
+    /// Takes the records of `payload`, and its progress unless that equals `previous_progress`.
+    fn receive_payload<'a>(
+        &mut self,
+        index: usize,
+        payload: &'a [u8],
+        previous_progress: &mut Option<&'a [u8]>,
+    ) -> Result<(), DecodeError> {
+        let mut payload = Payload::parse(payload)?;
         let state = &mut self.epochs[index];
         let validate = |pointstamp: Pointstamp| match self.vertices.get(pointstamp.location) {
             Some(vertex) if vertex.scope.depth == pointstamp.iteration.depth => Ok(pointstamp),
@@ -142,12 +155,15 @@ impl Worker {
                 "{pointstamp:?} is not in this dataflow"
             ))),
         };
-        state.is_checkpoint |= payload.checkpoint;
-        for pointstamp in payload.frontier {
-            self.reachability
-                .insert_into(&mut state.next_frontier, validate(pointstamp)?);
+        if previous_progress.replace(payload.progress) != Some(payload.progress) {
+            let (checkpoint, frontier) = payload.decode_progress()?;
+            state.is_checkpoint |= checkpoint;
+            for pointstamp in frontier {
+                self.reachability
+                    .insert_into(&mut state.next_frontier, validate(pointstamp)?);
+            }
         }
-        for section in payload.sections {
+        while let Some(section) = payload.take_section()? {
             let channel = self.channels.get(section.channel).ok_or_else(|| {
                 DecodeError::new(format!(
                     "channel {} is not in this dataflow",

@@ -95,6 +95,8 @@ impl Step {
     /// Adds `messages` to the masses.
     pub fn receive_messages(&mut self, context: &mut StepContext, messages: &[MassMessage]) {
         let space = context.graph.space();
+        // An iteration sends about as many messages as it receives.
+        context.messages.reserve(messages.len());
         for (position, &MassMessage { target, difference }) in messages.iter().enumerate() {
             if let Some(later) = messages.get(position + 2 * PREFETCH_DISTANCE) {
                 context.masses.prefetch(space.index(later.target));
