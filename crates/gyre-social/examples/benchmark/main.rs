@@ -5,6 +5,7 @@
 //! ```
 
 mod input;
+mod restore;
 mod usage;
 
 use std::collections::VecDeque;
@@ -51,6 +52,9 @@ struct Arguments {
     /// Builds only the graph store and rank.
     #[arg(long)]
     only_rank: bool,
+    /// Measures the restore of one worker that holds the whole graph, instead of the stream.
+    #[arg(long)]
+    restore: bool,
     /// Compares the last summary with the reference.
     #[arg(long)]
     verify: bool,
@@ -73,6 +77,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     } else {
         Arc::new(SocialJob::new(JobSettings::default()))
     };
+    if arguments.restore {
+        restore::measure_restore(
+            job,
+            &workload,
+            arguments.epochs,
+            arguments.checkpoint_interval,
+        );
+        return Ok(());
+    }
     let mut cluster = ThreadedCluster::new(job, grid.clone(), 1);
 
     println!("{ROW_HEADER}");
@@ -103,7 +116,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     Ok(())
 }
 
-/// Returns a job whose summaries hold only the edge count and the rank digest.
+/// Returns a job whose summaries hold only the rank digest.
 fn create_rank_job() -> Arc<dyn Job> {
     job_from_fn(|dataflow| {
         let settings = JobSettings::default();
