@@ -68,6 +68,7 @@ pub struct Context {
     is_complete: bool,
     pub(crate) notifications: Vec<Iteration>,
     pub(crate) resumes: bool,
+    pub(crate) explanation: Option<String>,
 }
 
 impl Context {
@@ -77,6 +78,7 @@ impl Context {
             is_complete,
             notifications: Vec::new(),
             resumes: false,
+            explanation: None,
         }
     }
 
@@ -124,6 +126,11 @@ impl Context {
     /// next round. This bounds the memory of a large output; input may stay untaken until then.
     pub fn resume_next_round(&mut self) {
         self.resumes = true;
+    }
+
+    /// Explains why this epoch will take long. Status reports show `explanation` until it ends.
+    pub fn explain_delay(&mut self, explanation: String) {
+        self.explanation = Some(explanation);
     }
 }
 

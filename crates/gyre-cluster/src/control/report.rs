@@ -57,6 +57,8 @@ pub struct WorkerWait {
     pub iteration: Option<u32>,
     /// The operator or loop that holds the epoch back, if known.
     pub operator: Option<String>,
+    /// The job's own account of why the epoch takes long, if it gave one.
+    pub explanation: Option<String>,
     /// What has to happen next.
     pub cause: WaitCause,
     /// Time since the epoch last advanced on this worker.

@@ -100,6 +100,8 @@ pub struct BlockedOn {
     pub iteration: Option<u32>,
     /// The cause.
     pub reason: BlockReason,
+    /// The job's own account of why the epoch takes long, if it gave one.
+    pub explanation: Option<String>,
     /// How long the condition has lasted.
     pub duration_ms: u64,
 }

@@ -284,6 +284,9 @@ impl Instance {
             Some(Waiting::Batches { senders, .. }) => WaitCause::Neighbors(senders.clone()),
             Some(Waiting::Nothing | Waiting::EarlierEpoch(_)) => WaitCause::Computation,
         };
+        let explanation = progress
+            .as_ref()
+            .and_then(|progress| progress.explanation.clone());
         let element = progress.and_then(|progress| progress.frontier.into_iter().next());
         WorkerWait {
             epoch: position.epoch,
@@ -291,6 +294,7 @@ impl Instance {
                 .as_ref()
                 .and_then(|e| e.iteration.counters().last().copied()),
             operator: element.map(|element| element.operator),
+            explanation,
             cause,
             duration: now - since,
         }

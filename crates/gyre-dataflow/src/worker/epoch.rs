@@ -47,6 +47,8 @@ pub(super) struct EpochState {
     pub(super) frontier: Vec<Pointstamp>,
     /// The minimal pointstamps at the end of this round of the workers heard from so far.
     pub(super) next_frontier: Vec<Pointstamp>,
+    /// The last reason that an operator gave for this epoch's duration.
+    pub(super) explanation: Option<String>,
     /// What this worker sent to itself in the current hop.
     pub(super) own_payload: Bytes,
     /// This worker's pointstamps.
@@ -62,6 +64,7 @@ impl EpochState {
             is_checkpoint,
             frontier: Vec::new(),
             next_frontier: Vec::new(),
+            explanation: None,
             own_payload: Bytes::new(),
             pending: BTreeMap::new(),
         }

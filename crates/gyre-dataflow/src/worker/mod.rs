@@ -363,6 +363,9 @@ impl Worker {
         }
         let state = &mut self.epochs[index];
         state.finish_task(task, context.resumes);
+        if context.explanation.is_some() {
+            state.explanation = context.explanation;
+        }
         for iteration in context.notifications {
             state.add_pending(
                 Pointstamp {

@@ -58,6 +58,8 @@ pub struct EpochProgress {
     pub frontier: Vec<FrontierElement>,
     /// What it waits for.
     pub waiting: Waiting,
+    /// What an operator passed to [`Context::explain_delay`](crate::Context::explain_delay).
+    pub explanation: Option<String>,
 }
 
 impl Worker {
@@ -77,6 +79,7 @@ impl Worker {
                 .map(|&pointstamp| self.describe_pointstamp(pointstamp))
                 .collect(),
             waiting: self.describe_waiting(index),
+            explanation: state.explanation.clone(),
         };
         self.epochs.iter().enumerate().map(describe).collect()
     }

@@ -88,6 +88,8 @@ pub struct BlockedOn {
     pub iteration: Option<u32>,
     /// The cause, such as `node_down`, `restoring` or `slow_machine`.
     pub reason: String,
+    /// The job's own account of why the epoch takes long, if it gave one.
+    pub explanation: Option<String>,
     /// How long the wait has lasted.
     pub duration_ms: u64,
 }

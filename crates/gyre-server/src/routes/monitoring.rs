@@ -133,6 +133,7 @@ fn convert_blocked_on(cause: control::BlockedOn) -> BlockedOn {
         epoch: cause.epoch,
         iteration: cause.iteration,
         reason: get_variant_name(cause.reason),
+        explanation: cause.explanation,
         duration_ms: cause.duration_ms,
     }
 }

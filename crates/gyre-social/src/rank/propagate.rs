@@ -152,6 +152,12 @@ impl Operator for Propagate {
         }
         if let Phase::Receiving(step) = phase {
             for units in self.units.take(context) {
+                let Units { previous, current } = units;
+                if previous != current {
+                    context.explain_delay(format!(
+                        "recomputing all ranks: units_per_seed changes from {previous} to {current}"
+                    ));
+                }
                 assign_seed_masses(step, step_context, units);
             }
             step.receive_messages(step_context, &self.messages.take(context));

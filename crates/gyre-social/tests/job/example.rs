@@ -1,6 +1,8 @@
-//! The documented example, and the cost of its epochs in rounds.
+//! The documented example, and the cost and progress reports of small epochs.
 
-use gyre_model::{Digests, JobSettings};
+use gyre_dataflow::{EpochInput, Grid, InputBatch, Worker, WorkerConfig};
+use gyre_model::{BatchWriter, Digests, GraphEvent, JobSettings};
+use gyre_social::SocialJob;
 
 use crate::fixture::{Fixture, add_seed, follow, post, unfollow};
 
@@ -77,4 +79,37 @@ fn round_count_follows_what_an_epoch_changes() {
         "{}",
         count_rounds(idle_epoch)
     );
+}
+
+#[test]
+fn only_an_epoch_that_rescales_explains_its_delay() {
+    let config = WorkerConfig {
+        index: 0,
+        grid: Grid::new(&[1]),
+        seed: 1,
+        max_epochs_in_flight: 1,
+    };
+    let mut worker = Worker::new(config, &SocialJob::new(JobSettings::default()));
+    let mut explanations = Vec::new();
+    for epoch in 0..4 {
+        let mut writer = BatchWriter::new();
+        writer.push_graph_event(GraphEvent::AddSeed { source: epoch });
+        let batches = vec![InputBatch::new(epoch, 1, writer.finish())];
+        worker.push_input(EpochInput {
+            epoch,
+            batches,
+            checkpoint: false,
+        });
+        let mut explanation = None;
+        while worker.step().unwrap() {
+            explanation = worker
+                .progress()
+                .pop()
+                .and_then(|it| it.explanation)
+                .or(explanation);
+        }
+        explanations.push(explanation);
+    }
+    let expected = "recomputing all ranks: units_per_seed changes from 4194304 to 1048576";
+    assert_eq!(explanations[1..], [None, None, Some(expected.to_owned())]);
 }

@@ -72,7 +72,10 @@ fn format_status(status: &Status) -> String {
                 cause.epoch.to_string(),
                 format_optional(cause.iteration),
                 format!("{} ms", cause.duration_ms),
-                escape_text(&cause.reason),
+                escape_text(&match &cause.explanation {
+                    Some(explanation) => format!("{}: {explanation}", cause.reason),
+                    None => cause.reason.clone(),
+                }),
             ]
         });
         let header = [

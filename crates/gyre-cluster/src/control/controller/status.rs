@@ -258,6 +258,7 @@ fn describe_block(
         epoch: count_epochs(complete_epoch),
         iteration: None,
         reason,
+        explanation: None,
         duration_ms: duration.as_millis() as u64,
     }
 }
@@ -316,6 +317,7 @@ fn list_blocking_workers(
             worker: Some(worker),
             operator: wait.and_then(|wait| wait.operator.clone()),
             iteration: wait.and_then(|wait| wait.iteration),
+            explanation: wait.and_then(|wait| wait.explanation.clone()),
             ..describe_block(node, reason, complete_epoch, duration)
         });
     }

@@ -406,6 +406,7 @@ impl Model {
                 wait_fractions: Vec::new(),
             },
             wait: (is_running && !missing.is_empty()).then(|| WorkerWait {
+                explanation: None,
                 epoch: 0,
                 iteration: Some(7),
                 operator: Some("rank".to_owned()),
