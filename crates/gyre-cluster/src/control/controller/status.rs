@@ -303,6 +303,8 @@ fn list_blocking_workers(
             _ if !view.is_live(node) || (is_suspect && (is_awaited || instance.is_none())) => {
                 BlockReason::NodeDown
             }
+            // A new leader has no reports yet.
+            (None, _) if !is_awaited && observations.get_report(now, node).is_none() => continue,
             (None, _) => BlockReason::Restoring,
             (Some(instance), _) if instance.is_restoring => BlockReason::Restoring,
             (Some(instance), _) if !instance.is_caught_up => BlockReason::Replaying,

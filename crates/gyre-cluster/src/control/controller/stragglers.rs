@@ -33,6 +33,10 @@ const HEAVY_KEY_RATIO: f32 = 1.5;
 /// The time spent as a straggler, less the time not, after which a machine is marked slow.
 const MIN_EVIDENCE: Duration = Duration::from_secs(4);
 
+/// Loads are ignored for this time after a recovery or a move. They are averages that are reported
+/// late, and the new instance still has the epochs in flight to catch up on.
+const SETTLING_TIME: Duration = Duration::from_secs(3);
+
 /// A slow machine may get work again after this time, which doubles with each relapse.
 const INITIAL_QUARANTINE: Duration = Duration::from_secs(120);
 const MAX_QUARANTINE: Duration = Duration::from_secs(3600);
@@ -64,6 +68,7 @@ struct Quarantine {
 
 pub(super) struct StragglerPlanner {
     planned_at: Instant,
+unsteady_at: Instant,
     stragglers: BTreeMap<NodeId, Straggler>,
     quarantines: BTreeMap<NodeId, Quarantine>,
     /// For each worker that was moved for being slow: when it last straggled, and its former node.
@@ -75,7 +80,7 @@ pub(super) struct StragglerPlanner {
 impl StragglerPlanner {
     pub fn new(now: Instant) -> Self {
         Self {
-            planned_at: now,
+            planned_at: now, unsteady_at: now,
             stragglers: BTreeMap::new(),
             quarantines: BTreeMap::new(),
             moves: BTreeMap::new(),
@@ -101,6 +106,9 @@ impl StragglerPlanner {
             .retain(|&node, straggler| draft.view.workers[straggler.worker].primary == node);
         // Replay looks like a heavy key, and a move distorts the load of both of its nodes.
         if draft.state.complete_epoch.is_none() || !draft.is_steady() {
+            self.unsteady_at = now;
+        }
+        if now - self.unsteady_at < SETTLING_TIME {
             self.lagging_holder = None;
             return;
         }
