@@ -17,6 +17,9 @@ the new view, with the real Control services, 100 nodes, virtual time and 1 ms p
 | Inner node | 1.11 s | 0.20 s |
 | Metadata leader | 1.10 s | 0.20 s |
 
+A later change woke the service exactly when a neighbor's silence expires, instead of on a 100 ms
+tick. It removed ten timer wakeups a second and cut these to 1.15, 0.99 and 1.07 s, and 0.16 s.
+
 Counting two refused connections as a verdict gains 0.9 s for a killed process. The leader's death
 costs nothing extra, because the election overlaps the probes and the new leader has been probing the
 old one all along.
@@ -55,3 +58,40 @@ stays there.
 
 Two slow things are not workers at all, and got their own rules: a checkpoint holder that stops the
 committed checkpoint from advancing, and a metadata leader with slow commits.
+
+On real processes (9 nodes, 8 million edges, standard load) a node that was stopped for 40 ms of every
+50 was named after 1.6 s, marked slow after 4.7 s and had lost its worker after 5.5 s. The longest gap
+in completions was 0.31 s.
+
+A wrong guess: I expected "caught up" to mean that a recovered worker's load is normal again. On an
+overloaded machine the worker was named a straggler for 2 s after its recovery, because it still had
+every epoch in flight to process. Loads are now ignored for 3 s after any recovery or move.
+
+## False verdicts under saturation
+
+Sixteen nodes were pinned to two cores of a machine with a load average of 66, and ran a bulk load and
+then more input than they could process, up to 42 s behind. In about 75 s no running node was marked
+down or slow, although single nodes were named in `blocked_on` for a second or two. A killed node was
+still detected within 0.7 s. Messages from Control overtake data on the wire, which probably matters
+most here; I did not measure without that.
+
+## Hot standby
+
+Seven node processes on one shared 32-core machine (six workers and a spare, 30 million edges, standard
+load, data in tmpfs), three alternating runs each. Other jobs kept the load average between 38 and 82.
+
+| | Off | On |
+|---|---|---|
+| Gap in completions after SIGKILL | 0.55, 0.72, 0.60 s | 0.16, 0.16, 0.28 s |
+| Gap after SIGSTOP | 1.86, 1.77, 2.37 s | 1.02, 1.40, 1.46 s |
+| Cores, no fault | 1.88, 1.75, 1.96 | 2.89, 2.82, 2.32 |
+| Resident memory, no fault | 1.68, 1.63, 1.66 GB | 2.64, 2.60, 2.69 GB |
+| p99 from seal to announcement, no fault | 0.17, 0.09, 0.17 s | 0.09, 0.05, 1.40 s |
+
+The last run with a standby did not get enough processor time, which explains its 2.32 cores and its
+latency.
+
+The standby removes the restore and the replay, about half a second here. It does not reach the goal
+of no gap after a silent failure: the stopped node also led a log partition, and its election takes
+`failure_timeout`. The default is off, because the gap is well under 5 s without it and the job would
+need over half as many machines again.

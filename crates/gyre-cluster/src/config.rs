@@ -137,6 +137,10 @@ pub struct Settings {
     /// Whether workers are moved off a node that the others keep waiting for.
     pub move_stragglers: bool,
     /// Whether every worker permanently has a running copy on a second node.
+    ///
+    /// It shortens the pause after a failure by the restore and replay, about 0.5 s at 5 million
+    /// edges per worker. It is off because it costs about 55% more processor time and memory. Turn
+    /// it on if workers take many seconds to restore. See `journal/failure-handling.md`.
     pub hot_standby: bool,
     /// Whether the batches of younger epochs wait to share a write with the oldest epoch's.
     pub shared_tick: bool,

@@ -68,7 +68,7 @@ struct Quarantine {
 
 pub(super) struct StragglerPlanner {
     planned_at: Instant,
-unsteady_at: Instant,
+    unsteady_at: Instant,
     stragglers: BTreeMap<NodeId, Straggler>,
     quarantines: BTreeMap<NodeId, Quarantine>,
     /// For each worker that was moved for being slow: when it last straggled, and its former node.
@@ -80,7 +80,8 @@ unsteady_at: Instant,
 impl StragglerPlanner {
     pub fn new(now: Instant) -> Self {
         Self {
-            planned_at: now, unsteady_at: now,
+            planned_at: now,
+            unsteady_at: now,
             stragglers: BTreeMap::new(),
             quarantines: BTreeMap::new(),
             moves: BTreeMap::new(),

@@ -9,6 +9,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use self::commit_latency::CommitLatencyMonitor;
 use self::leadership::Leadership;
@@ -61,6 +62,8 @@ pub struct ControlService {
     reads: ReadBatcher<Reader>,
     requests: Requests,
 
+    /// The deadline that the last poll returned.
+    deadline: Instant,
     next_tick_at: Instant,
     next_heartbeat_at: Instant,
     next_report_at: Instant,
@@ -99,6 +102,7 @@ impl ControlService {
             offers: Offers::new(retry_interval),
             reads,
             requests: Requests::new(context.random_seed),
+            deadline: Instant::ZERO,
             next_tick_at: Instant::ZERO,
             next_heartbeat_at: Instant::ZERO,
             next_report_at: Instant::ZERO,
@@ -231,11 +235,6 @@ impl ControlService {
 
     /// Runs the timers of failure detection and of the tree.
     fn run_tick(&mut self, now: Instant) {
-        let tick_interval = self.context.settings.heartbeat_interval / 4;
-        let pause = now - self.next_tick_at;
-        if pause >= tick_interval {
-            self.monitor.discount_pause(now, pause);
-        }
         self.children.probe_silent_children(now, &mut self.monitor);
         for node in self.replica.list_awaited_members() {
             self.monitor.suspect_node(now, node);
@@ -244,19 +243,40 @@ impl ControlService {
             self.uplink
                 .probe_candidates(now, self.feed.view(), &mut self.monitor);
         }
-        let is_hurried = self.monitor.has_recent_probe(now);
-        self.next_tick_at = now
-            + if is_hurried {
-                tick_interval
-            } else {
-                tick_interval * 2
-            };
+        self.next_tick_at = now + self.get_tick_interval();
+    }
+
+    fn get_tick_interval(&self) -> Duration {
+        self.context.settings.heartbeat_interval / 4
+    }
+
+    /// Returns whether to send a heartbeat. It may leave a tick early, which saves a wakeup.
+    fn is_heartbeat_due(&self, now: Instant) -> bool {
+        now + self.get_tick_interval() >= self.next_heartbeat_at
+    }
+
+    /// Returns when a timer needs to run. While all is well, that is only when a neighbor would
+    /// count as silent, and the next message postpones it.
+    fn get_timer_deadline(&self, now: Instant) -> Instant {
+        let parent_deadline = self
+            .leadership
+            .is_none()
+            .then(|| self.uplink.get_silence_deadline());
+        let probe_deadline = self.monitor.has_recent_probe(now).then_some(now);
+        let deadlines = [
+            parent_deadline,
+            probe_deadline,
+            self.children.get_silence_deadline(),
+        ];
+        (deadlines.into_iter().flatten())
+            .map(|deadline| deadline.max(self.next_tick_at))
+            .fold(self.next_heartbeat_at, Instant::min)
     }
 
     /// Builds this node's report if one is due.
     fn report_state(&mut self, now: Instant) {
         let suspects = self.monitor.list_unreachable_nodes(now);
-        let is_heartbeat_due = now >= self.next_heartbeat_at;
+        let is_heartbeat_due = self.is_heartbeat_due(now);
         let is_due = now >= self.next_report_at || self.reporter.has_significant_change();
         if (is_due && is_heartbeat_due) || suspects != self.reported_suspects {
             self.reported_suspects.clone_from(&suspects);
@@ -292,7 +312,7 @@ impl ControlService {
     }
 
     fn send_upward(&mut self, now: Instant, outbox: &mut Outbox) {
-        let is_heartbeat_due = now >= self.next_heartbeat_at;
+        let is_heartbeat_due = self.is_heartbeat_due(now);
         if is_heartbeat_due {
             self.next_heartbeat_at = now + self.context.settings.heartbeat_interval;
         }
@@ -381,6 +401,10 @@ impl Service for ControlService {
     }
 
     fn poll(&mut self, now: Instant, outbox: &mut Outbox) -> Result<Option<Instant>, Fatal> {
+        let pause = now - self.deadline;
+        if pause >= self.get_tick_interval() {
+            self.monitor.discount_pause(now, pause);
+        }
         self.uplink.record_view(self.feed.view());
         if now >= self.next_tick_at {
             self.run_tick(now);
@@ -404,9 +428,10 @@ impl Service for ControlService {
         self.monitor
             .send_pings(now, self.feed.view(), stale_view_version, outbox);
 
-        let deadline = self.next_tick_at.min(self.next_heartbeat_at);
-        Ok(Some(
-            replica_deadline.map_or(deadline, |replica_deadline| deadline.min(replica_deadline)),
-        ))
+        self.deadline = replica_deadline
+            .into_iter()
+            .fold(self.get_timer_deadline(now), Instant::min)
+            .max(now);
+        Ok(Some(self.deadline))
     }
 }

@@ -22,6 +22,7 @@ struct Child {
 
 pub(in crate::control) struct Children {
     heartbeat_interval: Duration,
+    max_silence: Duration,
     failure_timeout: Duration,
     children: BTreeMap<NodeId, Child>,
 }
@@ -30,6 +31,7 @@ impl Children {
     pub fn new(settings: &Settings) -> Self {
         Self {
             heartbeat_interval: settings.heartbeat_interval,
+            max_silence: settings.heartbeat_interval * SILENCE_IN_HALF_HEARTBEATS / 2,
             failure_timeout: settings.failure_timeout,
             children: BTreeMap::new(),
         }
@@ -68,12 +70,19 @@ impl Children {
         self.children.remove(&node);
     }
 
+    /// Returns when the first child counts as silent.
+    pub fn get_silence_deadline(&self) -> Option<Instant> {
+        self.children
+            .values()
+            .map(|child| child.heard_at + self.max_silence)
+            .min()
+    }
+
     /// Probes the children that have fallen silent, and later drops them.
     pub fn probe_silent_children(&mut self, now: Instant, monitor: &mut PeerMonitor) {
-        let max_silence = self.heartbeat_interval * SILENCE_IN_HALF_HEARTBEATS / 2;
         self.children.retain(|&node, child| {
             let silence = now - child.heard_at;
-            if silence >= max_silence {
+            if silence >= self.max_silence {
                 monitor.suspect_node(now, node);
             }
             silence < self.failure_timeout * 2

@@ -169,9 +169,14 @@ impl Uplink {
         }
     }
 
-    fn is_parent_responsive(&self, now: Instant) -> bool {
+    /// Returns when the parent counts as silent, which is in the past if there is none.
+    pub fn get_silence_deadline(&self) -> Instant {
         let heard_at = self.parent.as_ref().and_then(|parent| parent.heard_at);
-        heard_at.is_some_and(|heard_at| now - heard_at < self.max_silence)
+        heard_at.map_or(Instant::ZERO, |heard_at| heard_at + self.max_silence)
+    }
+
+    fn is_parent_responsive(&self, now: Instant) -> bool {
+        now < self.get_silence_deadline()
     }
 
     /// Returns the possible parents, best first.

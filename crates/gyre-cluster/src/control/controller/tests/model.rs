@@ -35,6 +35,8 @@ pub struct Model {
     pub heavy_worker: Option<(usize, f32)>,
     /// Nodes whose instances never finish restoring.
     pub stuck_nodes: BTreeSet<NodeId>,
+    /// The worker, the one that it waits for and the fraction of the time.
+    pub wait_fractions: Vec<(usize, usize, f32)>,
     /// A node that stores no new checkpoints.
     pub stalled_store: Option<NodeId>,
     pub checkpoint_bytes: u64,
@@ -79,6 +81,7 @@ impl Model {
             slow_nodes: BTreeSet::new(),
             heavy_worker: None,
             stuck_nodes: BTreeSet::new(),
+            wait_fractions: Vec::new(),
             stalled_store: None,
             checkpoint_bytes: 1 << 20,
             incarnations: BTreeMap::new(),
@@ -403,7 +406,10 @@ impl Model {
             load: WorkerLoad {
                 busy_fraction: if is_busy { 0.95 } else { 0.19 },
                 sent_bytes_per_second: 1e5 * record_factor.unwrap_or(1.0),
-                wait_fractions: Vec::new(),
+                wait_fractions: (self.wait_fractions.iter())
+                    .filter(|wait| wait.0 == worker)
+                    .map(|&(_, neighbor, fraction)| (neighbor, fraction))
+                    .collect(),
             },
             wait: (is_running && !missing.is_empty()).then(|| WorkerWait {
                 explanation: None,

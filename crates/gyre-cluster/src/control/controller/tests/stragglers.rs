@@ -117,3 +117,15 @@ fn holder_that_stalls_the_checkpoints_is_replaced() {
     assert_eq!(model.view.nodes[&NodeId(7)].state, NodeState::Slow);
     assert_eq!(model.started_instances, [(NodeId(16), 7)]);
 }
+
+#[test]
+fn origin_of_a_chain_of_waits_is_blamed_although_it_is_not_busy() {
+    let mut model = Model::start(16, 1, 16);
+    model.wait_fractions = vec![(6, 7, 0.7), (5, 7, 0.7), (2, 6, 0.7), (1, 5, 0.7)];
+    model.run_for_seconds(2);
+    assert_eq!(
+        list_blocking_reasons(&model),
+        [(NodeId(7), BlockReason::SlowMachine)]
+    );
+    model.run_until(|model| model.count_primaries(NodeId(7)) == 0);
+}

@@ -1,6 +1,7 @@
 //! Scenarios for whole clusters of Control services.
 
 mod network;
+mod random_faults;
 
 use std::time::Duration;
 
