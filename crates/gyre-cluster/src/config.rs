@@ -156,6 +156,14 @@ pub struct Settings {
     pub allow_plaintext_peers: bool,
 }
 
+impl Settings {
+    /// Returns the free disk space that checkpoints and retained batches leave for the logs, which
+    /// stop the node if they cannot be written.
+    pub fn get_reserved_disk_bytes(&self) -> u64 {
+        self.min_free_disk_bytes / 4
+    }
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {

@@ -36,6 +36,18 @@ pub trait FileSystem: Debug + Send + Sync {
     /// Returns the capacity and free space of the underlying device.
     fn get_disk_space(&self) -> io::Result<DiskSpace>;
 
+    /// Fails with [`io::ErrorKind::StorageFull`] unless `required_bytes` can still be written.
+    fn check_free_space(&self, required_bytes: u64) -> io::Result<()> {
+        let available_bytes = self.get_disk_space()?.available_bytes;
+        if available_bytes < required_bytes {
+            let message = format!(
+                "the disk has {available_bytes} free bytes, but {required_bytes} are required"
+            );
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+        }
+        Ok(())
+    }
+
     /// Returns the whole contents of the file at `path`.
     fn read_file(&self, path: &Path) -> io::Result<Vec<u8>> {
         let file = self.open_file(path)?;

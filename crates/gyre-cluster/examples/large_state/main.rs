@@ -20,6 +20,7 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use gyre_cluster::{Node, NodeHandle, Settings};
 use gyre_dataflow::{Epoch, codec};
+use gyre_storage::{FileSystem, OsFileSystem};
 use job::{PAGE_LENGTH, PageJob};
 use support::{ClusterSize, get_metric, start_nodes};
 
@@ -69,6 +70,9 @@ async fn main() -> Result<()> {
         active_node_count: job.worker_count,
         spare_count: 1,
     };
+    let required_bytes = 2.2 * arguments.state_gigabytes * 1e9 * job.worker_count as f64;
+    OsFileSystem::new(root.path())?
+        .check_free_space(required_bytes as u64 + settings.min_free_disk_bytes)?;
     let mut nodes = start_nodes(root.path(), size, Arc::new(job), &settings)?;
     let observer = nodes[0].handle();
 

@@ -24,7 +24,15 @@ pub struct Compaction {
 
 impl Compaction {
     /// Starts to merge `runs`, which are consecutive, oldest first and not empty.
-    pub fn new(directory: &RunDirectory, runs: &[RunInfo]) -> Result<Self, RunError> {
+    ///
+    /// It fails if the disk might be left with less than `min_free_disk_bytes`.
+    pub fn new(
+        directory: &RunDirectory,
+        runs: &[RunInfo],
+        min_free_disk_bytes: u64,
+    ) -> Result<Self, RunError> {
+        let input_bytes: u64 = runs.iter().map(|run| run.byte_count).sum();
+        let file = directory.create_file("compaction", input_bytes + min_free_disk_bytes)?;
         let checkpoint = runs[runs.len() - 1].id.checkpoint;
         let output = RunId {
             checkpoint,
@@ -33,10 +41,7 @@ impl Compaction {
         let inputs = directory.open_runs(runs)?;
         let mut tables = list_tables(&inputs);
         tables.reverse();
-        let writer = RunWriter::new(
-            directory.create_file("compaction")?,
-            output.parent.is_some(),
-        );
+        let writer = RunWriter::new(file, output.parent.is_some());
         Ok(Self {
             output,
             inputs,

@@ -8,7 +8,7 @@ use gyre_storage::FileSystem;
 
 use super::run::{PendingFile, RunError, RunReader};
 use super::{RunId, RunInfo};
-use crate::ServiceContext;
+use crate::{ServiceContext, Settings};
 
 const ROOT_DIRECTORY: &str = "checkpoints";
 
@@ -35,15 +35,26 @@ pub fn open_generation(context: &ServiceContext, generation: u64) -> io::Result<
 #[derive(Clone)]
 pub struct RunDirectory {
     file_system: Arc<dyn FileSystem>,
+    /// The free disk space that no write may use.
+    reserved_bytes: u64,
     path: PathBuf,
 }
 
 impl RunDirectory {
     /// Refers to the runs of `worker` in `generation`, without accessing the disk.
-    pub fn new(file_system: Arc<dyn FileSystem>, generation: u64, worker: usize) -> Self {
+    pub fn new(
+        file_system: Arc<dyn FileSystem>,
+        settings: &Settings,
+        generation: u64,
+        worker: usize,
+    ) -> Self {
         let root = Path::new(ROOT_DIRECTORY);
         let path = root.join(generation.to_string()).join(worker.to_string());
-        Self { file_system, path }
+        Self {
+            file_system,
+            reserved_bytes: settings.get_reserved_disk_bytes(),
+            path,
+        }
     }
 
     /// Returns the directory's path.
@@ -69,9 +80,17 @@ impl RunDirectory {
         Ok(runs)
     }
 
-    /// Creates a temporary file. `name` distinguishes it from others that exist at the same time.
-    pub fn create_file(&self, name: &str) -> io::Result<PendingFile> {
-        PendingFile::create(self.file_system.clone(), self.path.clone(), name)
+    /// Creates a temporary file if the disk has room for `required_bytes`. `name` distinguishes it
+    /// from others that exist at the same time.
+    pub fn create_file(&self, name: &str, required_bytes: u64) -> io::Result<PendingFile> {
+        self.file_system
+            .check_free_space(self.reserved_bytes + required_bytes)?;
+        PendingFile::create(
+            self.file_system.clone(),
+            self.reserved_bytes,
+            self.path.clone(),
+            name,
+        )
     }
 
     /// Opens the run `id`.
@@ -97,10 +116,5 @@ impl RunDirectory {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result,
         }
-    }
-
-    /// Returns the bytes that can still be written to the disk.
-    pub fn get_available_bytes(&self) -> io::Result<u64> {
-        Ok(self.file_system.get_disk_space()?.available_bytes)
     }
 }

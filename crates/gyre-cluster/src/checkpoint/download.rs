@@ -115,7 +115,8 @@ impl Download {
             Some(file) => file,
             None => {
                 self.deadline = now + TRANSFER_TIMEOUT;
-                self.file.insert(directory.create_file("download")?)
+                self.file
+                    .insert(directory.create_file("download", run.byte_count)?)
             }
         };
         if file.length() < run.byte_count {

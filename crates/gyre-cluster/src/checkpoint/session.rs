@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 
-use gyre_dataflow::StateDelta;
+use gyre_dataflow::{StateDelta, TableDelta};
 
 use super::delta::DeltaWriter;
 use super::directory::RunDirectory;
@@ -59,7 +59,14 @@ impl Session {
         };
         let mut writer = match self.writer.take() {
             Some(writer) => writer,
-            None => DeltaWriter::new(directory.create_file("delta")?, self.head, delta),
+            None => {
+                let byte_count: usize = delta.tables.iter().map(TableDelta::byte_count).sum();
+                DeltaWriter::new(
+                    directory.create_file("delta", byte_count as u64)?,
+                    self.head,
+                    delta,
+                )
+            }
         };
         if !writer.write_slice(delta, SLICE_LENGTH)? {
             self.writer = Some(writer);

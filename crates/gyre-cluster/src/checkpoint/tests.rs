@@ -22,7 +22,7 @@ type Change = (u8, Vec<u8>, Option<Vec<u8>>);
 type State = BTreeMap<(u8, Vec<u8>), Vec<u8>>;
 
 fn create_directory(file_system: impl FileSystem + 'static) -> RunDirectory {
-    let directory = RunDirectory::new(Arc::new(file_system), 0, 0);
+    let directory = RunDirectory::new(Arc::new(file_system), &crate::Settings::default(), 0, 0);
     directory.recover_runs().unwrap();
     directory
 }
@@ -57,13 +57,13 @@ fn save_delta(
     slice_length: usize,
 ) {
     let parent = runs.last().map(|run| run.id.checkpoint);
-    let mut writer = DeltaWriter::new(directory.create_file("delta").unwrap(), parent, delta);
+    let mut writer = DeltaWriter::new(directory.create_file("delta", 0).unwrap(), parent, delta);
     while !writer.write_slice(delta, slice_length).unwrap() {}
     runs.push(writer.commit().unwrap());
 }
 
 fn merge_runs(directory: &RunDirectory, runs: &[RunInfo], slice_length: usize) -> RunInfo {
-    let mut compaction = Compaction::new(directory, runs).unwrap();
+    let mut compaction = Compaction::new(directory, runs, 0).unwrap();
     while !compaction.merge_slice(slice_length).unwrap() {}
     compaction.commit().unwrap()
 }

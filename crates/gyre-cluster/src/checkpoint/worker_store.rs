@@ -48,7 +48,12 @@ impl WorkerStore {
         worker: usize,
         metrics: StoreMetrics,
     ) -> io::Result<Self> {
-        let directory = RunDirectory::new(context.file_system.clone(), generation, worker);
+        let directory = RunDirectory::new(
+            context.file_system.clone(),
+            &context.settings,
+            generation,
+            worker,
+        );
         let mut catalog = Catalog::default();
         directory
             .recover_runs()?
@@ -212,11 +217,13 @@ impl WorkerStore {
                 let Some(runs) = self.catalog.choose_compaction(committed_epoch) else {
                     return Ok(false);
                 };
-                let input_bytes: u64 = runs.iter().map(|run| run.byte_count).sum();
-                if self.directory.get_available_bytes()? < input_bytes + self.min_free_disk_bytes {
-                    return Ok(false);
+                match Compaction::new(&self.directory, &runs, self.min_free_disk_bytes) {
+                    // Deltas need less space, so they are not delayed.
+                    Err(RunError::Io(error)) if error.kind() == io::ErrorKind::StorageFull => {
+                        return Ok(false);
+                    }
+                    result => result?,
                 }
-                Compaction::new(&self.directory, &runs)?
             }
         };
         if compaction.merge_slice(SLICE_LENGTH)? {

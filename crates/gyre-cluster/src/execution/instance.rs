@@ -75,7 +75,8 @@ impl Instance {
             }
         }
         let first_epoch = worker.oldest_unretired_epoch();
-        let spill_files = SpillFiles::open(context.file_system.clone(), index)?;
+        let reserved_bytes = context.settings.get_reserved_disk_bytes();
+        let spill_files = SpillFiles::open(context.file_system.clone(), reserved_bytes, index)?;
         let log = BatchLog::new(spill_files, context.settings.max_resident_batch_bytes);
         Ok(Self {
             context: context.clone(),

@@ -235,7 +235,7 @@ mod tests {
     const SUBSCRIBER: InstanceId = (1, NodeId(1));
 
     fn create_publisher() -> Publisher {
-        let spill_files = SpillFiles::open(Arc::new(SimulatedFileSystem::new(0)), 0).unwrap();
+        let spill_files = SpillFiles::open(Arc::new(SimulatedFileSystem::new(0)), 0, 0).unwrap();
         let mut publisher = Publisher::new(NodeId(0), BatchLog::new(spill_files, u64::MAX));
         publisher.subscribe(SUBSCRIBER, 0, Position::start_of(0));
         publisher

@@ -36,6 +36,7 @@ struct Segment {
 /// The spill files of one worker instance. They are removed when it is dropped.
 pub struct SpillFiles {
     file_system: Arc<dyn FileSystem>,
+    reserved_bytes: u64,
     directory: PathBuf,
     segments: BTreeMap<u32, Segment>,
     next_segment: u32,
@@ -43,11 +44,18 @@ pub struct SpillFiles {
 
 impl SpillFiles {
     /// Refers to the spill directory of `worker`, and removes what an earlier process left in it.
-    pub fn open(file_system: Arc<dyn FileSystem>, worker: usize) -> io::Result<Self> {
+    ///
+    /// Writing fails once less than `reserved_bytes` of the disk are free.
+    pub fn open(
+        file_system: Arc<dyn FileSystem>,
+        reserved_bytes: u64,
+        worker: usize,
+    ) -> io::Result<Self> {
         let directory = Path::new("batches").join(worker.to_string());
         file_system.remove_directory(&directory)?;
         Ok(Self {
             file_system,
+            reserved_bytes,
             directory,
             segments: BTreeMap::new(),
             next_segment: 0,
@@ -65,6 +73,7 @@ impl SpillFiles {
         &mut self,
         payloads: impl Iterator<Item = (Epoch, &'a Bytes)>,
     ) -> io::Result<Vec<SpillLocation>> {
+        self.file_system.check_free_space(self.reserved_bytes)?;
         if self
             .segments
             .values()

@@ -293,6 +293,20 @@ fn full_disk_delays_checkpoints_until_space_returns() {
 }
 
 #[test]
+fn checkpoints_and_spilled_batches_leave_space_for_the_logs() {
+    let mut cluster = create_cluster(2, LARGE, 0);
+    let reserved_bytes = Settings::default().get_reserved_disk_bytes();
+    cluster.disks[1].set_capacity(reserved_bytes + (12 << 20));
+    cluster.epoch_count += 20;
+    cluster.run_for(Duration::from_secs(3));
+    assert!(cluster.view.checkpoint_epoch() < Some(16));
+    // A spill can overshoot by one write.
+    cluster.disks[1]
+        .check_free_space(reserved_bytes - (3 << 20))
+        .unwrap();
+}
+
+#[test]
 fn queries_wait_for_their_epoch_or_time_out() {
     let mut cluster = create_cluster(2, SMALL, 0);
     cluster.commit_epochs(7);

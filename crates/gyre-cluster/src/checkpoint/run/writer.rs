@@ -23,6 +23,7 @@ const SYNC_LENGTH: u64 = 8 << 20;
 /// A file under a temporary name, which is removed unless the file is committed.
 pub struct PendingFile {
     file_system: Arc<dyn FileSystem>,
+    reserved_bytes: u64,
     directory: PathBuf,
     /// `None` after the commit.
     path: Option<PathBuf>,
@@ -32,9 +33,11 @@ pub struct PendingFile {
 }
 
 impl PendingFile {
-    /// Creates `<directory>/<name>.tmp`.
+    /// Creates `<directory>/<name>.tmp`. Appending fails if it would leave less than
+    /// `reserved_bytes` of the disk free.
     pub fn create(
         file_system: Arc<dyn FileSystem>,
+        reserved_bytes: u64,
         directory: PathBuf,
         name: &str,
     ) -> io::Result<Self> {
@@ -42,6 +45,7 @@ impl PendingFile {
         let file = file_system.create_file(&path)?.into();
         Ok(Self {
             file_system,
+            reserved_bytes,
             directory,
             path: Some(path),
             file,
@@ -62,6 +66,8 @@ impl PendingFile {
 
     /// Appends `bytes`.
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file_system
+            .check_free_space(self.reserved_bytes + bytes.len() as u64)?;
         self.file.write_all_at(bytes, self.length)?;
         self.length += bytes.len() as u64;
         if self.length - self.synced_length >= SYNC_LENGTH {
