@@ -26,7 +26,7 @@ released batches is by definition behind the committed checkpoint, which its own
 
 | Option | Result on paper |
 |---|---|
-| A window of epochs | Unbounded, because a bulk load is one epoch: 463 MB sent by each of 3 workers for 15 million edges |
+| A window of epochs | Unbounded, because a bulk load is one epoch: one of 3 workers sent 463 MB for 15 million edges |
 | A window of bytes | Deadlocks when younger epochs fill it while the oldest still needs a batch |
 | Bytes, with the oldest epoch's next two rounds exempt | Safe, but the oldest epoch's position acknowledges nothing of younger epochs, so a busy pipeline would keep asking for credit |
 | **The same, and a neighbor's batch acknowledges that epoch's earlier rounds** | Chosen: instances that keep pace send no credit at all |
@@ -34,8 +34,8 @@ released batches is by definition behind the committed checkpoint, which its own
 Transfers above 256 KiB are split and use the bulk lane. Otherwise 19 neighbors with 4 MiB each would
 put 0.9 s of data ahead of the heartbeats on an 87 MB/s link, against a failure timeout of 1 s.
 
-Under the standard load with 5 million edges per worker, a worker sends 0.87 MB/s and retains about
-2 to 4 MB, so only loads spill. The service's own `poll` and `handle_message` took 0.4% of a node's
+Under the standard load with 5 million edges per worker, a worker sends 0.87 MB/s and retained
+2.2 MB when sampled, so only loads spill. The service's own `poll` and `handle_message` took 0.4% of a node's
 profile samples, and no function of theirs appeared above 0.3%. That left nothing worth optimizing.
 
 ## The shared tick

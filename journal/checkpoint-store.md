@@ -85,6 +85,9 @@ in each of these runs.
 | 3 GB | 30.1 s | 2.8 s | 3.6 s | 19.4 s |
 | 7.5 GB | 151 s | 6.0 to 7.0 s | 8.4 s | 28.8 s |
 
+In the 7.5 GB run the controller had moved worker 0 to the spare before the failure; that run kept
+no log, so the reason is unknown.
+
 A checkpoint was 6.0 to 6.3 MB at every size, and the longest gap between completions without a
 failure was 113 to 164 ms with 100 ms epochs. Loading runs at about 1.1 GB/s. The files may have been
 in the page cache, so a slower disk would be the limit. Above roughly 4 GB per worker the 5-second
