@@ -31,7 +31,7 @@ pub struct InitCommand {
     #[arg(long, value_name = "N", default_value_t = 0)]
     spares: usize,
     /// The workers on each host that is not a spare. The total is fixed for the cluster's lifetime
-    /// [default: suits a host with as many cores as this machine]
+    /// [default: one per core of this machine, up to 8]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     workers_per_node: Option<u8>,
     /// The job file

@@ -33,11 +33,15 @@ pub const MAX_SERVER_THREADS: usize = 4;
 const SEALING_FOUNDER_COUNT: u32 = 3;
 const SEAL_RETRY_DELAY: Duration = Duration::from_millis(200);
 
+/// Every worker takes part in every round, so surplus workers cost processor time and freshness.
+/// See `journal/command-line.md`.
+const MAX_DEFAULT_WORKERS_PER_MACHINE: usize = 8;
+
 const LISTEN_BACKLOG: u32 = 4096;
 
 /// Returns the default number of workers of each of `node_count` nodes on this machine.
 pub fn choose_workers_per_node(node_count: usize) -> usize {
-    (process::count_cores() / node_count).clamp(1, 4)
+    (process::count_cores().min(MAX_DEFAULT_WORKERS_PER_MACHINE) / node_count).max(1)
 }
 
 /// The options that `gyre up` passes on to its nodes. They are not stored.

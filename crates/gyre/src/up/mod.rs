@@ -39,7 +39,7 @@ pub struct UpCommand {
     /// The number of node processes [default: 3]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1000))]
     nodes: Option<u16>,
-    /// The worker threads of each node [default: suits this machine's cores]
+    /// The worker threads of each node [default: up to one per core and 8 in all, at least 1]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     workers_per_node: Option<u8>,
     /// Node i keeps its data in DIR/node-i
