@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::MAX_CORE_COUNT;
-use super::census::{Census, Coverage};
+use super::census::{Census, Coverage, Volume};
 use super::slots::Role;
 use crate::communities::parameters::{Parameters, reaches_with_hysteresis};
 use crate::graph::Vertex;
@@ -129,6 +129,15 @@ pub(super) fn compute_join_divisor(coverage: &Coverage) -> u64 {
     coverage
         .estimate_growth(MIN_JOIN_DIVISOR)
         .min(MAX_JOIN_DIVISOR)
+}
+
+/// Returns how many of the root's neighbors one worker admits in the stage after the root, given the
+/// accounts that it passes on there. The others can join one stage later.
+///
+/// Without a limit, each new follower of a root would move to that stage, at two messages per edge,
+/// long after the core has enough members there to grow from.
+pub(super) fn compute_root_neighbor_limit(outside: Volume) -> u64 {
+    4096 + outside.total / 512
 }
 
 fn select_core_kind(

@@ -9,7 +9,7 @@ use gyre_model::AccountId;
 use super::census::{Census, Coverage, Volume};
 use super::election::Candidates;
 use super::output::{Environment, StageOutput, Transition};
-use super::rule::{CoreKind, Rule, compute_join_divisor};
+use super::rule::{CoreKind, Rule, compute_join_divisor, compute_root_neighbor_limit};
 use super::slots::{Role, Slot, Slots};
 use super::update::{AccountUpdate, get_degree};
 use crate::communities::aggregate::Aggregate;
@@ -108,8 +108,12 @@ impl Stage {
 
         let mut output = StageOutput::default();
         let join_divisor = compute_join_divisor(&coverage);
+        let is_after_root = coverage.members.size == 1;
         for visit in visits {
             self.visited.remove(visit.update.index);
+            let is_full = is_after_root
+                && self.members.len() as u64 >= compute_root_neighbor_limit(self.outside);
+            let join_divisor = if is_full { 0 } else { join_divisor };
             let transition = self.decide_role(visit, join_divisor, environment.graph);
             self.count_transition(&transition, environment);
             output.add_transition(&transition, self.core, self.rule, environment);
