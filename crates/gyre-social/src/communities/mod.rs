@@ -37,7 +37,7 @@ pub use self::query::{
 pub use self::results::{CommunityIndex, CommunitySummary};
 use crate::graph::GraphOutput;
 
-/// The identity of a cluster: a large, connected set of accounts.
+/// The identity of a cluster: a set of accounts within one large community.
 ///
 /// It does not depend on the name of the cluster's community.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -1,9 +1,9 @@
 //! The first loop, which finds most accounts of the largest communities with a few counters each.
 //!
-//! A *core* is a connected set of accounts that grows from a root of high degree, by one step per
-//! iteration (a *stage*). A member has an edge to a member of an earlier stage, and counts such
+//! A *core* is a set of accounts of one community that grows from a root of high degree, by one step
+//! per iteration (a *stage*). A member has an edge to a member of an earlier stage, and counts such
 //! edges as its *support*. An edge change between two members therefore changes two counters, and
-//! nothing else unless a counter reaches zero.
+//! nothing else unless a counter crosses a threshold.
 //!
 //! | Stage of a core | Does |
 //! |---|---|
