@@ -20,13 +20,12 @@ The chosen rule separates voting from having the data. The replica with the best
 everybody's floor, so a group in which all replicas restarted elects it.
 
 It also made **new replica ids unnecessary**. An empty disk is an old disk from the cluster's creation,
-and a discarded corrupt replica is an empty disk. One mechanism, which runs at every start, covers all
+and a corrupt write-ahead log is cut short, which makes it an old one. One mechanism, which runs at every start, covers all
 three, so it is exercised constantly instead of only in rare faults.
 
 The price is availability: while one member is down, a second that restarts stays out, even with an
-intact disk. No rule can avoid that without trusting the disk. Two cases are exempt. A new learner needs
-only a leader that has just confirmed its quorum, or a dead member could never be replaced. And a running
-replica that finds its archive corrupt still knows its term and position, and passes them on.
+intact disk. No rule can avoid that without trusting the disk. A new learner is exempt: it needs
+only a leader that has just confirmed its quorum, or a dead member could never be replaced.
 
 ## Pitfalls found while reasoning, before any test
 
@@ -49,6 +48,22 @@ A leader that cannot receive tells its followers that it resigns; otherwise they
 timeout only after its own had passed.
 
 ## What failed
+
+### Discarding a corrupt replica lost data
+
+The first version treated a corrupt archive as an empty disk: drop the replica and copy it again. That
+reused the one mechanism and needed no code. After the schedules learned to corrupt segments, 1 of 3,000
+(seed 10773 at commit 05424dd) changed a sealed epoch. A bit had flipped in an old block on node 1. Node
+2 was down, node 0 lost its disk, and then node 1 found the old bit flip and discarded its replica,
+including the only copy of the last 50 entries. Strictly that is two bad disks, but the data was intact
+until the system itself threw it away, and it then carried on instead of stopping. Two changes:
+
+- A replica now rewrites just the damaged segment from its peers and keeps everything else. That is also
+  at most 64 MiB of traffic instead of the whole history.
+- The check for a majority of empty disks looked at terms, and the discarded replica had kept its term.
+  It now looks at logs, and a floor never drops below an entry that any member has reported as committed.
+
+### A cut link stalled a partition
 
 The log's own 2,000 fault schedules passed at the first attempt, and still missed a permanent stall that
 the whole-system simulator found in 1 of 600 seeds. With only the link between nodes 0 and 1 cut, node 1

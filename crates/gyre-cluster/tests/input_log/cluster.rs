@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -138,6 +139,20 @@ impl Cluster {
 
     pub fn is_running(&self, node: usize) -> bool {
         self.nodes[node].service.is_some()
+    }
+
+    pub fn list_segments(&self, node: usize) -> Vec<PathBuf> {
+        let paths = self.nodes[node]
+            .disk
+            .list_files()
+            .into_iter()
+            .map(|(path, _)| path);
+        paths
+            .filter(|path| {
+                path.extension()
+                    .is_some_and(|extension| extension == "segment")
+            })
+            .collect()
     }
 
     pub fn start_node(&mut self, node: usize) {

@@ -318,16 +318,7 @@ fn reads_page_through_sealed_epochs_only() {
 fn pruning_frees_segments_and_new_replicas_get_the_rest() {
     let mut cluster = Cluster::start(1, 4, 1, create_manual_settings());
     fill_epochs(&mut cluster, 130);
-    let count_segments = |cluster: &Cluster| {
-        let files = cluster.nodes[0].disk.list_files();
-        files
-            .iter()
-            .filter(|(path, _)| {
-                path.extension()
-                    .is_some_and(|extension| extension == "segment")
-            })
-            .count()
-    };
+    let count_segments = |cluster: &Cluster| cluster.list_segments(0).len();
     assert!(count_segments(&cluster) > 10);
     cluster.view.oldest_epoch = 125;
     cluster.view.committed_checkpoint = Some(CommittedCheckpoint {
@@ -337,6 +328,14 @@ fn pruning_frees_segments_and_new_replicas_get_the_rest() {
     cluster.publish_view();
     cluster.run_for(1000);
     assert!((1..=2).contains(&count_segments(&cluster)));
+
+    // A replica that repairs a partly pruned segment gets only the retained part.
+    let path = cluster.list_segments(1).swap_remove(0);
+    cluster.nodes[1].disk.corrupt_file(&path, 10);
+    cluster.run_for(3000);
+    cluster.view.partitions[0].preferred_leader.0 = 1;
+    cluster.publish_view();
+    cluster.run_until("the new leader", Cluster::is_healthy);
 
     let placement = &mut cluster.view.partitions[0];
     (placement.replicas[0].0, placement.preferred_leader.0) = (3, 3);

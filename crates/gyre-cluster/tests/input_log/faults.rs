@@ -1,13 +1,13 @@
 //! Specific failures, and the planted bugs that they must expose.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use gyre_cluster::control::NodeState;
 use gyre_cluster::input::LogError;
 use gyre_cluster::{NodeId, Settings};
 use gyre_log::planted_bugs::{PlantedBug, plant_bug};
-use gyre_storage::DiskImage;
+use gyre_storage::{DiskImage, FileSystem};
 
 use crate::cluster::Cluster;
 use crate::random_faults::run_schedule;
@@ -192,68 +192,86 @@ fn machines_can_be_destroyed_one_after_another() {
     workload.check_log(&mut cluster);
 }
 
-fn find_segment(cluster: &Cluster, node: usize) -> PathBuf {
-    let mut paths = cluster.nodes[node]
-        .disk
-        .list_files()
-        .into_iter()
-        .map(|(path, _)| path);
-    paths
-        .find(|path| {
-            path.extension()
-                .is_some_and(|extension| extension == "segment")
-        })
-        .unwrap()
+/// Starts a cluster whose replicas have archived at least three segments.
+fn start_loaded_cluster() -> (Cluster, Workload) {
+    let mut cluster = start_cluster(3);
+    let mut workload = Workload::new(&cluster);
+    while cluster.list_segments(2).len() < 3 {
+        workload.run_for(&mut cluster, 1000);
+    }
+    (cluster, workload)
+}
+
+/// Waits until every segment of `node` equals that of `intact_node`.
+fn wait_until_repaired(cluster: &mut Cluster, node: usize, intact_node: usize) {
+    let read_segments = |cluster: &Cluster, node| {
+        let paths = cluster.list_segments(node).into_iter();
+        paths
+            .map(|path| cluster.nodes[node].disk.read_file(&path).unwrap())
+            .collect::<Vec<_>>()
+    };
+    for _ in 0..30 {
+        cluster.run_for(1000);
+        if read_segments(cluster, node) == read_segments(cluster, intact_node) {
+            return;
+        }
+    }
+    panic!("the segments of node {node} were not repaired");
 }
 
 #[test]
-fn corrupt_archive_is_replaced_from_the_other_replicas() {
-    let mut cluster = start_cluster(3);
-    let mut workload = Workload::new(&cluster);
-    workload.run_for(&mut cluster, 4000);
-    let corrupt_path = find_segment(&cluster, 0);
-    cluster.nodes[0].disk.corrupt_file(&corrupt_path, 1000);
-    cluster.replay_log(1);
-    workload.run_for(&mut cluster, 3000);
-    assert!(cluster.is_healthy());
-    assert_ne!(find_segment(&cluster, 0), corrupt_path);
-    workload.check_log(&mut cluster);
+fn scrubbing_repairs_corruption_that_nobody_reads() {
+    let (mut cluster, _) = start_loaded_cluster();
+    // These offsets hit a segment header, a block descriptor and a block body.
+    for (path, offset) in cluster.list_segments(2).iter().zip([10, 30, 1000]) {
+        cluster.nodes[2].disk.corrupt_file(path, offset);
+    }
+    wait_until_repaired(&mut cluster, 2, 0);
 }
 
 #[test]
-fn scrubbing_finds_corruption_that_nobody_reads() {
-    let mut cluster = start_cluster(3);
-    let mut workload = Workload::new(&cluster);
-    workload.run_for(&mut cluster, 3000);
-    let corrupt_path = find_segment(&cluster, 2);
-    cluster.nodes[2].disk.corrupt_file(&corrupt_path, 1000);
-    cluster.run_until("the repair", |cluster| {
-        let files = cluster.nodes[2].disk.list_files();
-        cluster.is_healthy() && files.iter().all(|(path, _)| *path != corrupt_path)
-    });
-    cluster.crash_node(0);
-    cluster.view.partitions[0].preferred_leader = NodeId(2);
-    cluster.publish_view();
-    cluster.run_until("the new leader", |cluster| {
-        cluster.find_leader(0) == Some(2)
-    });
-    cluster.start_node(0);
-    workload.check_log(&mut cluster);
+fn missing_segments_are_restored() {
+    let (mut cluster, mut workload) = start_loaded_cluster();
+    let paths = cluster.list_segments(0);
+
+    for removed_path in paths.iter().map(Some).chain([None]) {
+        cluster.stop_node(0, true);
+        let disk = &cluster.nodes[0].disk;
+        match removed_path {
+            Some(path) => drop(disk.remove_file(path)),
+            None => disk.remove_directory(paths[0].parent().unwrap()).unwrap(),
+        }
+        cluster.start_node(0);
+        workload.run_for(&mut cluster, 2000);
+        assert_eq!(cluster.find_leader(0), Some(0));
+        workload.check_log(&mut cluster);
+    }
 }
 
 #[test]
-fn corruption_found_while_a_member_is_down_is_repaired_from_the_last_copy() {
-    let mut cluster = start_cluster(3);
-    let mut workload = Workload::new(&cluster);
-    workload.run_for(&mut cluster, 3000);
+fn replicas_with_different_corrupt_blocks_repair_each_other() {
+    let (mut cluster, workload) = start_loaded_cluster();
     cluster.crash_node(2);
-    cluster.nodes[0]
-        .disk
-        .corrupt_file(&find_segment(&cluster, 0), 1000);
+    for node in 0..2 {
+        let path = &cluster.list_segments(node)[node];
+        cluster.nodes[node].disk.corrupt_file(path, 1000);
+    }
     workload.check_log(&mut cluster);
-    cluster
-        .append(0, create_batch(None, "after the repair"))
-        .unwrap();
+}
+
+#[test]
+fn corrupt_archive_does_not_cost_the_recent_entries() {
+    let (mut cluster, mut workload) = start_loaded_cluster();
+    cluster.crash_node(2);
+    workload.run_for(&mut cluster, 1000);
+    cluster.crash_node(0);
+    cluster.nodes[0].disk.restore_image(&DiskImage::default());
+    cluster.nodes[1]
+        .disk
+        .corrupt_file(&cluster.list_segments(1)[0], 1000);
+    cluster.run_for(20_000);
+    (0..3).for_each(|node| cluster.start_node(node));
+    workload.check_log(&mut cluster);
 }
 
 #[test]

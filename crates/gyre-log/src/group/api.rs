@@ -132,7 +132,8 @@ impl<S: StateMachine> Groups<S> {
         Ok(None)
     }
 
-    /// Lets the local replica delete its entries before `index`.
+    /// Lets the local replica delete its entries before `index`. No member may need them any more:
+    /// one that has to repair them drops them instead.
     ///
     /// The most recent entries stay, and disk space is released in whole segments. A member that
     /// needs a deleted entry gets the state and the retained log instead.

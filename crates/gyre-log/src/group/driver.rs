@@ -82,7 +82,7 @@ impl<S: StateMachine> Groups<S> {
     /// # Errors
     ///
     /// Fails on I/O errors, and if a group's only copy is corrupt. A corrupt replica of a group
-    /// with other members is discarded and copied again.
+    /// with other members is repaired from them.
     pub fn open(config: GroupsConfig, now: Duration) -> io::Result<Self> {
         let directories = Directories::open(config.file_system.clone(), config.directory.clone())?;
         let (wal, contents) =
@@ -170,7 +170,8 @@ impl<S: StateMachine> Groups<S> {
                     Some(MessageType::MsgAppend | MessageType::MsgHeartbeat)
                 ) =>
             {
-                self.create_empty_replica(group, vec![from]);
+                let replica = Replica::create_empty(group, from, &mut self.shared);
+                self.replicas.insert(group, replica);
             }
             _ => {}
         }
@@ -190,7 +191,6 @@ impl<S: StateMachine> Groups<S> {
     ///
     /// After an error the process must stop, because a failed sync cannot be retried.
     pub fn poll(&mut self, now: Duration) -> io::Result<()> {
-        self.replace_damaged_replicas()?;
         if self.is_maintenance_due {
             self.maintain_storage(now)?;
         }
@@ -254,8 +254,7 @@ impl<S: StateMachine> Groups<S> {
         }
         self.replicas
             .values_mut()
-            .for_each(|replica| replica.tick(shared));
-        Ok(())
+            .try_for_each(|replica| replica.tick(shared))
     }
 
     fn process_ready_replicas(&mut self) -> io::Result<()> {

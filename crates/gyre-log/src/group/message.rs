@@ -43,6 +43,18 @@ pub(super) enum Body {
         is_rejoining: bool,
     },
     ProbeReply(ProbeReply),
+    /// Asks for [`Body::Entries`], to repair an archive.
+    FetchEntries {
+        first_index: u64,
+    },
+    Entries {
+        first_index: u64,
+        entries: Vec<Entry>,
+    },
+    /// Answers [`Body::FetchEntries`] if the sender's log starts later, at `first_index`.
+    Pruned {
+        first_index: u64,
+    },
     /// The leader of `term` has lost its quorum, so its followers need not wait for a timeout.
     Resign {
         term: u64,
@@ -61,6 +73,8 @@ pub(super) struct ProbeReply {
 pub(super) struct ReplicaSummary {
     pub term: u64,
     pub last_position: Position,
+    /// An entry that the sender knows to be committed, whether or not it holds it.
+    pub committed_position: Position,
     pub membership: Membership,
     pub is_leader: bool,
     /// Whether a quorum confirmed the sender's leadership after the probe arrived, which proves

@@ -138,7 +138,7 @@ pub enum ReadError {
     #[error("the entry has been pruned")]
     Pruned,
     /// The node has no replica of the group, or its files are unreadable. In the second case the
-    /// next [`Groups::poll`] replaces the replica or fails.
+    /// replica repairs them from the other members, or [`Groups::poll`] fails if there are none.
     #[error("this node has no readable replica of the group")]
     Unavailable,
 }

@@ -1,4 +1,4 @@
-//! The rule that makes a restart safe even if the disk is old, empty or was discarded as corrupt.
+//! The rule that makes a restart safe even if the disk is old, empty or cut short by corruption.
 //!
 //! Raft assumes that a replica remembers its votes and acknowledgements. A node cannot tell that
 //! its disk has been rolled back, so every starting replica assumes that it has been. It ignores
@@ -24,6 +24,9 @@ use crate::storage::{Membership, Position};
 pub(super) struct Rejoin {
     /// `None` stands for a node that has no replica.
     answers: BTreeMap<NodeId, Option<ReplicaSummary>>,
+    /// The last entry that any answer has called committed. It matters only if a second disk is
+    /// lost before this replica has caught up: the group then stops instead of dropping entries.
+    committed_position: Position,
 }
 
 /// The conditions under which a starting replica takes part in Raft.
@@ -37,6 +40,9 @@ pub(super) struct Admission {
 
 impl Rejoin {
     pub fn record_answer(&mut self, node: NodeId, mut answer: Option<ReplicaSummary>) {
+        if let Some(summary) = &answer {
+            self.committed_position = self.committed_position.max(summary.committed_position);
+        }
         if let (Some(new), Some(Some(old))) = (&mut answer, self.answers.get(&node)) {
             // Any answer given after the restart is a valid bound. The lowest is reached soonest,
             // and a higher one may include entries that its sender has since lost in a crash.
@@ -46,6 +52,10 @@ impl Rejoin {
             }
         }
         self.answers.insert(node, answer);
+    }
+
+    pub fn committed_position(&self) -> Position {
+        self.committed_position
     }
 
     pub fn has_answer(&self, node: NodeId) -> bool {
@@ -85,10 +95,10 @@ impl Rejoin {
         let membership = self.find_membership(&own.membership);
         let mut admission = Admission {
             term: own.term,
-            floor: Position::default(),
+            floor: self.committed_position.max(own.committed_position),
         };
         let mut blank_voter_count = 0;
-        let mut is_new_group = true;
+        let mut is_new_group = admission.floor <= Position::INITIAL;
         for member in membership.iterate_members() {
             let summary = match self.answers.get(&member) {
                 _ if member == node => Some(own),
@@ -100,10 +110,10 @@ impl Rejoin {
                 (summary.term, summary.last_position)
             });
             admission.term = admission.term.max(term);
-            is_new_group &= position == Position::INITIAL;
+            is_new_group &= position >= Position::INITIAL;
             if membership.voters.contains(&member) {
                 admission.floor = admission.floor.max(position);
-                blank_voter_count += usize::from(term <= Position::INITIAL.term);
+                blank_voter_count += usize::from(position <= Position::INITIAL);
             }
         }
         // If a quorum has lost its data, the remaining logs may lack committed entries.
@@ -120,6 +130,7 @@ mod tests {
         ReplicaSummary {
             term,
             last_position: Position { term, index },
+            committed_position: Position { term, index },
             membership: Membership {
                 index: 1,
                 voters: vec![0, 1, 2],
@@ -169,6 +180,18 @@ mod tests {
         leader.is_confirmed = true;
         rejoin.record_answer(1, Some(leader));
         assert_eq!(rejoin.evaluate(5, &own, &[]), create_admission(3, 9));
+    }
+
+    #[test]
+    fn floor_drops_to_a_lower_answer_but_not_below_a_committed_entry() {
+        let (mut rejoin, own) = (Rejoin::default(), create_summary(2, 5));
+        let mut leader = create_summary(2, 9);
+        leader.committed_position.index = 8;
+        rejoin.record_answer(1, Some(leader));
+        rejoin.record_answer(2, Some(create_summary(2, 6)));
+        assert_eq!(rejoin.evaluate(0, &own, &[]), create_admission(2, 9));
+        rejoin.record_answer(1, Some(create_summary(2, 3)));
+        assert_eq!(rejoin.evaluate(0, &own, &[]), create_admission(2, 8));
     }
 
     #[test]

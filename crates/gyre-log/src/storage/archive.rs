@@ -1,17 +1,20 @@
 //! The applied entries of one replica, in a directory of append-only segment files.
 
 use std::cell::RefCell;
+use std::cmp::Ordering;
 use std::io;
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use gyre_storage::{FileSystem, corruption_error};
+use gyre_storage::{File, FileSystem, corruption_error};
 use serde::{Deserialize, Serialize};
 
+use super::repair::SegmentRepair;
 use super::segment::{
     Block, SegmentReader, build_segment_path, encode_segment_header, parse_segment_name,
 };
+use super::{Entry, open_or_create_file};
 
 /// Pruning deletes whole segments, so a short history has short ones: the length at which a segment
 /// is closed grows by this step with each segment that the archive has, up to the maximum.
@@ -55,6 +58,7 @@ pub(super) struct Archive {
     /// The segment and the block that were used last. Reads are mostly sequential.
     reader: RefCell<Option<SegmentReader>>,
     cached_block: RefCell<Option<Rc<Block>>>,
+    repair: Option<SegmentRepair>,
 }
 
 impl Archive {
@@ -67,34 +71,59 @@ impl Archive {
             segments: Vec::new(),
             reader: RefCell::default(),
             cached_block: RefCell::default(),
+            repair: None,
         }
     }
 
-    /// Cuts the files back to `manifest`, and checks that they reach back to `first_index`.
-    pub fn recover(&mut self, manifest: ArchiveManifest, first_index: u64) -> io::Result<()> {
+    /// Cuts the files back to `manifest`. They should hold the entries from `first_index` on.
+    ///
+    /// If they evidently do not, this returns a missing index and the damage, and the archive is
+    /// usable apart from those entries.
+    pub fn recover(
+        &mut self,
+        manifest: ArchiveManifest,
+        first_index: u64,
+    ) -> io::Result<Option<(u64, io::Error)>> {
         self.manifest = manifest;
         let Some(last_segment) = manifest.last_segment else {
-            return self.file_system.remove_directory(&self.directory);
+            self.file_system.remove_directory(&self.directory)?;
+            return Ok(None);
         };
+        self.file_system.create_directory(&self.directory)?;
         for name in self.file_system.list_directory(&self.directory)? {
-            match parse_segment_name(&name) {
-                Some(index) if index <= last_segment.first_index => self.segments.push(index),
-                Some(_) => self.file_system.remove_file(&self.directory.join(name))?,
-                None => {}
+            match parse_segment_name(&name)
+                .map(|index| (index, index.cmp(&last_segment.first_index)))
+            {
+                Some((index, Ordering::Less)) => self.segments.push(index),
+                Some((_, Ordering::Greater)) => {
+                    self.file_system.remove_file(&self.directory.join(name))?
+                }
+                _ => {}
             }
         }
-        self.file_system.sync_directory(&self.directory)?;
-        let path = build_segment_path(&self.directory, last_segment.first_index);
-        let file = self.file_system.open_file(&path)?;
-        if file.get_length()? < last_segment.length || self.segments[0] > first_index {
-            let reason = format!(
-                "it lacks entries in {first_index}..={}",
-                manifest.last_index
-            );
-            return Err(corruption_error(&self.directory, reason));
-        }
+        self.segments.push(last_segment.first_index);
+        let file = self.open_or_create_segment(last_segment.first_index)?;
+        let mut missing_index =
+            (file.get_length()? < last_segment.length).then_some(manifest.last_index);
         file.set_length(last_segment.length)?;
-        file.sync()
+        file.sync()?;
+        if first_index < self.segments[0] {
+            self.open_or_create_segment(first_index)?;
+            self.segments.insert(0, first_index);
+            missing_index = Some(first_index);
+        }
+        let create_error =
+            |index| corruption_error(&self.directory, format_args!("entry {index} is missing"));
+        Ok(missing_index.map(|index| (index, create_error(index))))
+    }
+
+    /// Also makes the changes to the directory durable.
+    fn open_or_create_segment(&self, first_index: u64) -> io::Result<Box<dyn File>> {
+        self.file_system.create_directory(&self.directory)?;
+        let path = build_segment_path(&self.directory, first_index);
+        let file = open_or_create_file(&*self.file_system, &path)?;
+        self.file_system.sync_directory(&self.directory)?;
+        Ok(file)
     }
 
     pub fn manifest(&self) -> ArchiveManifest {
@@ -117,17 +146,14 @@ impl Archive {
             length: 0,
             block_count: 0,
         });
-        let path = build_segment_path(&self.directory, segment.first_index);
         let mut buffer = Vec::new();
         let file = if open_segment.is_some() {
+            let path = build_segment_path(&self.directory, segment.first_index);
             self.file_system.open_file(&path)?
         } else {
             encode_segment_header(&mut buffer);
-            self.file_system.create_directory(&self.directory)?;
-            let file = self.file_system.create_file(&path)?;
-            self.file_system.sync_directory(&self.directory)?;
             self.segments.push(segment.first_index);
-            file
+            self.open_or_create_segment(segment.first_index)?
         };
         block.encode_into(&mut buffer);
         file.write_all_at(&buffer, segment.length)?;
@@ -155,9 +181,13 @@ impl Archive {
         Ok(block)
     }
 
+    /// Returns the first index of the segment that holds `index`.
+    fn find_segment(&self, index: u64) -> u64 {
+        self.segments[self.segments.partition_point(|&first| first <= index) - 1]
+    }
+
     fn load_block(&self, index: u64) -> io::Result<Block> {
-        let segment_index = self.segments.partition_point(|&first| first <= index) - 1;
-        let path = build_segment_path(&self.directory, self.segments[segment_index]);
+        let path = build_segment_path(&self.directory, self.find_segment(index));
         let mut slot = self.reader.borrow_mut();
         let reader = match slot.take() {
             Some(reader) if reader.path() == path => reader,
@@ -177,6 +207,48 @@ impl Archive {
         *self.reader.get_mut() = None;
         let path = build_segment_path(&self.directory, self.segments.remove(0));
         self.file_system.remove_file(&path)
+    }
+
+    /// Starts rewriting the segment that holds `index`, without the entries before `first_index`.
+    pub fn start_repair(&mut self, index: u64, first_index: u64) -> io::Result<()> {
+        let segment_index = self.find_segment(index);
+        let file = self.open_or_create_segment(segment_index)?;
+        self.repair = Some(SegmentRepair::start(
+            segment_index,
+            file,
+            first_index.max(segment_index),
+        )?);
+        Ok(())
+    }
+
+    pub fn get_needed_index(&self) -> Option<u64> {
+        self.repair.as_ref().map(SegmentRepair::next_index)
+    }
+
+    pub fn continue_repair(&mut self, entries: Vec<Entry>) -> io::Result<()> {
+        let Some(repair) = &mut self.repair else {
+            return Ok(());
+        };
+        *self.reader.get_mut() = None;
+        let next_segment = self
+            .segments
+            .iter()
+            .find(|&&first| first > repair.segment_index);
+        let end_index = next_segment
+            .copied()
+            .unwrap_or(self.manifest.last_index + 1);
+        if repair.write_entries(entries, end_index)? {
+            tracing::info!(directory = %self.directory.display(), segment = repair.segment_index, "repaired a segment");
+            if let (None, Some(segment)) = (next_segment, &mut self.manifest.last_segment) {
+                (segment.length, segment.block_count) = (repair.length, repair.block_count);
+            }
+            self.repair = None;
+        }
+        Ok(())
+    }
+
+    pub fn cancel_repair(&mut self) {
+        self.repair = None;
     }
 
     /// Reads the block that holds `index` from its file, and returns the index that follows it.

@@ -6,11 +6,16 @@
 
 mod archive;
 mod recovery;
+mod repair;
 mod replica_log;
 mod segment;
 mod wal;
 
+use std::io;
+use std::path::Path;
+
 use bytes::Bytes;
+use gyre_storage::{File, FileSystem};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use recovery::{RecoveredReplica, replay_records};
@@ -19,6 +24,13 @@ pub use wal::DiskActivity;
 pub(crate) use wal::Wal;
 
 use crate::{GroupId, NodeId};
+
+fn open_or_create_file(file_system: &dyn FileSystem, path: &Path) -> io::Result<Box<dyn File>> {
+    match file_system.open_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => file_system.create_file(path),
+        result => result,
+    }
+}
 
 /// A Raft log entry. Its index follows from where it is stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

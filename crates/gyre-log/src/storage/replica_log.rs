@@ -10,13 +10,8 @@ use gyre_storage::FileSystem;
 use serde::{Deserialize, Serialize};
 
 use super::archive::{Archive, ArchiveManifest};
-use super::segment::Block;
+use super::segment::{BLOCK_BYTES, BLOCK_ENTRIES, Block, find_block_length};
 use super::{Entry, Position};
-
-/// Applied entries move to the archive once they reach one of these limits. Smaller blocks cost
-/// more syncs; larger ones cost memory and make the write-ahead log's checkpoints longer.
-const BLOCK_BYTES: usize = 512 << 10;
-const BLOCK_ENTRIES: usize = 1024;
 
 /// What a checkpoint records about a log, apart from its unarchived entries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,8 +37,8 @@ pub(crate) struct ReplicaLog {
     /// The entries after the archive. The write-ahead log makes them durable.
     tail: VecDeque<Entry>,
     tail_bytes: usize,
-    /// The first failed read of the archive. Raft's storage interface cannot report it.
-    read_error: Cell<Option<io::Error>>,
+    /// The index and error of a failed read of the archive, which Raft's interface cannot report.
+    read_error: Cell<Option<(u64, io::Error)>>,
 }
 
 impl ReplicaLog {
@@ -76,7 +71,8 @@ impl ReplicaLog {
     ) -> io::Result<Self> {
         let mut log = Self::new(file_system, parent, image.directory_name, image.base);
         log.term_starts = image.term_starts;
-        log.archive.recover(image.archive, log.first_index())?;
+        let damage = log.archive.recover(image.archive, log.first_index())?;
+        log.read_error.set(damage);
         log.append(log.first_tail_index(), entries);
         Ok(log)
     }
@@ -165,7 +161,7 @@ impl ReplicaLog {
                 None => {
                     let result = self.archive.read_block(index);
                     block = result
-                        .map_err(|error| self.read_error.set(Some(error)))
+                        .map_err(|error| self.read_error.set(Some((index, error))))
                         .ok()?;
                     block.get_entries_from(index)?
                 }
@@ -182,8 +178,29 @@ impl ReplicaLog {
         Some(entries)
     }
 
-    pub fn take_read_error(&self) -> Option<io::Error> {
+    pub fn take_read_error(&self) -> Option<(u64, io::Error)> {
         self.read_error.take()
+    }
+
+    /// Starts rewriting the segment that holds `index`, unless that entry has been pruned.
+    pub fn start_repair(&mut self, index: u64) -> io::Result<()> {
+        if index < self.first_index() {
+            return Ok(());
+        }
+        self.archive.start_repair(index, self.first_index())
+    }
+
+    /// Returns the index of the entry that the current repair needs next.
+    pub fn get_needed_index(&self) -> Option<u64> {
+        self.archive.get_needed_index()
+    }
+
+    /// Continues the repair with `entries`, which start at [`Self::get_needed_index`].
+    pub fn continue_repair(&mut self, entries: Vec<Entry>) -> io::Result<()> {
+        self.archive.continue_repair(entries)?;
+        // Reads that failed before this may succeed now.
+        self.read_error.set(None);
+        Ok(())
     }
 
     /// Returns the number of entries in the next block, if those up to `applied_index` fill one.
@@ -192,12 +209,7 @@ impl ReplicaLog {
             return None;
         }
         let applied_count = (applied_index + 1).saturating_sub(self.first_tail_index()) as usize;
-        let mut byte_count = 0;
-        let mut entries = (1..).zip(self.tail.iter().take(applied_count));
-        entries.find_map(|(length, entry)| {
-            byte_count += entry.data.len();
-            (byte_count >= BLOCK_BYTES || length >= BLOCK_ENTRIES).then_some(length)
-        })
+        find_block_length(self.tail.iter().take(applied_count))
     }
 
     /// Returns the bytes in memory if [`Self::archive_entries`] has work to do.
@@ -226,6 +238,13 @@ impl ReplicaLog {
             let term = self.get_term(index);
             self.base = Position { term, index };
             self.term_starts.retain(|start| start.index > index);
+            // The other members prune too, so the repair has to start over after the new base.
+            if self
+                .get_needed_index()
+                .is_some_and(|needed_index| needed_index <= index)
+            {
+                self.archive.cancel_repair();
+            }
         }
     }
 
@@ -263,7 +282,7 @@ impl ReplicaLog {
         if !archived_range.is_empty() {
             match self.archive.verify_block(self.scrub_index) {
                 Ok(next_index) => self.scrub_index = next_index,
-                Err(error) => self.read_error.set(Some(error)),
+                Err(error) => self.read_error.set(Some((self.scrub_index, error))),
             }
         }
     }

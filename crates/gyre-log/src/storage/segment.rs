@@ -19,6 +19,11 @@ const FORMAT: FileFormat = FileFormat {
     version: 1,
 };
 
+/// A block ends at the entry that reaches one of these limits. Smaller blocks cost more syncs;
+/// larger ones cost memory and make the write-ahead log's checkpoints longer.
+pub(super) const BLOCK_BYTES: usize = 512 << 10;
+pub(super) const BLOCK_ENTRIES: usize = 1024;
+
 /// Blocks whose entries are larger than this on average hold bulk input, which compresses too
 /// little to pay for the CPU time. Small entries are mostly seals, which compress well.
 const MAX_COMPRESSED_ENTRY_BYTES: usize = 4096;
@@ -77,6 +82,15 @@ impl Block {
         append_frame(&mut descriptor_frame, &encode(&descriptor));
         buffer[descriptor_offset..body_offset].copy_from_slice(&descriptor_frame);
     }
+}
+
+/// Returns the number of leading `entries` that form a block, if there are enough.
+pub(super) fn find_block_length<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Option<usize> {
+    let mut byte_count = 0;
+    (1..).zip(entries).find_map(|(length, entry)| {
+        byte_count += entry.data.len();
+        (byte_count >= BLOCK_BYTES || length >= BLOCK_ENTRIES).then_some(length)
+    })
 }
 
 /// Appends the frame with which a segment starts to `buffer`.

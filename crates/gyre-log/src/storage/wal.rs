@@ -15,7 +15,7 @@ use std::time::Duration;
 use gyre_storage::frame::{self, HEADER_LENGTH};
 use gyre_storage::{File, FileFormat, FileSystem};
 
-use super::Record;
+use super::{Record, open_or_create_file};
 use crate::codec::{decode_prefix, encode_into};
 
 const FORMAT: FileFormat = FileFormat {
@@ -72,10 +72,7 @@ impl Wal {
         random_seed: u64,
     ) -> io::Result<(Self, WalContents)> {
         let paths = FILE_NAMES.map(|name| directory.join(name));
-        let open_file = |path| match file_system.open_file(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => file_system.create_file(path),
-            result => result,
-        };
+        let open_file = |path| open_or_create_file(file_system, path);
         let files = [open_file(&paths[0])?, open_file(&paths[1])?];
         file_system.sync_directory(directory)?;
 

@@ -4,6 +4,7 @@ mod elections;
 mod leadership;
 mod probing;
 mod ready;
+mod repair;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -21,7 +22,7 @@ use super::rejoin::Rejoin;
 use super::{GroupMessage, GroupStatus, Placement, StateMachine};
 use crate::codec::{decode, encode};
 use crate::storage::{
-    HardState, Membership, Position, Record, RecoveredReplica, ReplicaLog, Snapshot,
+    Entry, HardState, Membership, Position, Record, RecoveredReplica, ReplicaLog, Snapshot,
 };
 use crate::{GroupId, NodeId};
 use leadership::Leadership;
@@ -52,6 +53,8 @@ pub(super) struct Replica<S> {
     contacts: BTreeSet<NodeId>,
     ticks_until_probe: usize,
     is_removed: bool,
+    /// Entries for a repair that wait to be written, with their sender and first index.
+    fetched_entries: Option<(NodeId, u64, Vec<Entry>)>,
 
     leadership: Option<Leadership>,
     /// The leader and leader term as of the last `LeaderChanged` event.
@@ -89,16 +92,12 @@ impl<S: StateMachine> Replica<S> {
         Self::new(group, log, hard_state, membership, index, shared)
     }
 
-    /// Creates a replica that knows nothing, and asks `contacts` about the group.
-    pub fn create_empty(
-        group: GroupId,
-        contacts: Vec<NodeId>,
-        shared: &mut Shared<S::Output>,
-    ) -> Self {
+    /// Creates a replica that knows nothing, and asks `contact` about the group.
+    pub fn create_empty(group: GroupId, contact: NodeId, shared: &mut Shared<S::Output>) -> Self {
         let log = shared.directories.create_log(group, Position::default());
         let (hard_state, membership) = Default::default();
         let mut replica = Self::new(group, log, hard_state, membership, 0, shared);
-        replica.contacts.extend(contacts);
+        replica.contacts.insert(contact);
         replica.stage_checkpoint(shared);
         replica
     }
@@ -148,6 +147,7 @@ impl<S: StateMachine> Replica<S> {
             contacts: BTreeSet::new(),
             ticks_until_probe: 0,
             is_removed: false,
+            fetched_entries: None,
             leadership: None,
             announced_leader: (None, None),
             previous_leader: None,
@@ -217,6 +217,12 @@ impl<S: StateMachine> Replica<S> {
                 is_rejoining,
             } => self.handle_probe(from, nonce, is_rejoining, shared),
             Body::ProbeReply(reply) => self.handle_probe_reply(from, reply, shared),
+            Body::FetchEntries { first_index } => self.handle_fetch(from, first_index, shared),
+            Body::Entries {
+                first_index,
+                entries,
+            } => self.handle_fetched_entries(from, first_index, entries),
+            Body::Pruned { first_index } => self.log_mut().prune(first_index),
             _ if self.floor.is_none() => self.add_contact(from, shared),
             Body::Raft(message) => {
                 if let Some(message) = message.into_raft(from, self.node) {
@@ -266,7 +272,7 @@ impl<S: StateMachine> Replica<S> {
         self.suspect_leader(node, shared);
     }
 
-    pub fn tick(&mut self, shared: &mut Shared<S::Output>) {
+    pub fn tick(&mut self, shared: &mut Shared<S::Output>) -> io::Result<()> {
         self.tick_count += 1;
         self.tick_probing(shared);
         if self.floor.is_some() {
@@ -277,6 +283,7 @@ impl<S: StateMachine> Replica<S> {
             self.challenge_unreachable_leader(shared);
             self.update_leadership();
         }
+        self.tick_repair(shared)
     }
 
     fn is_leader(&self) -> bool {

@@ -192,16 +192,8 @@ impl<S: StateMachine> Replica<S> {
         }
     }
 
-    /// Returns what this replica has promised its group, unless it is unsure itself.
-    pub fn get_commitments(&self) -> Option<Admission> {
-        Some(Admission {
-            term: self.raw_node.raft.term,
-            floor: self.floor?.max(self.get_last_position()),
-        })
-    }
-
     /// Lets the replica take part in Raft. A later call can only lower the floor.
-    pub fn admit(&mut self, Admission { term, floor }: Admission, shared: &Shared<S::Output>) {
+    fn admit(&mut self, Admission { term, floor }: Admission, shared: &Shared<S::Output>) {
         if let Some(previous_floor) = &mut self.floor {
             *previous_floor = floor.min(*previous_floor);
             return;
@@ -218,7 +210,12 @@ impl<S: StateMachine> Replica<S> {
     }
 
     fn summarize(&self) -> ReplicaSummary {
+        let (index, term) = self.raw_node.raft.raft_log.commit_info();
+        let reported_position = self.rejoin.as_ref().map(Rejoin::committed_position);
         ReplicaSummary {
+            committed_position: reported_position
+                .unwrap_or_default()
+                .max(Position { term, index }),
             term: self.raw_node.raft.term,
             last_position: self.get_last_position(),
             membership: self.membership.clone(),

@@ -21,6 +21,7 @@ impl<S: StateMachine> Replica<S> {
 
     /// Stages what Raft needs persisted, applies what it has committed, and queues its messages.
     pub fn process_ready(&mut self, shared: &mut Shared<S::Output>) -> io::Result<()> {
+        self.continue_repair(shared)?;
         self.submit_proposals();
         self.submit_reads();
         while self.raw_node.has_ready() {
