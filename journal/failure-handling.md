@@ -44,7 +44,11 @@ Rules that exist because the simple version misbehaves:
 A spare has processor time but not the checkpoint; the backup holder has the checkpoint but already
 runs a worker. Eight spares cannot hold the checkpoints of 392 workers, because each would receive 49
 workers' deltas. So the size decides: up to 32 MiB (0.4 s at 87 MB/s) the spare fetches it, and above
-that the holder restores and ordinary rebalancing moves the worker on. The threshold is an estimate.
+that the holder restores. The threshold is an estimate.
+
+At first ordinary rebalancing then moved the worker to a spare. That made the overloaded holder serve
+the checkpoint twice, to a new backup and later to the spare, with a 3 s wait in between. Now the
+failover itself starts the copy on the spare, which is also the new backup.
 
 ## Stragglers
 

@@ -12,7 +12,7 @@ use super::liveness::LivenessPlanner;
 use crate::{Instant, NodeId};
 
 /// A smaller checkpoint is fetched by the least loaded node. A larger one is restored where it
-/// already is, and the worker moves on afterwards if that overloads the node.
+/// already is, while a copy starts on a node with room.
 const MAX_FAILOVER_FETCH_BYTES: u64 = 32 << 20;
 
 /// A move is abandoned after this time plus the checkpoint's longest transfer time.
@@ -116,9 +116,17 @@ fn replace_failed_primary(draft: &mut Draft, worker: usize) {
             )
         })
     });
-    if let Some(target) = target {
-        draft.place_worker(worker, target, None);
-    }
+    let Some(target) = target else {
+        return;
+    };
+    // The checkpoint needs a second copy anyway. Fetching it to the worker's final node saves the
+    // overloaded holder from serving it twice.
+    let has_room = |node| draft.get_load(node).instance_count() < draft.layout.nominal_worker_count;
+    let copy = (needs_holder && !draft.settings.hot_standby && !has_room(target))
+        .then(|| draft.choose_up_node(&[target], |node| get_hosting_cost(draft, worker, node)))
+        .flatten()
+        .filter(|&node| has_room(node));
+    draft.place_worker(worker, target, copy);
 }
 
 /// Starts a copy if the primary's node is slow or draining, or as a hot standby.

@@ -49,6 +49,11 @@ fn large_checkpoint_is_restored_on_its_holder_and_then_moves_to_a_spare() {
     model.run_for_seconds(1);
     let holder = model.view.workers[5].checkpoint_holders[1];
     model.stopped_nodes.insert(NodeId(5));
+    model.run_until(|model| !model.view.is_live(NodeId(5)));
+    assert_eq!(
+        model.view.workers[5].checkpoint_holders,
+        [holder, NodeId(16), NodeId(5)]
+    );
     model.run_for_seconds(30);
     assert_eq!(model.started_instances, [(holder, 5), (NodeId(16), 5)]);
     assert_eq!(model.view.workers[5].primary, NodeId(16));
