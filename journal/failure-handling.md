@@ -48,7 +48,8 @@ that the holder restores. The threshold is an estimate.
 
 At first ordinary rebalancing then moved the worker to a spare. That made the overloaded holder serve
 the checkpoint twice, to a new backup and later to the spare, with a 3 s wait in between. Now the
-failover itself starts the copy on the spare, which is also the new backup.
+failover itself starts the copy on the spare, which is also the new backup. With 5 million edges per
+worker on one machine, the holder ran two workers for 5.8 s before and 0.9 s after (one run each).
 
 ## Stragglers
 
