@@ -153,6 +153,10 @@ pub struct Envelope {
 
 /// An entry of an [`Outbox`].
 #[derive(Debug)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "nearly every output is the large variant"
+)]
 pub enum Output {
     /// A message to one service.
     Send(Envelope),

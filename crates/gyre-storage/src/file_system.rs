@@ -74,7 +74,8 @@ pub trait File: Debug + Send + Sync {
     /// # Errors
     ///
     /// After an error the unsynced data may be lost even if a later call succeeds, so the caller
-    /// must stop the process instead of retrying.
+    /// must stop the process instead of retrying. The error's kind is therefore never
+    /// [`io::ErrorKind::StorageFull`], which marks a write that can be retried.
     fn sync(&self) -> io::Result<()>;
 
     /// Returns the `length` bytes at `offset`.

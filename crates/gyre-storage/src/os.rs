@@ -74,7 +74,7 @@ impl FileSystem for OsFileSystem {
     }
 
     fn sync_directory(&self, path: &Path) -> io::Result<()> {
-        self.run_operation("sync", path, |path| fs::File::open(path)?.sync_all())
+        self.run_operation("sync", path, sync_path)
     }
 
     fn get_disk_space(&self) -> io::Result<DiskSpace> {
@@ -129,7 +129,7 @@ impl File for OsFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let result = self.file.sync_data();
+        let result = self.file.sync_data().map_err(io::Error::other);
         result.map_err(add_context("sync", &self.path))
     }
 }
@@ -147,8 +147,11 @@ fn create_directory_durably(path: &Path) -> io::Result<()> {
 }
 
 fn sync_parent(path: &Path) -> io::Result<()> {
-    path.parent()
-        .map_or(Ok(()), |parent| fs::File::open(parent)?.sync_all())
+    path.parent().map_or(Ok(()), sync_path)
+}
+
+fn sync_path(path: &Path) -> io::Result<()> {
+    fs::File::open(path)?.sync_all().map_err(io::Error::other)
 }
 
 fn add_context(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> io::Error {

@@ -13,7 +13,7 @@ use super::health::Health;
 use super::peer::{Attempt, PeerBody, PeerMessage, PeerQueue};
 use super::router::{PartitionResult, Router};
 use super::sealer::Sealer;
-use super::{LogError, LogMessage, REQUEST_TIMEOUT};
+use super::{LogError, LogMessage, LogRequest, REQUEST_TIMEOUT};
 use crate::control::{
     ClusterView, ControlMessage, NodeState, PartitionPlacement, build_initial_view,
 };
@@ -324,7 +324,14 @@ impl Service for LogService {
                 }),
                 _,
             ) => {
-                let action = self.clients.start_request(now, (from, request_id), request);
+                let is_append = matches!(request, LogRequest::Append(_));
+                let action = if is_append && self.partitions.groups().is_out_of_space() {
+                    let node = self.context.node_id;
+                    let message = format!("the disk of node {node} is full; free space on it");
+                    Action::Reply(Err(LogError::Refused(message)))
+                } else {
+                    self.clients.start_request(now, (from, request_id), request)
+                };
                 self.perform_client_action(now, (from, request_id), action, outbox);
             }
             (

@@ -291,6 +291,34 @@ fn corrupt_only_copy_stops_the_node() {
 }
 
 #[test]
+fn suddenly_full_disks_refuse_input_until_space_is_freed() {
+    for node_count in [1, 3] {
+        let mut cluster = start_cluster(node_count);
+        let mut workload = Workload::new(&cluster);
+        workload.run_for(&mut cluster, 1000);
+        cluster
+            .nodes
+            .iter()
+            .for_each(|node| node.disk.set_capacity(0));
+        workload.run_for(&mut cluster, 3000);
+        let error = cluster
+            .append(0, create_batch(None, "refused"))
+            .unwrap_err();
+        assert_eq!(
+            error,
+            LogError::Refused("the disk of node 0 is full; free space on it".into())
+        );
+        cluster
+            .nodes
+            .iter()
+            .for_each(|node| node.disk.set_capacity(1 << 40));
+        workload.run_for(&mut cluster, 2000);
+        assert!(cluster.is_healthy());
+        workload.check_log(&mut cluster);
+    }
+}
+
+#[test]
 fn failed_sync_stops_the_node() {
     let mut cluster = start_cluster(3);
     cluster.nodes[1].disk.fail_next_sync();

@@ -17,7 +17,7 @@ use crate::workload::Workload;
 fn inject_transient_fault(cluster: &mut Cluster) {
     let node_count = cluster.nodes.len();
     let [node, peer] = [(); 2].map(|()| cluster.random.random_range(0..node_count));
-    match cluster.random.random_range(0..14) {
+    match cluster.random.random_range(0..15) {
         0 => cluster.crash_node(node),
         1 => cluster.stop_node(node, true),
         2 => cluster.start_node(node),
@@ -45,6 +45,7 @@ fn inject_transient_fault(cluster: &mut Cluster) {
             info.state = NodeState::Down;
             cluster.publish_view_to(0..peer);
         }
+        13 => cluster.nodes[node].disk.set_capacity(0),
         _ => move_replicas(cluster, NodeId(node as u32)),
     }
 }
@@ -74,6 +75,7 @@ fn heal_cluster(cluster: &mut Cluster, workload: &mut Workload) {
     for _ in 0..30 {
         for node in 0..cluster.nodes.len() {
             cluster.nodes[node].is_paused = false;
+            cluster.nodes[node].disk.set_capacity(1 << 40);
             if !cluster.is_running(node) {
                 cluster.crash_node(node);
                 cluster.start_node(node);

@@ -30,6 +30,10 @@ pub struct Groups<S: StateMachine> {
     /// Whether the previous poll postponed its sync so that its output could leave first.
     is_sync_postponed: bool,
     is_maintenance_due: bool,
+    /// Whether a write has found the disk full since the last tick. It is retried after the next.
+    is_waiting_for_space: bool,
+    /// Whether the last write to the write-ahead log failed for lack of space.
+    is_out_of_space: bool,
     pub(super) tick_count: usize,
 }
 
@@ -112,6 +116,8 @@ impl<S: StateMachine> Groups<S> {
             next_tick_at: now,
             is_sync_postponed: false,
             is_maintenance_due: false,
+            is_waiting_for_space: false,
+            is_out_of_space: false,
             tick_count: 0,
         };
 
@@ -189,33 +195,41 @@ impl<S: StateMachine> Groups<S> {
     ///
     /// # Errors
     ///
-    /// After an error the process must stop, because a failed sync cannot be retried.
+    /// After an error the process must stop, because a failed sync cannot be retried. A full disk
+    /// is not an error; see [`Groups::is_out_of_space`].
     pub fn poll(&mut self, now: Duration) -> io::Result<()> {
         if self.is_maintenance_due {
-            self.maintain_storage(now)?;
+            self.is_waiting_for_space = !tolerate_full_disk(self.maintain_storage(now))?;
         }
         if now >= self.next_tick_at {
             self.next_tick_at = now + self.tick_interval;
+            self.is_waiting_for_space = false;
             self.tick_replicas()?;
         }
         self.process_ready_replicas()?;
 
         // A leader's appends leave before its own sync, so that the replicas sync in parallel.
         let has_output = !self.shared.messages.is_empty() || !self.shared.events.is_empty();
-        if self.shared.wal.has_staged_records() && (self.is_sync_postponed || !has_output) {
-            self.shared.wal.sync()?;
-            self.complete_sync();
+        if self.is_sync_due() && (self.is_sync_postponed || !has_output) {
+            self.sync_wal()?;
             self.process_ready_replicas()?;
         }
         self.is_sync_postponed = self.shared.wal.has_staged_records();
         self.is_maintenance_due = !self.is_sync_postponed
+            && !self.is_waiting_for_space
             && (self.is_checkpoint_due(now) || self.find_fullest_replica().is_some());
         Ok(())
     }
 
+    /// Returns whether the log cannot be written for lack of disk space. The local replicas then
+    /// neither lead nor acknowledge, and resume by themselves when there is space again.
+    pub fn is_out_of_space(&self) -> bool {
+        self.is_out_of_space
+    }
+
     /// Returns when to poll next. Call it after the last proposal or read request.
     pub fn get_deadline(&self) -> Duration {
-        let has_work = self.shared.wal.has_staged_records()
+        let has_work = self.is_sync_due()
             || self.is_maintenance_due
             || self.replicas.values().any(Replica::has_work);
         if has_work {
@@ -238,6 +252,26 @@ impl<S: StateMachine> Groups<S> {
     /// Returns the counters of the write-ahead log.
     pub fn get_disk_activity(&self) -> DiskActivity {
         self.shared.wal.activity()
+    }
+
+    fn is_sync_due(&self) -> bool {
+        self.shared.wal.has_staged_records() && !(self.is_out_of_space && self.is_waiting_for_space)
+    }
+
+    fn sync_wal(&mut self) -> io::Result<()> {
+        if tolerate_full_disk(self.shared.wal.sync())? {
+            self.is_out_of_space = false;
+            self.complete_sync();
+            return Ok(());
+        }
+        if !std::mem::replace(&mut self.is_out_of_space, true) {
+            tracing::error!("the disk is full; Raft replicas pause until space is freed");
+        }
+        self.is_waiting_for_space = true;
+        for replica in self.replicas.values_mut() {
+            replica.handle_full_disk(&mut self.shared);
+        }
+        Ok(())
     }
 
     fn tick_replicas(&mut self) -> io::Result<()> {
@@ -266,5 +300,13 @@ impl<S: StateMachine> Groups<S> {
         for replica in self.replicas.values_mut() {
             replica.complete_sync(&mut self.shared);
         }
+    }
+}
+
+/// Returns whether the write behind `result` succeeded, or its error unless the disk is just full.
+pub(super) fn tolerate_full_disk(result: io::Result<()>) -> io::Result<bool> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(false),
+        result => result.map(|()| true),
     }
 }

@@ -130,7 +130,8 @@ impl Archive {
         self.manifest
     }
 
-    /// Durably appends `block`, which must directly follow the last entry.
+    /// Durably appends `block`, which must directly follow the last entry. If the disk is full, the
+    /// archive stays as it was.
     pub fn append_block(&mut self, block: Block) -> io::Result<()> {
         assert_eq!(
             block.first_index,
@@ -152,13 +153,14 @@ impl Archive {
             self.file_system.open_file(&path)?
         } else {
             encode_segment_header(&mut buffer);
-            self.segments.push(segment.first_index);
             self.open_or_create_segment(segment.first_index)?
         };
         block.encode_into(&mut buffer);
         file.write_all_at(&buffer, segment.length)?;
         file.sync()?;
 
+        self.segments
+            .extend(open_segment.is_none().then_some(segment.first_index));
         segment.length += buffer.len() as u64;
         segment.block_count += 1;
         self.manifest.last_segment = Some(segment);
@@ -187,13 +189,19 @@ impl Archive {
     }
 
     fn load_block(&self, index: u64) -> io::Result<Block> {
-        let path = build_segment_path(&self.directory, self.find_segment(index));
+        let segment_index = self.find_segment(index);
+        let last_segment = self
+            .manifest
+            .last_segment
+            .filter(|last| last.first_index == segment_index);
+        let end_offset = last_segment.map_or(u64::MAX, |segment| segment.length);
+        let path = build_segment_path(&self.directory, segment_index);
         let mut slot = self.reader.borrow_mut();
         let reader = match slot.take() {
             Some(reader) if reader.path() == path => reader,
             _ => SegmentReader::open(&*self.file_system, path)?,
         };
-        slot.insert(reader).read_block(index)
+        slot.insert(reader).read_block(index, end_offset)
     }
 
     /// Returns whether all entries of the first segment precede `index`. The last segment stays.
@@ -226,7 +234,8 @@ impl Archive {
     }
 
     pub fn continue_repair(&mut self, entries: Vec<Entry>) -> io::Result<()> {
-        let Some(repair) = &mut self.repair else {
+        // After an error the repair is dropped, and the next failed read starts another.
+        let Some(mut repair) = self.repair.take() else {
             return Ok(());
         };
         *self.reader.get_mut() = None;
@@ -242,7 +251,8 @@ impl Archive {
             if let (None, Some(segment)) = (next_segment, &mut self.manifest.last_segment) {
                 (segment.length, segment.block_count) = (repair.length, repair.block_count);
             }
-            self.repair = None;
+        } else {
+            self.repair = Some(repair);
         }
         Ok(())
     }

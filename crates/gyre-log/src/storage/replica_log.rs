@@ -223,10 +223,12 @@ impl ReplicaLog {
         while let Some(length) = self.find_block_length(applied_index) {
             let block = Block {
                 first_index: self.first_tail_index(),
-                entries: self.tail.drain(..length).collect(),
+                entries: self.tail.range(..length).cloned().collect(),
             };
-            self.tail_bytes -= block.count_data_bytes();
+            let byte_count = block.count_data_bytes();
             self.archive.append_block(block)?;
+            self.tail.drain(..length);
+            self.tail_bytes -= byte_count;
         }
         Ok(())
     }

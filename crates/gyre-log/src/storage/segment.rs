@@ -132,9 +132,9 @@ impl SegmentReader {
         &self.path
     }
 
-    /// Returns the block that holds `index`.
-    pub fn read_block(&mut self, index: u64) -> io::Result<Block> {
-        let length = self.file.get_length()?;
+    /// Returns the block that holds `index`. Bytes from `end_offset` on are left from a failed write.
+    pub fn read_block(&mut self, index: u64, end_offset: u64) -> io::Result<Block> {
+        let length = self.file.get_length()?.min(end_offset);
         let is_before = |(descriptor, _): &(BlockDescriptor, u64)| descriptor.first_index <= index;
         while self.scanned_length < length && self.blocks.last().is_none_or(is_before) {
             let frame = read_frame(&*self.file, &self.path, self.scanned_length, length)?;

@@ -133,7 +133,7 @@ impl Wal {
         !self.staged.is_empty()
     }
 
-    /// Makes the staged records durable, all or none.
+    /// Makes the staged records durable, all or none. If the disk is full they stay staged.
     pub fn sync(&mut self) -> io::Result<()> {
         self.write_staged_frame()?;
         #[cfg(feature = "planted-bugs")]
@@ -163,38 +163,46 @@ impl Wal {
     ) -> io::Result<()> {
         let counter = (self.generation >> 32) + 1;
         let salt = xxhash_rust::xxh3::xxh3_64_with_seed(&counter.to_le_bytes(), self.random_seed);
-        self.generation = counter << 32 | salt >> 32;
-        self.active_file = 1 - self.active_file;
+        let generation = counter << 32 | salt >> 32;
+        let mut frame = Vec::new();
+        append_generation_frame(&mut frame, generation, |buffer| {
+            FORMAT.append_header(buffer);
+            checkpoint.for_each(|record| encode_into(buffer, &record));
+        });
 
         // Release the space that a past burst of input needed.
-        let file = &self.files[self.active_file];
+        let file = &self.files[1 - self.active_file];
         if file.get_length()? > 4 * self.length.max(MIN_GROWTH_BYTES) {
             file.set_length(self.length)?;
         }
+        file.write_all_at(&frame, 0)?;
 
-        self.length = 0;
+        self.active_file = 1 - self.active_file;
+        self.generation = generation;
         self.started_at = now;
-        self.staged.clear();
-        FORMAT.append_header(&mut self.staged);
-        checkpoint.for_each(|record| self.stage(&record));
-        self.write_staged_frame()?;
-        self.checkpoint_length = self.length;
+        self.length = 0;
+        self.checkpoint_length = frame.len() as u64;
+        self.finish_write(frame.len());
         self.sync_active_file()
     }
 
     fn write_staged_frame(&mut self) -> io::Result<()> {
-        frame::append_frame_with(&mut self.frame_buffer, |buffer| {
-            buffer.extend_from_slice(&self.generation.to_le_bytes());
+        self.frame_buffer.clear();
+        append_generation_frame(&mut self.frame_buffer, self.generation, |buffer| {
             buffer.extend_from_slice(&self.staged);
         });
         self.files[self.active_file].write_all_at(&self.frame_buffer, self.length)?;
-        self.length += self.frame_buffer.len() as u64;
-        self.activity.written_bytes += self.frame_buffer.len() as u64;
+        self.finish_write(self.frame_buffer.len());
+        Ok(())
+    }
+
+    fn finish_write(&mut self, frame_length: usize) {
+        self.length += frame_length as u64;
+        self.activity.written_bytes += frame_length as u64;
         for buffer in [&mut self.staged, &mut self.frame_buffer] {
             buffer.clear();
             buffer.shrink_to(RETAINED_BUFFER_BYTES);
         }
-        Ok(())
     }
 
     fn sync_active_file(&mut self) -> io::Result<()> {
@@ -237,6 +245,17 @@ fn scan_file(mut remaining: &[u8]) -> FileScan<'_> {
         payloads,
         generation_after_end,
     }
+}
+
+fn append_generation_frame(
+    buffer: &mut Vec<u8>,
+    generation: u64,
+    write_payload: impl FnOnce(&mut Vec<u8>),
+) {
+    frame::append_frame_with(buffer, |buffer| {
+        buffer.extend_from_slice(&generation.to_le_bytes());
+        write_payload(buffer);
+    });
 }
 
 /// Returns the generation and payload of the frame at the start of `bytes`, and the rest.

@@ -8,7 +8,7 @@ use raft::{Ready, SnapshotStatus};
 use super::Replica;
 use crate::NodeId;
 use crate::codec::decode;
-use crate::group::driver::Shared;
+use crate::group::driver::{Shared, tolerate_full_disk};
 use crate::group::message::{Body, RaftMessage};
 use crate::group::raft_adapter::{build_conf_change, convert_from_raft_entry, to_node_id};
 use crate::group::{GroupEvent, GroupMessage, StateMachine};
@@ -21,7 +21,7 @@ impl<S: StateMachine> Replica<S> {
 
     /// Stages what Raft needs persisted, applies what it has committed, and queues its messages.
     pub fn process_ready(&mut self, shared: &mut Shared<S::Output>) -> io::Result<()> {
-        self.continue_repair(shared)?;
+        tolerate_full_disk(self.continue_repair(shared))?;
         self.submit_proposals();
         self.submit_reads();
         while self.raw_node.has_ready() {
@@ -67,6 +67,15 @@ impl<S: StateMachine> Replica<S> {
                 self.raw_node.advance_apply_to(self.log().base().index);
             }
             shared.messages.append(&mut self.held_messages);
+        }
+    }
+
+    /// Reports that the staged records cannot be written yet. Until they can, the replica is silent,
+    /// so the others carry on without it.
+    pub fn handle_full_disk(&mut self, shared: &mut Shared<S::Output>) {
+        self.held_messages.clear();
+        if self.is_leader() && self.membership.voters.len() > 1 {
+            self.resign(shared);
         }
     }
 

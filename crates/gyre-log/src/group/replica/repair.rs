@@ -7,7 +7,7 @@ use std::io;
 
 use super::Replica;
 use crate::NodeId;
-use crate::group::driver::Shared;
+use crate::group::driver::{Shared, tolerate_full_disk};
 use crate::group::message::Body;
 use crate::group::recovery::tolerate_damage;
 use crate::group::{HEARTBEAT_TICKS, StateMachine};
@@ -23,7 +23,7 @@ impl<S: StateMachine> Replica<S> {
             && self.log().get_needed_index().is_none()
         {
             tolerate_damage(self.group, &self.membership, error)?;
-            self.log_mut().start_repair(index)?;
+            tolerate_full_disk(self.log_mut().start_repair(index))?;
         }
         if self.tick_count.is_multiple_of(HEARTBEAT_TICKS) {
             let peers = || {
