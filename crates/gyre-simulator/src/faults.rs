@@ -7,7 +7,9 @@ use gyre_cluster::NodeId;
 use rand::seq::SliceRandom;
 
 use crate::handle::WorldHandle;
-use crate::operator::{replace_node, retire_node, wait_for_health, wait_for_progress};
+use crate::operator::{
+    prune_history, remove_node, replace_node, retire_node, wait_for_health, wait_for_progress,
+};
 use crate::scenario::choose;
 use crate::world::{MachineIndex, Shutdown};
 use crate::{FaultRecord, Profile, Violation};
@@ -29,6 +31,7 @@ pub enum Fault {
     Split,
     ResetConnections,
     SlowMachine,
+    SlowDisk,
     ClockJump,
     /// Free space falls below the limit at which input is refused.
     NearlyFullDisk,
@@ -44,6 +47,10 @@ pub enum Fault {
     /// The machine is drained and removed, and joins again as a new node.
     DrainAndJoin,
     AddMachine,
+    /// The machine is lost, and is removed before it joins again as a new node.
+    RemoveAndJoin,
+    /// The operator deletes old history.
+    Prune,
     /// All machines stop at once.
     ClusterRestart(Shutdown),
 }
@@ -117,6 +124,12 @@ pub async fn run_fault(
             handle.sleep_millis(1000..15_000).await;
             handle.world().machines[machine].slowdown = 1;
         }
+        Fault::SlowDisk => {
+            let slowdown = choose(&mut handle.random(), &[20, 300]);
+            handle.world().machines[machine].disk_slowdown = slowdown;
+            handle.sleep_millis(1000..15_000).await;
+            handle.world().machines[machine].disk_slowdown = 1;
+        }
         Fault::ClockJump => {
             const DAY_MICROS: u64 = 86_400_000_000;
             let forward_micros = handle.draw_number(0..2 * DAY_MICROS);
@@ -183,6 +196,14 @@ pub async fn run_fault(
             hold_outage(handle).await?;
             replace_node(handle, machine).await?;
         }
+        Fault::RemoveAndJoin => {
+            handle.world().stop_process(machine, Shutdown::PowerLoss);
+            handle.world().has_damaged_disk = true;
+            remove_node(handle, machine).await?;
+            hold_outage(handle).await?;
+            replace_node(handle, machine).await?;
+        }
+        Fault::Prune => prune_history(handle).await?,
         Fault::AddMachine => {
             let new_machine = handle.world().add_machine(NodeId(u32::MAX));
             replace_node(handle, new_machine).await?;

@@ -90,8 +90,8 @@ pub struct Report {
     pub complete_epoch: Option<Epoch>,
     /// The number of acknowledged batches.
     pub receipt_count: usize,
-    /// The number of batch fragments that were sent again and found identical.
-    pub repeated_fragment_count: u64,
+    /// The number of sealed batches that were sent again and found identical.
+    pub repeated_batch_count: u64,
 }
 
 impl fmt::Display for Report {
@@ -102,11 +102,11 @@ impl fmt::Display for Report {
             .map(|fault| format!("{}@{}", fault.name, fault.machine));
         write!(
             formatter,
-            "{:.3?}, {} epochs, {} receipts, {} repeated fragments, faults [{}]",
+            "{:.3?}, {} epochs, {} receipts, {} repeated batches, faults [{}]",
             self.duration,
             self.complete_epoch.map_or(0, |epoch| epoch + 1),
             self.receipt_count,
-            self.repeated_fragment_count,
+            self.repeated_batch_count,
             faults.collect::<Vec<_>>().join(", "),
         )?;
         self.violation
@@ -167,7 +167,7 @@ pub fn run_simulation(scenario: &Scenario) -> Report {
         duration: world.scheduler.now(),
         complete_epoch: world.checker.announced_epoch,
         receipt_count: world.checker.input.count_receipts(),
-        repeated_fragment_count: world.checker.repeated_fragment_count,
+        repeated_batch_count: world.checker.repeated_batch_count,
     }
 }
 
@@ -213,7 +213,7 @@ async fn audit_history(handle: &WorldHandle) -> Result<(), Violation> {
     let last_epoch = wait_until(handle, "the completion of all receipts", is_complete).await?;
     handle.world().checker.input.check_order()?;
 
-    let mut next_epoch = 0;
+    let mut next_epoch = handle.world().oldest_epoch;
     wait_until(handle, "all summaries", async || {
         next_epoch +=
             readers::read_summaries(handle, handle.draw_machine(), next_epoch, last_epoch).await?;

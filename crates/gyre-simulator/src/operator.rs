@@ -156,10 +156,31 @@ pub async fn retire_node(handle: &WorldHandle, machine: MachineIndex) -> Result<
     wait_until(handle, "a drain", is_drained).await?;
     // A node stops by itself when it learns of its removal.
     handle.world().machines[machine].may_fail = true;
-    let is_removed = async || Ok(administer(handle, AdminCommand::Remove(node_id)).await.ok());
-    wait_until(handle, "a removal", is_removed).await?;
+    remove_node(handle, machine).await?;
     handle.world().stop_process(machine, Shutdown::PowerLoss);
     Ok(())
+}
+
+/// Removes the node of `machine`, as soon as it is drained or down.
+pub async fn remove_node(handle: &WorldHandle, machine: MachineIndex) -> Result<(), Violation> {
+    let command = AdminCommand::Remove(handle.world().machines[machine].node_id);
+    wait_until(handle, "a removal", async || {
+        Ok(administer(handle, command.clone()).await.ok().map(drop))
+    })
+    .await
+}
+
+/// Deletes the history before a random complete epoch.
+pub async fn prune_history(handle: &WorldHandle) -> Result<(), Violation> {
+    let oldest_epoch = handle.world().oldest_epoch;
+    let announced_epoch = handle.world().checker.announced_epoch.unwrap_or(0);
+    let epoch = handle.draw_number(oldest_epoch..announced_epoch + 1);
+    handle.world().oldest_epoch = epoch;
+    let command = AdminCommand::PruneBefore(epoch);
+    wait_until(handle, "a pruning", async || {
+        Ok(administer(handle, command.clone()).await.ok().map(drop))
+    })
+    .await
 }
 
 async fn administer(handle: &WorldHandle, command: AdminCommand) -> ControlResult {

@@ -124,9 +124,10 @@ pub async fn read_partition(
     to_epoch: Epoch,
 ) -> Result<bool, Violation> {
     let machine = handle.draw_machine();
+    let from_epoch = handle.world().oldest_epoch;
     let mut request = ReadRequest {
         partition,
-        from_epoch: 0,
+        from_epoch,
         to_epoch,
         cursor: None,
     };
@@ -148,7 +149,7 @@ pub async fn read_partition(
         .checker
         .input
         .list_batches(partition)
-        .filter(|batch| batch.epoch <= to_epoch);
+        .filter(|batch| (from_epoch..=to_epoch).contains(&batch.epoch));
     if expected.eq(&batches) {
         return Ok(true);
     }

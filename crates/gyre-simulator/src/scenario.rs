@@ -36,6 +36,8 @@ pub struct Scenario {
     pub worker_count: usize,
     /// The number of distinct accounts in the workload.
     pub account_count: u64,
+    /// Whether some batches are large enough to fill pages, segments and flow control windows.
+    pub has_large_batches: bool,
     /// The typical one-way network delay.
     pub network_delay: Duration,
     /// The typical duration of an fsync.
@@ -67,7 +69,11 @@ impl Scenario {
             1
         };
         let mut job = JobSettings::default();
-        job.epochs.interval_ms = choose(random, &[0, 100, 200, 400, 400]);
+        // With short epochs a run outlasts the recent history, and idle accounts' indexes are reused.
+        job.epochs.interval_ms = match node_count <= 4 && random.random_bool(0.1) {
+            true => 20,
+            false => choose(random, &[0, 100, 200, 400, 400]),
+        };
         job.rank.iterations = choose(random, &[2, 5, 5, 12]);
         job.trending.window_epochs = choose(random, &[1, 4, 30]);
         job.trending.top_k = choose(random, &[2, 10]);
@@ -89,7 +95,11 @@ impl Scenario {
             node_count,
             spare_count,
             worker_count: (node_count - spare_count) * workers_per_node,
-            account_count: choose(random, &[8, 40, 200]),
+            account_count: match random.random_bool(0.04) {
+                true => 3000,
+                false => choose(random, &[8, 40, 200]),
+            },
+            has_large_batches: random.random_bool(0.1),
             network_delay: Duration::from_micros(choose(random, &[50, 300, 1000])),
             sync_delay: Duration::from_micros(choose(random, &[100, 1000, 5000])),
             settings,

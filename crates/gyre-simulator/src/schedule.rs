@@ -19,7 +19,7 @@ const SHUTDOWNS: [Shutdown; 3] = [
 ];
 
 /// The faults that leave synced data intact, and that may therefore overlap freely.
-const TRANSIENT_FAULTS: [Fault; 15] = [
+const TRANSIENT_FAULTS: [Fault; 16] = [
     Fault::Restart(Shutdown::Crash),
     Fault::Restart(Shutdown::Crash),
     Fault::Restart(Shutdown::PowerLoss),
@@ -42,6 +42,7 @@ const TRANSIENT_FAULTS: [Fault; 15] = [
     Fault::CutLink,
     Fault::ResetConnections,
     Fault::SlowMachine,
+    Fault::SlowDisk,
     Fault::ClockJump,
     Fault::NearlyFullDisk,
 ];
@@ -57,6 +58,10 @@ pub async fn inject_faults(handle: &WorldHandle) -> Result<(), Violation> {
             wait_for_health(handle).await?;
         }
         handle.world().checker.faulty_nodes.clear();
+        if handle.draw_bool(0.15) {
+            let idle_until = handle.now() + Duration::from_millis(handle.draw_number(0..10_000));
+            handle.world().idle_until = idle_until;
+        }
         match handle.draw_bool(0.3) {
             true => wait_for_view_change(handle).await,
             false => handle.sleep_millis(0..1000).await,
@@ -82,6 +87,7 @@ fn draw_single_fault(handle: &WorldHandle) -> Fault {
     let random = &mut world.scheduler.random;
     let mut faults = TRANSIENT_FAULTS.to_vec();
     faults.extend([Fault::ClusterRestart(choose(random, &SHUTDOWNS)); 2]);
+    faults.push(Fault::Prune);
     if world.scenario.node_count >= 3 {
         faults.extend([
             Fault::OldDisk,
@@ -89,7 +95,12 @@ fn draw_single_fault(handle: &WorldHandle) -> Fault {
             Fault::EmptyDisk,
             Fault::EmptyDisk,
         ]);
-        faults.extend([Fault::InitialDisk, Fault::FullDisk, Fault::AddMachine]);
+        faults.extend([
+            Fault::InitialDisk,
+            Fault::FullDisk,
+            Fault::AddMachine,
+            Fault::RemoveAndJoin,
+        ]);
         // Damage can stay undetected, so a second damaged disk would be a second failure.
         if world.machines.iter().all(|machine| !machine.may_fail) {
             faults.extend([Fault::CorruptDisk, Fault::CorruptDisk, Fault::FailedSync]);
@@ -114,7 +125,9 @@ async fn run_burst(handle: &WorldHandle, is_forming: bool) -> Result<(), Violati
                 Fault::OldDisk,
                 Fault::OldDisk,
                 Fault::InitialDisk,
+                Fault::FullDisk,
                 Fault::AddMachine,
+                Fault::RemoveAndJoin,
             ]
             .map(Some),
         );

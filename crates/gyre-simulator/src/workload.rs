@@ -1,8 +1,11 @@
 //! Random events over few accounts, so that communities keep merging and splitting.
 
 use bytes::Bytes;
-use gyre_model::{AccountId, BatchWriter, GraphEvent, mix};
+use gyre_model::{
+    AccountId, BatchWriter, GraphEvent, MAX_TOPIC_BYTES, MAX_TOPICS_PER_MESSAGE, mix,
+};
 use rand::Rng;
+use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::SmallRng;
 
 const TOPICS: [&str; 6] = ["rust", "café", "go", "zig", "ocaml", "c"];
@@ -20,11 +23,13 @@ pub fn get_account_id(index: u64) -> AccountId {
     mix(index) >> 8
 }
 
-/// Generates a batch of `event_count` random events and one marker message.
+/// Generates a batch of `event_count` random events, about `padding_bytes` of unique topics, and
+/// one marker message.
 pub fn generate_batch(
     random: &mut SmallRng,
     account_count: u64,
     event_count: u64,
+    padding_bytes: usize,
 ) -> GeneratedBatch {
     let mut writer = BatchWriter::new();
     for _ in 0..event_count {
@@ -47,6 +52,14 @@ pub fn generate_batch(
                     .expect("the topics are valid");
             }
         }
+    }
+    for _ in 0..padding_bytes / (MAX_TOPICS_PER_MESSAGE * MAX_TOPIC_BYTES) {
+        let author = get_account_id(random.random_range(0..account_count));
+        let topics = (0..MAX_TOPICS_PER_MESSAGE)
+            .map(|_| Alphanumeric.sample_string(random, MAX_TOPIC_BYTES));
+        writer
+            .push_message(author, topics.collect::<Vec<_>>())
+            .expect("the topics are valid");
     }
     let marker = format!("{:016x}", random.random::<u64>());
     writer

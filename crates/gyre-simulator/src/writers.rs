@@ -4,9 +4,12 @@ use std::convert::Infallible;
 
 use gyre_cluster::input::{AppendRequest, LogError, LogRequest, LogResponse, ProducerSequence};
 
+use rand::Rng;
+
 use crate::Violation;
 use crate::checker::BatchId;
 use crate::handle::WorldHandle;
+use crate::scenario::choose;
 use crate::workload::generate_batch;
 
 /// A batch that the checker knows about.
@@ -57,7 +60,7 @@ pub async fn run_producer(handle: &WorldHandle, name: &str) -> Result<Infallible
         );
         append_until_saved(handle, &batch).await?;
         predecessor = Some(batch.id);
-        handle.sleep_millis(0..300).await;
+        wait_for_next_batch(handle).await;
         match handle.draw_number(0..10) {
             0 => append_until_saved(handle, &batch).await?,
             1 => {
@@ -111,7 +114,7 @@ pub async fn run_anonymous_producer(handle: &WorldHandle) -> Result<Infallible, 
             Err(LogError::OutcomeUnknown(_)) => machine = handle.draw_machine(),
             reply => return Err(Violation::WrongInput(format!("an append got {reply:?}"))),
         }
-        handle.sleep_millis(0..300).await;
+        wait_for_next_batch(handle).await;
         predecessor.take_if(|(_, node_id)| *node_id != handle.world().machines[machine].node_id);
     }
 }
@@ -137,6 +140,13 @@ pub async fn run_sealer(handle: &WorldHandle) -> Result<Infallible, Violation> {
     }
 }
 
+/// Waits briefly, and through any period in which all producers are idle.
+async fn wait_for_next_batch(handle: &WorldHandle) {
+    handle.sleep_millis(0..300).await;
+    let idle_time = handle.world().idle_until;
+    handle.sleep(idle_time.saturating_sub(handle.now())).await;
+}
+
 fn prepare_batch(
     handle: &WorldHandle,
     event_count: u64,
@@ -144,10 +154,18 @@ fn prepare_batch(
     producer: Option<ProducerSequence>,
 ) -> PreparedBatch {
     let world = &mut *handle.world();
+    let random = &mut world.scheduler.random;
+    let is_large = world.scenario.has_large_batches && random.random_bool(0.03);
+    let padding_bytes = if is_large {
+        choose(random, &[50 << 10, 300 << 10, 300 << 10, 3 << 20])
+    } else {
+        0
+    };
     let batch = generate_batch(
-        &mut world.scheduler.random,
+        random,
         world.scenario.account_count,
         event_count,
+        padding_bytes,
     );
     let id = world
         .checker

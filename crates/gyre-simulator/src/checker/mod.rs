@@ -11,20 +11,19 @@ use gyre_cluster::control::{ClusterView, ControlMessage, Summary, WorkerReport};
 use gyre_cluster::execution::{ExchangeMessage, Fragment, WorkerMessage};
 use gyre_cluster::{Address, Message, NodeId, ServiceId};
 use gyre_dataflow::Epoch;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::input::{BatchId, InputHistory};
 pub use self::results::ResultHistory;
 use crate::{FaultRecord, Profile, Scenario, Violation};
 
-/// Identifies a part of a sealed batch, whichever instances exchange it.
+/// Identifies a sealed batch, whichever instances exchange it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct FragmentKey {
+struct BatchKey {
     sender: usize,
     receiver: usize,
     epoch: Epoch,
     round: u32,
-    offset: u64,
 }
 
 /// The history of a run.
@@ -41,11 +40,13 @@ pub struct Checker {
     pub view: Option<Arc<ClusterView>>,
     /// The nodes that the current fault affects, and that may therefore restore their workers.
     pub faulty_nodes: BTreeSet<NodeId>,
-    /// The number of fragments that were sent more than once, each time with the same bytes.
-    pub repeated_fragment_count: u64,
+    /// The number of batches that were sent more than once, each time with the same bytes.
+    pub repeated_batch_count: u64,
     /// Whether failures stay within the model under which recovery must be confined.
     expects_confined_recovery: bool,
-    fragment_hashes: HashMap<FragmentKey, u64>,
+    batch_hashes: HashMap<BatchKey, u64>,
+    /// The fragments so far of the batch that one instance is sending to another.
+    partial_batches: BTreeMap<(Address, Address), Vec<u8>>,
     worker_reports: BTreeMap<Address, WorkerReport>,
 }
 
@@ -59,9 +60,10 @@ impl Checker {
             faults: Vec::new(),
             view: None,
             faulty_nodes: BTreeSet::new(),
-            repeated_fragment_count: 0,
+            repeated_batch_count: 0,
             expects_confined_recovery: scenario.profile != Profile::Overlapping,
-            fragment_hashes: HashMap::new(),
+            batch_hashes: HashMap::new(),
+            partial_batches: BTreeMap::new(),
             worker_reports: BTreeMap::new(),
         }
     }
@@ -85,9 +87,9 @@ impl Checker {
                     fragments,
                     ..
                 })),
-            ) => fragments
-                .iter()
-                .try_for_each(|fragment| self.check_fragment(sender, receiver, fragment)),
+            ) => fragments.iter().try_for_each(|fragment| {
+                self.check_fragment((from, to), sender, receiver, fragment)
+            }),
             (_, _, Message::Control(ControlMessage::OfferSummary(summary))) => {
                 self.results.check_payload(&self.input, summary)
             }
@@ -159,8 +161,10 @@ impl Checker {
         self.worker_reports.remove(&address);
     }
 
+    /// Compares whole batches, because where a batch is split depends on what is sent with it.
     fn check_fragment(
         &mut self,
+        route: (Address, Address),
         sender: usize,
         receiver: usize,
         fragment: &Fragment,
@@ -172,19 +176,28 @@ impl Checker {
             data,
             ..
         } = fragment;
-        let key = FragmentKey {
+        let hash = if *offset == 0 && *is_last {
+            xxh3_64(data)
+        } else {
+            let payload = self.partial_batches.entry(route).or_default();
+            payload.truncate(*offset as usize);
+            payload.extend_from_slice(data);
+            if !is_last {
+                return Ok(());
+            }
+            xxh3_64(&std::mem::take(payload))
+        };
+        let key = BatchKey {
             sender,
             receiver,
             epoch: position.epoch,
             round: position.round,
-            offset: *offset,
         };
-        let hash = xxh3_64_with_seed(data, u64::from(*is_last));
-        match self.fragment_hashes.insert(key, hash) {
+        match self.batch_hashes.insert(key, hash) {
             Some(previous_hash) if previous_hash != hash => {
                 return Err(Violation::DivergentBatch(format!("{key:?}")));
             }
-            Some(_) => self.repeated_fragment_count += 1,
+            Some(_) => self.repeated_batch_count += 1,
             None => {}
         }
         Ok(())

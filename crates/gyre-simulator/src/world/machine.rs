@@ -25,6 +25,8 @@ pub struct Machine {
     pub wall_clock_origin: u64,
     /// The factor by which computation takes longer than normal.
     pub slowdown: u32,
+    /// The factor by which an fsync takes longer than normal.
+    pub disk_slowdown: u32,
     /// Whether an injected disk fault entitles the process to stop with an error.
     pub may_fail: bool,
 }

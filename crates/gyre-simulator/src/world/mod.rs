@@ -13,7 +13,7 @@ use gyre_cluster::{
     Clock, ClusterConfig, ClusterId, Fatal, Instant, NodeDescriptor, NodeId, PERMANENT_SERVICES,
     ServiceContext, ServiceId,
 };
-use gyre_dataflow::Job;
+use gyre_dataflow::{Epoch, Job};
 use gyre_social::SocialJob;
 use gyre_storage::{DiskImage, SimulatedFileSystem};
 use rand::Rng;
@@ -53,6 +53,10 @@ pub struct World {
     pub checker: Checker,
     /// Whether a disk has lost synced data, so that an old batch may be left with one copy.
     pub has_damaged_disk: bool,
+    /// The time until which producers send nothing.
+    pub idle_until: Duration,
+    /// The first epoch that the operator has not tried to prune.
+    pub oldest_epoch: Epoch,
     /// The machines whose process has stopped with an error and has not been started again.
     pub failed_machines: BTreeSet<MachineIndex>,
     job: Arc<dyn Job>,
@@ -93,6 +97,8 @@ impl World {
             machines: Vec::new(),
             checker: Checker::new(scenario),
             has_damaged_disk: false,
+            idle_until: Duration::ZERO,
+            oldest_epoch: 0,
             failed_machines: BTreeSet::new(),
 
             job,
@@ -114,6 +120,7 @@ impl World {
             process: None,
             wall_clock_origin: 1_800_000_000_000_000 + random.random_range(0..2_000_000),
             slowdown: 1,
+            disk_slowdown: 1,
             may_fail: false,
         });
         let index = self.machines.len() - 1;
@@ -288,7 +295,9 @@ impl World {
             Ok(Ok(())) => {}
         }
         let sync_count = machine.disk.statistics().sync_count - initial_sync_count;
-        let sync_time = self.scheduler.draw_delay(self.scenario.sync_delay) * sync_count as u32;
+        let sync_time = self.scheduler.draw_delay(self.scenario.sync_delay)
+            * machine.disk_slowdown
+            * sync_count as u32;
         let duration = process.clock.now() - start + sync_time;
         thread.is_busy = true;
         thread.due_time = Some(self.scheduler.schedule(duration, Event::Service(index, id)));
