@@ -46,7 +46,10 @@ impl Rejoin {
         if let (Some(new), Some(Some(old))) = (&mut answer, self.answers.get(&node)) {
             // Any answer given after the restart is a valid bound. The lowest is reached soonest,
             // and a higher one may include entries that its sender has since lost in a crash.
-            new.last_position = new.last_position.min(old.last_position);
+            // A blank answer is not kept, or a founder that has since caught up would count as blank.
+            if old.last_position > Position::INITIAL {
+                new.last_position = new.last_position.min(old.last_position);
+            }
             if old.is_confirmed && !new.is_confirmed {
                 return;
             }
@@ -192,6 +195,15 @@ mod tests {
         assert_eq!(rejoin.evaluate(0, &own, &[]), create_admission(2, 9));
         rejoin.record_answer(1, Some(create_summary(2, 3)));
         assert_eq!(rejoin.evaluate(0, &own, &[]), create_admission(2, 8));
+    }
+
+    #[test]
+    fn founder_is_admitted_when_the_others_have_started_without_it() {
+        let (mut rejoin, own) = (Rejoin::default(), create_summary(1, 1));
+        rejoin.record_answer(1, Some(create_summary(1, 1)));
+        rejoin.record_answer(2, Some(create_summary(2, 3)));
+        rejoin.record_answer(1, Some(create_summary(2, 3)));
+        assert_eq!(rejoin.evaluate(0, &own, &[]), create_admission(2, 3));
     }
 
     #[test]
