@@ -3,6 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
+use gyre_dataflow::Grid;
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
@@ -37,8 +38,8 @@ pub struct ClusterConfig {
     pub cluster_id: ClusterId,
     /// The secret that keys the partitioning of records among workers.
     pub seed: u64,
-    /// The number of logical workers, which is also the number of log partitions.
-    pub worker_count: usize,
+    /// The arrangement of the logical workers.
+    pub grid: Grid,
     /// The job's name and the settings that determine its results.
     pub job_identity: Vec<(String, String)>,
     /// The initial members, in order of id from 0. They determine the first view.
@@ -66,14 +67,25 @@ impl ClusterConfig {
                 "founder ids must count from 0"
             );
         }
+        let active_count = founders.iter().filter(|founder| !founder.is_spare).count();
+        let grid = if worker_count.is_multiple_of(active_count) {
+            Grid::for_nodes(active_count, worker_count / active_count)
+        } else {
+            Grid::for_worker_count(worker_count)
+        };
         let (cluster_id, seed) = (ClusterId(rand::random()), rand::random());
         Self {
             cluster_id,
             seed,
-            worker_count,
+            grid,
             job_identity,
             founders,
         }
+    }
+
+    /// Returns the number of logical workers, which is also the number of log partitions.
+    pub fn worker_count(&self) -> usize {
+        self.grid.worker_count()
     }
 
     /// Checks that a job with `identity` computes the same results as the cluster's.

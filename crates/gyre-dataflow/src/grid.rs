@@ -47,6 +47,19 @@ impl Grid {
             .expect("the direct grid is always a candidate")
     }
 
+    /// Returns a grid for `node_count` nodes that each host `workers_per_node` consecutive workers.
+    ///
+    /// Unless a single hop is cheapest, the first hop stays within a node and sends no packet.
+    pub fn for_nodes(node_count: usize, workers_per_node: usize) -> Self {
+        let grid = Self::for_worker_count(node_count * workers_per_node);
+        if grid.hop_count() == 1 || node_count == 1 || workers_per_node == 1 {
+            return grid;
+        }
+        let mut grid = Self::for_worker_count(node_count);
+        grid.dimensions.insert(0, workers_per_node);
+        grid
+    }
+
     /// Returns the modeled cost of one round to one worker, in socket writes.
     pub fn round_cost(&self) -> usize {
         self.dimensions
@@ -106,6 +119,13 @@ mod tests {
         assert_eq!(Grid::for_worker_count(30).dimensions(), [6, 5]);
         assert_eq!(Grid::for_worker_count(100).dimensions(), [10, 10]);
         assert_eq!(Grid::for_worker_count(392).dimensions(), [8, 7, 7]);
+    }
+
+    #[test]
+    fn first_hop_stays_within_a_node() {
+        assert_eq!(Grid::for_nodes(3, 2).dimensions(), [6]);
+        assert_eq!(Grid::for_nodes(13, 8).dimensions(), [8, 13]);
+        assert_eq!(Grid::for_nodes(49, 4).dimensions(), [4, 7, 7]);
     }
 
     #[test]

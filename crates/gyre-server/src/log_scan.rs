@@ -68,7 +68,7 @@ impl LogScan {
             }
         };
         let (partitions, next_batches): (Vec<_>, Vec<_>) =
-            stream::iter(0..node.cluster().worker_count)
+            stream::iter(0..node.cluster().worker_count())
                 .map(open_partition)
                 .buffered(MAX_CONCURRENT_READS)
                 .try_collect()

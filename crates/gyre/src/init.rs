@@ -34,6 +34,10 @@ pub struct InitCommand {
     /// [default: one per core of this machine, up to 8]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     workers_per_node: Option<u8>,
+    /// The workers along each hop of a round, such as 8,7,7; the product is the number of workers
+    /// [default: the fewest packets and hops]
+    #[arg(long, value_name = "LENGTHS", value_delimiter = ',')]
+    grid: Vec<usize>,
     /// The job file
     #[arg(long, value_name = "FILE")]
     job: Option<PathBuf>,
@@ -88,7 +92,7 @@ impl InitCommand {
             .enumerate()
             .map(|(index, address)| address.describe_founder(index, index >= active_count));
         let tokens = Tokens::generate();
-        let blueprint = Blueprint {
+        let mut blueprint = Blueprint {
             job_file: settings.to_toml(),
             cluster: ClusterConfig::generate(
                 founders.collect(),
@@ -101,6 +105,19 @@ impl InitCommand {
                 is_insecure: self.insecure,
             },
         };
+
+        if !self.grid.is_empty() {
+            let product = self
+                .grid
+                .iter()
+                .try_fold(1_usize, |product, &length| product.checked_mul(length));
+            ensure!(
+                product == Some(worker_count),
+                "the product of --grid {:?} must be the worker count, {worker_count}",
+                self.grid
+            );
+            blueprint.cluster.grid = Grid::new(&self.grid);
+        }
 
         if !self.insecure {
             write_certificates(&bundle, &addresses)?;
@@ -142,7 +159,7 @@ impl InitCommand {
 
 /// Returns a slightly lower number of active nodes whose grid is much cheaper, if there is one.
 fn find_cheaper_node_count(active_count: usize, workers_per_node: usize) -> Option<usize> {
-    let get_cost = |node_count| Grid::for_worker_count(node_count * workers_per_node).round_cost();
+    let get_cost = |node_count| Grid::for_nodes(node_count, workers_per_node).round_cost();
     let candidates = (active_count - active_count / 10..active_count).rev();
     let best_count = candidates.min_by_key(|&node_count| get_cost(node_count))?;
     (3 * get_cost(best_count) < 2 * get_cost(active_count)).then_some(best_count)

@@ -27,7 +27,7 @@ pub fn open_generation(context: &ServiceContext, generation: u64) -> io::Result<
     let names = file_system.list_directory(&directory)?;
     let workers = names.iter().filter_map(|name| name.parse().ok());
     Ok(workers
-        .filter(|&worker| worker < context.cluster.worker_count)
+        .filter(|&worker| worker < context.cluster.worker_count())
         .collect())
 }
 

@@ -40,10 +40,10 @@ impl Layout {
             "all {} founders are spares",
             cluster.founders.len()
         );
-        let worker_count = cluster.worker_count;
+        let worker_count = cluster.worker_count();
         let node_count = active_nodes.len().min(worker_count);
         Self {
-            grid: Grid::for_worker_count(worker_count),
+            grid: cluster.grid.clone(),
             home_nodes: (0..worker_count)
                 .map(|worker| active_nodes[worker * node_count / worker_count])
                 .collect(),
@@ -76,7 +76,7 @@ pub fn build_initial_view(cluster: &ClusterConfig) -> ClusterView {
     let mut checkpoint_counts = vec![0; node_ids.len()];
     let mut workers = Vec::new();
     let mut partitions = Vec::new();
-    for worker in 0..cluster.worker_count {
+    for worker in 0..cluster.worker_count() {
         let primary = layout.home_node(worker);
         let mut replicas = vec![primary];
         let neighbors = layout.list_neighbors(worker);

@@ -13,7 +13,7 @@ pub fn build_cluster(active_count: u32, spare_count: u32, worker_count: usize) -
     ClusterConfig {
         cluster_id: ClusterId(1),
         seed: 1,
-        worker_count,
+        grid: gyre_dataflow::Grid::for_worker_count(worker_count),
         job_identity: Vec::new(),
         founders: founders.collect(),
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_dataflow::{Epoch, Grid, Job, QueryError, Worker, WorkerConfig};
+use gyre_dataflow::{Epoch, Job, QueryError, Worker, WorkerConfig};
 
 use super::instance::Instance;
 use super::metrics::WorkerMetrics;
@@ -116,7 +116,7 @@ impl WorkerService {
             return Ok(None);
         }
         let start_time = context.clock.now();
-        let grid = Grid::for_worker_count(context.cluster.worker_count);
+        let grid = context.cluster.grid.clone();
         let neighbors = grid.neighbors(*index);
         let config = WorkerConfig {
             index: *index,

@@ -297,7 +297,7 @@ impl NodeHandle {
 
 impl QueryTransport for NodeHandle {
     fn partitioner(&self) -> Partitioner {
-        Partitioner::new(self.cluster().seed, self.cluster().worker_count)
+        Partitioner::new(self.cluster().seed, self.cluster().worker_count())
     }
 
     async fn query(
@@ -306,7 +306,7 @@ impl QueryTransport for NodeHandle {
         epoch: Option<Epoch>,
         request: Vec<u8>,
     ) -> Result<Vec<u8>, QueryError> {
-        let worker_count = self.cluster().worker_count;
+        let worker_count = self.cluster().worker_count();
         if worker >= worker_count {
             let reason = format!("worker {worker} does not exist: worker_count is {worker_count}");
             return Err(QueryError::Invalid(reason));

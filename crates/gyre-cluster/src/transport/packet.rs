@@ -41,7 +41,7 @@ pub struct ClusterFingerprint {
 
 impl ClusterFingerprint {
     pub fn new(cluster: &ClusterConfig) -> Self {
-        let job = postcard::to_vec(&(cluster.worker_count, &cluster.job_identity));
+        let job = postcard::to_vec(&(cluster.worker_count(), &cluster.job_identity));
         Self {
             cluster_id: cluster.cluster_id,
             job_hash: xxhash_rust::xxh3::xxh3_64(&job.expect("strings are serializable")),

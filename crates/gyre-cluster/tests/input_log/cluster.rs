@@ -95,7 +95,7 @@ impl Cluster {
         let config = ClusterConfig {
             cluster_id: ClusterId(seed),
             seed,
-            worker_count: partition_count,
+            grid: gyre_dataflow::Grid::for_worker_count(partition_count),
             job_identity: Vec::new(),
             founders: founders.collect(),
         };

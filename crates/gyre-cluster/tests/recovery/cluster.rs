@@ -84,7 +84,7 @@ impl Cluster {
         let config = ClusterConfig {
             cluster_id: ClusterId(0),
             seed,
-            worker_count,
+            grid: gyre_dataflow::Grid::for_worker_count(worker_count),
             job_identity: Vec::new(),
             founders: nodes().map(describe_node).collect(),
         };
@@ -220,7 +220,7 @@ impl Cluster {
         self.run_until(|cluster| cluster.view.checkpoint_epoch() == Some(epoch));
         let expected = self
             .workload
-            .compute_outputs(self.config.worker_count, self.epoch_count);
+            .compute_outputs(self.config.worker_count(), self.epoch_count);
         assert_eq!(self.outputs.values().copied().collect::<Vec<_>>(), expected);
     }
 

@@ -75,7 +75,7 @@ pub(super) async fn get_status(
             control::Redundancy::Unknown => Redundancy::Unknown,
         },
         redundancy_issues: status.redundancy_issues,
-        worker_count: server.node.cluster().worker_count as u32,
+        worker_count: server.node.cluster().worker_count() as u32,
         nodes: status.nodes.into_iter().map(convert_node_status).collect(),
         blocked_on: status
             .blocked_on

@@ -83,7 +83,7 @@ impl World {
         let cluster = ClusterConfig {
             cluster_id: ClusterId(scheduler.random.random()),
             seed: scheduler.random.random(),
-            worker_count: scenario.worker_count,
+            grid: gyre_dataflow::Grid::for_worker_count(scenario.worker_count),
             job_identity: job.identity(),
             founders: (0..scenario.node_count)
                 .map(|index| describe_node(index, NodeId(index as u32), index >= active_count))
