@@ -72,7 +72,7 @@ impl RankChanges {
 /// The working memory for summing [`RankChanges`].
 #[derive(Debug, Default)]
 pub(super) struct Accumulator {
-    /// By offset. All zeros between calls.
+    /// By offset.
     sums: Vec<i64>,
     touched_offsets: Bitmap,
     changes: Vec<RankChange>,
@@ -81,6 +81,8 @@ pub(super) struct Accumulator {
 impl Accumulator {
     /// Passes the nonzero sums of all `parts` to `visit`, in chunks, in ascending order of index.
     pub fn consolidate(&mut self, parts: &[&RankChanges], mut visit: impl FnMut(&[RankChange])) {
+        // Rewriting the sums loads them sequentially, instead of by one cache miss per change.
+        self.sums.clear();
         self.sums.resize(1 << OFFSET_BITS, 0);
         for bucket_index in 0..parts
             .iter()
