@@ -103,9 +103,31 @@ impl Serialize for Iteration {
 
 impl<'de> Deserialize<'de> for Iteration {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let counters = smallvec::SmallVec::<[u32; MAX_LOOP_DEPTH]>::deserialize(deserializer)?;
-        Self::from_counters(&counters)
-            .ok_or_else(|| de::Error::invalid_length(counters.len(), &"MAX_LOOP_DEPTH or fewer"))
+        struct CounterVisitor;
+
+        impl<'de> de::Visitor<'de> for CounterVisitor {
+            type Value = Iteration;
+
+            fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(formatter, "at most {MAX_LOOP_DEPTH} loop counters")
+            }
+
+            fn visit_seq<A: de::SeqAccess<'de>>(
+                self,
+                mut counters: A,
+            ) -> Result<Iteration, A::Error> {
+                let mut iteration = Iteration::ROOT;
+                while let Some(counter) = counters.next_element()? {
+                    let slot = iteration.counters.get_mut(usize::from(iteration.depth));
+                    *slot.ok_or_else(|| de::Error::invalid_length(MAX_LOOP_DEPTH + 1, &self))? =
+                        counter;
+                    iteration.depth += 1;
+                }
+                Ok(iteration)
+            }
+        }
+
+        deserializer.deserialize_seq(CounterVisitor)
     }
 }
 

@@ -41,6 +41,9 @@ pub(super) struct EpochState {
     pub(super) epoch: Epoch,
     pub(super) round: u32,
     pub(super) phase: Phase,
+    /// Whether the epoch cannot advance until a batch of its round arrives or an earlier epoch
+    /// advances. It only saves repeating the check.
+    pub(super) is_stalled: bool,
     /// Whether any worker heard from so far has requested a checkpoint; final after round 0.
     pub(super) is_checkpoint: bool,
     /// The minimal pointstamps of all workers at the start of this round.
@@ -61,6 +64,7 @@ impl EpochState {
             epoch,
             round: 0,
             phase: Phase::Selecting,
+            is_stalled: false,
             is_checkpoint,
             frontier: Vec::new(),
             next_frontier: Vec::new(),

@@ -208,6 +208,12 @@ impl Worker {
         if batch.epoch < self.oldest_epoch {
             return Ok(());
         }
+        if let Some(state) = self
+            .epochs
+            .get_mut((batch.epoch - self.oldest_epoch) as usize)
+        {
+            state.is_stalled &= state.round != batch.round;
+        }
         self.accept_batch(batch)
     }
 
@@ -222,9 +228,16 @@ impl Worker {
             return Ok(true);
         }
         for index in 0..self.epochs.len() {
+            if self.epochs[index].is_stalled {
+                continue;
+            }
             if self.advance_epoch(index)? {
+                for later in self.epochs.range_mut(index + 1..) {
+                    later.is_stalled &= !matches!(later.phase, Phase::Selected(_));
+                }
                 return Ok(true);
             }
+            self.epochs[index].is_stalled = true;
         }
         Ok(self.start_epoch() || self.advance_checkpoint(self.oldest_epoch))
     }
@@ -409,6 +422,9 @@ impl Worker {
         // A checkpoint is written while the worker is idle, or else one epoch later.
         while self.advance_checkpoint(epoch) {}
         self.epochs.pop_front();
+        self.epochs
+            .iter_mut()
+            .for_each(|state| state.is_stalled = false);
         self.oldest_epoch += 1;
         self.inbox.remove_through(epoch);
         for vertex in &mut self.vertices {

@@ -3,7 +3,7 @@
 use hashbrown::HashMap;
 
 use super::{ListChange, Vertex};
-use crate::state::{PREFETCH_DISTANCE, grow_to, prefetch};
+use crate::state::{Lookahead, PREFETCH_DISTANCE, grow_to, prefetch};
 
 /// Free slots below this many elements never cause a compaction.
 const MIN_COMPACTION_LENGTH: usize = 1 << 14;
@@ -89,7 +89,14 @@ impl Adjacency {
 
     #[inline]
     pub fn prefetch_neighbors(&self, index: u32) {
-        prefetch(&self.slots, self.header(index).offset as usize);
+        let ListHeader { offset, degree, .. } = self.header(index);
+        // The first three cache lines hold most lists. The last one is where a new account goes.
+        for position in [0, 16, 32, degree] {
+            prefetch(
+                &self.slots,
+                offset as usize + position.min(degree.saturating_sub(1)) as usize,
+            );
+        }
     }
 
     /// Sets the `changed_epoch` of the list at `index`, and returns the previous value.
@@ -109,16 +116,16 @@ impl Adjacency {
         mut visit: impl FnMut(&mut Self, ListChange),
     ) {
         let split_lists = || assignments.chunk_by(|left, right| left.index == right.index);
-        let mut header_lookahead = split_lists().skip(PREFETCH_DISTANCE);
-        let mut slot_lookahead = split_lists().skip(PREFETCH_DISTANCE / 2);
+        // Prefetching a list reads its header, so the headers are loaded first.
+        split_lists()
+            .take(PREFETCH_DISTANCE)
+            .for_each(|list| self.prefetch_header(list[0].index));
+        let mut header_lookahead = Lookahead::new(split_lists().skip(PREFETCH_DISTANCE));
+        let mut slot_lookahead = Lookahead::new(split_lists());
         let (mut added, mut removed) = (Vec::new(), Vec::new());
         for list in split_lists() {
-            header_lookahead
-                .next()
-                .inspect(|list| self.prefetch_header(list[0].index));
-            slot_lookahead
-                .next()
-                .inspect(|list| self.prefetch_neighbors(list[0].index));
+            header_lookahead.advance(|later| self.prefetch_header(later[0].index));
+            slot_lookahead.advance(|later| self.prefetch_neighbors(later[0].index));
 
             let index = list[0].index;
             let neighbors = self.neighbors(index);

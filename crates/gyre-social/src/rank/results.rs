@@ -10,7 +10,7 @@ use super::changes::{Accumulator, RankChange, RankChanges};
 use super::history::{ChangePacker, PackedChanges};
 use super::top::{RankedAccount, TopCandidates};
 use crate::graph::Graph;
-use crate::state::{EpochLog, PREFETCH_DISTANCE, grow_to, prefetch};
+use crate::state::{EpochLog, Lookahead, grow_to, prefetch};
 
 /// What the summary of an epoch says about the ranks of some workers' accounts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +52,8 @@ pub(super) struct PendingEpoch {
 /// A restore recomputes it from the masses.
 #[derive(Debug)]
 pub(super) struct FinishedRanks {
-    rank_units: Vec<u64>,
+    /// By local index. The copy of the id saves a cache miss, and is valid if the rank is not 0.
+    accounts: Vec<RankedAccount>,
     pub total_rank_units: u64,
     digest: u64,
     pub top_candidates: TopCandidates,
@@ -60,49 +61,36 @@ pub(super) struct FinishedRanks {
 
 impl FinishedRanks {
     pub fn get(&self, index: u32) -> u64 {
-        self.rank_units.get(index as usize).copied().unwrap_or(0)
+        self.accounts
+            .get(index as usize)
+            .map_or(0, |ranked| ranked.rank_units)
     }
 
     /// Applies `changes`, whose indexes must be distinct and ascending.
     pub fn apply_changes(&mut self, changes: &[RankChange], graph: &Graph) {
         grow_to(
-            &mut self.rank_units,
+            &mut self.accounts,
             changes.last().map_or(0, |last| last.index as usize + 1),
         );
-        for (position, &RankChange { index, difference }) in changes.iter().enumerate() {
-            if let Some(later) = changes.get(position + 2 * PREFETCH_DISTANCE) {
-                prefetch(&self.rank_units, later.index as usize);
-                graph.prefetch_account_id(later.index);
+        let mut lookahead = Lookahead::new(changes);
+        for &RankChange { index, difference } in changes {
+            lookahead.advance(|later| prefetch(&self.accounts, later.index as usize));
+            let ranked = &mut self.accounts[index as usize];
+            let previous_units = ranked.rank_units;
+            if previous_units == 0 {
+                ranked.account = graph.account_id(index);
             }
-            let account = graph.account_id(index);
-            let previous_units = self.rank_units[index as usize];
-            let rank_units = previous_units.wrapping_add_signed(difference);
-            self.rank_units[index as usize] = rank_units;
+            ranked.rank_units = previous_units.wrapping_add_signed(difference);
             self.total_rank_units = self.total_rank_units.wrapping_add_signed(difference);
             self.digest = self
                 .digest
-                .wrapping_add(mix(account).wrapping_mul(difference as u64));
-            self.top_candidates.update(
-                index,
-                previous_units,
-                RankedAccount {
-                    rank_units,
-                    account,
-                },
-            );
+                .wrapping_add(mix(ranked.account).wrapping_mul(difference as u64));
+            self.top_candidates.update(index, previous_units, *ranked);
         }
     }
 
-    fn summarize(&mut self, graph: &Graph) -> RankSummary {
-        let all_accounts = (0..).zip(&self.rank_units).map(|(index, &rank_units)| {
-            (
-                index,
-                RankedAccount {
-                    rank_units,
-                    account: graph.account_id(index),
-                },
-            )
-        });
+    fn summarize(&mut self) -> RankSummary {
+        let all_accounts = (0..).zip(self.accounts.iter().copied());
         RankSummary {
             total_rank_units: self.total_rank_units,
             digest: self.digest,
@@ -125,7 +113,7 @@ impl RankResults {
     pub(super) fn new(top_k: usize) -> Self {
         Self {
             finished: FinishedRanks {
-                rank_units: Vec::new(),
+                accounts: Vec::new(),
                 total_rank_units: 0,
                 digest: 0,
                 top_candidates: TopCandidates::new(top_k),
@@ -159,6 +147,6 @@ impl RankResults {
         if let Some(changes) = packer.finish() {
             self.history.push(epoch, changes);
         }
-        self.finished.summarize(graph)
+        self.finished.summarize()
     }
 }

@@ -10,7 +10,7 @@ use super::masses::MassColumn;
 use super::message::MassMessage;
 use super::share::{ShareFunction, Slack};
 use crate::graph::{Direction, EdgeChanges, Graph, Vertex};
-use crate::state::{Bitmap, PREFETCH_DISTANCE};
+use crate::state::{Bitmap, Lookahead};
 
 /// A round starts no further fan-out once it has this many messages, which bounds a load's memory.
 const MAX_MESSAGES_PER_ROUND: usize = 1 << 18;
@@ -69,18 +69,17 @@ pub(super) struct Step {
     /// more than their slack. None of them has any slack until the masses are final.
     touched_accounts: Vec<TouchedAccount>,
     touched_indexes: Bitmap,
-    /// In descending order of index, once the masses are final.
     fan_outs: Vec<FanOut>,
+    /// The number of `fan_outs` that earlier rounds sent.
+    sent_count: usize,
 }
 
 impl Step {
     /// Starts an iteration. Its accounts with changed out-neighbors need no message to be visited.
     pub fn start(&mut self, context: &mut StepContext) {
-        let mut lookahead = context.edge_changes.indexes().skip(PREFETCH_DISTANCE);
+        let mut lookahead = Lookahead::new(context.edge_changes.indexes());
         for index in context.edge_changes.indexes() {
-            lookahead
-                .next()
-                .inspect(|&later| context.masses.prefetch(later));
+            lookahead.advance(|later| context.masses.prefetch(later));
             self.touch_account(index, context.masses.get(index));
             context.masses.set_slack(index, Slack::NONE);
         }
@@ -97,10 +96,9 @@ impl Step {
         let space = context.graph.space();
         // An iteration sends about as many messages as it receives.
         context.messages.reserve(messages.len());
-        for (position, &MassMessage { target, difference }) in messages.iter().enumerate() {
-            if let Some(later) = messages.get(position + 2 * PREFETCH_DISTANCE) {
-                context.masses.prefetch(space.index(later.target));
-            }
+        let mut lookahead = Lookahead::new(messages);
+        for &MassMessage { target, difference } in messages {
+            lookahead.advance(|later| context.masses.prefetch(space.index(later.target)));
             let index = space.index(target);
             if context.masses.add_within_slack(index, difference) {
                 context.rank_changes.push(index, difference);
@@ -140,12 +138,12 @@ impl Step {
             self.finish_account(context, account, previous_share, function);
         }
 
-        for (position, &account) in other_accounts.iter().enumerate() {
-            if let Some(later) = other_accounts.get(position + PREFETCH_DISTANCE) {
+        let mut lookahead = Lookahead::new(other_accounts);
+        for &account in other_accounts {
+            lookahead.advance(|later| {
                 graph.prefetch_account_id(later.index);
                 graph.prefetch_degree(Direction::Out, later.index);
-                context.masses.prefetch(later.index);
-            }
+            });
             let out_degree = graph.degree(Direction::Out, account.index, epoch);
             let function =
                 context.create_share_function(graph.account_id(account.index), out_degree);
@@ -154,8 +152,7 @@ impl Step {
         }
 
         // The order of the touched accounts depends on the slack, which a restore forgets.
-        self.fan_outs
-            .sort_unstable_by_key(|fan_out| std::cmp::Reverse(fan_out.index));
+        self.fan_outs.sort_unstable_by_key(|fan_out| fan_out.index);
         touched_accounts.clear();
         self.touched_accounts = touched_accounts;
     }
@@ -163,15 +160,19 @@ impl Step {
     /// Sends the next round's part of the fan-outs, and returns whether it was the last.
     pub fn send_fan_outs(&mut self, context: &mut StepContext) -> bool {
         let &mut StepContext { graph, epoch, .. } = context;
-        while context.messages.len() < MAX_MESSAGES_PER_ROUND
-            && let Some(FanOut { index, difference }) = self.fan_outs.pop()
-        {
-            if let Some(later) = self.fan_outs.iter().nth_back(PREFETCH_DISTANCE) {
-                graph.prefetch_neighbors(Direction::Out, later.index);
+        let fan_outs = &self.fan_outs[self.sent_count..];
+        let mut lookahead = Lookahead::new(fan_outs);
+        for &FanOut { index, difference } in fan_outs {
+            if context.messages.len() >= MAX_MESSAGES_PER_ROUND {
+                return false;
             }
+            lookahead.advance(|later| graph.prefetch_neighbors(Direction::Out, later.index));
             context.send_messages(&graph.neighbors(Direction::Out, index, epoch), difference);
+            self.sent_count += 1;
         }
-        self.fan_outs.is_empty()
+        self.fan_outs.clear();
+        self.sent_count = 0;
+        true
     }
 
     #[inline]
@@ -205,6 +206,7 @@ impl Step {
                 .push(index, mass.wrapping_sub(previous_mass) as i64);
         }
         if share != previous_share {
+            context.graph.prefetch_degree(Direction::Out, index);
             self.fan_outs.push(FanOut {
                 index,
                 difference: share.wrapping_sub(previous_share) as i64,

@@ -13,6 +13,6 @@ mod scan;
 pub use bitmap::Bitmap;
 pub use codec::{Decoder, write_ascending, write_signed, write_varint};
 pub use epoch_log::EpochLog;
-pub use memory::{PREFETCH_DISTANCE, grow_to, prefetch};
+pub use memory::{Lookahead, PREFETCH_DISTANCE, grow_to, prefetch};
 pub use rolling_snapshot::{RollingSnapshot, SnapshotRecord};
 pub use scan::scan;
