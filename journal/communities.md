@@ -84,6 +84,19 @@ Scenarios, at 40 million edges on 8 workers, with the graph store included (the 
 | An account follows 500,000 | 24 to 25 | 53 ms | 385 kB | 85 |
 | A fifth of the edges deleted in 5 epochs | 24 to 27 | 465 ms | 106 MB | 10,727 |
 
+The whole job (`cargo run --release -p gyre-social --example benchmark -- --grid 4 --in-flight 1 --epochs 400
+--verify --scenario ...`; 40 million edges, no log or network) equaled the reference at the end of each run. The
+standard load takes 9 to 10 ms of CPU per worker and epoch, of which a profile gives the communities about 6%.
+
+| Scenario | Mean rounds per 100 epochs | CPU per worker and epoch | Slowest epoch |
+|---|---|---|---|
+| Smallest id | 34 | 10 ms | 69 ms |
+| Merge and split | 34 to 35 | 10 to 11 ms | 61 ms |
+| Chain, two runs | 46 to 48 | 11 to 17 ms | 389 and 674 ms |
+| Tree | 42 to 44 | 11 to 14 ms | 597 ms |
+| Mesh | 38 | 11 to 15 ms | 378 ms |
+| Celebrity | 34 | 48 ms during the surge, of which rank alone took 31 to 35 in an earlier run | 568 ms |
+
 ## Changes after the first version, each with its own gain
 
 | Problem, and how it showed | Change | Before | After |
