@@ -63,6 +63,11 @@ until the system itself threw it away, and it then carried on instead of stoppin
 - The check for a majority of empty disks looked at terms, and the discarded replica had kept its term.
   It now looks at logs, and a floor never drops below an entry that any member has reported as committed.
 
+The second change broke about half of all new clusters. A founder kept a peer's first, blank position as
+that peer's lowest answer, counted two blank voters once the others had committed, and never joined. The
+log's own tests started all founders at the same instant and passed; the whole-system simulator failed
+without any fault. A blank answer is now replaced by later ones, and a test staggers the starts.
+
 ### A cut link stalled a partition
 
 The log's own 2,000 fault schedules passed at the first attempt, and still missed a permanent stall that

@@ -9,6 +9,8 @@ use gyre_cluster::{NodeId, Settings};
 use gyre_log::planted_bugs::{PlantedBug, plant_bug};
 use gyre_storage::{DiskImage, FileSystem};
 
+use rand::Rng;
+
 use crate::cluster::Cluster;
 use crate::random_faults::run_schedule;
 use crate::workload::{Workload, create_batch};
@@ -155,6 +157,20 @@ fn restart_waits_for_a_missing_member_until_it_is_removed() {
             .offset,
         1
     );
+}
+
+#[test]
+fn founders_that_start_at_different_times_all_join() {
+    for seed in 0..50 {
+        let mut cluster = Cluster::new(seed, 3, 1, Settings::default());
+        (0..3).for_each(|node| cluster.stop_node(node, true));
+        for offset in 0..3 {
+            cluster.start_node((seed as usize + offset) % 3);
+            let delay_millis = cluster.random.random_range(1..300);
+            cluster.run_for(delay_millis);
+        }
+        cluster.run_until("a healthy cluster", Cluster::is_healthy);
+    }
 }
 
 #[test]
