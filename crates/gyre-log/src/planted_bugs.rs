@@ -16,7 +16,18 @@ pub enum PlantedBug {
 }
 
 thread_local! {
-    static PLANTED_BUG: Cell<Option<PlantedBug>> = const { Cell::new(None) };
+    static PLANTED_BUG: Cell<Option<PlantedBug>> = Cell::new(read_environment());
+}
+
+/// Returns the bug that `GYRE_PLANTED_BUG` names, with which every thread of a process starts.
+fn read_environment() -> Option<PlantedBug> {
+    Some(match std::env::var("GYRE_PLANTED_BUG").ok()?.as_str() {
+        "AcknowledgeBeforeSync" => PlantedBug::AcknowledgeBeforeSync,
+        "OldDiskVotes" => PlantedBug::OldDiskVotes,
+        "SkipReplay" => PlantedBug::SkipReplay,
+        "CompleteEarly" => PlantedBug::CompleteEarly,
+        name => panic!("GYRE_PLANTED_BUG is {name:?}, which is not a variant of PlantedBug"),
+    })
 }
 
 /// Selects the bug that all groups on the calling thread have from now on.

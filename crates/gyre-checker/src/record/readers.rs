@@ -1,0 +1,166 @@
+//! Clients that query results, status and metrics.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use gyre_model::Epoch;
+use rand::{random_bool, random_range};
+use reqwest::Method;
+use serde::Deserialize;
+use tokio::time::{interval, sleep};
+
+use super::{Recorder, send_request};
+use crate::history::{Label, OWN_ACCOUNTS, Operation, Status};
+
+const QUERY_INTERVAL: Duration = Duration::from_millis(100);
+const STATUS_INTERVAL: Duration = Duration::from_millis(200);
+const METRICS_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The greatest age of a queried epoch, within the 300 that answer at once.
+const MAX_QUERY_AGE: Epoch = 250;
+
+#[derive(Deserialize)]
+struct ProvisionalResults {
+    results: Vec<Label>,
+}
+
+/// Asks random nodes for summaries, accounts and provisional results.
+pub(super) async fn query_at_random(recorder: Arc<Recorder>) {
+    loop {
+        let node = recorder.cluster.choose_node();
+        let complete_epoch = *recorder.complete_epoch.borrow();
+        let recent_epoch = complete_epoch.saturating_sub(random_range(0..MAX_QUERY_AGE));
+        match random_range(0..10) {
+            0 => query_summary(&recorder, node, Some(random_range(0..=complete_epoch))).await,
+            1 => query_summary(&recorder, node, Some(complete_epoch + random_range(1..3))).await,
+            2 => query_provisional(&recorder, node).await,
+            3..6 => query_account(&recorder, node, Some(recent_epoch)).await,
+            _ => query_account(&recorder, node, None).await,
+        }
+        sleep(QUERY_INTERVAL).await;
+    }
+}
+
+/// Asks a random node as soon as any node announces an epoch, when a stale reply is most likely.
+pub(super) async fn query_after_announcements(recorder: Arc<Recorder>) {
+    let mut complete_epoch = recorder.complete_epoch.subscribe();
+    let mut queries = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            _ = complete_epoch.changed() => {
+                let epoch = random_bool(0.5).then_some(*complete_epoch.borrow_and_update());
+                queries.push(query_summary(&recorder, recorder.cluster.choose_node(), epoch));
+            }
+            Some(()) = queries.next() => {}
+        }
+    }
+}
+
+fn format_epoch_path(epoch: Option<Epoch>) -> String {
+    epoch.map_or("/v1/epochs/latest".into(), |epoch| {
+        format!("/v1/epochs/{epoch}")
+    })
+}
+
+async fn query_summary(recorder: &Recorder, node: usize, epoch: Option<Epoch>) {
+    let invoked_at = recorder.get_time();
+    let reply = recorder.get_json(node, &format_epoch_path(epoch)).await;
+    let reply = reply.map(|summary| recorder.deduplicate_summary(summary));
+    recorder.add_record(node, invoked_at, Operation::Summary { epoch, reply });
+}
+
+async fn query_account(recorder: &Recorder, node: usize, epoch: Option<Epoch>) {
+    let (account, invoked_at) = (random_range(OWN_ACCOUNTS), recorder.get_time());
+    let reply = recorder
+        .get_json(
+            node,
+            &format!("{}/accounts/{account}", format_epoch_path(epoch)),
+        )
+        .await;
+    recorder.add_record(
+        node,
+        invoked_at,
+        Operation::Account {
+            epoch,
+            account,
+            reply,
+        },
+    );
+}
+
+async fn query_provisional(recorder: &Recorder, node: usize) {
+    let path = format!("/v1/provisional/accounts/{}", random_range(OWN_ACCOUNTS));
+    let invoked_at = recorder.get_time();
+    match recorder.get_json(node, &path).await {
+        Ok(ProvisionalResults { results }) => {
+            for label in results {
+                recorder.add_record(
+                    node,
+                    invoked_at,
+                    Operation::Provisional {
+                        first_incomplete_epoch: 0,
+                        label,
+                    },
+                );
+            }
+        }
+        Err(failure) => recorder.add_failure(node, invoked_at, &path, failure),
+    }
+}
+
+/// Samples the status on random nodes. An unreachable node does not delay the next sample.
+pub(super) async fn sample_status(recorder: Arc<Recorder>) {
+    let mut timer = interval(STATUS_INTERVAL);
+    let mut queries = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            _ = timer.tick() => queries.push(query_status(&recorder, recorder.cluster.choose_node())),
+            Some(()) = queries.next() => {}
+        }
+    }
+}
+
+async fn query_status(recorder: &Recorder, node: usize) {
+    let invoked_at = recorder.get_time();
+    match recorder.get_json::<Status>(node, "/v1/status").await {
+        Ok(mut status) => {
+            for member in &mut status.nodes {
+                let suffix = format!("//{}", member.http_address);
+                member.node = recorder
+                    .cluster
+                    .urls
+                    .iter()
+                    .position(|url| url.ends_with(&suffix));
+            }
+            recorder.add_record(node, invoked_at, Operation::Status(status));
+        }
+        Err(failure) => recorder.add_failure(node, invoked_at, "/v1/status", failure),
+    }
+}
+
+/// Samples the counters of restored bytes on `node`.
+pub(super) async fn sample_metrics(recorder: Arc<Recorder>, node: usize) {
+    let parse_counter = |line: &str| {
+        let sample = line.strip_prefix("gyre_worker_restored_bytes_total{worker=\"")?;
+        let (worker, byte_count) = sample.split_once("\"} ")?;
+        Some((worker.parse().ok()?, byte_count.parse().ok()?))
+    };
+    loop {
+        let invoked_at = recorder.get_time();
+        match send_request(
+            recorder
+                .cluster
+                .build_request(Method::GET, node, "/metrics"),
+        )
+        .await
+        {
+            Ok(text) => {
+                let counters = text.lines().filter_map(parse_counter).collect();
+                recorder.add_record(node, invoked_at, Operation::RestoredBytes(counters));
+            }
+            Err(failure) => recorder.add_failure(node, invoked_at, "/metrics", failure),
+        }
+        sleep(METRICS_INTERVAL).await;
+    }
+}
