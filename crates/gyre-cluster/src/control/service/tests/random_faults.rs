@@ -10,14 +10,14 @@ use super::network::{Network, build_summary};
 use crate::NodeId;
 use crate::control::ControlReply;
 
-const NODE_COUNT: u32 = 40;
+const CLUSTER_SIZE: u32 = 40;
 
 /// Returns a node, preferring the metadata replicas and the inner nodes, which have the low ids.
 fn draw_node(random: &mut SmallRng) -> NodeId {
     let bound = if random.random_bool(0.6) {
         6
     } else {
-        NODE_COUNT
+        CLUSTER_SIZE
     };
     NodeId(random.random_range(0..bound))
 }
@@ -35,7 +35,7 @@ fn inject_fault(network: &mut Network, random: &mut SmallRng) {
 
 fn repair_cluster(network: &mut Network) {
     network.blocked_links.clear();
-    for node in (0..NODE_COUNT).map(NodeId) {
+    for node in (0..CLUSTER_SIZE).map(NodeId) {
         if !network.processes.contains_key(&node) {
             network.start_node(node);
         }
@@ -46,7 +46,7 @@ fn repair_cluster(network: &mut Network) {
 fn latest_is_never_stale_and_the_cluster_recovers() {
     for seed in 0..8 {
         let random = &mut SmallRng::seed_from_u64(seed);
-        let mut network = Network::start(NODE_COUNT);
+        let mut network = Network::start(CLUSTER_SIZE);
         let mut announced_epoch = 0;
         for _ in 0..40 {
             inject_fault(&mut network, random);
@@ -74,7 +74,7 @@ fn latest_is_never_stale_and_the_cluster_recovers() {
         network.offer_summary(NodeId(0), build_summary(announced_epoch + 1, 1));
         network.run_until_announced(announced_epoch + 1);
         network.run_until(|network| {
-            (0..NODE_COUNT).all(|node| {
+            (0..CLUSTER_SIZE).all(|node| {
                 network
                     .get_view(NodeId(node))
                     .nodes
