@@ -100,3 +100,19 @@ The standby removes the restore and the replay, about half a second here. It doe
 of no gap after a silent failure: the stopped node also led a log partition, and its election takes
 `failure_timeout`. The default is off, because the gap is well under 5 s without it and the job would
 need over half as many machines again.
+
+## A cluster that was wiped in part
+
+On 32 machines, all nodes were wiped and restarted from the same bundle within 0.7 s. The metadata
+group survived through one replica that was still running, while every partition started empty, which
+its three blank replicas could not tell from a new cluster. They acknowledged input in epochs that
+were already complete.
+
+Comparing a partition's open epoch with the complete epoch is the obvious fix, but is not enough
+alone: a leader seals up to the highest epoch that any peer mentions, so an empty log could catch up
+with thousands of empty epochs before it learned what was complete. A node therefore serves no
+partition before its first confirmed view, and a leader that is behind never seals. The error is
+returned only after a quorum read, because a deposed leader is behind too.
+
+The opposite case, a new metadata group among old nodes, has no epoch to compare. The metadata log
+starts with a random `history_id`, which each node stores before it acts on a view.

@@ -75,6 +75,8 @@ pub enum PeerMessage {
 pub struct Root {
     pub leader: NodeId,
     pub term: u64,
+    /// The random number with which the leader's log starts.
+    pub history_id: u64,
     /// The number of hops to the leader. Its bound breaks cycles.
     pub depth: u8,
     /// Whether the leader has seen the whole cluster running.

@@ -120,4 +120,6 @@ pub struct PartitionReport {
     pub members: Vec<NodeId>,
     /// The nodes of the voters that are reachable and caught up, ascending.
     pub healthy_voters: Vec<NodeId>,
+    /// Whether the log lacks a complete epoch, and therefore refuses every request.
+    pub has_lost_records: bool,
 }

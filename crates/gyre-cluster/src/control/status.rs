@@ -118,6 +118,8 @@ pub enum BlockReason {
     Replaying,
     /// The worker's log partition has not delivered the sealed epoch.
     WaitingForInput,
+    /// Every replica of the worker's log partition has lost saved input.
+    InputLost,
     /// The worker's operators are running.
     Computing,
     /// The worker's neighbors are not receiving its batches.

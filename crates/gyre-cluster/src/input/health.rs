@@ -1,7 +1,7 @@
 //! What the Log service reports to the controller and to metrics.
 
-use gyre_log::partition::PartitionState;
-use gyre_log::{DiskActivity, Groups};
+use gyre_log::DiskActivity;
+use gyre_log::partition::Partitions;
 
 use super::{LogError, LogReply, LogResponse};
 use crate::NodeId;
@@ -65,14 +65,11 @@ impl Health {
     }
 
     /// Updates the metrics, and returns the report if it has changed.
-    pub fn update_report(
-        &mut self,
-        groups: &Groups<PartitionState>,
-        open_epoch: Option<u64>,
-    ) -> Option<LogReport> {
+    pub fn update_report<Ticket>(&mut self, partitions: &Partitions<Ticket>) -> Option<LogReport> {
+        let groups = partitions.groups();
         let mut report = LogReport {
             led_partitions: Vec::new(),
-            open_epoch,
+            open_epoch: partitions.get_highest_open_epoch(),
         };
         let mut rejoining_count = 0;
         for partition in groups.iterate_groups() {
@@ -88,6 +85,7 @@ impl Health {
                     term,
                     members,
                     healthy_voters: status.healthy_voters.into_iter().map(NodeId).collect(),
+                    has_lost_records: partitions.has_lost_records(partition),
                 });
             }
         }

@@ -99,6 +99,8 @@ impl LogService {
         groups.set_lost_nodes(removed_nodes.collect());
         let down_nodes = view.nodes.iter().filter(|(_, info)| !info.state.is_live());
         groups.set_down_nodes(down_nodes.map(|(node, _)| node.0).collect());
+        // The control service announces the last complete epoch before its first view.
+        self.partitions.environment_mut().is_completion_known = true;
         self.view = view;
     }
 
@@ -288,11 +290,7 @@ impl LogService {
             self.partitions
                 .prune_before(self.view.oldest_epoch.min(checkpoint_epoch + 1));
         }
-        let open_epoch = self.partitions.get_highest_open_epoch();
-        if let Some(report) = self
-            .health
-            .update_report(self.partitions.groups(), open_epoch)
-        {
+        if let Some(report) = self.health.update_report(&self.partitions) {
             outbox.send(
                 Address::control(self.context.node_id),
                 ControlMessage::LogReport(report),

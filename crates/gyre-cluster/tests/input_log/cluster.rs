@@ -78,7 +78,7 @@ pub struct Cluster {
     settings: Arc<Settings>,
     links: BTreeMap<(usize, usize), Link>,
     subscribers: BTreeMap<usize, Subscriber>,
-    reports: BTreeMap<usize, (usize, PartitionReport)>,
+    pub reports: BTreeMap<usize, (usize, PartitionReport)>,
     replies: BTreeMap<RequestId, LogReply>,
     complete_epoch: Option<Epoch>,
     next_id: u64,

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use gyre_cluster::control::NodeState;
-use gyre_cluster::input::LogError;
+use gyre_cluster::input::{AppendRequest, LogError};
 use gyre_cluster::{NodeId, Settings};
 use gyre_log::planted_bugs::{PlantedBug, plant_bug};
 use gyre_storage::{DiskImage, FileSystem};
@@ -188,6 +188,48 @@ fn two_empty_disks_stop_the_partition() {
         cluster.append(2, create_batch(None, "refused")),
         Err(LogError::Refused(_))
     ));
+}
+
+#[test]
+fn partition_that_lacks_a_complete_epoch_refuses_everything() {
+    for is_rolled_back in [false, true] {
+        let mut cluster = start_cluster(3);
+        let images = [0, 1, 2].map(|node| cluster.nodes[node].disk.capture_image());
+        let receipt = cluster.append(0, create_batch(None, "first")).unwrap();
+        cluster.seal(0, None).unwrap();
+        cluster.wait_until_complete(receipt.epoch);
+        for (node, image) in images.into_iter().enumerate() {
+            cluster.stop_node(node, true);
+            let image = if is_rolled_back {
+                image
+            } else {
+                DiskImage::default()
+            };
+            cluster.nodes[node].disk.restore_image(&image);
+        }
+        (0..3).for_each(|node| cluster.start_node(node));
+        let complete_epoch = cluster.complete_epoch();
+
+        let initial_batch = AppendRequest {
+            is_initial: true,
+            ..create_batch(None, "initial")
+        };
+        let errors = [
+            cluster.append(1, initial_batch).unwrap_err(),
+            cluster.append(1, create_batch(None, "second")).unwrap_err(),
+            cluster.seal(1, Some(0)).unwrap_err(),
+            cluster.seal(1, None).unwrap_err(),
+        ];
+        for error in errors {
+            assert!(
+                error.to_string().contains("has lost saved input"),
+                "{error}"
+            );
+        }
+        cluster.run_for(10_000);
+        assert_eq!(cluster.complete_epoch(), complete_epoch);
+        assert!(cluster.reports[&0].1.has_lost_records);
+    }
 }
 
 #[test]

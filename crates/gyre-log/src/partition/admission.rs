@@ -36,6 +36,9 @@ pub struct Environment {
     pub unix_time_millis: u64,
     /// The first epoch that is not known to be complete.
     pub first_incomplete_epoch: Epoch,
+    /// Whether `first_incomplete_epoch` has been confirmed since the process started. Until then
+    /// the node serves no partition, because it could not tell that one has lost its records.
+    pub is_completion_known: bool,
     /// The nodes whose disks are nearly full.
     pub full_nodes: Vec<NodeId>,
 }

@@ -75,6 +75,27 @@ impl<Ticket> Leader<Ticket> {
         self.projected_state.open_epoch()
     }
 
+    /// Fails if the log lacks the seal of a complete epoch.
+    ///
+    /// Unless this leader has been deposed, every replica has then lost its disk or been rolled
+    /// back, which the replicas cannot notice among themselves. The leader never seals in that
+    /// state, so it cannot cover the loss with empty epochs.
+    pub fn check_completeness(&self, context: &Context<Ticket>) -> Result<(), LogError> {
+        let (open_epoch, first_incomplete_epoch) = (
+            self.open_epoch(),
+            context.environment.first_incomplete_epoch,
+        );
+        if open_epoch >= first_incomplete_epoch {
+            return Ok(());
+        }
+        Err(LogError::Refused(format!(
+            "log partition {} has lost saved input: its open_epoch is {open_epoch}, but epoch {} is complete; \
+             restore the data directories of its replicas, or create a new cluster",
+            self.partition,
+            first_incomplete_epoch - 1
+        )))
+    }
+
     /// Ends every pending request with [`Outcome::NotLeader`].
     pub fn step_down(self, context: &mut Context<Ticket>) {
         let tickets = (self
@@ -95,6 +116,11 @@ impl<Ticket> Leader<Ticket> {
         request: PartitionRequest,
         context: &mut Context<Ticket>,
     ) {
+        let is_blocking_read =
+            matches!(&request, PartitionRequest::Read(range) if range.is_blocking);
+        if !is_blocking_read && let Err(error) = self.check_completeness(context) {
+            return self.start_query(ticket, Query::Rejection(error), context);
+        }
         match request {
             PartitionRequest::Append(request) => match self.append(origin, request, context) {
                 // A deposed leader sees a gap where its successor has saved the missing batches.
@@ -175,6 +201,9 @@ impl<Ticket> Leader<Ticket> {
 
     /// Proposes a seal for each epoch up to `last_epoch` that has none.
     pub fn seal_through(&mut self, last_epoch: Epoch, context: &mut Context<Ticket>) {
+        if self.check_completeness(context).is_err() {
+            return;
+        }
         for epoch in self.open_epoch()..=last_epoch {
             let mut seal = Seal {
                 epoch,
@@ -266,9 +295,17 @@ impl<Ticket> Leader<Ticket> {
 
     /// Answers the reads whose first epoch is sealed or whose wait is over.
     pub fn serve_reads(&mut self, context: &mut Context<Ticket>) {
+        let now = context.environment.now;
+        if let Err(error) = self.check_completeness(context) {
+            let expired_reads = self
+                .blocked_reads
+                .extract_if(.., |(.., deadline)| now >= *deadline);
+            let outcomes =
+                expired_reads.map(|(ticket, ..)| (ticket, Outcome::Answered(Err(error.clone()))));
+            return context.outcomes.extend(outcomes);
+        }
         let state = context.groups.get_state(self.partition);
         let open_epoch = state.map_or(0, PartitionState::open_epoch);
-        let now = context.environment.now;
         let due_reads = self.blocked_reads.extract_if(.., |(_, range, deadline)| {
             !range.is_blocking || range.from_epoch < open_epoch || now >= *deadline
         });

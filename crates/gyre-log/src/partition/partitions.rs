@@ -66,6 +66,12 @@ impl<Ticket> Partitions<Ticket> {
         self.leaders.get(&partition).map(Leader::open_epoch)
     }
 
+    /// Returns whether this node leads `partition` with a log that lacks a complete epoch.
+    pub fn has_lost_records(&self, partition: usize) -> bool {
+        let leader = self.leaders.get(&partition);
+        leader.is_some_and(|leader| leader.check_completeness(&self.context).is_err())
+    }
+
     /// Returns the highest open epoch among the local replicas, counting only committed seals.
     pub fn get_highest_open_epoch(&self) -> Option<Epoch> {
         let groups = self.groups();
@@ -161,7 +167,9 @@ impl<Ticket> Partitions<Ticket> {
                 _ => {}
             }
         }
-        self.start_leaders();
+        if self.context.environment.is_completion_known {
+            self.start_leaders();
+        }
         for leader in self.leaders.values_mut() {
             leader.serve_reads(&mut self.context);
         }

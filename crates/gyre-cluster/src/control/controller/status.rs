@@ -91,7 +91,11 @@ impl Controller {
                 .iter()
                 .filter(|&&node| view.is_live(node))
                 .count();
-            if healthy_count < REPLICA_COUNT {
+            if report.has_lost_records {
+                issues.push(format!(
+                    "{name} has lost saved input on all of its replicas"
+                ));
+            } else if healthy_count < REPLICA_COUNT {
                 issues.push(format!(
                     "{name} has {healthy_count} of {REPLICA_COUNT} healthy replicas"
                 ));
@@ -291,6 +295,8 @@ fn list_blocking_workers(
     }
     let links = observations.list_broken_links(now, view);
 
+    let partitions = observations.list_partitions(now, view);
+
     let mut entries = Vec::new();
     for (worker, instance) in instances.into_iter().enumerate() {
         let node = view.workers[worker].primary;
@@ -300,6 +306,9 @@ fn list_blocking_workers(
             .iter()
             .any(|&(source, target)| target == node && view.is_live(source));
         let reason = match (instance, own_wait.map(|wait| &wait.cause)) {
+            _ if partitions[worker].is_some_and(|report| report.has_lost_records) => {
+                BlockReason::InputLost
+            }
             _ if !view.is_live(node) || (is_suspect && (is_awaited || instance.is_none())) => {
                 BlockReason::NodeDown
             }

@@ -124,6 +124,6 @@ impl<'a> Archive<'a> {
 fn decode_record(command: &[u8]) -> Option<SummaryRecord> {
     match Command::decode(command).expect("an applied command is decodable") {
         Command::AppendSummary(record) => Some(record),
-        Command::Initialize(_) | Command::ChangeView(_) => None,
+        Command::Initialize { .. } | Command::ChangeView(_) => None,
     }
 }

@@ -123,6 +123,7 @@ impl MetadataReplica {
             term: status.term,
             members: status.membership.iterate_members().map(NodeId).collect(),
             healthy_voters: status.healthy_voters.into_iter().map(NodeId).collect(),
+            has_lost_records: false,
         })
     }
 

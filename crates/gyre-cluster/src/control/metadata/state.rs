@@ -21,8 +21,11 @@ const COMMAND_FORMAT_VERSION: u8 = 1;
 /// previous one. So every committed command is valid, and the summaries in the log are consecutive.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Command {
-    /// The first view.
-    Initialize(Arc<ClusterView>),
+    /// The first view, and a random number that distinguishes this history from any other.
+    Initialize {
+        view: Arc<ClusterView>,
+        history_id: u64,
+    },
     /// The next view.
     ChangeView(Arc<ViewDelta>),
     /// The next complete epoch.
@@ -131,6 +134,8 @@ impl SummaryTail {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct MetadataState {
     pub view: Option<Arc<ClusterView>>,
+    /// Meaningful once there is a `view`.
+    pub history_id: u64,
     pub summaries: SummaryTail,
 }
 
@@ -146,7 +151,8 @@ impl StateMachine for MetadataState {
 
     fn apply(&mut self, _index: u64, command: &Bytes) -> io::Result<Change> {
         Ok(match Command::decode(command)? {
-            Command::Initialize(view) => {
+            Command::Initialize { view, history_id } => {
+                self.history_id = history_id;
                 assert!(
                     self.view.replace(view).is_none(),
                     "the view must be initialized only once"

@@ -21,6 +21,7 @@ const MIN_PLAN_INTERVAL: Duration = Duration::from_millis(20);
 /// The state of one uninterrupted period of leadership.
 pub(super) struct Leadership {
     term: u64,
+    history_id: u64,
     controller: Controller,
     /// The summaries as they will be once all proposals are committed.
     proposed_summaries: SummaryTail,
@@ -35,6 +36,10 @@ pub(super) struct Leadership {
 impl Leadership {
     pub fn term(&self) -> u64 {
         self.term
+    }
+
+    pub fn history_id(&self) -> u64 {
+        self.history_id
     }
 
     pub fn record_report(&mut self, now: Instant, report: NodeReport, monitor: &mut PeerMonitor) {
@@ -131,10 +136,13 @@ impl ControlService {
     /// Returns `None` until the whole log is applied, so that proposals start from its end.
     fn start_leadership(&mut self, now: Instant, term: u64) -> Option<Leadership> {
         let state = self.replica.get_settled_state()?;
-        let proposed_summaries = state.summaries.clone();
+        let (history_id, proposed_summaries) = (state.history_id, state.summaries.clone());
         let Some(proposed_view_version) = state.view.as_ref().map(|view| view.version) else {
             self.replica
-                .propose(&Command::Initialize(Arc::clone(&self.initial_view)))
+                .propose(&Command::Initialize {
+                    view: Arc::clone(&self.initial_view),
+                    history_id: self.context.random_seed,
+                })
                 .ok()?;
             return None;
         };
@@ -146,6 +154,7 @@ impl ControlService {
         let (layout, settings) = (Arc::clone(&self.layout), Arc::clone(&self.context.settings));
         Some(Leadership {
             term,
+            history_id,
             controller: Controller::new(now, layout, settings, self.has_cluster_started),
             proposed_summaries,
             proposed_view_version,

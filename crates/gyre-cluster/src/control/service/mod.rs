@@ -1,6 +1,7 @@
 //! The Control service, which runs on every node.
 
 mod commit_latency;
+mod history_guard;
 mod leadership;
 mod publisher;
 mod requests;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::commit_latency::CommitLatencyMonitor;
+use self::history_guard::HistoryGuard;
 use self::leadership::Leadership;
 use self::publisher::Publisher;
 use self::requests::{Origin, Reader, Requests};
@@ -39,6 +41,7 @@ pub struct ControlService {
     /// The first view, which the first leader commits.
     initial_view: Arc<ClusterView>,
     feed: Feed,
+    history_guard: HistoryGuard,
     publisher: Publisher,
     replica: MetadataReplica,
     leadership: Option<Leadership>,
@@ -82,6 +85,7 @@ impl ControlService {
         reads.add_reader(context.clock.now(), Reader::Startup);
         Ok(Self {
             layout: Arc::new(Layout::new(&context.cluster)),
+            history_guard: HistoryGuard::open(&context)?,
             publisher: Publisher::new(&context, &view),
             replica: MetadataReplica::open(&context, &initial_view)?,
             leadership: None,
@@ -117,6 +121,7 @@ impl ControlService {
             Some(leadership) => Some(Root {
                 leader: self.context.node_id,
                 term: leadership.term(),
+                history_id: leadership.history_id(),
                 depth: 0,
                 has_started: self.has_cluster_started,
             }),
@@ -415,6 +420,10 @@ impl Service for ControlService {
             .discard_announced(now, self.feed.position().next_epoch);
 
         let root = self.get_root(now);
+        if let Some(root) = root {
+            self.history_guard
+                .check_history(&self.context, root.history_id)?;
+        }
         self.children.send_updates(now, &self.feed, root, outbox);
         self.answer_readers(now, outbox);
         self.publisher

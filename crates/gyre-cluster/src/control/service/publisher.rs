@@ -69,14 +69,15 @@ impl Publisher {
         if !self.is_confirmed {
             return Ok(());
         }
-        if self.published_version.replace(view.version) != Some(view.version) {
-            self.view_version_metric.set(view.version);
-            outbox.publish(Notice::View(Arc::clone(view)));
-        }
+        // The Log service relies on knowing the last complete epoch by its first view.
         if let Some(epoch) = feed.complete_epoch()
             && self.published_epoch.replace(epoch) != Some(epoch)
         {
             outbox.publish(Notice::Complete(epoch));
+        }
+        if self.published_version.replace(view.version) != Some(view.version) {
+            self.view_version_metric.set(view.version);
+            outbox.publish(Notice::View(Arc::clone(view)));
         }
         Ok(())
     }

@@ -438,6 +438,7 @@ fn describe_group(
         term: 1,
         members: replicas.to_vec(),
         healthy_voters,
+        has_lost_records: false,
     }
 }
 

@@ -367,3 +367,15 @@ fn load_and_latency_do_not_grow_with_the_cluster() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "all of its replicas were restarted with empty disks")]
+fn node_stops_if_the_metadata_group_is_founded_again() {
+    let mut network = Network::start(5);
+    for node in (0..3).map(NodeId) {
+        network.cut_power(node);
+        network.disks.remove(&node);
+    }
+    (0..3).for_each(|node| network.start_node(NodeId(node)));
+    network.run_for(Duration::from_secs(10));
+}
