@@ -38,8 +38,11 @@ struct Arguments {
     #[arg(long, default_value_t = 3000)]
     events_per_epoch: u64,
     /// The number of epochs in flight.
+    #[arg(long, default_value_t = 16)]
+    epochs_in_flight: usize,
+    /// The number of producers, which determines the generated stream.
     #[arg(long, default_value_t = 8)]
-    in_flight: usize,
+    producers: u64,
     /// The number of epochs in the trending window.
     #[arg(long, default_value_t = 3000)]
     window_epochs: usize,
@@ -140,7 +143,7 @@ fn run_worker(worker: &mut Worker, run: &Run) -> Timings {
             >= if is_drained {
                 1
             } else {
-                run.arguments.in_flight
+                run.arguments.epochs_in_flight
             }
         {
             worker.step_or_park(Some(Duration::from_millis(1)));
@@ -169,6 +172,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let workload = Workload::new(WorkloadConfig {
         events_per_second: 10 * arguments.events_per_epoch,
         seed_count: arguments.seed_count,
+        producer_count: arguments.producers,
         ..WorkloadConfig::standard(arguments.edges)
     })?;
     let input = generate_input(&workload, arguments.epochs);

@@ -1,21 +1,25 @@
 //! Epochs of a fixed size, as fast as the cluster completes them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use gyre_model::Epoch;
+use tokio::sync::mpsc::{Receiver, channel};
 use tokio::time::{Instant, sleep};
 
 use super::Target;
 use super::readers::Readers;
 use super::recorder::{Recorder, Slice};
-use super::sender::{MAX_BATCH_EVENTS, StreamSender};
+use super::sender::{MAX_BATCH_EVENTS, PreparedBatch, StreamSender};
 use crate::parallel::split_range;
 use crate::workload_args::parse_count;
 
 /// An epoch takes the events of 100 ms of the stream, as in `gyre generate`.
 pub(super) const EPOCHS_PER_STREAM_SECOND: u64 = 10;
+/// The number of epochs that each producer generates ahead.
+const PREPARED_EPOCHS: usize = 2;
 const OVERLOAD_BACKOFF: Duration = Duration::from_millis(10);
 
 #[derive(clap::Args)]
@@ -49,9 +53,11 @@ impl ClosedLoopArgs {
         );
         let recorder = Recorder::new(Instant::now(), Duration::ZERO);
         let mut readers = Readers::start(target, &recorder);
-        let observer_indexes: Vec<_> = senders
-            .iter()
-            .map(|sender| readers.choose_observer(sender.node_index))
+        let mut producers: Vec<_> = (senders.iter_mut())
+            .map(|sender| {
+                let parts = spawn_generator(sender, self.epochs);
+                (readers.choose_observer(sender.node_index), parts, sender)
+            })
             .collect();
         let send_epochs = async {
             let mut epochs = Vec::new();
@@ -61,9 +67,8 @@ impl ClosedLoopArgs {
                         .wait_until_complete(epochs[oldest_ordinal as usize])
                         .await;
                 }
-                let parts = senders.iter_mut().zip(&observer_indexes);
-                let parts = parts.map(|(sender, &observer_index)| {
-                    send_part(sender, observer_index, ordinal, &recorder)
+                let parts = producers.iter_mut().map(|(observer_index, parts, sender)| {
+                    send_part(sender, parts, *observer_index, &recorder)
                 });
                 let epoch = try_join_all(parts)
                     .await?
@@ -88,25 +93,37 @@ impl ClosedLoopArgs {
     }
 }
 
-/// Sends one producer's events of the run's epoch `ordinal`, and returns the epoch that got them.
-async fn send_part(
-    sender: &mut StreamSender,
-    observer_index: usize,
-    ordinal: u64,
-    recorder: &Recorder,
-) -> Result<Option<Epoch>> {
-    let scheduled_at = recorder.elapsed();
-    let count_events = |ordinal| {
-        sender.stream.count_due_events(Duration::from_millis(
+/// Generates the batches of `sender` for each of `epoch_count` epochs on another thread, which
+/// keeps generation out of the sequence of sending and sealing.
+fn spawn_generator(sender: &StreamSender, epoch_count: u64) -> Receiver<Vec<PreparedBatch>> {
+    let (queue, receiver) = channel(PREPARED_EPOCHS);
+    let (stream, mut generate_batch) = (Arc::clone(&sender.stream), sender.build_generator());
+    let count_events = move |ordinal| {
+        stream.count_due_events(Duration::from_millis(
             ordinal * 1000 / EPOCHS_PER_STREAM_SECOND,
         ))
     };
+    std::thread::spawn(move || {
+        (0..epoch_count).try_for_each(|ordinal| {
+            let events = count_events(ordinal)..count_events(ordinal + 1);
+            let batches = split_range(events, MAX_BATCH_EVENTS)
+                .map(|chunk| generate_batch(chunk.end - chunk.start));
+            queue.blocking_send(batches.collect()).ok()
+        })
+    });
+    receiver
+}
+
+/// Sends one producer's events of the next epoch, and returns the epoch that got them.
+async fn send_part(
+    sender: &mut StreamSender,
+    parts: &mut Receiver<Vec<PreparedBatch>>,
+    observer_index: usize,
+    recorder: &Recorder,
+) -> Result<Option<Epoch>> {
+    let scheduled_at = recorder.elapsed();
     let mut last_epoch = None;
-    for chunk in split_range(
-        count_events(ordinal)..count_events(ordinal + 1),
-        MAX_BATCH_EVENTS,
-    ) {
-        let batch = sender.prepare_batch(chunk.end - chunk.start);
+    for batch in parts.recv().await.context("a generator thread failed")? {
         let sent_at = Instant::now();
         let epoch = loop {
             if let Some(epoch) = sender.try_send(&batch).await? {

@@ -1,5 +1,8 @@
 //! Sending one generated stream through one producer.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use anyhow::Result;
 use gyre_client::{EventBatch, Producer};
 use gyre_model::{BatchWriter, Epoch};
@@ -15,7 +18,7 @@ pub(super) const MAX_BATCH_EVENTS: u64 = 20_000;
 /// Sends a stream's events in order, without gaps. The producer's cursor holds the next index, so
 /// a later run continues the standard stream; a scenario starts again.
 pub(super) struct StreamSender {
-    pub stream: ProducerStream,
+    pub stream: Arc<ProducerStream>,
     /// The index of the node that the producer sends to until that fails.
     pub node_index: usize,
     pub receipts: StreamReceipts,
@@ -24,10 +27,32 @@ pub(super) struct StreamSender {
     is_binary: bool,
 }
 
-/// A batch of the next `event_count` events.
+/// A batch of `event_count` consecutive events.
 pub(super) struct PreparedBatch {
     batch: EventBatch,
     pub event_count: u64,
+}
+
+impl PreparedBatch {
+    fn generate(stream: &ProducerStream, indexes: Range<u64>, is_binary: bool) -> Self {
+        let event_count = indexes.end - indexes.start;
+        let events = indexes.clone().map(|index| stream.get_event(index));
+        let mut batch = if is_binary {
+            let mut writer = BatchWriter::new();
+            events.for_each(|event| {
+                writer
+                    .push_event(&event.into())
+                    .expect("generated topics are valid")
+            });
+            EventBatch::from(writer)
+        } else {
+            let mut body = Vec::with_capacity(80 * event_count as usize);
+            events.for_each(|event| event.write_json_line(&mut body));
+            EventBatch::from_json_lines(body)
+        };
+        batch.cursor = Some(indexes.end.to_string());
+        Self { batch, event_count }
+    }
 }
 
 impl StreamSender {
@@ -55,7 +80,7 @@ impl StreamSender {
         let producer = cluster.open_producer(&group_name, stream_index).await?;
         let first_index = producer.cursor().map_or(Ok(0), str::parse)?;
         Ok(Self {
-            stream: workload.build_stream(stream_index),
+            stream: Arc::new(workload.build_stream(stream_index)),
             node_index: cluster.get_producer_node(stream_index),
             receipts: StreamReceipts {
                 stream_index,
@@ -69,23 +94,20 @@ impl StreamSender {
     }
 
     pub fn prepare_batch(&self, event_count: u64) -> PreparedBatch {
-        let end_index = self.next_index + event_count;
-        let events = (self.next_index..end_index).map(|index| self.stream.get_event(index));
-        let mut batch = if self.is_binary {
-            let mut writer = BatchWriter::new();
-            events.for_each(|event| {
-                writer
-                    .push_event(&event.into())
-                    .expect("generated topics are valid")
-            });
-            EventBatch::from(writer)
-        } else {
-            let mut body = Vec::with_capacity(80 * event_count as usize);
-            events.for_each(|event| event.write_json_line(&mut body));
-            EventBatch::from_json_lines(body)
-        };
-        batch.cursor = Some(end_index.to_string());
-        PreparedBatch { batch, event_count }
+        let indexes = self.next_index..self.next_index + event_count;
+        PreparedBatch::generate(&self.stream, indexes, self.is_binary)
+    }
+
+    /// Returns a function that prepares consecutive batches of the given event counts, so that
+    /// another thread can generate them before their predecessors are acknowledged.
+    pub fn build_generator(&self) -> impl FnMut(u64) -> PreparedBatch + Send + use<> {
+        let (stream, is_binary) = (Arc::clone(&self.stream), self.is_binary);
+        let mut next_index = self.next_index;
+        move |event_count| {
+            let indexes = next_index..next_index + event_count;
+            next_index = indexes.end;
+            PreparedBatch::generate(&stream, indexes, is_binary)
+        }
     }
 
     /// Returns the batch's epoch, or `None` if the cluster refused it with 429.
