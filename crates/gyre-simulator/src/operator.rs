@@ -1,5 +1,6 @@
 //! What a cluster's operator does: wait for health, restart, replace, add and drain machines.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use gyre_cluster::control::{
@@ -163,11 +164,32 @@ pub async fn retire_node(handle: &WorldHandle, machine: MachineIndex) -> Result<
 
 /// Removes the node of `machine`, as soon as it is drained or down.
 pub async fn remove_node(handle: &WorldHandle, machine: MachineIndex) -> Result<(), Violation> {
-    let command = AdminCommand::Remove(handle.world().machines[machine].node_id);
+    let node_id = handle.world().machines[machine].node_id;
+    let command = AdminCommand::Remove(node_id);
     wait_until(handle, "a removal", async || {
         Ok(administer(handle, command.clone()).await.ok().map(drop))
     })
-    .await
+    .await?;
+    handle.world().removed_node = Some(node_id);
+    Ok(())
+}
+
+/// Repeats the last removal whenever the metadata group has no leader.
+///
+/// A replica that restarts before it has learned of the removal waits for the removed node, and
+/// the documented remedy is to run the command again.
+pub async fn repeat_removals(handle: &WorldHandle) -> Result<Infallible, Violation> {
+    loop {
+        handle.sleep_millis(10_000..20_000).await;
+        let removed_node = handle.world().removed_node;
+        if let Some(node_id) = removed_node
+            && get_status(handle)
+                .await
+                .is_some_and(|status| status.metadata_leader.is_none())
+        {
+            _ = administer(handle, AdminCommand::Remove(node_id)).await;
+        }
+    }
 }
 
 /// Deletes the history before a random complete epoch.

@@ -53,6 +53,8 @@ pub struct World {
     pub checker: Checker,
     /// Whether a disk has lost synced data, so that an old batch may be left with one copy.
     pub has_damaged_disk: bool,
+    /// The node that the operator removed last.
+    pub removed_node: Option<NodeId>,
     /// The time until which producers send nothing.
     pub idle_until: Duration,
     /// The first epoch that the operator has not tried to prune.
@@ -97,6 +99,7 @@ impl World {
             machines: Vec::new(),
             checker: Checker::new(scenario),
             has_damaged_disk: false,
+            removed_node: None,
             idle_until: Duration::ZERO,
             oldest_epoch: 0,
             failed_machines: BTreeSet::new(),
