@@ -134,6 +134,15 @@ impl ClusterView {
             .filter(move |&partition| self.partitions[partition].replicas.contains(&node))
     }
 
+    /// Returns the nodes that have been removed, whether or not the view still lists them.
+    pub fn removed_nodes(&self) -> impl Iterator<Item = NodeId> {
+        (0..self.next_node_id).map(NodeId).filter(|node| {
+            self.nodes
+                .get(node)
+                .is_none_or(|info| info.state == NodeState::Removed)
+        })
+    }
+
     /// Returns whether `node` is a member that has not been declared down.
     pub fn is_live(&self, node: NodeId) -> bool {
         self.nodes

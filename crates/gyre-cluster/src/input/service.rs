@@ -14,9 +14,7 @@ use super::peer::{Attempt, PeerBody, PeerMessage, PeerQueue};
 use super::router::{PartitionResult, Router};
 use super::sealer::Sealer;
 use super::{LogError, LogMessage, LogRequest, REQUEST_TIMEOUT};
-use crate::control::{
-    ClusterView, ControlMessage, NodeState, PartitionPlacement, build_initial_view,
-};
+use crate::control::{ClusterView, ControlMessage, PartitionPlacement, build_initial_view};
 use crate::execution::WorkerMessage;
 use crate::{
     Address, Fatal, Instant, Message, NodeId, Notice, Outbox, Service, ServiceContext, ServiceId,
@@ -92,11 +90,7 @@ impl LogService {
         for (partition, placement) in view.partitions.iter().enumerate() {
             groups.set_placement(partition, convert_placement(placement));
         }
-        let removed_nodes = (0..view.next_node_id).filter(|&node| {
-            let info = view.nodes.get(&NodeId(node));
-            info.is_none_or(|info| info.state == NodeState::Removed)
-        });
-        groups.set_lost_nodes(removed_nodes.collect());
+        groups.set_lost_nodes(view.removed_nodes().map(|node| node.0).collect());
         let down_nodes = view.nodes.iter().filter(|(_, info)| !info.state.is_live());
         groups.set_down_nodes(down_nodes.map(|(node, _)| node.0).collect());
         // The control service announces the last complete epoch before its first view.

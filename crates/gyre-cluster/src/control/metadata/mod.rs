@@ -12,7 +12,7 @@ use self::state::Change;
 pub(super) use self::state::{Command, MetadataState, SummaryTail};
 use super::feed::Feed;
 use super::protocol::PeerMessage;
-use super::{ClusterView, ControlMessage, NodeState, PartitionReport, Summary};
+use super::{ClusterView, ControlMessage, PartitionReport, Summary};
 use crate::{Address, Epoch, Fatal, Instant, NodeId, Outbox, ServiceContext};
 
 /// The metadata group is the only group in its directory.
@@ -27,6 +27,8 @@ pub(super) struct MetadataReplica {
     placement_source: Option<(u64, NodeId)>,
     /// The members that an operator has declared lost.
     lost_nodes: Vec<gyre_log::NodeId>,
+    /// The version of the view whose removals are in `lost_nodes`.
+    removals_version: Option<u64>,
     /// The epoch before which the log has been pruned.
     pruned_epoch: Epoch,
 }
@@ -50,6 +52,7 @@ impl MetadataReplica {
             groups: Groups::open(config, context.clock.now().since_origin())?,
             placement_source: None,
             lost_nodes: Vec::new(),
+            removals_version: None,
             pruned_epoch: 0,
         })
     }
@@ -70,6 +73,14 @@ impl MetadataReplica {
         }
     }
 
+    /// Declares lost the nodes that `view` has removed. A removal is final, so any view will do.
+    pub fn adopt_removals(&mut self, view: &ClusterView) {
+        if self.removals_version.replace(view.version) != Some(view.version) {
+            view.removed_nodes()
+                .for_each(|node| self.declare_lost(node));
+        }
+    }
+
     /// Steers the group toward the current `view`. The leader stays unless `next_leader` is set.
     pub fn follow_view(&mut self, view: &ClusterView, next_leader: Option<NodeId>) {
         let leader = next_leader
@@ -81,13 +92,6 @@ impl MetadataReplica {
         }
         self.groups
             .set_placement(GROUP, build_placement(view, source.1));
-        for (&node, _) in view
-            .nodes
-            .iter()
-            .filter(|(_, info)| info.state == NodeState::Removed)
-        {
-            self.declare_lost(node);
-        }
         if self.pruned_epoch < view.oldest_epoch
             && let Some(index) =
                 Archive::new(&self.groups).find_first_needed_index(view.oldest_epoch)

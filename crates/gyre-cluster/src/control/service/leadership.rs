@@ -69,6 +69,8 @@ impl ControlService {
         {
             self.leadership = Some(leadership);
         }
+        // A restarted replica can wait for a removed member before any view is confirmed.
+        self.replica.adopt_removals(self.feed.view());
         if self.publisher.is_confirmed() {
             let next_leader = self
                 .leadership
