@@ -1,0 +1,82 @@
+# The whole-cluster simulator
+
+## Problem
+
+The promises have to hold under faults that a real cluster produces a few times an hour, and the
+services were written at the same time by different authors, each against their own mocks. The bugs
+to expect were between services and in rare orders of events, and those cannot be debugged unless
+they can be replayed.
+
+## Design
+
+| Decision | Alternative (not built) | Reason |
+|---|---|---|
+| Services are sans-I/O, and a small seeded scheduler drives them | `turmoil` or `madsim` under async code | No patched runtime is needed for determinism. The cost is that threads and TCP are not simulated |
+| Clients and the operator are async functions on a local executor | State machines | A fault reads as a script: stop, wait for progress, restart |
+| An iteration executes at once, and its outputs leave after its simulated duration | Zero-time steps | A crash can then fall between an fsync and its acknowledgement |
+| Each reading of the clock advances it | A frozen clock | The worker measures its own busy time; a slow machine must be visible to it |
+| The two ends of a connection learn of its end separately, up to 7 s apart | Dropping single messages | It is what TCP does, and the protocols rely on "lost only with a notice" |
+| Every message between nodes is encoded and decoded | Moving values | It tests the wire encoding of every message that occurs |
+
+## Catching the planted bugs
+
+| Bug | With random faults and client-visible checks only | What was added |
+|---|---|---|
+| Skipped replay | Caught by the third seed | |
+| Acknowledging before fsync | Not tried | A sample of receipts is looked up in the synced part of the disks; caught within 2.5 s of virtual time, with no fault |
+| Early completion | **Not caught** in a run of 280 s. A new leader commits the same summary again, so the window is tiny | The same lookup for summaries; caught within 7 s of virtual time |
+| An old disk votes | Caught by the second seed, then **not caught** in a run of several minutes after the fault mix changed | A scripted fault that builds the stale quorum: one replica lags, one is rolled back, the third is cut off |
+
+The first catch of the old disk was luck. Random overlap rarely builds a state that needs three
+specific faults on three specific machines.
+
+## What it found
+
+The first 600 seeds had no wrong answer, and neither has any later one. All findings are stalls.
+
+| Finding | Frequency | Cause |
+|---|---|---|
+| Completions stop while one link is cut | 1 in 600 seeds | A node that was declared down kept leading a partition, because its only hand-over target was across the cut |
+| A drain never ends | 1 in 600 | The only other candidate for a replica was marked slow |
+| A founder never joins its groups | About half of all seeds, for 14 minutes on main | A regression: a peer's first, blank answer was kept, so the third founder counted a blank quorum. The fixed seeds had not been run before it landed |
+| The metadata group never recovers, even after `gyre remove` | 7 in about 400 overlapping seeds | A restarted replica applied removals only from a confirmed view, which needs a quorum, and ignored the override because it does not probe removed nodes |
+
+## Mistakes in the checks
+
+- A failure soon after a corrupt disk lost both copies of a checkpoint. Undetected corruption is a
+  failure that has not been healed, so the sequential profile now waits for two scrub intervals.
+- With large batches, 14 of 401 seeds reported divergent batches. The check compared fragments, and
+  where a batch is split depends on what is sent with it. It now compares whole batches.
+- A removed node exits by design, and that was reported as a crash.
+- When a replica restarts before it has learned of a removal, the documented remedy is to repeat the
+  removal, and the simulated operator did not. Adding that did not end the stalls, which exposed the
+  last finding above.
+
+## Coverage
+
+The first workload had batches of ten events and runs of about 200 epochs. It never filled a log page
+or a flow control window, and recent history never expired. With batches of up to 3 MiB, 20 ms
+epochs, pruning and idle periods, 144 seeds executed 94.7% of the 10,734 lines of `gyre-log` and
+`gyre-cluster` outside the runtime and the transport. Half of the missed lines are in the code for
+credentials, configuration and the data directory, which the simulator does not use.
+
+## Gaps in completions
+
+From `--seed 3000 --count 1500 --gaps`: 16,663 faults and no violation. These are virtual times
+with tiny state and epochs of 100 to 400 ms, so they show detection and protocol delays, not the time
+to restore.
+
+| Single fault | Count | p50 | p90 | Maximum |
+|---|---|---|---|---|
+| Crash | 157 | 0.4 s | 0.6 s | 0.9 s |
+| Power loss | 73 | 1.1 s | 1.5 s | 2.0 s |
+| Pause | 135 | 1.2 s | 1.5 s | 2.2 s |
+| Two-way partition | 80 | 1.1 s | 1.6 s | 2.7 s |
+| One cut link | 81 | 0.4 s | 2.6 s | 2.9 s |
+| Empty disk | 163 | 1.1 s | 1.6 s | 2.5 s |
+| Drain and join | 115 | 0.3 s | 0.5 s | 0.5 s |
+
+Before the hand-over was fixed, a cut link had a p90 of 5.8 s when it did not stall.
+
+A seed costs about 1.2 s of CPU on average, and a 25-node seed up to 36 s on a loaded machine. The
+profile is flat: allocation and the dataflow's progress tracking lead with a few percent each.
