@@ -162,6 +162,9 @@ pub struct Settings {
     pub shared_tick: bool,
     /// The bytes of sent batches that a worker retains in memory. The rest goes to disk.
     pub max_resident_batch_bytes: u64,
+    /// The bytes of retained batches from which a worker discards them when its disk is short.
+    /// A failure then restarts that worker too, until the next checkpoint is committed.
+    pub min_discarded_batch_bytes: u64,
     /// The pause between background verifications of the stored checkpoints.
     pub checkpoint_scrub_interval: Duration,
     /// Whether a node without credentials may listen on an address other than loopback.
@@ -173,8 +176,7 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// Returns the free disk space that checkpoints and retained batches leave for the logs, which
-    /// stop the node if they cannot be written.
+    /// Returns the free disk space that checkpoints leave for the logs.
     pub fn get_reserved_disk_bytes(&self) -> u64 {
         self.min_free_disk_bytes / 4
     }
@@ -194,6 +196,7 @@ impl Default for Settings {
             hot_standby: false,
             shared_tick: true,
             max_resident_batch_bytes: 16 << 20,
+            min_discarded_batch_bytes: 64 << 20,
             checkpoint_scrub_interval: Duration::from_secs(600),
             allow_plaintext_peers: false,
         }

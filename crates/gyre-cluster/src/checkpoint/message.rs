@@ -70,6 +70,9 @@ pub enum StoreEvent {
         /// The session.
         session: u64,
     },
+    /// The disk has no room for some worker's checkpoint, which retained batches may be the cause
+    /// of: they are released only when that checkpoint has been committed.
+    DiskFull,
     /// A run of the session was corrupt, so its deltas no longer add up to a checkpoint. The
     /// store holds the committed checkpoint again, and the instance must open a new session.
     Closed {

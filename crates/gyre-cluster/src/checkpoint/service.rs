@@ -5,10 +5,12 @@ use std::collections::btree_map::Entry;
 use std::io;
 use std::sync::Arc;
 
+use super::StoreEvent;
 use super::directory::open_generation;
 use super::metrics::StoreMetrics;
 use super::worker_store::WorkerStore;
 use crate::control::{ClusterView, ControlMessage, StoreReport};
+use crate::execution::WorkerMessage;
 use crate::{Address, Fatal, Instant, Message, Notice, Outbox, Service, ServiceContext};
 
 /// Stores the checkpoints of all workers for which this node is a holder.
@@ -165,6 +167,19 @@ impl Service for StoreService {
         let mut deadlines = Vec::new();
         for store in self.stores.values_mut() {
             deadlines.push(store.poll(now, &view, outbox)?);
+        }
+        if self
+            .stores
+            .values()
+            .any(|store| store.is_waiting_for_space(now))
+        {
+            let node = self.context.node_id;
+            for worker in view.hosted_workers(node) {
+                outbox.send(
+                    Address::worker(node, worker),
+                    WorkerMessage::Store(StoreEvent::DiskFull),
+                );
+            }
         }
         if self.compact_slice(now, &view)? {
             deadlines.push(now);

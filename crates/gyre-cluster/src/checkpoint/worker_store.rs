@@ -85,6 +85,11 @@ impl WorkerStore {
         self.compaction.is_some()
     }
 
+    /// Returns whether writing is paused because the disk was full.
+    pub fn is_waiting_for_space(&self, now: Instant) -> bool {
+        now < self.write_time
+    }
+
     /// Returns the length of all runs.
     pub fn count_stored_bytes(&self) -> u64 {
         self.catalog.iterate_runs().map(|run| run.byte_count).sum()

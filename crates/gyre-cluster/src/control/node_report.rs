@@ -53,6 +53,7 @@ pub struct InstanceReport {
     pub generation: u64,
     pub is_restoring: bool,
     pub is_caught_up: bool,
+    pub has_discarded_batches: bool,
     pub retired_epoch: Option<Epoch>,
     pub restored_byte_count: u64,
     pub load: WorkerLoad,
@@ -160,6 +161,7 @@ impl Reporter {
             .flat_map(|stored| stored.epochs.iter().map(|&epoch| Some(epoch)));
         self.has_significant_change |= previous.is_restoring != report.is_restoring
             || previous.is_caught_up != is_caught_up
+            || previous.has_discarded_batches != report.has_discarded_batches
             || previous.wait.is_some() != wait.is_some()
             || stored_epochs
                 .any(|epoch| previous.retired_epoch < epoch && epoch <= report.retired_epoch);
@@ -168,6 +170,7 @@ impl Reporter {
             generation: report.generation,
             is_restoring: report.is_restoring,
             is_caught_up,
+            has_discarded_batches: report.has_discarded_batches,
             retired_epoch: report.retired_epoch,
             restored_byte_count: report.restored_byte_count,
             load,

@@ -22,6 +22,9 @@ pub struct WorkerReport {
     pub generation: u64,
     /// Whether the instance is still fetching or loading its checkpoint.
     pub is_restoring: bool,
+    /// Whether the instance lacked the disk space to retain its batches since the committed
+    /// checkpoint, so that it restarts if a new instance of a neighbor subscribes.
+    pub has_discarded_batches: bool,
     /// The last epoch that the instance has retired or restored.
     pub retired_epoch: Option<Epoch>,
     /// Bytes of checkpoint that the instance has loaded.

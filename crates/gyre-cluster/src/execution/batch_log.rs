@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use bytes::Bytes;
-use gyre_dataflow::Epoch;
 
 use super::Position;
 use super::spill::{SpillFiles, SpillLocation};
@@ -98,18 +97,16 @@ impl BatchLog {
         Ok((batch.hop, payload))
     }
 
-    /// Moves the oldest batches to disk until the rest fit in memory.
-    ///
-    /// On a full disk they stay in memory. The excess is bounded, because the instance stops
-    /// taking input when its checkpoints cannot be saved.
-    pub fn spill_excess(&mut self) -> io::Result<()> {
+    /// Moves the oldest batches to disk until the rest fit in memory, and returns whether the disk
+    /// had room for them.
+    pub fn spill_excess(&mut self) -> io::Result<bool> {
         while self.resident_byte_count > self.max_resident_bytes {
             let payloads = self
                 .resident
                 .iter()
-                .map(|(_, position, payload)| (position.epoch, payload));
+                .map(|(_, position, payload)| (*position, payload));
             let locations = match self.spill_files.write_payloads(payloads) {
-                Err(error) if error.kind() == io::ErrorKind::StorageFull => return Ok(()),
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => return Ok(false),
                 result => result?,
             };
             let spilled = self.resident.drain(..locations.len());
@@ -120,22 +117,21 @@ impl BatchLog {
                 self.resident_byte_count -= payload.len() as u64;
             }
         }
-        Ok(())
+        Ok(true)
     }
 
-    /// Discards the batches up to and including `epoch`.
-    pub fn release_through(&mut self, epoch: Epoch) -> io::Result<()> {
+    /// Removes the batches before `end`.
+    pub fn remove_before(&mut self, end: Position) -> io::Result<()> {
         for batches in self.batches.values_mut() {
-            *batches = batches.split_off(&Position::start_of(epoch + 1));
+            *batches = batches.split_off(&end);
         }
-        self.resident
-            .retain(|(_, position, _)| position.epoch > epoch);
+        self.resident.retain(|(_, position, _)| *position >= end);
         self.resident_byte_count = self
             .resident
             .iter()
             .map(|(.., data)| data.len() as u64)
             .sum();
-        self.spill_files.release_through(epoch)
+        self.spill_files.remove_before(end)
     }
 }
 
@@ -143,6 +139,7 @@ impl BatchLog {
 mod tests {
     use std::sync::Arc;
 
+    use gyre_dataflow::Epoch;
     use gyre_storage::SimulatedFileSystem;
 
     use super::*;
@@ -185,11 +182,11 @@ mod tests {
         assert_retains(&log, 0..200);
 
         let spilled_byte_count = log.count_spilled_bytes();
-        log.release_through(149).unwrap();
+        log.remove_before(Position::start_of(150)).unwrap();
         assert_retains(&log, 150..200);
         assert!(log.count_spilled_bytes() < spilled_byte_count);
 
-        log.release_through(199).unwrap();
+        log.remove_before(Position::start_of(200)).unwrap();
         assert_eq!(
             (log.resident_byte_count(), log.count_spilled_bytes()),
             (0, 0)

@@ -10,6 +10,7 @@ use super::batch_log::BatchLog;
 use super::feed::InputFeed;
 use super::metrics::WorkerMetrics;
 use super::publisher::{InstanceId, Publisher};
+use super::retention::Retention;
 use super::spill::SpillFiles;
 use super::subscriber::Subscriber;
 use super::{ExchangeMessage, Position, WorkerMessage, WorkerReply};
@@ -75,7 +76,8 @@ impl Instance {
             }
         }
         let first_epoch = worker.oldest_unretired_epoch();
-        let reserved_bytes = context.settings.get_reserved_disk_bytes();
+        // Spilling stops well before it would cause input to be refused.
+        let reserved_bytes = 2 * context.settings.min_free_disk_bytes;
         let spill_files = SpillFiles::open(context.file_system.clone(), reserved_bytes, index)?;
         let log = BatchLog::new(spill_files, context.settings.max_resident_batch_bytes);
         Ok(Self {
@@ -85,7 +87,10 @@ impl Instance {
             store,
             worker,
             feed: InputFeed::subscribe(context, store.session(), first_epoch, outbox),
-            publisher: Publisher::new(context.node_id, log),
+            publisher: Publisher::new(
+                context.node_id,
+                Retention::new(log, context.settings.min_discarded_batch_bytes),
+            ),
             subscriber: Subscriber::new(store.session()),
             rounds: BTreeMap::new(),
             position: (Position::start_of(first_epoch), context.clock.now()),
@@ -141,7 +146,13 @@ impl Instance {
         self.unsaved_checkpoint_count -= 1;
     }
 
-    /// Handles a message from the instance `from`.
+    /// Gives up disk space, because the store cannot write a checkpoint.
+    pub fn handle_full_disk(&mut self) -> Result<(), Fatal> {
+        Ok(self.publisher.reclaim_space(self.position.0, true)?)
+    }
+
+    /// Handles a message from the instance `from`, and returns whether this instance can continue.
+    /// It cannot if `from` needs batches that it has discarded.
     ///
     /// # Errors
     ///
@@ -150,10 +161,10 @@ impl Instance {
         &mut self,
         from: InstanceId,
         message: ExchangeMessage,
-    ) -> Result<(), Fatal> {
+    ) -> Result<bool, Fatal> {
         match message {
             ExchangeMessage::Subscribe { session, position } => {
-                self.publisher.subscribe(from, session, position);
+                return Ok(self.publisher.subscribe(from, session, position));
             }
             ExchangeMessage::Started => {
                 self.subscriber.renew_subscriptions(|source| source == from)
@@ -185,7 +196,7 @@ impl Instance {
                 }
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Subscribes again to the instances on `node`, which forget subscribers when disconnected.
@@ -240,6 +251,7 @@ impl Instance {
         self.metrics
             .sent_bytes
             .add(self.publisher.send_batches(tick_epoch, outbox)?);
+        self.publisher.reclaim_space(position, false)?;
         Ok(has_work)
     }
 
@@ -260,14 +272,15 @@ impl Instance {
         self.reported_statistics = statistics;
         self.metrics
             .resident_batch_bytes
-            .set(self.publisher.log().resident_byte_count());
+            .set(self.publisher.retention().log.resident_byte_count());
         self.metrics
             .spilled_batch_bytes
-            .set(self.publisher.log().count_spilled_bytes());
+            .set(self.publisher.retention().log.count_spilled_bytes());
         WorkerReport {
             worker: self.index,
             generation,
             is_restoring: false,
+            has_discarded_batches: !self.publisher.retention().is_complete(),
             retired_epoch: self.get_retired_epoch(),
             restored_byte_count: self.restored_byte_count,
             busy_time: self.activity.busy_time(),

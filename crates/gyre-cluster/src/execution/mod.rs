@@ -14,6 +14,7 @@ mod message;
 mod metrics;
 mod publisher;
 mod queries;
+mod retention;
 mod service;
 mod spill;
 mod subscriber;

@@ -7,7 +7,7 @@ use std::ops::RangeBounds;
 use bytes::Bytes;
 use gyre_dataflow::Epoch;
 
-use super::batch_log::BatchLog;
+use super::retention::Retention;
 use super::{ExchangeMessage, Fragment, Position, WorkerMessage};
 use crate::{Address, NodeId, Outbox};
 
@@ -61,28 +61,28 @@ impl Subscription {
 /// The sending side of an instance's exchange with its grid neighbors.
 pub struct Publisher {
     node: NodeId,
-    log: BatchLog,
+    retention: Retention,
     subscriptions: BTreeMap<InstanceId, Subscription>,
 }
 
 impl Publisher {
     /// Creates the publisher of an instance on `node`.
-    pub fn new(node: NodeId, log: BatchLog) -> Self {
+    pub fn new(node: NodeId, retention: Retention) -> Self {
         Self {
             node,
-            log,
+            retention,
             subscriptions: BTreeMap::new(),
         }
     }
 
     /// Returns the retained batches.
-    pub fn log(&self) -> &BatchLog {
-        &self.log
+    pub fn retention(&self) -> &Retention {
+        &self.retention
     }
 
     /// Retains a batch and queues it for the subscribed instances of `receiver`.
     pub fn publish(&mut self, receiver: usize, position: Position, hop: u8, payload: Bytes) {
-        self.log.insert(receiver, position, hop, payload);
+        self.retention.log.insert(receiver, position, hop, payload);
         let instances = (receiver, NodeId(0))..=(receiver, NodeId(u32::MAX));
         for (_, subscription) in self.subscriptions.range_mut(instances) {
             if position >= subscription.position {
@@ -95,23 +95,33 @@ impl Publisher {
     ///
     /// Released batches are skipped. A subscriber that needs them is behind the committed
     /// checkpoint, and restores it as soon as its view says so.
-    pub fn subscribe(&mut self, subscriber: InstanceId, session: u64, position: Position) {
+    ///
+    /// Returns `false` if the subscriber needs batches that were discarded for lack of space.
+    pub fn subscribe(&mut self, subscriber: InstanceId, session: u64, position: Position) -> bool {
         if let Some(subscription) = self.subscriptions.get_mut(&subscriber)
             && subscription.session == session
         {
             subscription.advance_position(position);
             subscription.has_requested_credit = false;
-            return;
+            return true;
+        }
+        if self.retention.has_discarded(position) {
+            return false;
         }
         let subscription = Subscription {
             session,
             position,
-            unsent: self.log.list_positions(subscriber.0, position).collect(),
+            unsent: self
+                .retention
+                .log
+                .list_positions(subscriber.0, position)
+                .collect(),
             outstanding: BTreeMap::new(),
             outstanding_byte_count: 0,
             has_requested_credit: false,
         };
         self.subscriptions.insert(subscriber, subscription);
+        true
     }
 
     /// Records that `subscriber` has sent a batch at `position`, so it has consumed that epoch's
@@ -133,7 +143,15 @@ impl Publisher {
         for subscription in self.subscriptions.values_mut() {
             subscription.advance_position(Position::start_of(epoch + 1));
         }
-        self.log.release_through(epoch)
+        self.retention.release_through(epoch)
+    }
+
+    /// Bounds the memory and disk space of the retained batches. See [`Retention::reclaim_space`].
+    pub fn reclaim_space(&mut self, position: Position, is_disk_needed: bool) -> io::Result<()> {
+        let subscriptions = self.subscriptions.values();
+        let unsent = subscriptions.filter_map(|subscription| subscription.unsent.first().copied());
+        self.retention
+            .reclaim_space(position, unsent, is_disk_needed)
     }
 
     /// Sends queued batches, oldest first, and returns the payload bytes that left the node.
@@ -160,7 +178,7 @@ impl Publisher {
                 && subscription.has_credit(position)
             {
                 subscription.unsent.pop_first();
-                let (hop, data) = self.log.read_batch(worker, position)?;
+                let (hop, data) = self.retention.log.read_batch(worker, position)?;
                 let size = (data.len() + BATCH_OVERHEAD) as u64;
                 subscription.outstanding.insert(position, size);
                 subscription.outstanding_byte_count += size;
@@ -193,7 +211,7 @@ impl Publisher {
                 outbox.send(to, create_message(fragments));
             }
         }
-        self.log.spill_excess()?;
+
         Ok(remote_byte_count)
     }
 }
@@ -228,6 +246,7 @@ mod tests {
 
     use gyre_storage::SimulatedFileSystem;
 
+    use super::super::batch_log::BatchLog;
     use super::super::spill::SpillFiles;
     use super::*;
     use crate::{Message, Output};
@@ -236,7 +255,10 @@ mod tests {
 
     fn create_publisher() -> Publisher {
         let spill_files = SpillFiles::open(Arc::new(SimulatedFileSystem::new(0)), 0, 0).unwrap();
-        let mut publisher = Publisher::new(NodeId(0), BatchLog::new(spill_files, u64::MAX));
+        let mut publisher = Publisher::new(
+            NodeId(0),
+            Retention::new(BatchLog::new(spill_files, u64::MAX), u64::MAX),
+        );
         publisher.subscribe(SUBSCRIBER, 0, Position::start_of(0));
         publisher
     }

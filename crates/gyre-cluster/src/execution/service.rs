@@ -90,6 +90,7 @@ impl WorkerService {
             (StoreEvent::Saved { session }, Some(instance)) if session == current => {
                 instance.handle_saved_checkpoint();
             }
+            (StoreEvent::DiskFull, Some(instance)) => instance.handle_full_disk()?,
             (StoreEvent::Closed { session }, _) if session == current => {
                 self.discard_instance(outbox)
             }
@@ -192,7 +193,13 @@ impl Service for WorkerService {
         };
         match (message, &mut self.instance, from.service) {
             (WorkerMessage::Exchange(message), Some(instance), ServiceId::Worker(neighbor)) => {
-                instance.handle_exchange((neighbor, from.node), message)?;
+                if !instance.handle_exchange((neighbor, from.node), message)? {
+                    tracing::warn!(
+                        "worker {} restarts to regenerate the discarded batches that {from} needs",
+                        self.index
+                    );
+                    self.discard_instance(outbox);
+                }
             }
             (WorkerMessage::Input(delivery), Some(instance), _) => instance.handle_input(delivery),
             (WorkerMessage::Store(event), ..) => self.handle_store_event(event, outbox)?,

@@ -8,9 +8,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use gyre_dataflow::Epoch;
+
 use gyre_storage::frame::{append_frame, split_frame};
 use gyre_storage::{File, FileSystem, corruption_error};
+
+use super::Position;
 
 /// The length at which a segment is closed. Space is reclaimed a segment at a time.
 const SEGMENT_LENGTH: u64 = 32 << 20;
@@ -29,8 +31,8 @@ pub struct SpillLocation {
 struct Segment {
     file: Box<dyn File>,
     length: u64,
-    /// The highest epoch of any payload in the segment.
-    last_epoch: Epoch,
+    /// The highest position of any payload in the segment.
+    last_position: Position,
 }
 
 /// The spill files of one worker instance. They are removed when it is dropped.
@@ -71,7 +73,7 @@ impl SpillFiles {
     /// the locations of those that it wrote.
     pub fn write_payloads<'a>(
         &mut self,
-        payloads: impl Iterator<Item = (Epoch, &'a Bytes)>,
+        payloads: impl Iterator<Item = (Position, &'a Bytes)>,
     ) -> io::Result<Vec<SpillLocation>> {
         self.file_system.check_free_space(self.reserved_bytes)?;
         if self
@@ -89,7 +91,7 @@ impl SpillFiles {
                 Segment {
                     file,
                     length: 0,
-                    last_epoch: 0,
+                    last_position: Position::start_of(0),
                 },
             );
             self.next_segment += 1;
@@ -101,7 +103,7 @@ impl SpillFiles {
             .expect("a segment is open");
         let mut frames = Vec::with_capacity(WRITE_LENGTH);
         let mut locations = Vec::new();
-        for (epoch, payload) in payloads {
+        for (position, payload) in payloads {
             let start = frames.len();
             append_frame(&mut frames, payload);
             let (offset, length) = (segment.length + start as u64, (frames.len() - start) as u32);
@@ -110,7 +112,7 @@ impl SpillFiles {
                 length,
                 offset,
             });
-            segment.last_epoch = segment.last_epoch.max(epoch);
+            segment.last_position = segment.last_position.max(position);
             if frames.len() >= WRITE_LENGTH {
                 break;
             }
@@ -129,11 +131,11 @@ impl SpillFiles {
         Ok(frame.slice_ref(payload))
     }
 
-    /// Removes the segments that hold no payload after `epoch`.
-    pub fn release_through(&mut self, epoch: Epoch) -> io::Result<()> {
+    /// Removes the segments that hold only payloads before `position`.
+    pub fn remove_before(&mut self, position: Position) -> io::Result<()> {
         let released = self
             .segments
-            .extract_if(.., |_, segment| segment.last_epoch <= epoch);
+            .extract_if(.., |_, segment| segment.last_position < position);
         let indexes: Vec<_> = released.map(|(index, _)| index).collect();
         indexes
             .into_iter()
@@ -148,6 +150,6 @@ impl SpillFiles {
 impl Drop for SpillFiles {
     fn drop(&mut self) {
         // Files that cannot be removed now are removed when the worker next starts on this node.
-        let _ = self.release_through(Epoch::MAX);
+        let _ = self.remove_before(Position::start_of(u64::MAX));
     }
 }

@@ -32,6 +32,7 @@ fn create_cluster(worker_count: usize, workload: Workload, seed: u64) -> Cluster
         shared_tick: seed.is_multiple_of(2),
         max_epochs_in_flight: 1 + seed as usize % 7,
         max_resident_batch_bytes: 1000,
+        min_discarded_batch_bytes: 4 << 20,
         checkpoint_scrub_interval: Duration::from_secs(5),
         ..Settings::default()
     };
@@ -293,17 +294,76 @@ fn full_disk_delays_checkpoints_until_space_returns() {
 }
 
 #[test]
-fn checkpoints_and_spilled_batches_leave_space_for_the_logs() {
+fn checkpoints_leave_space_for_the_logs() {
     let mut cluster = create_cluster(2, LARGE, 0);
     let reserved_bytes = Settings::default().get_reserved_disk_bytes();
     cluster.disks[1].set_capacity(reserved_bytes + (12 << 20));
     cluster.epoch_count += 20;
     cluster.run_for(Duration::from_secs(3));
     assert!(cluster.view.checkpoint_epoch() < Some(16));
-    // A spill can overshoot by one write.
-    cluster.disks[1]
-        .check_free_space(reserved_bytes - (3 << 20))
-        .unwrap();
+
+    cluster.disks[1].check_free_space(reserved_bytes).unwrap();
+}
+
+/// Keeps the first checkpoint from committing, as a bulk load does, until `short_nodes` have had
+/// to discard batches.
+fn run_out_of_space(seed: u64, short_nodes: &[usize]) -> Cluster {
+    let mut cluster = create_cluster(4, LARGE, seed);
+    for &node in short_nodes {
+        cluster.disks[node].set_capacity(Settings::default().min_free_disk_bytes);
+    }
+    cluster.crash_node(NodeId(4));
+    cluster.complete_epochs(12);
+    cluster.run_for(Duration::from_secs(1));
+    for &node in short_nodes {
+        assert!(cluster.get_metric(node as u32, "worker_resident_batch_bytes") < 8 << 20);
+    }
+    cluster
+}
+
+#[test]
+fn workers_that_discarded_batches_restart_with_a_failed_neighbor() {
+    for (seed, short_nodes) in [(0, &[0, 1, 2, 3][..]), (1, &[0]), (2, &[0, 3]), (3, &[1])] {
+        let mut cluster = run_out_of_space(seed, short_nodes);
+        restart_node(&mut cluster, NodeId(1));
+        cluster.complete_epochs(2);
+        cluster.run_for(Duration::from_secs(1));
+        for node in [0, 2, 3] {
+            let has_replayed = cluster.get_metric(node, "worker_retired_epochs") > 14;
+            assert_eq!(
+                has_replayed,
+                short_nodes.contains(&(node as usize)),
+                "node {node}"
+            );
+        }
+        restart_node(&mut cluster, NodeId(4));
+        cluster.commit_epochs(1);
+    }
+}
+
+#[test]
+fn committed_checkpoint_restores_confined_recovery_after_a_discard() {
+    let mut cluster = run_out_of_space(0, &[0, 1, 2, 3]);
+    restart_node(&mut cluster, NodeId(4));
+    cluster.commit_epochs(1);
+    restart_node(&mut cluster, NodeId(1));
+    cluster.commit_epochs(4);
+    assert_eq!(
+        [0, 1, 2, 3].map(|node| cluster.get_metric(node, "worker_restores")),
+        [0, 1, 0, 0]
+    );
+}
+
+#[test]
+fn spilled_batches_give_way_to_a_checkpoint() {
+    let mut cluster = create_cluster(2, LARGE, 0);
+    cluster.crash_node(NodeId(2));
+    cluster.complete_epochs(48);
+    cluster.run_for(Duration::from_secs(1));
+    let used_bytes = cluster.disks[0].count_used_bytes();
+    cluster.disks[0].set_capacity(used_bytes + Settings::default().get_reserved_disk_bytes());
+    cluster.complete_epochs(1);
+    cluster.run_until(|cluster| cluster.is_stored(NodeId(0), 0, 48));
 }
 
 #[test]

@@ -85,8 +85,15 @@ struct Disk {
 }
 
 impl Disk {
+    /// A removed file's space is free before the removal is durable, as on a real file system.
     fn count_used_bytes(&self) -> u64 {
-        let inodes = self.image.inodes.values();
+        let ids: BTreeSet<_> = self
+            .image
+            .files
+            .values()
+            .chain(self.handle_counts.keys())
+            .collect();
+        let inodes = ids.into_iter().map(|id| &self.image.inodes[id]);
         inodes.map(|inode| inode.contents().len() as u64).sum()
     }
 

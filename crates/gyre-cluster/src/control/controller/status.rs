@@ -129,6 +129,11 @@ impl Controller {
             {
                 issues.push(format!("worker {worker} has not caught up"));
             }
+            if instance.is_some_and(|instance| instance.has_discarded_batches) {
+                issues.push(format!(
+                    "worker {worker} has discarded retained batches for lack of disk space"
+                ));
+            }
             let copy_count = view
                 .committed_holders(worker)
                 .iter()

@@ -42,16 +42,18 @@ impl WorkerPlanner {
 
     pub fn plan(&mut self, draft: &mut Draft, liveness: &LivenessPlanner) {
         let now = draft.state.now;
+        let may_start_copies = !has_discarded_batches(draft);
         for worker in 0..draft.view.workers.len() {
             replace_failed_primary(draft, worker);
             self.advance_copy(draft, worker);
-            if now >= self.next_move_at {
+            if may_start_copies && now >= self.next_move_at {
                 start_required_copy(draft, worker);
             }
         }
         if !draft.is_steady() {
             self.unsteady_at = now;
-        } else if now >= self.next_move_at
+        } else if may_start_copies
+            && now >= self.next_move_at
             && now - self.unsteady_at >= draft.settings.checkpoint_interval
             && draft.view.committed_checkpoint.is_some()
         {
@@ -83,6 +85,14 @@ impl WorkerPlanner {
             draft.place_worker(worker, copy, draft.view.is_up(primary).then_some(primary));
         }
     }
+}
+
+/// Returns whether some primary would have to restart in order to serve a new copy of a neighbor.
+fn has_discarded_batches(draft: &Draft) -> bool {
+    let placements = draft.view.workers.iter().enumerate();
+    let mut primaries =
+        placements.filter_map(|(worker, placement)| draft.get_instance(placement.primary, worker));
+    primaries.any(|instance| instance.has_discarded_batches)
 }
 
 /// Returns whether moving one primary from `source` to `target` evens out their loads.

@@ -401,6 +401,7 @@ impl Model {
             generation: self.view.generation,
             is_restoring: !is_running,
             is_caught_up: is_running,
+            has_discarded_batches: false,
             retired_epoch: self.complete_epoch.filter(|_| is_running),
             restored_byte_count: 0,
             load: WorkerLoad {
