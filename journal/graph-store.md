@@ -1,0 +1,67 @@
+# The graph store: handles instead of ids
+
+## The problem
+
+The budget is 32 to 64 resident bytes per edge for everything, and communities, rank and the follower
+queries all need the edges, in both directions, as of several epochs at once. Ids are sparse 64-bit values.
+
+## Options
+
+These were compared by arithmetic before any code existed; only the last was built.
+
+| Neighbor lists hold | Bytes per edge | A rank message | Cost |
+|---|---|---|---|
+| Ids | 16 plus slack | 9 bytes and a hash look-up, so two or three dependent cache misses | None |
+| Ids, and handles for rank | 20 plus slack | 4 to 5 bytes, one miss | One more round |
+| **Handles** | 8 plus slack | 4 to 5 bytes, one miss | One more round; follower pages need a second request and are not sorted by id across pages |
+
+The starting design forbade sending local indexes, because a restore renumbers them. Making the assignment
+a deterministic function of the input and checkpointing it removes that objection.
+
+## What determinism required
+
+- **One operator assigns indexes.** The first sketch routed an event source → target → source and assigned
+  indexes in the first two steps. Step 1 of epoch e+1 can run before or after step 2 of epoch e, so the
+  numbering would have depended on timing. Now the event goes to both accounts at once, and each sends its
+  handle to the other. That is 60 bytes per event instead of 48, and it finishes a round earlier.
+- **An index is released by epoch number,** 728 epochs after the account's last event, not when an epoch
+  retires. The smallest free index is reused first, so the free list needs no checkpoint.
+- **Events carry their partition.** A load is decoded over many rounds, which interleaves the partitions.
+  "Last event wins" is restored by a stable sort on (account, neighbor, partition). For the same reason an
+  unfollow of an unknown account cannot be dropped early: a follow from a lower partition may still come.
+
+## Handle layout
+
+The worker was first in the high bits, to group a sorted list by destination. Nothing used the grouping.
+With the worker in the low bits the high bits are zero, which left room for the difference in a 4-byte rank
+message and made the gaps in checkpointed lists smaller: the first checkpoint of graph and rank went from
+40.7 to 35.3 MB per 5 million edges.
+
+## Checkpoints as blocks and a log
+
+One record per changed mass would be about 500,000 records per worker every 3 seconds, each sorted, merged
+and replicated: as much work as computing them. A periodic full snapshot would be a 35 MB spike.
+`RollingSnapshot` writes one log record per array and rewrites blocks in rotation. Changes are assignments,
+so replaying a log over a block that already has it is harmless, and blocks need no version.
+
+The rewrite ratio is 1 for masses, whose log replays as fast as a block, and 8 for edges, whose replay
+needs a sort. Encoding those blocks is 0.8% of the job's CPU at the standard load and 2.3% at ten times that.
+
+Restoring 5 million edges after 3,000 epochs, from memory, on a busy machine, three times: graph and rank
+50 MB in 0.24 to 0.45 s; the whole job 80 MB in 0.68 to 1.03 s.
+
+## Hubs
+
+A list is one sorted slice, even with millions of entries; an epoch's changes to it are merged in one pass.
+Chunked lists were considered and not built: with a million followers added in 100 epochs, the slowest
+epoch took 166 ms, and `memmove` is under 5% of the job at ten times the standard rate.
+
+## Measured memory
+
+Heap in use at 5 million edges per worker: graph and rank take 20.4 bytes per edge after the load, 22 in
+the standard stream and 27 at ten times its rate, where the history grows. The whole job takes 24 after the
+load and 35 with a full trending window.
+
+Resident memory in the in-process benchmark was misleading (64 bytes per edge for graph and rank alone),
+because the allocator kept the benchmark's freed input. The benchmark now counts allocations. One real node
+with 8 workers and 40 million edges was resident at 47 to 54 bytes per edge, with a peak of 64 during the load.
