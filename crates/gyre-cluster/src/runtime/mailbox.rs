@@ -26,6 +26,8 @@ struct State {
     deliveries: Vec<Delivery>,
     remote_bytes: usize,
     closure: Option<Closure>,
+    /// Whether the consumer is processing what it took last.
+    is_running: bool,
 }
 
 /// A queue with many producers and one consumer, which takes all of it at once.
@@ -51,7 +53,19 @@ impl Mailbox {
         }
         std::mem::swap(&mut state.deliveries, deliveries);
         state.remote_bytes = 0;
+        state.is_running = true;
         state.closure.map_or(Ok(()), Err)
+    }
+
+    /// Records that the consumer has processed what it took last.
+    pub fn mark_idle(&self) {
+        self.state.lock().is_running = false;
+    }
+
+    /// Returns whether the consumer is running or about to run.
+    pub fn is_busy(&self) -> bool {
+        let state = self.state.lock();
+        state.is_running || !state.deliveries.is_empty()
     }
 
     /// Makes the consumer stop.

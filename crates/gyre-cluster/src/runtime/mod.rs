@@ -1,5 +1,6 @@
 //! The production runtime: a thread per service, a network thread, and a handle for clients.
 
+mod deferred_writes;
 mod gateway;
 mod handle;
 mod mailbox;

@@ -7,10 +7,13 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use tokio::sync::watch;
 
+use super::deferred_writes::DeferredWrites;
 use super::gateway::Gateway;
 use super::mailbox::{Closure, MAX_REMOTE_BYTES, Mailbox, Wakeups};
 use crate::transport::{Packet, PacketHandler, PacketWriter, Transport};
-use crate::{Address, Delivery, Envelope, Fatal, Lane, Message, NodeId, Notice, ServiceId};
+use crate::{
+    Address, Delivery, Envelope, Fatal, Instant, Lane, Message, NodeId, Notice, ServiceId,
+};
 
 /// The directory of a node's running services.
 pub struct Router {
@@ -20,6 +23,7 @@ pub struct Router {
     /// The reason why the node has stopped.
     pub failure: watch::Sender<Option<Fatal>>,
     mailboxes: RwLock<BTreeMap<ServiceId, Arc<Mailbox>>>,
+    deferred_writes: DeferredWrites,
 }
 
 impl Router {
@@ -30,6 +34,7 @@ impl Router {
             gateway: Gateway::new(),
             failure: watch::Sender::new(None),
             mailboxes: RwLock::default(),
+            deferred_writes: DeferredWrites::default(),
         }
     }
 
@@ -61,6 +66,12 @@ impl Router {
             _ => None,
         };
         self.mailboxes.read().keys().filter_map(get_index).collect()
+    }
+
+    fn has_busy_worker_besides(&self, service: ServiceId) -> bool {
+        (self.mailboxes.read().iter()).any(|(&other, mailbox)| {
+            matches!(other, ServiceId::Worker(_)) && other != service && mailbox.is_busy()
+        })
     }
 
     /// Stops all services and the transport. The first `reason` is kept.
@@ -135,6 +146,30 @@ impl Dispatcher {
     pub fn flush(&mut self) {
         self.wakeups.wake_all();
         self.writer.flush(&self.router.transport);
+    }
+
+    /// Like [`Self::flush`] for the service `worker`, but leaves the writes to the last of this
+    /// node's workers to become idle. Returns the time at which it must be called again.
+    ///
+    /// A worker with `has_work` cannot keep that deadline, and writes at once.
+    pub fn flush_worker(
+        &mut self,
+        worker: ServiceId,
+        has_work: bool,
+        now: Instant,
+    ) -> Option<Instant> {
+        self.wakeups.wake_all();
+        let router = &*self.router;
+        let deadline = router
+            .deferred_writes
+            .add_peers(self.writer.enqueue(&router.transport), now)?;
+        if !has_work && now < deadline && router.has_busy_worker_besides(worker) {
+            return Some(deadline);
+        }
+        for peer in router.deferred_writes.take_peers() {
+            router.transport.write_queue(peer);
+        }
+        None
     }
 
     fn deliver_message(

@@ -97,8 +97,17 @@ impl Supervisor {
                 Err(Closure::NodeStopped) => return Ok(()),
                 Err(Closure::Removed) => break,
             }
-            let deadline = service.run_iteration(clock, &mut deliveries, &mut outbox)?;
-            self.flush_outbox(id, &mut outbox, &mut dispatcher)?;
+            let mut deadline = service.run_iteration(clock, &mut deliveries, &mut outbox)?;
+            self.dispatch_outbox(id, &mut outbox, &mut dispatcher)?;
+            mailbox.mark_idle();
+            if matches!(id, ServiceId::Worker(_)) {
+                let now = clock.now();
+                let has_work = deadline.is_some_and(|deadline| deadline <= now);
+                let write_deadline = dispatcher.flush_worker(id, has_work, now);
+                deadline = deadline.into_iter().chain(write_deadline).min();
+            } else {
+                dispatcher.flush();
+            }
             timeout = deadline.map(|deadline| deadline - clock.now());
         }
         for delivery in deliveries {
@@ -107,10 +116,12 @@ impl Supervisor {
             }
         }
         service.stop(clock.now(), &mut outbox)?;
-        self.flush_outbox(id, &mut outbox, &mut dispatcher)
+        self.dispatch_outbox(id, &mut outbox, &mut dispatcher)?;
+        dispatcher.flush_worker(id, true, clock.now());
+        Ok(())
     }
 
-    fn flush_outbox(
+    fn dispatch_outbox(
         self: &Arc<Self>,
         id: ServiceId,
         outbox: &mut Outbox,
@@ -135,7 +146,6 @@ impl Supervisor {
                 }
             }
         }
-        dispatcher.flush();
         Ok(())
     }
 

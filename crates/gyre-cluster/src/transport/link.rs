@@ -33,9 +33,13 @@ pub struct Link {
 }
 
 impl Link {
-    /// Takes `records`, and writes as much of the queue as the socket has room for.
-    pub fn send(&mut self, records: &mut RecordBuffer) -> Option<LinkRequest> {
+    /// Takes `records`, which the next [`Self::send`] writes.
+    pub fn enqueue(&mut self, records: &mut RecordBuffer) {
         self.encoder.append(records);
+    }
+
+    /// Writes as much of the queue as the socket has room for, or asks for a connection.
+    pub fn send(&mut self) -> Option<LinkRequest> {
         let queued_bytes = self.encoder.pending_byte_count();
         let result = match self.phase {
             Phase::Idle => {

@@ -99,6 +99,14 @@ impl Transport {
         self.commands.send(Command::Stop);
     }
 
+    /// Writes the records that are queued for `peer`, without blocking.
+    pub fn write_queue(&self, peer: NodeId) {
+        let request = self.get_link(peer).lock().send();
+        if let Some(request) = request {
+            self.commands.send(Command::Link(peer, request));
+        }
+    }
+
     fn get_link(&self, peer: NodeId) -> Arc<Mutex<Link>> {
         if let Some(link) = self.links.read().get(&peer) {
             return Arc::clone(link);
@@ -147,12 +155,19 @@ impl PacketWriter {
 
     /// Sends everything that was pushed, without blocking.
     pub fn flush(&mut self, transport: &Transport) {
-        for (peer, records) in &mut self.buffers[..std::mem::take(&mut self.peer_count)] {
-            let request = transport.get_link(*peer).lock().send(records);
-            if let Some(request) = request {
-                transport.commands.send(Command::Link(*peer, request));
-            }
+        for peer in self.enqueue(transport) {
+            transport.write_queue(peer);
         }
+    }
+
+    /// Queues everything that was pushed, and returns the peers that need a
+    /// [`Transport::write_queue`]. Any other thread's write to such a peer carries it too.
+    pub fn enqueue(&mut self, transport: &Transport) -> Vec<NodeId> {
+        let buffers = &mut self.buffers[..std::mem::take(&mut self.peer_count)];
+        for (peer, records) in &mut *buffers {
+            transport.get_link(*peer).lock().enqueue(records);
+        }
+        buffers.iter().map(|(peer, _)| *peer).collect()
     }
 
     fn get_buffer(&mut self, peer: NodeId) -> &mut RecordBuffer {
