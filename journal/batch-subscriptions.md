@@ -36,7 +36,8 @@ put 0.9 s of data ahead of the heartbeats on an 87 MB/s link, against a failure 
 
 Under the standard load with 5 million edges per worker, a worker sends 0.87 MB/s and retained
 2.2 MB when sampled, so only loads spill. The service's own `poll` and `handle_message` took 0.4% of a node's
-profile samples, and no function of theirs appeared above 0.3%. That left nothing worth optimizing.
+profile samples, and no function of theirs appeared above 0.3%. At 40 million edges in a closed
+loop, ordered maps here and in the dataflow's inbox together took 6.9%; they have not been replaced.
 
 ## The shared tick
 
@@ -56,6 +57,30 @@ plane's.
 It saved 3% to 17% of the writes, less than expected. A saturated node batches by itself, because
 several epochs' batches arrive before its worker is scheduled. The case that the rule is meant for,
 idle processors and slow links, cannot be produced on loopback.
+
+On 32 one-core machines with 150 million edges, one 20 s run each gave a freshness of 477 ms (p50)
+and 819 ms (p99) with the shared tick, and 684 and 1,090 ms without. It is on by default.
+
+## When the batches do not fit on the disk
+
+A cold load retains about 180 bytes per edge, over twenty times its checkpoint. Eight workers with
+19 million edges each needed 29 GB on a 24 GB disk. The first version kept the excess in memory, on
+the wrong assumption that a full disk soon stops the input; a bulk load is one epoch that has
+already been taken.
+
+| Option | Assessment |
+|---|---|
+| Never retain epoch 0 | Gives up confined recovery for loads that do fit |
+| Discard, and let the controller restart every worker on a failure | Needs a new kind of generation that keeps checkpoints, and depends on a report arriving in time |
+| **Discard, and restart oneself when asked for a discarded batch** | Chosen: purely local, and only the workers that discarded restart |
+
+Stopping the spill at a threshold is not enough. The batches can leave too little room for the very
+checkpoint that would release them, so the store tells the node's workers when it is out of space.
+Discarding ends with the epoch in which it began; otherwise no commit would ever catch up with it.
+
+A profile of 8 workers at 40 million edges put 5% of all processor time in removing spill files, on
+the workers' threads, right after the load. The cost is in freeing cached pages at the last close,
+so a worker now unlinks the file and the store's thread closes it. Its own gain was not measured.
 
 ## Hot standby
 

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use gyre_dataflow::{CheckpointReader, RecordVisitor, StateDelta, TableId, Worker};
+use gyre_storage::File;
 
 use super::directory::RunDirectory;
 use super::run::{RunError, RunReader, TableMerger, list_tables};
@@ -59,6 +60,11 @@ impl StoreClient {
             },
             outbox,
         );
+    }
+
+    /// Lets the store's thread close `files`.
+    pub fn close_files(&self, files: Vec<Box<dyn File>>, outbox: &mut Outbox) {
+        self.send_request(LocalRequest::CloseFiles(files), outbox);
     }
 
     /// Ends the session.

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use gyre_dataflow::{Epoch, StateDelta};
+use gyre_storage::File;
 use serde::{Deserialize, Serialize};
 
 use super::{CheckpointId, RunId, RunInfo};
@@ -48,6 +49,8 @@ pub enum LocalRequest {
         /// The run.
         run: RunId,
     },
+    /// Closes removed files, which is too slow for a worker's thread.
+    CloseFiles(Vec<Box<dyn File>>),
     /// Ends a session, because the instance has stopped.
     Close {
         /// The session.

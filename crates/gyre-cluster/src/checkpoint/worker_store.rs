@@ -161,6 +161,7 @@ impl WorkerStore {
             LocalRequest::Close { session } if current_id == Some(session) => {
                 (self.session, self.pending_session) = (None, None);
             }
+            LocalRequest::CloseFiles(files) => drop(files),
             LocalRequest::Discard { run } => self.discard_run(run)?,
             _ => {}
         }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use bytes::Bytes;
+use gyre_storage::File;
 
 use super::Position;
 use super::spill::{SpillFiles, SpillLocation};
@@ -49,6 +50,11 @@ impl BatchLog {
     /// Returns the bytes on disk.
     pub fn count_spilled_bytes(&self) -> u64 {
         self.spill_files.count_bytes()
+    }
+
+    /// See [`SpillFiles::take_removed_files`].
+    pub fn take_removed_files(&mut self) -> Vec<Box<dyn File>> {
+        self.spill_files.take_removed_files()
     }
 
     /// Retains the batch for `receiver` at `position`.

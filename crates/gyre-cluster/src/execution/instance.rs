@@ -252,6 +252,10 @@ impl Instance {
             .sent_bytes
             .add(self.publisher.send_batches(tick_epoch, outbox)?);
         self.publisher.reclaim_space(position, false)?;
+        let removed_files = self.publisher.retention_mut().log.take_removed_files();
+        if !removed_files.is_empty() {
+            self.store.close_files(removed_files, outbox);
+        }
         Ok(has_work)
     }
 
@@ -272,15 +276,15 @@ impl Instance {
         self.reported_statistics = statistics;
         self.metrics
             .resident_batch_bytes
-            .set(self.publisher.retention().log.resident_byte_count());
+            .set(self.publisher.retention_mut().log.resident_byte_count());
         self.metrics
             .spilled_batch_bytes
-            .set(self.publisher.retention().log.count_spilled_bytes());
+            .set(self.publisher.retention_mut().log.count_spilled_bytes());
         WorkerReport {
             worker: self.index,
             generation,
             is_restoring: false,
-            has_discarded_batches: !self.publisher.retention().is_complete(),
+            has_discarded_batches: !self.publisher.retention_mut().is_complete(),
             retired_epoch: self.get_retired_epoch(),
             restored_byte_count: self.restored_byte_count,
             busy_time: self.activity.busy_time(),

@@ -76,8 +76,8 @@ impl Publisher {
     }
 
     /// Returns the retained batches.
-    pub fn retention(&self) -> &Retention {
-        &self.retention
+    pub fn retention_mut(&mut self) -> &mut Retention {
+        &mut self.retention
     }
 
     /// Retains a batch and queues it for the subscribed instances of `receiver`.

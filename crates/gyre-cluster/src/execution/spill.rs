@@ -42,6 +42,8 @@ pub struct SpillFiles {
     directory: PathBuf,
     segments: BTreeMap<u32, Segment>,
     next_segment: u32,
+    /// Files that have been unlinked, and whose space is freed when they are closed.
+    removed_files: Vec<Box<dyn File>>,
 }
 
 impl SpillFiles {
@@ -61,6 +63,7 @@ impl SpillFiles {
             directory,
             segments: BTreeMap::new(),
             next_segment: 0,
+            removed_files: Vec::new(),
         })
     }
 
@@ -133,13 +136,19 @@ impl SpillFiles {
 
     /// Removes the segments that hold only payloads before `position`.
     pub fn remove_before(&mut self, position: Position) -> io::Result<()> {
-        let released = self
-            .segments
-            .extract_if(.., |_, segment| segment.last_position < position);
-        let indexes: Vec<_> = released.map(|(index, _)| index).collect();
-        indexes
-            .into_iter()
-            .try_for_each(|index| self.file_system.remove_file(&self.build_path(index)))
+        let is_removed = |_: &u32, segment: &mut Segment| segment.last_position < position;
+        for (index, segment) in Vec::from_iter(self.segments.extract_if(.., is_removed)) {
+            self.file_system.remove_file(&self.build_path(index))?;
+            self.removed_files.push(segment.file);
+        }
+        Ok(())
+    }
+
+    /// Returns the files of the removed segments, for another thread to close.
+    ///
+    /// Closing one frees its cached pages, which after a bulk load would stall every worker.
+    pub fn take_removed_files(&mut self) -> Vec<Box<dyn File>> {
+        std::mem::take(&mut self.removed_files)
     }
 
     fn build_path(&self, segment: u32) -> PathBuf {

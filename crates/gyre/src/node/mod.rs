@@ -189,6 +189,7 @@ impl NodeCommand {
             SocialApi::new(context, job_settings)
         });
         tokio::spawn(serve(http_listener, tls, router));
+        tokio::spawn(crate::process::purge_free_memory());
         Err(node.wait_for_failure().await.into())
     }
 
