@@ -43,9 +43,8 @@ impl QueryHandler for AccountHandler {
                 limit,
             } => {
                 let epoch = get_epoch()?;
-                let neighbors = (graph.find_index(account).into_iter())
-                    .flat_map(|index| graph.neighbors_from(direction, index, epoch, start));
-                encode(&take_chunk(neighbors, limit))
+                let list = |index| list_neighbors(graph, direction, index, epoch, start, limit);
+                encode(&graph.find_index(account).map(list).unwrap_or_default())
             }
             Request::ListSeeds => {
                 let seeds = graph.seeds(get_epoch()?).into_iter();
@@ -85,8 +84,19 @@ fn get_values(
     }
 }
 
-fn take_chunk(mut vertices: impl Iterator<Item = Vertex>, limit: usize) -> Chunk<Vertex, Vertex> {
-    (vertices.by_ref().take(limit).collect(), vertices.next())
+fn list_neighbors(
+    graph: &Graph,
+    direction: Direction,
+    index: u32,
+    epoch: Epoch,
+    start: Vertex,
+    limit: usize,
+) -> Chunk<Vertex, Vertex> {
+    let mut neighbors =
+        graph.list_neighbors(direction, index, epoch, start, limit.saturating_add(1));
+    let next_start = neighbors.get(limit).copied();
+    neighbors.truncate(limit);
+    (neighbors, next_start)
 }
 
 /// Returns the end of the local indexes that an export request from `start_index` visits, and
@@ -126,8 +136,9 @@ fn export_edges(
         } else {
             Vertex(0)
         };
-        let neighbors = graph.neighbors_from(Direction::Out, index, epoch, start);
-        let (targets, next_target) = take_chunk(neighbors, EXPORT_EDGE_COUNT - edge_count);
+        let limit = EXPORT_EDGE_COUNT - edge_count;
+        let (targets, next_target) =
+            list_neighbors(graph, Direction::Out, index, epoch, start, limit);
         edge_count += targets.len();
         if !targets.is_empty() {
             lists.push((graph.account_id(index), targets));

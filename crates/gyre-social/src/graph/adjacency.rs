@@ -1,12 +1,29 @@
 //! Sorted neighbor lists of one direction, packed into one array.
 
+use std::borrow::Cow;
+
 use hashbrown::HashMap;
 
+use super::sorted::{apply_toggles, insert_sorted, remove_sorted};
 use super::{ListChange, Vertex};
 use crate::state::{Lookahead, PREFETCH_DISTANCE, grow_to, prefetch};
 
 /// Free slots below this many elements never cause a compaction.
 const MIN_COMPACTION_LENGTH: usize = 1 << 14;
+
+/// A slot with this many neighbors is not edited until its changes reach `1 / DEFERRAL_RATIO` of
+/// them. Otherwise every epoch would move most followers of the most popular accounts.
+const MIN_DEFERRED_LENGTH: usize = 1 << 13;
+const DEFERRAL_RATIO: usize = 32;
+
+/// The changes to a long list that its slot lacks.
+#[derive(Debug)]
+struct DeferredChanges {
+    /// The number of neighbors in the slot.
+    slot_length: usize,
+    /// The vertices that are in either the slot or the list but not in both, in ascending order.
+    toggled: Vec<Vertex>,
+}
 
 /// The location and version of one neighbor list.
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,7 +57,7 @@ impl Assignment {
 
 /// The newest version of every neighbor list of one direction.
 ///
-/// A list occupies a slot whose capacity is a function of its degree, so a header stores no
+/// A list occupies a slot whose capacity is a function of its length, so a header stores no
 /// capacity. A list that changes capacity moves, and its old slot serves the next list of that
 /// capacity. Offsets never leave this type, so compaction may happen at any time.
 #[derive(Debug, Default)]
@@ -49,12 +66,13 @@ pub(super) struct Adjacency {
     slots: Vec<Vertex>,
     free_offsets_by_capacity: HashMap<usize, Vec<u32>>,
     free_length: usize,
+    deferred_changes: HashMap<u32, DeferredChanges>,
     neighbor_count: usize,
 }
 
-/// Rounds `degree` up to one of eight capacities per power of two, which wastes 4% on average.
-fn get_capacity(degree: usize) -> usize {
-    degree.next_multiple_of((degree.next_power_of_two() / 16).max(2))
+/// Rounds `length` up to one of eight capacities per power of two, which wastes 4% on average.
+fn get_capacity(length: usize) -> usize {
+    length.next_multiple_of((length.next_power_of_two() / 16).max(2))
 }
 
 impl Adjacency {
@@ -76,10 +94,25 @@ impl Adjacency {
             .unwrap_or_default()
     }
 
+    /// Returns two ascending lists whose symmetric difference is the list at `index`. The second
+    /// is much shorter, and usually empty.
     #[inline]
-    pub fn neighbors(&self, index: u32) -> &[Vertex] {
+    pub fn neighbor_parts(&self, index: u32) -> (&[Vertex], &[Vertex]) {
         let header = self.header(index);
-        &self.slots[header.offset as usize..][..header.degree as usize]
+        let slot = &self.slots[header.offset as usize..];
+        let is_long = header.degree as usize >= MIN_DEFERRED_LENGTH / 2;
+        match is_long.then(|| self.deferred_changes.get(&index)).flatten() {
+            Some(deferred) => (&slot[..deferred.slot_length], &deferred.toggled),
+            None => (&slot[..header.degree as usize], &[]),
+        }
+    }
+
+    #[inline]
+    pub fn neighbors(&self, index: u32) -> Cow<'_, [Vertex]> {
+        match self.neighbor_parts(index) {
+            (slot, []) => Cow::Borrowed(slot),
+            (slot, toggled) => Cow::Owned(apply_toggles(slot, toggled, usize::MAX)),
+        }
     }
 
     #[inline]
@@ -128,8 +161,8 @@ impl Adjacency {
             slot_lookahead.advance(|later| self.prefetch_neighbors(later[0].index));
 
             let index = list[0].index;
-            let neighbors = self.neighbors(index);
-            let previous_degree = neighbors.len() as u32;
+            let (slot, toggled) = self.neighbor_parts(index);
+            let previous_degree = self.header(index).degree;
             added.clear();
             removed.clear();
             for &Assignment {
@@ -138,7 +171,9 @@ impl Adjacency {
                 ..
             } in list
             {
-                if neighbors.binary_search(&neighbor).is_ok() != is_present {
+                let was_present = slot.binary_search(&neighbor).is_ok()
+                    != toggled.binary_search(&neighbor).is_ok();
+                if was_present != is_present {
                     if is_present { &mut added } else { &mut removed }.push(neighbor);
                 }
             }
@@ -159,30 +194,56 @@ impl Adjacency {
     }
 
     /// Edits the list at `index`. `added` must be absent from it and `removed` present, and both
-    /// must be in ascending order. Each retained neighbor moves at most three times.
+    /// must be in ascending order.
     pub fn edit_list(&mut self, index: u32, added: &[Vertex], removed: &[Vertex]) {
         grow_to(&mut self.headers, index as usize + 1);
-        let header = self.headers[index as usize];
-        let (mut offset, old_degree) = (header.offset as usize, header.degree as usize);
-        remove_sorted(&mut self.slots[offset..][..old_degree], removed);
+        let slot_length = self.neighbor_parts(index).0.len();
+        self.headers[index as usize].degree += added.len() as u32;
+        self.headers[index as usize].degree -= removed.len() as u32;
+        self.neighbor_count = self.neighbor_count + added.len() - removed.len();
+        if slot_length < MIN_DEFERRED_LENGTH {
+            return self.edit_slot(index, slot_length, added, removed);
+        }
 
-        let retained_count = old_degree - removed.len();
-        let degree = retained_count + added.len();
-        if get_capacity(degree) != get_capacity(old_degree) {
-            let new_offset = self.allocate_slot(get_capacity(degree));
+        let toggled = self
+            .deferred_changes
+            .remove(&index)
+            .map(|deferred| deferred.toggled);
+        let changes = apply_toggles(added, removed, usize::MAX);
+        let toggled = apply_toggles(&toggled.unwrap_or_default(), &changes, usize::MAX);
+        if toggled.len() <= slot_length / DEFERRAL_RATIO {
+            self.deferred_changes.insert(
+                index,
+                DeferredChanges {
+                    slot_length,
+                    toggled,
+                },
+            );
+        } else {
+            let slot = &self.slots[self.header(index).offset as usize..][..slot_length];
+            let (removed, added): (Vec<_>, Vec<_>) = toggled
+                .into_iter()
+                .partition(|neighbor| slot.binary_search(neighbor).is_ok());
+            self.edit_slot(index, slot_length, &added, &removed);
+        }
+    }
+
+    /// Edits the `old_length` neighbors in the slot of `index`. Each moves at most three times.
+    fn edit_slot(&mut self, index: u32, old_length: usize, added: &[Vertex], removed: &[Vertex]) {
+        let mut offset = self.header(index).offset as usize;
+        remove_sorted(&mut self.slots[offset..][..old_length], removed);
+
+        let retained_count = old_length - removed.len();
+        let length = retained_count + added.len();
+        if get_capacity(length) != get_capacity(old_length) {
+            let new_offset = self.allocate_slot(get_capacity(length));
             self.slots
                 .copy_within(offset..offset + retained_count, new_offset);
-            self.free_slot(offset, get_capacity(old_degree));
+            self.free_slot(offset, get_capacity(old_length));
             offset = new_offset;
+            self.headers[index as usize].offset = offset as u32;
         }
-        insert_sorted(&mut self.slots[offset..][..degree], added);
-
-        self.headers[index as usize] = ListHeader {
-            offset: offset as u32,
-            degree: degree as u32,
-            ..header
-        };
-        self.neighbor_count = self.neighbor_count + degree - old_degree;
+        insert_sorted(&mut self.slots[offset..][..length], added);
     }
 
     /// Returns memory to the allocator if more than an eighth of the slots are free.
@@ -192,11 +253,14 @@ impl Adjacency {
         }
         let used_length = self.slots.len() - self.free_length;
         let mut slots = Vec::with_capacity(used_length + used_length / 16);
-        for header in self.headers.iter_mut().filter(|header| header.degree > 0) {
-            let slot =
-                &self.slots[header.offset as usize..][..get_capacity(header.degree as usize)];
-            header.offset = slots.len() as u32;
-            slots.extend_from_slice(slot);
+        for index in 0..self.headers.len() {
+            let (slot, _) = self.neighbor_parts(index as u32);
+            if !slot.is_empty() {
+                let offset = slots.len();
+                slots.extend_from_slice(slot);
+                slots.resize(offset + get_capacity(slot.len()), Vertex(0));
+                self.headers[index].offset = offset as u32;
+            }
         }
         self.slots = slots;
         self.free_offsets_by_capacity = HashMap::new();
@@ -233,35 +297,6 @@ impl Adjacency {
                 .push(offset as u32);
             self.free_length += capacity;
         }
-    }
-}
-
-/// Moves the elements of `list` that are not in `removed` to its front.
-fn remove_sorted(list: &mut [Vertex], removed: &[Vertex]) {
-    let Some(first) = removed.first() else { return };
-    let mut read_position = list.partition_point(|neighbor| neighbor < first) + 1;
-    for removed_count in 1..=removed.len() {
-        let run_end = match removed.get(removed_count) {
-            Some(next) => read_position + list[read_position..].partition_point(|it| it < next),
-            None => list.len(),
-        };
-        list.copy_within(read_position..run_end, read_position - removed_count);
-        read_position = run_end + 1;
-    }
-}
-
-/// Merges `added` into `list`, whose last `added.len()` elements are unused.
-fn insert_sorted(list: &mut [Vertex], added: &[Vertex]) {
-    let mut unmoved_count = list.len() - added.len();
-    for (position, &neighbor) in added.iter().enumerate().rev() {
-        if unmoved_count == 0 {
-            list[..=position].copy_from_slice(&added[..=position]);
-            return;
-        }
-        let run_start = list[..unmoved_count].partition_point(|&other| other < neighbor);
-        list.copy_within(run_start..unmoved_count, run_start + position + 1);
-        list[run_start + position] = neighbor;
-        unmoved_count = run_start;
     }
 }
 
@@ -305,6 +340,37 @@ mod tests {
         (0..1_000).for_each(|index| adjacency.edit_list(index, &[], &neighbors[10..]));
         adjacency.compact_if_fragmented();
         assert!(adjacency.slots.capacity() < 11_000);
-        assert_eq!(adjacency.neighbors(999), &neighbors[..10]);
+        assert_eq!(*adjacency.neighbors(999), neighbors[..10]);
+    }
+
+    #[test]
+    fn long_list_defers_changes_while_it_grows_and_shrinks() {
+        let mut random = StdRng::seed_from_u64(1);
+        let (mut adjacency, mut expected) = (Adjacency::default(), BTreeSet::new());
+        let mut deferred_count = 0;
+        for step in 0..1_000 {
+            let assignments: BTreeSet<_> = (0..100)
+                .map(|_| Vertex(random.random_range(0..20_000)))
+                .collect();
+            let mut assign = |neighbor| {
+                let is_present = random.random_bool(if step < 500 { 0.9 } else { 0.1 });
+                _ = if is_present {
+                    expected.insert(neighbor)
+                } else {
+                    expected.remove(&neighbor)
+                };
+                Assignment {
+                    index: 3,
+                    neighbor,
+                    is_present,
+                }
+            };
+            let assignments: Vec<_> = assignments.into_iter().map(&mut assign).collect();
+            adjacency.apply_assignments(&assignments, |_, _| {});
+            assert!(adjacency.neighbors(3).iter().eq(&expected), "step {step}");
+            assert_eq!(adjacency.header(3).degree as usize, expected.len());
+            deferred_count += adjacency.deferred_changes.len();
+        }
+        assert!(deferred_count > 300 && adjacency.deferred_changes.is_empty());
     }
 }

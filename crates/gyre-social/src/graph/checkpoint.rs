@@ -44,7 +44,7 @@ impl ListSnapshot {
         let block_count = adjacency.list_count().div_ceil(BLOCK_LENGTH);
         self.snapshot.write(table, block_count, |block, buffer| {
             for index in (block * BLOCK_LENGTH..adjacency.list_count()).take(BLOCK_LENGTH) {
-                encode_vertices(adjacency.neighbors(index as u32), buffer);
+                encode_vertices(&adjacency.neighbors(index as u32), buffer);
             }
         });
     }

@@ -12,6 +12,7 @@ mod checkpoint;
 mod decode;
 mod edit;
 mod resolve;
+mod sorted;
 mod store;
 mod totals;
 mod vertex;

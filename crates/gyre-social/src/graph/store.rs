@@ -8,6 +8,7 @@ use gyre_dataflow::{Epoch, StateMap};
 
 use super::accounts::AccountDirectory;
 use super::adjacency::Adjacency;
+use super::sorted::apply_toggles;
 use super::{Direction, GraphChanges, ListChange, Vertex, VertexSpace};
 use crate::state::{EpochLog, prefetch};
 
@@ -103,60 +104,42 @@ impl Graph {
 
     /// Returns the neighbors of the account at `index` at the end of `epoch`, in ascending order.
     ///
-    /// The list is copied only if a later epoch changed it.
+    /// The list is copied only if a later epoch changed it or it is very long.
     #[inline]
     pub fn neighbors(&self, direction: Direction, index: u32, epoch: Epoch) -> Cow<'_, [Vertex]> {
         let adjacency = &self.adjacency[direction as usize];
         match self.widen_epoch_after(adjacency.header(index).changed_epoch, epoch) {
-            None => Cow::Borrowed(adjacency.neighbors(index)),
-            Some(_) => self
-                .neighbors_from(direction, index, epoch, Vertex(0))
-                .collect(),
+            None => adjacency.neighbors(index),
+            Some(_) => {
+                Cow::Owned(self.list_neighbors(direction, index, epoch, Vertex(0), usize::MAX))
+            }
         }
     }
 
-    /// Iterates over the elements of [`Self::neighbors`] that are at least `start`, without
-    /// copying the list.
-    pub fn neighbors_from(
+    /// Returns the first `limit` elements of [`Self::neighbors`] that are at least `start`,
+    /// without copying the rest.
+    pub fn list_neighbors(
         &self,
         direction: Direction,
         index: u32,
         epoch: Epoch,
         start: Vertex,
-    ) -> impl Iterator<Item = Vertex> {
+        limit: usize,
+    ) -> Vec<Vertex> {
+        let skip_to_start = |list: &[Vertex]| list.partition_point(|&neighbor| neighbor < start)..;
+        let (slot, deferred) = self.adjacency[direction as usize].neighbor_parts(index);
         // Effective changes of one edge alternate, so the list at `epoch` is the symmetric
         // difference of the newest list and all later changes.
-        let mut toggled: Vec<Vertex> = self
-            .iterate_changes_after(direction, index, epoch)
-            .flat_map(|change| change.added.iter().chain(change.removed))
-            .copied()
-            .filter(|&neighbor| neighbor >= start)
-            .collect();
-        toggled.sort_unstable_by(|left, right| right.cmp(left));
-
-        let newest = self.adjacency[direction as usize].neighbors(index);
-        let mut remaining = &newest[newest.partition_point(|&neighbor| neighbor < start)..];
-        std::iter::from_fn(move || {
-            loop {
-                let Some(&next_toggled) = toggled.last() else {
-                    return remaining.split_off_first().copied();
-                };
-                if remaining.first().is_some_and(|&first| first < next_toggled) {
-                    return remaining.split_off_first().copied();
-                }
-                let mut is_present = remaining.first() == Some(&next_toggled);
-                remaining = &remaining[usize::from(is_present)..];
-                while toggled
-                    .pop_if(|neighbor| *neighbor == next_toggled)
-                    .is_some()
-                {
-                    is_present = !is_present;
-                }
-                if is_present {
-                    return Some(next_toggled);
-                }
-            }
-        })
+        let later_changes = self.iterate_changes_after(direction, index, epoch);
+        let mut toggled = Vec::new();
+        for list in later_changes
+            .flat_map(|change| [change.added, change.removed])
+            .chain([deferred])
+        {
+            toggled.extend_from_slice(&list[skip_to_start(list)]);
+        }
+        toggled.sort();
+        apply_toggles(&slot[skip_to_start(slot)], &toggled, limit)
     }
 
     /// Returns the local indexes of the seeds at the end of `epoch`.

@@ -1,4 +1,4 @@
-//! Epochs that exceed the limits on the output of one round.
+//! Epochs that exceed the limits on the output of one round, and very long neighbor lists.
 
 use gyre_model::{Event, JobSettings};
 
@@ -61,4 +61,31 @@ fn large_fan_out_overlaps_later_epochs_and_a_restore() {
         fixture.get_summary(0).units_per_seed,
         fixture.get_summary(1).units_per_seed
     );
+}
+
+#[test]
+fn hub_with_deferred_changes_is_exact_at_every_epoch_and_after_restores() {
+    let link_both_ways = |account| [follow(0, account), follow(account, 0)];
+    let mut fixture = create_fixture();
+    fixture.push_epoch(
+        &(1..10_000)
+            .flat_map(link_both_ways)
+            .chain([add_seed(0)])
+            .collect::<Vec<_>>(),
+    );
+    for epoch in 1..=12 {
+        let additions = (0..50).flat_map(|offset| link_both_ways(9_900 + 40 * epoch + offset));
+        let leavers = (epoch..10_400).step_by(300);
+        let removals = leavers.flat_map(|account| [unfollow(0, account), unfollow(account + 1, 0)]);
+        fixture.push_epoch(&additions.chain(removals).collect::<Vec<_>>());
+        if epoch % 4 == 1 {
+            fixture.cluster.run_until_complete();
+            (0..2).for_each(|worker| fixture.cluster.fail_worker(worker));
+        }
+    }
+    fixture.complete_and_assert_summaries();
+    for epoch in [0, 2, 7, 12] {
+        fixture.assert_whole_results(epoch);
+    }
+    fixture.assert_account_queries(7, &[0]);
 }

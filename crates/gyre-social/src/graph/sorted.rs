@@ -1,0 +1,55 @@
+//! Operations on ascending lists of vertices, which copy whole runs between the changes.
+
+use super::Vertex;
+
+/// Moves the elements of `list` that are not in `removed` to its front.
+pub(super) fn remove_sorted(list: &mut [Vertex], removed: &[Vertex]) {
+    let Some(first) = removed.first() else { return };
+    let mut read_position = list.partition_point(|neighbor| neighbor < first) + 1;
+    for removed_count in 1..=removed.len() {
+        let run_end = match removed.get(removed_count) {
+            Some(next) => read_position + list[read_position..].partition_point(|it| it < next),
+            None => list.len(),
+        };
+        list.copy_within(read_position..run_end, read_position - removed_count);
+        read_position = run_end + 1;
+    }
+}
+
+/// Merges `added` into `list`, whose last `added.len()` elements are unused.
+pub(super) fn insert_sorted(list: &mut [Vertex], added: &[Vertex]) {
+    let mut unmoved_count = list.len() - added.len();
+    for (position, &neighbor) in added.iter().enumerate().rev() {
+        if unmoved_count == 0 {
+            list[..=position].copy_from_slice(&added[..=position]);
+            return;
+        }
+        let run_start = list[..unmoved_count].partition_point(|&other| other < neighbor);
+        list.copy_within(run_start..unmoved_count, run_start + position + 1);
+        list[run_start + position] = neighbor;
+        unmoved_count = run_start;
+    }
+}
+
+/// Returns the first `limit` vertices that occur an odd number of times in `list` and `toggled`
+/// together. `toggled` is ascending and may have repeats.
+pub(super) fn apply_toggles(mut list: &[Vertex], toggled: &[Vertex], limit: usize) -> Vec<Vertex> {
+    let mut result = Vec::with_capacity(limit.min(list.len() + toggled.len()));
+    for repeats in toggled
+        .chunk_by(PartialEq::eq)
+        .filter(|repeats| repeats.len() % 2 == 1)
+    {
+        let run_length = list.partition_point(|&neighbor| neighbor < repeats[0]);
+        if run_length >= limit - result.len() {
+            break;
+        }
+        result.extend_from_slice(&list[..run_length]);
+        list = &list[run_length..];
+        match list.strip_prefix(&repeats[..1]) {
+            Some(remainder) => list = remainder,
+            None => result.push(repeats[0]),
+        }
+    }
+    result.extend_from_slice(&list[..list.len().min(limit - result.len())]);
+    result
+}
