@@ -5,11 +5,11 @@
 //!
 //! | Step | Partitioned by | State |
 //! |---|---|---|
-//! | [`mentions`] | input partition | the epochs that had messages |
-//! | [`authors`] | author | the window of mentions |
-//! | [`counts`] | topic for a cluster, name for a small community | count per group and topic |
-//! | [`lists`] | community name | each community's top topics, with history |
-//! | [`summary`] | worker 0 | the digest and the largest communities' topics |
+//! | `mentions` | input partition | the epochs that had messages |
+//! | `authors` | author | the window of mentions |
+//! | `counts` | topic for a cluster, name for a small community | count per group and topic |
+//! | `lists` | community name | each community's top topics, with history |
+//! | `summary` | worker 0 | the digest and the largest communities' topics |
 
 mod authors;
 mod counts;
