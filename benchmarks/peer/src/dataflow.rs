@@ -1,20 +1,20 @@
 //! Communities, rank and trending on differential dataflow.
 
 use std::cmp::Reverse;
-use std::hash::Hash;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use differential_dataflow::VecCollection;
 use differential_dataflow::algorithms::graphs::propagate::propagate_at;
 use differential_dataflow::operators::{CountTotal, ThresholdTotal};
-use differential_dataflow::{ExchangeData, VecCollection};
 use gyre_model::{JobSettings, dither, mix, weight};
 use timely::dataflow::ProbeHandle;
 
 use crate::input::TopicIndex;
+use crate::top::select_least;
 
 pub type Time = u32;
-type Collection<'scope, D, R = i64> = VecCollection<'scope, Time, D, R>;
+pub type Collection<'scope, D, R = i64> = VecCollection<'scope, Time, D, R>;
 
 /// The digests of communities, rank and trending, summed over all workers and epochs so far.
 pub type Digests = Arc<[AtomicU64; 3]>;
@@ -60,7 +60,7 @@ pub fn build_job(
             .map(|(account, units)| mix(account).wrapping_mul(units as u64)),
     );
     let ranks = ranks.map(|(account, units)| ((), (Reverse(units), account)));
-    select_least(ranks, top_k, &[18, 13, 8, 4], |value| mix(value.1)).probe_with(probe);
+    select_least(ranks, top_k).probe_with(probe);
 
     // An author without edges is a community of its own.
     let undirected = edges.flat_map(|(source, target)| [(source, target), (target, source)]);
@@ -80,8 +80,7 @@ pub fn build_job(
     let members = labels
         .clone()
         .as_collection(|&account, &label| (label, account));
-    let names =
-        select_least(members.clone(), 1, &[18, 12, 6], |&account| mix(account)).arrange_by_key();
+    let names = select_least(members.clone(), 1).arrange_by_key();
 
     let totals = members.explode(|(label, account)| Some((label, (1_i64, mix(account) as i64))));
     let totals = totals
@@ -97,7 +96,7 @@ pub fn build_job(
             .map(|(name, _, sum)| weight(name).wrapping_mul(sum as u64)),
     );
     let sizes = communities.map(|(name, size, _)| ((), (Reverse(size), name)));
-    select_least(sizes, top_k, &[10, 5], |value| mix(value.1)).probe_with(probe);
+    select_least(sizes, top_k).probe_with(probe);
 
     let topics = mentions.join_core(labels, |_, &topic, &label| Some((label, topic)));
     let checksums = (topics.clone())
@@ -113,7 +112,7 @@ pub fn build_job(
     let counts = topics
         .count_total_core::<i64>()
         .map(|((label, topic), count)| (label, (Reverse(count), topic)));
-    select_least(counts, top_k, &[16, 10, 5], |value| mix(value.1.into())).probe_with(probe);
+    select_least(counts, top_k).probe_with(probe);
 }
 
 /// Returns the accounts with `rank_units` as their multiplicity.
@@ -154,34 +153,4 @@ fn compute_rank<'scope>(
     }
     let first = levels.swap_remove(0);
     first.concatenate(levels)
-}
-
-/// Keeps the `count` least values of each key, by a hierarchy of reductions whose groups share
-/// the low `bucket_bits[level]` bits of `hash`.
-fn select_least<'scope, K, V>(
-    values: Collection<'scope, (K, V)>,
-    count: usize,
-    bucket_bits: &[u32],
-    hash: fn(&V) -> u64,
-) -> Collection<'scope, (K, V)>
-where
-    K: ExchangeData + Hash,
-    V: ExchangeData + Hash,
-{
-    bucket_bits
-        .iter()
-        .chain(&[0])
-        .fold(values, |values, &bits| {
-            values
-                .map(move |(key, value)| ((key, hash(&value) as u32 & ((1 << bits) - 1)), value))
-                .reduce(move |_, input, output| {
-                    output.extend(
-                        input
-                            .iter()
-                            .take(count)
-                            .map(|&(value, _)| (value.clone(), 1_i64)),
-                    );
-                })
-                .map(|((key, _), value)| (key, value))
-        })
 }

@@ -2,6 +2,7 @@
 
 mod dataflow;
 mod input;
+mod top;
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
