@@ -3,11 +3,11 @@
 use std::hash::BuildHasher;
 
 use gyre_dataflow::{
-    Context, DecodeError, Epoch, Input, Iteration, Operator, Output, StateWriter, Stream, codec,
+    Context, DecodeError, Epoch, Input, Iteration, Message, Operator, Output, StateWriter, Stream,
+    codec,
 };
 use hashbrown::hash_table::Entry;
 use hashbrown::{DefaultHashBuilder, HashTable};
-use serde::{Deserialize, Serialize};
 
 use super::mentions::Mention;
 use super::topic::Topic;
@@ -15,18 +15,36 @@ use super::window::Window;
 use crate::communities::{Communities, CommunityIndex, Group, GroupChange};
 
 /// A change of the number of mentions of `topic` in `group`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(super) struct CountChange {
     pub group: Group,
     pub topic: Topic,
     pub difference: i64,
 }
 
+impl Message for CountChange {
+    #[inline]
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        self.topic.write_to(bytes);
+        codec::encode_into(&(self.group, self.difference), bytes);
+    }
+
+    #[inline]
+    fn decode(bytes: &mut &[u8]) -> Result<Self, DecodeError> {
+        let topic = Topic::read_from(bytes)?;
+        let (group, difference) = codec::decode_next(bytes)?;
+        Ok(Self {
+            group,
+            topic,
+            difference,
+        })
+    }
+}
+
 /// Sums the differences of equal groups and topics, in order of first occurrence.
 pub(super) fn combine_changes(changes: &mut Vec<CountChange>) {
     let hasher = DefaultHashBuilder::default();
-    let hash_change =
-        |change: &CountChange| hasher.hash_one((change.group, change.topic.as_bytes()));
+    let hash_change = |change: &CountChange| hasher.hash_one((change.group, &change.topic));
     let mut indexes = HashTable::<usize>::with_capacity(changes.len());
     for index in 0..changes.len() {
         let change = &changes[index];
@@ -109,11 +127,12 @@ impl Operator for Authors {
             });
         }
         if !mentions.is_empty() {
-            self.unsaved_epochs
-                .push((epoch, Some(codec::encode(&mentions))));
-            let get_group = |account| self.index.get_group(account, epoch);
+            let mut bytes = Vec::new();
+            mentions.iter().for_each(|it| it.encode(&mut bytes));
+            self.unsaved_epochs.push((epoch, Some(bytes)));
+            let list_groups = |accounts: &[_]| self.index.list_groups(accounts, epoch);
             self.window
-                .append_epoch(epoch, mentions, get_group, |group, topic| {
+                .append_epoch(epoch, mentions, list_groups, |group, topic| {
                     emit(group, topic, 1)
                 });
         }
@@ -134,11 +153,16 @@ impl Operator for Authors {
         _: Iteration,
         _: u8,
         key: &[u8],
-        value: &[u8],
+        mut value: &[u8],
     ) -> Result<(), DecodeError> {
         let epoch = Epoch::from_be_bytes(codec::decode(key)?);
+        let mut mentions = Vec::new();
+        while !value.is_empty() {
+            mentions.push(Mention::decode(&mut value)?);
+        }
+        let list_groups = |accounts: &[_]| accounts.iter().copied().map(Group::Small).collect();
         self.window
-            .append_epoch(epoch, codec::decode(value)?, Group::Small, |_, _| {});
+            .append_epoch(epoch, mentions, list_groups, |_, _| {});
         Ok(())
     }
 

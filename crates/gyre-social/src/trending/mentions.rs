@@ -1,20 +1,34 @@
 //! Decodes messages from the input, and tells all workers when some leave the window.
 
 use gyre_dataflow::{
-    Context, Dataflow, DecodeError, Epoch, Input, InputBatch, Iteration, Operator, Output,
-    StateMap, StateWriter, Stream,
+    Context, Dataflow, DecodeError, Epoch, Input, InputBatch, Iteration, Message, Operator, Output,
+    StateMap, StateWriter, Stream, codec,
 };
 use gyre_model::{AccountId, Batch};
-use serde::{Deserialize, Serialize};
 
 use super::topic::Topic;
 
 /// One topic of one message.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(super) struct Mention {
-    #[serde(with = "postcard::fixint::le")]
     pub author: AccountId,
     pub topic: Topic,
+}
+
+impl Message for Mention {
+    #[inline]
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        bytes.extend_from_slice(&self.author.to_le_bytes());
+        self.topic.write_to(bytes);
+    }
+
+    #[inline]
+    fn decode(bytes: &mut &[u8]) -> Result<Self, DecodeError> {
+        Ok(Self {
+            author: AccountId::from_le_bytes(codec::take_array(bytes)?),
+            topic: Topic::read_from(bytes)?,
+        })
+    }
 }
 
 /// Returns the mentions at their author's worker, and a record on every worker in each epoch in

@@ -1,32 +1,108 @@
 //! Topics, and lists of them ordered by count.
 
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use std::fmt;
+use std::hash::{Hash, Hasher};
 
+use gyre_dataflow::{DecodeError, codec};
 use gyre_model::TopicCount;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use smallvec::SmallVec;
 
-/// The bytes of a topic. Most are short enough to need no allocation.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) struct Topic(SmallVec<[u8; 24]>);
+/// The length of the longest topic that needs no allocation.
+const INLINE_LENGTH: usize = 22;
+
+/// The bytes of a topic.
+///
+/// Most topics are inline, and are copied, compared and hashed at a fixed width, which avoids the
+/// calls and mispredicted branches of a variable length.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Topic {
+    /// `bytes` is zero from `length` on.
+    Inline {
+        length: u8,
+        bytes: [u8; INLINE_LENGTH],
+    },
+    /// Longer than [`INLINE_LENGTH`].
+    Boxed(Box<[u8]>),
+}
 
 impl Topic {
     #[inline]
-    pub fn new(bytes: &[u8]) -> Self {
-        Self(SmallVec::from_slice(bytes))
+    pub fn new(text: &[u8]) -> Self {
+        if text.len() > INLINE_LENGTH {
+            return Self::Boxed(text.into());
+        }
+        let (length, mut bytes) = (text.len() as u8, [0; INLINE_LENGTH]);
+        bytes[..text.len()].copy_from_slice(text);
+        Self::Inline { length, bytes }
     }
 
     #[inline]
     pub fn as_bytes(&self) -> &[u8] {
-        &self.0
+        match self {
+            Self::Inline { length, bytes } => &bytes[..usize::from(*length)],
+            Self::Boxed(bytes) => bytes,
+        }
+    }
+
+    /// Appends the same bytes to `output` as [`codec::encode_into`].
+    #[inline]
+    pub fn write_to(&self, output: &mut Vec<u8>) {
+        let Self::Inline { length, bytes } = self else {
+            return codec::encode_into(self, output);
+        };
+        output.push(*length);
+        output.extend_from_slice(bytes);
+        output.truncate(output.len() - INLINE_LENGTH + usize::from(*length));
+    }
+
+    /// Decodes a topic from the start of `input`, and advances `input` past it.
+    #[inline]
+    pub fn read_from(input: &mut &[u8]) -> Result<Self, DecodeError> {
+        match input.first_chunk::<{ 1 + INLINE_LENGTH }>() {
+            Some(&[length, ref source @ ..]) if usize::from(length) <= INLINE_LENGTH => {
+                static MASKS: [[u8; INLINE_LENGTH]; 2] = [[u8::MAX; _], [0; _]];
+                let mask = &MASKS.as_flattened()[INLINE_LENGTH - usize::from(length)..];
+                let bytes = std::array::from_fn(|index| source[index] & mask[index]);
+                *input = &input[1 + usize::from(length)..];
+                Ok(Self::Inline { length, bytes })
+            }
+            _ => codec::decode_next(input),
+        }
+    }
+}
+
+impl Hash for Topic {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        match self {
+            Self::Inline { length, bytes } => {
+                let (head, tail) = (bytes.first_chunk(), bytes.last_chunk());
+                state.write_u128(u128::from_le_bytes(*head.expect("bytes has a head")));
+                state.write_u64(u64::from_le_bytes(*tail.expect("bytes has a tail")));
+                state.write_u8(*length);
+            }
+            Self::Boxed(bytes) => bytes.hash(state),
+        }
+    }
+}
+
+impl Ord for Topic {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.as_bytes().cmp(other.as_bytes())
+    }
+}
+
+impl PartialOrd for Topic {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 
 impl Serialize for Topic {
     #[inline]
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.0)
+        serializer.serialize_bytes(self.as_bytes())
     }
 }
 
@@ -84,4 +160,26 @@ pub(super) fn keep_first<T: Ord>(list: &mut Vec<T>, length: usize) {
         list.truncate(length);
     }
     list.sort_unstable();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fixed_width_codec_matches_serde_at_every_length() {
+        for length in 1..=256 {
+            let text: Vec<u8> = (0..length).map(|index| (index * 7) as u8).collect();
+            let (topic, mut encoded) = (Topic::new(&text), Vec::new());
+            assert_eq!(topic.as_bytes(), text);
+            topic.write_to(&mut encoded);
+            assert_eq!(encoded, codec::encode(&topic));
+            assert!(Topic::read_from(&mut &encoded[..encoded.len() - 1]).is_err());
+            for suffix in [&[][..], &[u8::MAX; 2 * INLINE_LENGTH]] {
+                let mut input = &[&encoded, suffix].concat()[..];
+                assert_eq!(Topic::read_from(&mut input).as_ref(), Ok(&topic));
+                assert_eq!(input, suffix);
+            }
+        }
+    }
 }

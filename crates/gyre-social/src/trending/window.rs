@@ -30,10 +30,11 @@ struct Segment {
     bytes: Box<[u8]>,
 }
 
-type Entry<'a> = (Position, u32, &'a [u8]);
-
-fn decode_entry<'a>(bytes: &mut &'a [u8]) -> Entry<'a> {
-    decode_next(bytes).expect("append_epoch wrote this entry")
+#[inline]
+fn decode_entry(bytes: &mut &[u8]) -> (Position, u32, Topic) {
+    decode_next(bytes)
+        .and_then(|(distance, index)| Ok((distance, index, Topic::read_from(bytes)?)))
+        .expect("append_epoch wrote this entry")
 }
 
 /// A log of mentions in which each author's form a linked list.
@@ -61,28 +62,33 @@ impl<L: Copy> Window<L> {
     }
 
     /// Appends the `mentions` of `epoch` and passes each to `visit` with its author's label.
-    /// `get_label` supplies the label of an author who is not yet in the window.
+    /// `list_labels` supplies the labels of the authors who are not yet in the window.
     pub fn append_epoch(
         &mut self,
         epoch: Epoch,
         mentions: Vec<Mention>,
-        get_label: impl Fn(AccountId) -> L,
+        list_labels: impl FnOnce(&[AccountId]) -> Vec<L>,
         mut visit: impl FnMut(L, Topic),
     ) {
-        // A separate pass lets the processor overlap the cache misses of the lookups.
-        let indexes: Vec<u32> = mentions
-            .iter()
-            .map(|mention| self.find_or_add(mention.author, &get_label))
+        // Separate passes let the processor overlap the cache misses of the lookups.
+        let indexes: Vec<_> = mentions.iter().map(|it| self.find(it.author)).collect();
+        let new_accounts: Vec<_> = (mentions.iter().zip(&indexes))
+            .filter_map(|(mention, index)| index.is_none().then_some(mention.author))
             .collect();
+        let mut new_labels = list_labels(&new_accounts).into_iter();
         let mut bytes = Vec::new();
-        for (Mention { topic, .. }, index) in mentions.into_iter().zip(indexes) {
+        for (Mention { author, topic }, index) in mentions.into_iter().zip(indexes) {
+            let index = index.unwrap_or_else(|| {
+                self.find_or_add(author, new_labels.next().expect("each account has a label"))
+            });
             let author = &mut self.authors[index as usize];
             let position = self.end + bytes.len() as Position;
             let distance = author
                 .newest_mention
                 .replace(position)
                 .map_or(0, |previous| position - previous);
-            encode_into(&(distance, index, &topic), &mut bytes);
+            encode_into(&(distance, index), &mut bytes);
+            topic.write_to(&mut bytes);
             visit(author.label, topic);
         }
         let start = self.end;
@@ -107,12 +113,13 @@ impl<L: Copy> Window<L> {
             let (_, index, topic) = decode_entry(&mut bytes);
             entries.push((position, index, topic));
         }
-        for (number, &(position, index, topic)) in entries.iter().enumerate() {
-            if let Some(&(_, later_index, _)) = entries.get(number + PREFETCH_DISTANCE) {
+        let mut entries = entries.into_iter();
+        while let Some((position, index, topic)) = entries.next() {
+            if let Some(&(_, later_index, _)) = entries.as_slice().get(PREFETCH_DISTANCE) {
                 prefetch(&self.authors, later_index as usize);
             }
             let author = &self.authors[index as usize];
-            visit(author.label, Topic::new(topic));
+            visit(author.label, topic);
             if author.newest_mention == Some(position) {
                 let hash = self.hasher.hash_one(author.account);
                 let entry = self
@@ -147,7 +154,7 @@ impl<L: Copy> Window<L> {
             };
             let (distance, _, topic) =
                 decode_entry(&mut &segment.bytes[(position - segment.start) as usize..]);
-            visit(Topic::new(topic));
+            visit(topic);
             next_position = (distance > 0).then(|| position - distance);
         }
     }
@@ -169,13 +176,13 @@ impl<L: Copy> Window<L> {
     }
 
     #[inline]
-    fn find_or_add(&mut self, account: AccountId, get_label: impl Fn(AccountId) -> L) -> u32 {
+    fn find_or_add(&mut self, account: AccountId, label: L) -> u32 {
         if let Some(index) = self.find(account) {
             return index;
         }
         let author = Author {
             account,
-            label: get_label(account),
+            label,
             newest_mention: None,
         };
         let index = match self.free_indexes.pop() {

@@ -69,6 +69,11 @@ impl CommunityIndex {
         self.state.borrow().get_group(account, epoch)
     }
 
+    /// Returns [`Self::get_group`] of each of `accounts`, faster than separate calls.
+    pub fn list_groups(&self, accounts: &[AccountId], epoch: Epoch) -> Vec<Group> {
+        self.state.borrow().list_groups(accounts, epoch)
+    }
+
     /// Returns the community of `account`, which this worker must own, at the end of `epoch`.
     pub fn get_community(&self, account: AccountId, epoch: Epoch) -> AccountId {
         self.state.borrow().get_community(account, epoch)

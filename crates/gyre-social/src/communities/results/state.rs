@@ -15,7 +15,7 @@ use super::{CommunitySummary, Reports};
 use crate::communities::aggregate::Aggregate;
 use crate::communities::change::{Change, consolidate, iterate_replacements};
 use crate::communities::{ClusterChange, ClusterId, Group, GroupChange, reject_table};
-use crate::graph::SharedGraph;
+use crate::graph::{Direction, SharedGraph};
 
 /// The group of an account with edges unless another is stored. On a social graph it holds nearly
 /// all accounts.
@@ -150,12 +150,27 @@ impl ResultState {
 
     /// Returns the group of the local `account` at the end of `epoch`.
     pub fn get_group(&self, account: AccountId, epoch: Epoch) -> Group {
+        let index = self.graph.borrow().find_index(account);
+        self.get_group_at_index(account, index, epoch)
+    }
+
+    /// Returns the group of each of `accounts`, with overlapping cache misses.
+    pub fn list_groups(&self, accounts: &[AccountId], epoch: Epoch) -> Vec<Group> {
+        let graph = self.graph.borrow();
+        let find_index = |&account| {
+            let index = graph.find_index(account)?;
+            graph.prefetch_degree(Direction::Out, index);
+            Some(index)
+        };
+        let indexes: Vec<_> = accounts.iter().map(find_index).collect();
+        (accounts.iter().zip(indexes))
+            .map(|(&account, index)| self.get_group_at_index(account, index, epoch))
+            .collect()
+    }
+
+    fn get_group_at_index(&self, account: AccountId, index: Option<u32>, epoch: Epoch) -> Group {
         self.groups.get(account, epoch).unwrap_or_else(|| {
-            let graph = self.graph.borrow();
-            let has_edges = graph
-                .find_index(account)
-                .is_some_and(|it| graph.has_edges(it, epoch));
-            if has_edges {
+            if index.is_some_and(|index| self.graph.borrow().has_edges(index, epoch)) {
                 DEFAULT_GROUP
             } else {
                 Group::Small(account)
