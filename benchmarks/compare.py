@@ -110,6 +110,7 @@ def start_cluster(case: Case, options: argparse.Namespace) -> Iterator[str]:
             *[options.gyre, "up", "--await-load", f"--job={job_path}", f"--data-dir={directory}/data"],
             *[f"--port={options.port}", f"--nodes={options.nodes}"],
             f"--workers-per-node={options.workers // options.nodes}",
+            *[f"--set={setting}" for setting in options.set],
         )
         log_path = Path(directory, "log")
         with log_path.open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as process:
@@ -192,6 +193,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--cores", type=int, default=8, help="cores of the measured system (8)")
     parser.add_argument("--nodes", type=int, default=2, help="Gyre's processes (2)")
     parser.add_argument("--workers", type=int, help="Gyre's workers over all nodes (one per core)")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting of `gyre up`")
     parser.add_argument("--epochs-in-flight", type=int, default=16, help="for both systems (16)")
     parser.add_argument("--seed-count", type=int, default=100, help="rank seeds (100)")
     parser.add_argument("--repeats", type=int, default=1, help="alternating runs of each case (1)")
