@@ -51,6 +51,12 @@ the checkpoint twice, to a new backup and later to the spare, with a 3 s wait in
 failover itself starts the copy on the spare, which is also the new backup. With 5 million edges per
 worker on one machine, the holder ran two workers for 5.8 s before and 0.9 s after (one run each).
 
+On 32 one-core machines the threshold proved too low. A holder took 3.15 s to restore 105 MB while
+it also served that checkpoint, and then ran two workers for 3 to 6 s, whereas an idle node fetched
+and restored 90 MB in 2.4 s. A spare now takes over directly up to 192 MiB per node. A profile of the
+restore itself was flat: the largest entries were the kernel zeroing new pages (0.2 to 0.4 s) and
+decoding neighbor lists (0.1 s), so the restore code was left as it is.
+
 ## Stragglers
 
 Waiting time alone blames the wrong nodes: the slow worker's row waits for it in the first hop, and

@@ -14,7 +14,7 @@ const DELTA_MERGE_RATIO: u64 = 3;
 
 /// All runs are merged once the deltas reach this percentage of the oldest run's length. That
 /// bounds the disk space and the restore time, and costs a constant amount per changed byte.
-const BASE_MERGE_PERCENT: u64 = 75;
+const BASE_MERGE_PERCENT: u64 = 30;
 
 /// The fewest runs that a compaction merges.
 const MIN_MERGED_RUN_COUNT: usize = 4;
@@ -271,7 +271,7 @@ mod tests {
                 }
                 assert!(catalog.iterate_runs().count() <= 20);
                 let stored_bytes: u64 = catalog.iterate_runs().map(|run| run.byte_count).sum();
-                assert!(stored_bytes <= 2 * state_bytes + delta_bytes);
+                assert!(stored_bytes <= state_bytes * 13 / 10 + 3 * delta_bytes);
             }
             assert!(
                 rewritten_bytes <= 7 * delta_count * delta_bytes,

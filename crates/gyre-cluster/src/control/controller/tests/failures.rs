@@ -61,6 +61,17 @@ fn large_checkpoint_is_restored_on_its_holder_and_then_moves_to_a_spare() {
 }
 
 #[test]
+fn spare_takes_over_a_checkpoint_of_moderate_size_directly() {
+    let mut model = Model::start(16, 1, 16);
+    model.checkpoint_bytes = 110 << 20;
+    model.run_for_seconds(1);
+    model.stopped_nodes.insert(NodeId(5));
+    model.run_for_seconds(30);
+    assert_eq!(model.started_instances, [(NodeId(16), 5)]);
+    assert_eq!(model.get_status().redundancy, Redundancy::Full);
+}
+
+#[test]
 fn workers_spread_over_the_survivors_and_return_with_their_node() {
     let mut model = Model::start(5, 0, 20);
     model.stopped_nodes.insert(NodeId(4));
