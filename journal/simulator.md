@@ -80,3 +80,18 @@ Before the hand-over was fixed, a cut link had a p90 of 5.8 s when it did not st
 
 A seed costs about 1.2 s of CPU on average, and a 25-node seed up to 36 s on a loaded machine. The
 profile is flat: allocation and the dataflow's progress tracking lead with a few percent each.
+
+## Model checking
+
+The progress model runs the real `Worker`, which cannot be cloned, so a state is its history of
+actions and is identified by what each worker has received. That keeps the space small (656 to 9,942
+states per configuration), and it avoids checking a transcription instead of the code. The price is
+that two histories with the same deliveries are merged, which assumes what the model checks on every
+transition: that a worker's output does not depend on their order.
+
+The restart model puts the real `Rejoin` into an abstract Raft group. With an explicit disk image in
+the state it did not finish in 100 s. Rolling back to any prefix of the current log, with no vote,
+takes 1,461,066 states and 34 s of CPU. That leaves out an old disk with entries that have since been
+overwritten, which the simulator's old-disk fault can produce. Neither model found a bug. Waiting for
+only one other member fails in eight steps: a leader is rolled back, asks the member that never heard
+of its term, and is elected in that term again.

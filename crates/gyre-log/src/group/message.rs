@@ -70,6 +70,7 @@ pub(super) struct ProbeReply {
 
 /// What a replica reports to one that is rejoining.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[cfg_attr(test, derive(PartialEq, Eq, Hash))]
 pub(super) struct ReplicaSummary {
     pub term: u64,
     pub last_position: Position,

@@ -9,6 +9,8 @@ mod raft_adapter;
 mod reconfiguration;
 mod recovery;
 mod rejoin;
+#[cfg(test)]
+mod rejoin_model;
 mod replica;
 
 use std::path::PathBuf;

@@ -21,6 +21,7 @@ use crate::storage::{Membership, Position};
 
 /// The answers that a starting replica has collected.
 #[derive(Debug, Default)]
+#[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
 pub(super) struct Rejoin {
     /// `None` stands for a node that has no replica.
     answers: BTreeMap<NodeId, Option<ReplicaSummary>>,

@@ -44,6 +44,7 @@ pub(crate) struct Entry {
 
 /// Identifies an entry. The order is Raft's: a greater position ends a more up-to-date log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[cfg_attr(test, derive(Hash))]
 pub(crate) struct Position {
     pub term: u64,
     pub index: u64,
@@ -65,6 +66,7 @@ pub(crate) struct HardState {
 
 /// The members of a group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(Hash))]
 pub struct Membership {
     /// The index of the entry that established this membership.
     pub index: u64,
