@@ -113,6 +113,10 @@ pub enum Operation {
     Status(Status),
     /// A sample of one node's counters of restored bytes, by worker.
     RestoredBytes(BTreeMap<u32, u64>),
+    /// After the load, the last batches were not saved and completed in time.
+    CompletionTimeout,
+    /// After the load, the nodes did not return all summaries in time.
+    RereadTimeout,
     /// Any other request, or a subscription, failed.
     Failed { path: String, failure: Failure },
 }

@@ -15,9 +15,6 @@ use crate::history::History;
 use crate::saved_log::SavedBatch;
 pub use timings::Timings;
 
-/// The path of the failure that the recorder writes if it cannot reread all summaries.
-pub const REREAD_PATH: &str = "(reread)";
-
 const MAX_PRINTED_VIOLATIONS_PER_RULE: usize = 8;
 
 /// One checkable consequence of the promises.

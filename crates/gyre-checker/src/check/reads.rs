@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use gyre_model::Epoch;
 
-use super::{REREAD_PATH, Report, Rule};
+use super::{Report, Rule};
 use crate::history::{Failure, History, Operation, Record, Time};
 
 /// The times at which the clients first learned of a higher complete epoch.
@@ -101,11 +101,10 @@ pub(super) fn check_reads(history: &History, report: &mut Report) {
                     describe,
                 );
             }
-            Operation::Failed { path, .. } if path == REREAD_PATH => {
-                report.require(Rule::SummaryIsStable, false, || {
-                    "the summaries could not be reread after the run".into()
-                });
+            Operation::CompletionTimeout => {
+                report.require(Rule::AcknowledgedCompletes, false, describe)
             }
+            Operation::RereadTimeout => report.require(Rule::SummaryIsStable, false, describe),
             _ => {}
         }
     }

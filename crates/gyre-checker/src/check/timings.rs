@@ -18,7 +18,8 @@ struct FaultTimings {
     was_redundant: bool,
     longest_gap: Time,
     /// Until the first moment, after the stalest batch, at which no batch in flight became stale.
-    recovery_time: Time,
+    /// It is `None` if the next fault came first.
+    recovery_time: Option<Time>,
     /// Until the last status whose `redundancy` was not `full`.
     healing_time: Time,
     /// Restored by the workers that the fault's nodes hosted.
@@ -158,24 +159,24 @@ fn find_longest_gap(history: &History, completions: &Completions, window: Range<
     gaps.map(|(start, end)| end - start).max().unwrap_or(0)
 }
 
-fn find_recovery_time(samples: &FreshnessSamples, window: &Range<Time>) -> Time {
+fn find_recovery_time(samples: &FreshnessSamples, window: &Range<Time>) -> Option<Time> {
     let stale_samples = samples
         .iter()
-        .filter(|&&(_, freshness)| freshness > FRESHNESS_LIMIT);
-    let sent_in_window = stale_samples
+        .filter(|&&(time, freshness)| time >= window.start && freshness > FRESHNESS_LIMIT);
+    let completed_in_window = stale_samples
         .clone()
-        .filter(|&&(time, freshness)| window.contains(&(time - freshness)));
-    let Some(&(mut recovered_at, _)) = sent_in_window.max_by_key(|&&(_, freshness)| freshness)
-    else {
-        return 0;
-    };
+        .take_while(|&&(time, _)| time < window.end);
+    let stalest = completed_in_window.max_by_key(|&&(_, freshness)| freshness);
+    let mut recovered_at = stalest.map_or(window.start, |&(time, _)| time);
     for &(time, freshness) in stale_samples {
         // Recovery lasts while some batch that was sent before its end is stale.
-        if time > recovered_at && time - freshness < recovered_at {
-            recovered_at = time;
+        if time - freshness < recovered_at {
+            recovered_at = recovered_at.max(time);
         }
     }
-    recovered_at - window.start
+    window
+        .contains(&recovered_at)
+        .then(|| recovered_at - window.start)
 }
 
 fn convert_to_seconds(time: Time) -> f64 {
@@ -199,16 +200,18 @@ impl fmt::Display for Timings {
         let mut kinds: BTreeMap<&str, Vec<&FaultTimings>> = BTreeMap::new();
         for timings in &self.faults {
             kinds.entry(&timings.fault.kind).or_default().push(timings);
-            let [time, gap, fresh, healed] = [
+            let [time, gap, healed] = [
                 timings.started_at,
                 timings.longest_gap,
-                timings.recovery_time,
                 timings.healing_time,
             ]
             .map(convert_to_seconds);
+            let fresh = timings.recovery_time.map_or("-".into(), |time| {
+                format!("{:.1}", convert_to_seconds(time))
+            });
             writeln!(
                 formatter,
-                "{time:7.1} {:<16} {:<6} {:<8} {gap:5.1} {fresh:6.1} {healed:7.1} {:12} {:8} {:13}",
+                "{time:7.1} {:<16} {:<6} {:<8} {gap:5.1} {fresh:>6} {healed:7.1} {:12} {:8} {:13}",
                 timings.fault.kind,
                 format!("{:?}", timings.fault.nodes),
                 timings.was_redundant,
@@ -219,11 +222,11 @@ impl fmt::Display for Timings {
         }
         writeln!(
             formatter,
-            "\nfault            count  gap p50/max  fresh p50/max  healed p50/max"
+            "\nfault            count  gap p50/max  fresh p50/max  healed p50/max  next fault before fresh"
         )?;
         for (kind, faults) in kinds {
-            let format_column = |get_time: fn(&FaultTimings) -> Time| {
-                let mut times: Vec<Time> = faults.iter().copied().map(get_time).collect();
+            let format_column = |get_time: fn(&FaultTimings) -> Option<Time>| {
+                let mut times: Vec<Time> = faults.iter().copied().filter_map(get_time).collect();
                 times.sort_unstable();
                 format!(
                     "{:.1}/{:.1}",
@@ -233,11 +236,15 @@ impl fmt::Display for Timings {
             };
             writeln!(
                 formatter,
-                "{kind:<16} {:5} {:>12} {:>14} {:>15}",
+                "{kind:<16} {:5} {:>12} {:>14} {:>15} {:24}",
                 faults.len(),
-                format_column(|timings| timings.longest_gap),
+                format_column(|timings| Some(timings.longest_gap)),
                 format_column(|timings| timings.recovery_time),
-                format_column(|timings| timings.healing_time),
+                format_column(|timings| Some(timings.healing_time)),
+                faults
+                    .iter()
+                    .filter(|timings| timings.recovery_time.is_none())
+                    .count(),
             )?;
         }
         writeln!(

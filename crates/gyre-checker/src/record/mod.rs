@@ -30,7 +30,7 @@ use crate::history::{
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The time that each step after the load may take: retries, completion and rereading.
+/// The time that the last batches have to complete, and again the time for rereading the summaries.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
 
 const READER_COUNT: usize = 4;
@@ -115,26 +115,27 @@ pub async fn record_history(cluster: Cluster, directory: &Path, duration: Durati
     writer.await?
 }
 
-/// Ends the load. A step that times out leaves its evidence in the history, for the check to find.
+/// Ends the load, waits until it is saved and complete, and rereads all summaries.
 async fn drain_cluster(recorder: &Recorder, producers: JoinSet<()>) {
     recorder.is_stopping.store(true, Ordering::Relaxed);
-    let _ = timeout(DRAIN_TIMEOUT, producers.join_all()).await;
-    let acknowledged_epoch = recorder.acknowledged_epoch.load(Ordering::Relaxed);
-    let mut complete_epoch = recorder.complete_epoch.subscribe();
-    let _ = timeout(
-        DRAIN_TIMEOUT,
-        complete_epoch.wait_for(|&epoch| epoch > acknowledged_epoch),
-    )
-    .await;
+    let invoked_at = recorder.get_time();
+    let completion = async {
+        producers.join_all().await;
+        let acknowledged_epoch = recorder.acknowledged_epoch.load(Ordering::Relaxed);
+        let mut complete_epoch = recorder.complete_epoch.subscribe();
+        // The sender outlives this call, so waiting cannot fail.
+        let _ = complete_epoch
+            .wait_for(|&epoch| epoch > acknowledged_epoch)
+            .await;
+    };
+    if timeout(DRAIN_TIMEOUT, completion).await.is_err() {
+        recorder.add_record(0, invoked_at, Operation::CompletionTimeout);
+    }
     if timeout(DRAIN_TIMEOUT, subscribers::reread_summaries(recorder))
         .await
         .is_err()
     {
-        let failure = Failure {
-            status: None,
-            code: "timeout".into(),
-        };
-        recorder.add_failure(0, 0, crate::check::REREAD_PATH, failure);
+        recorder.add_record(0, invoked_at, Operation::RereadTimeout);
     }
 }
 

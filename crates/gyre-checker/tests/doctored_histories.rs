@@ -1,0 +1,369 @@
+//! Each test breaks one promise in a valid history, and expects the rule for it to fail.
+
+use std::collections::BTreeMap;
+
+use gyre_checker::check::{Report, Rule, Timings, check_against_log, check_history};
+use gyre_checker::history::*;
+use gyre_checker::saved_log::SavedBatch;
+use gyre_model::{Epoch, Event, JobSettings, Summary};
+use gyre_reference::Reference;
+
+const ACCOUNT: u64 = MARKER_ACCOUNT + 1;
+
+/// A history and its log. Record `n` is invoked at second `n`.
+struct Run {
+    history: History,
+    log: Vec<SavedBatch>,
+    indexes: BTreeMap<&'static str, usize>,
+}
+
+fn build_batch(index: u64, sequence: Option<u64>) -> SentBatch {
+    let name = format!("0/{index}");
+    let marker = Event::Message {
+        source: MARKER_ACCOUNT,
+        topics: vec![name.clone()],
+    };
+    let follow = Event::Follow {
+        source: ACCOUNT,
+        target: ACCOUNT + 1 + index,
+    };
+    let producer = sequence.map(|sequence| ("producer".to_owned(), sequence));
+    SentBatch {
+        name,
+        producer,
+        events: vec![marker, follow],
+        is_invalid: false,
+    }
+}
+
+fn build_failure(status: u16, code: &str) -> Failure {
+    Failure {
+        status: Some(status),
+        code: code.into(),
+    }
+}
+
+fn build_status() -> Operation {
+    let build_member = |node| Member {
+        node: Some(node),
+        http_address: String::new(),
+        pid: Some(100),
+        state: "up".into(),
+        workers: vec![node as u32],
+    };
+    let nodes = (0..2).map(build_member).collect();
+    Operation::Status(Status {
+        has_quorum: true,
+        redundancy: "full".into(),
+        checkpoint_epoch: None,
+        worker_count: 2,
+        nodes,
+    })
+}
+
+impl Run {
+    /// Builds a run whose epoch 1 holds two named and two anonymous batches.
+    fn new() -> Self {
+        let settings = JobSettings::default();
+        let header = Header {
+            format_version: FORMAT_VERSION,
+            started_at_unix_ms: 0,
+            settings: settings.clone(),
+        };
+        let history = History {
+            header,
+            records: Vec::new(),
+            faults: Vec::new(),
+        };
+        let seed = SavedBatch {
+            epoch: 0,
+            partition: 1,
+            offset: 0,
+            events: vec![Event::AddSeed { source: ACCOUNT }],
+        };
+        let mut run = Self {
+            history,
+            log: vec![seed],
+            indexes: BTreeMap::new(),
+        };
+        let mut reference = Reference::new(&settings);
+        let mut announce = |run: &mut Self, name, epoch: Epoch| {
+            reference.apply_epoch(
+                run.log
+                    .iter()
+                    .filter(|batch| batch.epoch == epoch)
+                    .flat_map(|batch| &batch.events),
+            );
+            let results = reference.compute_results();
+            let sealed_at = Some(format!("2027-01-01T00:00:0{epoch}Z").parse().unwrap());
+            let body = Some(Box::new(Summary {
+                sealed_at,
+                ..results.summary().clone()
+            }));
+            let summary = SeenSummary {
+                epoch,
+                fingerprint: epoch,
+                body,
+            };
+            run.push(
+                name,
+                Operation::Announcement {
+                    expected_epoch: epoch,
+                    summary,
+                },
+            );
+            results.get_account(ACCOUNT).rank_units
+        };
+
+        run.push("first status", build_status());
+        run.push("first counters", Operation::RestoredBytes([(0, 0)].into()));
+        announce(&mut run, "epoch 0", 0);
+        for (name, index) in ["first", "second", "first anonymous", "second anonymous"]
+            .into_iter()
+            .zip(0..)
+        {
+            let batch = build_batch(index, (index < 2).then_some(index));
+            run.log.push(SavedBatch {
+                epoch: 1,
+                partition: 0,
+                offset: 2 * index,
+                events: batch.events.clone(),
+            });
+            let reply = Ok(Receipt {
+                epoch: 1,
+                partition: 0,
+                offset: 2 * index,
+                event_count: 2,
+            });
+            run.push(name, Operation::Append { batch, reply });
+        }
+        let reply = Err(build_failure(503, "refused"));
+        run.push(
+            "refused",
+            Operation::Append {
+                batch: build_batch(4, None),
+                reply,
+            },
+        );
+        let rank_units = announce(&mut run, "epoch 1", 1);
+        let retry = run.get_operation("second").clone();
+        run.push("retry", retry);
+        run.push(
+            "position",
+            Operation::ProducerPosition {
+                acknowledged_count: 2,
+                reply: Ok(2),
+            },
+        );
+        let reply = Ok(SeenSummary {
+            epoch: 1,
+            fingerprint: 1,
+            body: None,
+        });
+        run.push("latest", Operation::Summary { epoch: None, reply });
+        let reply = Err(build_failure(404, "epoch_not_complete"));
+        run.push(
+            "incomplete",
+            Operation::Summary {
+                epoch: Some(2),
+                reply,
+            },
+        );
+        let reply = Ok(AccountRow {
+            status: "complete".into(),
+            epoch: 1,
+            account: ACCOUNT.to_string(),
+            community: ACCOUNT.to_string(),
+            community_size: 5,
+            rank_units,
+            in_degree: 0,
+            out_degree: 4,
+        });
+        run.push(
+            "account",
+            Operation::Account {
+                epoch: Some(1),
+                account: ACCOUNT,
+                reply,
+            },
+        );
+        let label = Label {
+            status: Some("provisional".into()),
+            epoch: Some(2),
+            iteration: Some(3),
+        };
+        run.push(
+            "provisional",
+            Operation::Provisional {
+                first_incomplete_epoch: 2,
+                label,
+            },
+        );
+        announce(&mut run, "epoch 2", 2);
+        run.push("status", build_status());
+        run.push("counters", Operation::RestoredBytes([(0, 0)].into()));
+        run
+    }
+
+    fn push(&mut self, name: &'static str, operation: Operation) {
+        let index = self.history.records.len();
+        self.indexes.insert(name, index);
+        let invoked_at = index as Time * SECOND;
+        self.history.records.push(Record {
+            invoked_at,
+            completed_at: invoked_at + 1,
+            node: 0,
+            operation,
+        });
+    }
+
+    fn get_operation(&mut self, name: &str) -> &mut Operation {
+        &mut self.history.records[self.indexes[name]].operation
+    }
+
+    fn get_body(&mut self, name: &str) -> &mut Summary {
+        match self.get_operation(name) {
+            Operation::Announcement { summary, .. } => summary.body.as_mut().unwrap(),
+            operation => panic!("{name} is {operation:?}, expected an announcement"),
+        }
+    }
+
+    fn check(&self) -> Report {
+        let mut report = check_history(&self.history);
+        check_against_log(
+            &self.history,
+            self.log.iter().cloned().map(Ok),
+            3,
+            &mut report,
+        )
+        .unwrap();
+        report
+    }
+}
+
+/// Defines a test that applies `$change` to a valid run, or to one of its named records.
+macro_rules! define_test {
+    ($test:ident, $rule:ident, $name:literal, $pattern:pat => $change:expr) => {
+        define_test!($test, $rule, |run| {
+            let $pattern = run.get_operation($name) else {
+                panic!("{} has another kind", $name)
+            };
+            $change
+        });
+    };
+    ($test:ident, $rule:ident, |$run:ident| $change:expr) => {
+        #[test]
+        fn $test() {
+            let mut $run = Run::new();
+            $change;
+            let report = $run.check();
+            assert!(report.violations.contains_key(&Rule::$rule), "{report}");
+        }
+    };
+}
+
+define_test!(detects_lost_batch, AcknowledgedIsSaved, |run| run.log.pop());
+define_test!(detects_partial_batch, AcknowledgedIsSaved, |run| run.log[4]
+    .events
+    .pop());
+define_test!(detects_wrong_position, AcknowledgedIsSaved, "first", Operation::Append { reply: Ok(receipt), .. } => receipt.partition = 1);
+define_test!(detects_duplicate, SavedAtMostOnce, |run| run.log.push(
+    SavedBatch {
+        offset: 8,
+        ..run.log[1].clone()
+    }
+));
+define_test!(detects_unsent_batch, SavedAtMostOnce, |run| run.log[4]
+    .events =
+    build_batch(9, None).events);
+define_test!(detects_saved_refusal, RefusedIsAbsent, |run| run.log[4]
+    .events =
+    build_batch(4, None).events);
+define_test!(detects_accepted_invalid_batch, Validation, "first", Operation::Append { batch, .. } => batch.is_invalid = true);
+define_test!(detects_rejected_retry, Validation, "retry", Operation::Append { reply, .. } => *reply = Err(build_failure(409, "sequence_expired")));
+define_test!(detects_new_receipt, RetryRepeatsReceipt, "retry", Operation::Append { reply: Ok(receipt), .. } => receipt.offset = 8);
+define_test!(detects_reordered_sequences, ProducerOrder, "first", Operation::Append { reply: Ok(receipt), .. } => receipt.offset = 4);
+define_test!(detects_reordered_anonymous_batches, ProducerOrder, "second anonymous", Operation::Append { reply: Ok(receipt), .. } => receipt.offset = 0);
+define_test!(detects_stale_position, ProducerPosition, "position", Operation::ProducerPosition { reply, .. } => *reply = Ok(1));
+define_test!(detects_append_to_complete_epoch, CompleteEpochIsClosed, "first", Operation::Append { reply: Ok(receipt), .. } => receipt.epoch = 0);
+define_test!(detects_permanent_stall, AcknowledgedCompletes, "second anonymous", Operation::Append { reply: Ok(receipt), .. } => receipt.epoch = 3);
+define_test!(detects_offset_gap, LogIsContiguous, |run| run.log.remove(2));
+define_test!(detects_skipped_epoch, AnnouncementOrder, "epoch 2", Operation::Announcement { expected_epoch, .. } => *expected_epoch = 1);
+define_test!(detects_decreasing_seal_time, AnnouncementOrder, |run| run
+    .get_body("epoch 2")
+    .sealed_at =
+    run.get_body("epoch 0").sealed_at);
+define_test!(detects_changed_summary, SummaryIsStable, "latest", Operation::Summary { reply: Ok(summary), .. } => summary.fingerprint = 7);
+define_test!(detects_unrequested_pruning, SummaryIsStable, "latest", Operation::Summary { reply, .. } => *reply = Err(build_failure(410, "epoch_pruned")));
+define_test!(detects_unreadable_summaries, SummaryIsStable, |run| run
+    .push("end", Operation::RereadTimeout));
+define_test!(detects_unfinished_drain, AcknowledgedCompletes, |run| run
+    .push("end", Operation::CompletionTimeout));
+define_test!(detects_stale_latest, LatestIsLinearizable, "latest", Operation::Summary { reply: Ok(summary), .. } => summary.epoch = 0);
+define_test!(detects_withdrawn_epoch, LatestIsLinearizable, "incomplete", Operation::Summary { epoch, .. } => *epoch = Some(1));
+define_test!(detects_reply_for_other_epoch, ReplyMatchesRequest, "account", Operation::Account { epoch, .. } => *epoch = Some(0));
+define_test!(detects_malformed_reply, ReplyMatchesRequest, "account", Operation::Account { reply, .. } => *reply = Err(build_failure(200, "missing field")));
+define_test!(detects_unreflected_event, EventCount, |run| run
+    .get_body("epoch 1")
+    .content
+    .event_count -=
+    1);
+define_test!(detects_wrong_community, AccountIsExact, "account", Operation::Account { reply: Ok(row), .. } => row.community_size = 4);
+define_test!(detects_wrong_rank, AccountIsExact, "account", Operation::Account { reply: Ok(row), .. } => row.rank_units += 1);
+define_test!(detects_wrong_digest, SummaryIsExact, |run| run
+    .get_body("epoch 2")
+    .content
+    .digests
+    .trending ^=
+    1);
+define_test!(detects_missing_iteration, ProvisionalIsLabeled, "provisional", Operation::Provisional { label, .. } => label.iteration = None);
+define_test!(detects_late_provisional_result, ProvisionalIsLabeled, "provisional", Operation::Provisional { label, .. } => label.epoch = Some(1));
+define_test!(detects_restarted_node, HealthyNodeKeepsRunning, "status", Operation::Status(status) => status.nodes[1].pid = Some(101));
+define_test!(detects_false_suspicion, HealthyNodeKeepsRunning, "status", Operation::Status(status) => status.nodes[1].state = "down".into());
+define_test!(detects_rollback, HealthyWorkerRestoresNothing, "counters", Operation::RestoredBytes(counters) => counters.insert(0, 1));
+
+#[test]
+fn valid_run_passes() {
+    let report = Run::new().check();
+    assert!(report.violations.is_empty(), "{report}");
+}
+
+#[test]
+fn batch_with_unknown_outcome_may_be_saved() {
+    let mut run = Run::new();
+    let Operation::Append { reply, .. } = run.get_operation("second anonymous") else {
+        panic!("expected an append")
+    };
+    *reply = Err(build_failure(503, "outcome_unknown"));
+    let report = run.check();
+    assert!(report.violations.is_empty(), "{report}");
+}
+
+#[test]
+fn failed_node_may_restart_and_its_worker_may_restore_elsewhere() {
+    let mut run = Run::new();
+    run.history.faults.push(Fault {
+        kind: "crash".into(),
+        nodes: vec![1],
+        unix_ms: 1500,
+    });
+    let Operation::Status(status) = run.get_operation("status") else {
+        panic!("expected a status")
+    };
+    status.nodes[1].pid = Some(101);
+    status.nodes[1].workers.clear();
+    status.nodes[0].workers.push(1);
+    *run.get_operation("counters") = Operation::RestoredBytes([(0, 0), (1, 7_000_000)].into());
+    let report = run.check();
+    assert!(report.violations.is_empty(), "{report}");
+
+    // Epochs complete at seconds 2, 8 and 15, and the batches of epoch 1 are stale until second 8.
+    let timings = Timings::measure(&run.history).to_string();
+    let row: Vec<&str> = timings.lines().nth(1).unwrap().split_whitespace().collect();
+    assert_eq!(
+        row,
+        [
+            "1.5", "crash", "[1]", "true", "7.0", "6.5", "0.0", "7", "0", "0"
+        ]
+    );
+}
