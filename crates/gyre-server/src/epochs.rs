@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::extract::{FromRef, FromRequestParts};
 use axum::http::request::Parts;
 use gyre_cluster::NodeHandle;
-use gyre_cluster::control::{ControlError, Summary};
+use gyre_cluster::control::Summary;
 use gyre_model::Epoch;
 use gyre_model::api::ErrorCode;
 use serde::Deserialize;
@@ -70,15 +70,13 @@ impl EpochTracker {
 
     /// Returns a 410 error if `epoch` has been pruned.
     pub fn check_retained(&self, epoch: Epoch) -> Result<(), ApiError> {
-        let oldest_epoch = self.get_oldest_epoch();
-        if epoch < oldest_epoch {
-            return Err(ControlError::Pruned {
-                epoch,
-                oldest_epoch,
-            }
-            .into());
-        }
-        Ok(())
+        let view = self.node.get_view();
+        Ok(view.map_or(Ok(()), |view| view.check_retained(epoch))?)
+    }
+
+    /// Returns the summary of `epoch`, which must be complete.
+    pub async fn get_summary(&self, epoch: Epoch) -> Result<Summary, ApiError> {
+        Ok(self.get_summaries(epoch, epoch, 1).await?.swap_remove(0))
     }
 
     /// Returns at least one of the summaries of epochs `from`, `from + step`, ... `to`.
@@ -96,6 +94,12 @@ impl EpochTracker {
             ApiError::new(ErrorCode::Unavailable, message)
         };
         self.check_retained(from)?;
+        // The epochs after a pinned one may be pruned.
+        let to = if from < self.get_oldest_epoch() {
+            from
+        } else {
+            to
+        };
         timeout(ANNOUNCEMENT_TIMEOUT, self.wait_until_announced(from))
             .await
             .map_err(|_| create_error())?;
@@ -147,7 +151,7 @@ impl EpochTracker {
                 return Err(ApiError::new(ErrorCode::EpochNotComplete, message));
             }
         }
-        Ok(self.get_summaries(epoch, epoch, 1).await?.swap_remove(0))
+        self.get_summary(epoch).await
     }
 
     fn get_cached_summaries(&self, from: Epoch, to: Epoch, step: u64) -> Option<Vec<Summary>> {

@@ -8,15 +8,17 @@ use axum::response::{IntoResponse, Response};
 use gyre_cluster::control::ControlError;
 use gyre_cluster::input::LogError;
 use gyre_dataflow::QueryError;
-use gyre_model::api::{ErrorCode, ErrorDetail, ErrorReply};
+use gyre_model::api::{ErrorCode, ErrorDetail, ErrorReply, RebuildProgress};
 
-/// A failed request. Its code determines the HTTP status.
+/// A request without a result. Its code determines the HTTP status, except during a rebuild.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{message}")]
 pub struct ApiError {
     code: ErrorCode,
     message: String,
     retry_after: Duration,
+    /// If present, the reply is 202 with this body.
+    rebuild_progress: Option<RebuildProgress>,
 }
 
 impl ApiError {
@@ -26,7 +28,25 @@ impl ApiError {
             code,
             message: message.to_string(),
             retry_after: Duration::ZERO,
+            rebuild_progress: None,
         }
+    }
+
+    /// Creates the 202 reply to a query of an epoch that is being rebuilt.
+    pub(crate) fn from_progress(progress: RebuildProgress) -> Self {
+        let message = format!("epoch {} is being rebuilt", progress.epoch);
+        Self {
+            rebuild_progress: Some(progress),
+            ..Self::new(ErrorCode::Unavailable, message)
+        }
+    }
+
+    pub(crate) fn code(&self) -> ErrorCode {
+        self.code
+    }
+
+    pub(crate) fn is_rebuilding(&self) -> bool {
+        self.rebuild_progress.is_some()
     }
 
     /// Creates a 400 error about a parameter or the body.
@@ -71,7 +91,10 @@ impl IntoResponse for ApiError {
         } else {
             None
         };
-        (status, extra_header, Json(self.into_reply())).into_response()
+        match self.rebuild_progress {
+            Some(progress) => (StatusCode::ACCEPTED, extra_header, Json(progress)).into_response(),
+            None => (status, extra_header, Json(self.into_reply())).into_response(),
+        }
     }
 }
 

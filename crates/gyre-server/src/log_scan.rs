@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use gyre_cluster::NodeHandle;
@@ -16,6 +16,7 @@ const MAX_CONCURRENT_READS: usize = 16;
 /// Yields saved batches in the order (epoch, partition, offset), holding one page per partition.
 pub(crate) struct LogScan {
     node: NodeHandle,
+    first_partition: usize,
     partitions: Vec<PartitionScan>,
     /// The epoch and the partition of each partition's next batch.
     next_batches: BinaryHeap<Reverse<(Epoch, usize)>>,
@@ -24,6 +25,8 @@ pub(crate) struct LogScan {
 struct PartitionScan {
     batches: std::vec::IntoIter<SavedBatch>,
     next_request: Option<ReadRequest>,
+    /// Whether the scan yields the parts of snapshots instead of the batches of events.
+    reads_snapshot_parts: bool,
 }
 
 impl PartitionScan {
@@ -32,10 +35,12 @@ impl PartitionScan {
         while self.batches.len() == 0
             && let Some(request) = self.next_request
         {
-            let page = node
+            let mut page = node
                 .read_epochs(request)
                 .await
                 .map_err(ApiError::from_log_read)?;
+            page.batches
+                .retain(|batch| batch.is_snapshot_part() == self.reads_snapshot_parts);
             self.batches = page.batches.into_iter();
             self.next_request = page.next_cursor.map(|cursor| ReadRequest {
                 cursor: Some(cursor),
@@ -49,6 +54,26 @@ impl PartitionScan {
 impl LogScan {
     /// Reads the first page of `epochs` from every partition.
     pub async fn open(node: NodeHandle, epochs: RangeInclusive<Epoch>) -> Result<Self, ApiError> {
+        let partitions = 0..node.cluster().worker_count();
+        Self::open_partitions(node, partitions, epochs, false).await
+    }
+
+    /// Opens a scan of the snapshot parts in `epochs` of `partition`.
+    pub async fn open_snapshot_parts(
+        node: NodeHandle,
+        partition: usize,
+        epochs: RangeInclusive<Epoch>,
+    ) -> Result<Self, ApiError> {
+        Self::open_partitions(node, partition..partition + 1, epochs, true).await
+    }
+
+    async fn open_partitions(
+        node: NodeHandle,
+        partitions: Range<usize>,
+        epochs: RangeInclusive<Epoch>,
+        reads_snapshot_parts: bool,
+    ) -> Result<Self, ApiError> {
+        let first_partition = partitions.start;
         let (from_epoch, to_epoch) = epochs.into_inner();
         let open_partition = |partition| {
             let node = node.clone();
@@ -62,19 +87,20 @@ impl LogScan {
                 let mut scan = PartitionScan {
                     batches: Default::default(),
                     next_request: Some(request),
+                    reads_snapshot_parts,
                 };
                 let epoch = scan.peek_epoch(&node).await?;
                 Ok::<_, ApiError>((scan, epoch.map(|epoch| Reverse((epoch, partition)))))
             }
         };
-        let (partitions, next_batches): (Vec<_>, Vec<_>) =
-            stream::iter(0..node.cluster().worker_count())
-                .map(open_partition)
-                .buffered(MAX_CONCURRENT_READS)
-                .try_collect()
-                .await?;
+        let (partitions, next_batches): (Vec<_>, Vec<_>) = stream::iter(partitions)
+            .map(open_partition)
+            .buffered(MAX_CONCURRENT_READS)
+            .try_collect()
+            .await?;
         Ok(Self {
             node,
+            first_partition,
             partitions,
             next_batches: next_batches.into_iter().flatten().collect(),
         })
@@ -85,7 +111,7 @@ impl LogScan {
         let Some(Reverse((_, partition))) = self.next_batches.pop() else {
             return Ok(None);
         };
-        let scan = &mut self.partitions[partition];
+        let scan = &mut self.partitions[partition - self.first_partition];
         let batch = scan
             .batches
             .next()

@@ -1,6 +1,6 @@
 //! The parts of the API description that do not belong to one handler.
 
-use gyre_model::api::ErrorReply;
+use gyre_model::api::{ErrorReply, RebuildProgress};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Content, OpenApi, Ref, Response};
 
@@ -10,11 +10,11 @@ use utoipa::openapi::{Content, OpenApi, Ref, Response};
         title = "Gyre",
         description = "Sends events to a Gyre cluster and reads its results. Every node serves the whole API."
     ),
-    components(schemas(ErrorReply))
+    components(schemas(ErrorReply, RebuildProgress))
 )]
 pub(crate) struct BaseDescription;
 
-/// Adds the bearer token, and the error reply that every operation has, to `description`.
+/// Adds the bearer token, the error reply of every operation and the 202 reply of queries to `description`.
 pub(crate) fn add_common_parts(description: &mut OpenApi) {
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description
@@ -30,7 +30,14 @@ pub(crate) fn add_common_parts(description: &mut OpenApi) {
             Content::new(Some(Ref::from_schema_name("ErrorReply"))),
         )
         .build();
-    for item in description.paths.paths.values_mut() {
+    let rebuild_response = Response::builder()
+        .description("The epoch is being rebuilt. Repeat the request after `Retry-After`.")
+        .content(
+            "application/json",
+            Content::new(Some(Ref::from_schema_name("RebuildProgress"))),
+        )
+        .build();
+    for (path, item) in &mut description.paths.paths {
         let operations = [
             &mut item.get,
             &mut item.post,
@@ -38,10 +45,11 @@ pub(crate) fn add_common_parts(description: &mut OpenApi) {
             &mut item.delete,
         ];
         for operation in operations.into_iter().flatten() {
-            operation
-                .responses
-                .responses
-                .insert("default".to_owned(), error_response.clone().into());
+            let responses = &mut operation.responses.responses;
+            responses.insert("default".to_owned(), error_response.clone().into());
+            if path.starts_with("/v1/epochs/{epoch}/") {
+                responses.insert("202".to_owned(), rebuild_response.clone().into());
+            }
         }
     }
 }

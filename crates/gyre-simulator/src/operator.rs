@@ -4,7 +4,8 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use gyre_cluster::control::{
-    AdminCommand, ClusterStatus, ControlReply, ControlRequest, ControlResult, Redundancy, save_view,
+    AdminCommand, ClusterStatus, ControlReply, ControlRequest, ControlResult, InputSnapshot,
+    Redundancy, save_view,
 };
 use gyre_storage::SimulatedFileSystem;
 
@@ -198,11 +199,21 @@ pub async fn prune_history(handle: &WorldHandle) -> Result<(), Violation> {
     let announced_epoch = handle.world().checker.announced_epoch.unwrap_or(0);
     let epoch = handle.draw_number(oldest_epoch..announced_epoch + 1);
     handle.world().oldest_epoch = epoch;
-    let command = AdminCommand::PruneBefore(epoch);
-    wait_until(handle, "a pruning", async || {
-        Ok(administer(handle, command.clone()).await.ok().map(drop))
-    })
-    .await
+    // The simulator rebuilds no epoch, so its snapshot needs no parts.
+    let snapshot = InputSnapshot {
+        next_epoch: epoch,
+        ..InputSnapshot::default()
+    };
+    for command in [
+        AdminCommand::PruneBefore(epoch),
+        AdminCommand::CommitSnapshot(snapshot),
+    ] {
+        wait_until(handle, "a pruning", async || {
+            Ok(administer(handle, command.clone()).await.ok().map(drop))
+        })
+        .await?;
+    }
+    Ok(())
 }
 
 async fn administer(handle: &WorldHandle, command: AdminCommand) -> ControlResult {

@@ -10,6 +10,7 @@ mod init;
 mod membership;
 mod node;
 mod process;
+mod prune;
 mod tuning;
 mod up;
 
@@ -40,6 +41,7 @@ enum Command {
     Node(node::NodeCommand),
     Drain(membership::DrainCommand),
     Remove(membership::RemoveCommand),
+    Prune(prune::PruneCommand),
     #[command(flatten)]
     Tool(gyre_tools::Command),
     /// Print a shell completion script
@@ -60,6 +62,7 @@ impl Command {
             }
             Self::Drain(command) => process::run_async(Some(1), command.run()),
             Self::Remove(command) => process::run_async(Some(1), command.run()),
+            Self::Prune(command) => process::run_async(Some(1), command.run()),
             Self::Tool(command) => process::run_async(None, command.run()),
             Self::Completions { shell } => {
                 let mut script = Vec::new();

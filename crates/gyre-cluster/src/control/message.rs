@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::protocol::PeerMessage;
-use super::{ClusterStatus, LogReport, StoreReport, WorkerReport};
+use super::{ClusterStatus, InputSnapshot, LogReport, StoreReport, WorkerReport};
 use crate::{Epoch, NodeId, RequestId};
 
 /// The most summaries that one [`ControlRequest::GetSummaries`] returns.
@@ -103,8 +103,14 @@ pub enum AdminCommand {
     Undrain(NodeId),
     /// Forgets a node that is drained or down.
     Remove(NodeId),
-    /// Deletes the summaries of the epochs before this one.
+    /// Deletes the summaries of the epochs before this one, up to the first pin.
     PruneBefore(Epoch),
+    /// Exempts a complete epoch from pruning.
+    Pin(Epoch),
+    /// Ends an epoch's exemption from pruning.
+    Unpin(Epoch),
+    /// Lets the input log delete the epochs that a stored snapshot covers.
+    CommitSnapshot(InputSnapshot),
 }
 
 /// The outcome of a [`ControlRequest`].

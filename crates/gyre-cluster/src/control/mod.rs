@@ -26,6 +26,7 @@ mod peer_monitor;
 mod protocol;
 mod reads;
 mod report;
+mod retention;
 mod service;
 mod status;
 #[cfg(test)]
@@ -44,6 +45,7 @@ pub use report::{
     LogReport, NeighborWait, PartitionReport, StoreReport, StoredCheckpoints, WaitCause,
     WorkerReport, WorkerWait,
 };
+pub use retention::{InputSnapshot, MAX_PIN_COUNT};
 pub use service::ControlService;
 pub use status::{BlockReason, BlockedOn, ClusterStatus, NodeStatus, Redundancy, WorkerStatus};
 pub use view::{

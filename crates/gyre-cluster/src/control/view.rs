@@ -1,9 +1,10 @@
 //! The cluster's membership and placement, as committed by the metadata group.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::InputSnapshot;
 use crate::{Epoch, NodeId};
 
 /// Which nodes exist and what each of them runs and stores.
@@ -22,6 +23,10 @@ pub struct ClusterView {
     pub generation: u64,
     /// The oldest epoch that has not been pruned.
     pub oldest_epoch: Epoch,
+    /// The epochs that stay answerable even if they are before `oldest_epoch`.
+    pub pins: BTreeSet<Epoch>,
+    /// What replaces the start of the input log. Without it, the log deletes nothing.
+    pub input_snapshot: Option<InputSnapshot>,
     /// The id that the next joining node receives. Ids are never reused.
     pub next_node_id: u32,
     /// The members of the cluster.

@@ -1,8 +1,12 @@
 //! The difference between two consecutive views.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterView, CommittedCheckpoint, NodeInfo, PartitionPlacement, WorkerPlacement};
+use super::{
+    ClusterView, CommittedCheckpoint, InputSnapshot, NodeInfo, PartitionPlacement, WorkerPlacement,
+};
 use crate::{Epoch, NodeId};
 
 /// Turns the view with `base_version` into the next one.
@@ -14,6 +18,8 @@ pub struct ViewDelta {
     base_version: u64,
     generation: u64,
     oldest_epoch: Epoch,
+    pins: BTreeSet<Epoch>,
+    input_snapshot: Option<InputSnapshot>,
     next_node_id: u32,
     metadata_replicas: Vec<NodeId>,
     removed_nodes: Vec<NodeId>,
@@ -46,6 +52,8 @@ impl ViewDelta {
             base_version: base.version,
             generation: next.generation,
             oldest_epoch: next.oldest_epoch,
+            pins: next.pins.clone(),
+            input_snapshot: next.input_snapshot,
             next_node_id: next.next_node_id,
             metadata_replicas: next.metadata_replicas.clone(),
             removed_nodes: removed_nodes.copied().collect(),
@@ -75,6 +83,8 @@ impl ViewDelta {
         view.version += 1;
         view.generation = self.generation;
         view.oldest_epoch = self.oldest_epoch;
+        view.pins.clone_from(&self.pins);
+        view.input_snapshot = self.input_snapshot;
         view.next_node_id = self.next_node_id;
         view.metadata_replicas.clone_from(&self.metadata_replicas);
         for node in &self.removed_nodes {

@@ -61,6 +61,7 @@ impl Feed {
         let mut deliveries = Vec::new();
         for record in page.records {
             match record {
+                SavedRecord::Batch(batch) if batch.is_snapshot_part() => {}
                 SavedRecord::Batch(batch) => self.batches.push(batch),
                 SavedRecord::Seal(seal) => {
                     assert_eq!(

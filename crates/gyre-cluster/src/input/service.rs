@@ -282,7 +282,7 @@ impl LogService {
         // A worker that restores replays the epochs after the checkpoint.
         if let Some(checkpoint_epoch) = self.view.checkpoint_epoch() {
             self.partitions
-                .prune_before(self.view.oldest_epoch.min(checkpoint_epoch + 1));
+                .prune_before(self.view.get_first_log_epoch().min(checkpoint_epoch + 1));
         }
         if let Some(report) = self.health.update_report(&self.partitions) {
             outbox.send(

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gyre_cluster::Settings;
-use gyre_cluster::control::CommittedCheckpoint;
+use gyre_cluster::control::{CommittedCheckpoint, InputSnapshot};
 use gyre_cluster::input::*;
 
 use crate::cluster::Cluster;
@@ -321,6 +321,10 @@ fn pruning_frees_segments_and_new_replicas_get_the_rest() {
     let count_segments = |cluster: &Cluster| cluster.list_segments(0).len();
     assert!(count_segments(&cluster) > 10);
     cluster.view.oldest_epoch = 125;
+    cluster.view.input_snapshot = Some(InputSnapshot {
+        next_epoch: 125,
+        ..InputSnapshot::default()
+    });
     cluster.view.committed_checkpoint = Some(CommittedCheckpoint {
         epoch: 119,
         holders: Vec::new(),

@@ -75,6 +75,16 @@ pub struct SavedBatch {
     pub payload: Bytes,
 }
 
+/// The first bytes of a batch that is part of a snapshot.
+pub const SNAPSHOT_PART_PREFIX: &[u8] = b"gyre-snapshot";
+
+impl SavedBatch {
+    /// Returns whether the batch is a compacted copy of older input, which workers never receive.
+    pub fn is_snapshot_part(&self) -> bool {
+        self.event_count == 0 && self.payload.starts_with(SNAPSHOT_PART_PREFIX)
+    }
+}
+
 /// Why a request to the input log failed.
 ///
 /// Except after [`LogError::OutcomeUnknown`], the request saved nothing.

@@ -61,6 +61,8 @@ pub enum ErrorCode {
     OutcomeUnknown,
     /// 503: the node cannot answer the query now.
     Unavailable,
+    /// 507: the epoch does not fit in the memory that this node has for rebuilds.
+    InsufficientMemory,
     /// A code that a newer server sent and this build does not know.
     #[serde(other)]
     Unknown,
@@ -84,6 +86,7 @@ impl ErrorCode {
             Self::Overloaded => 429,
             Self::Internal | Self::Unknown => 500,
             Self::Refused | Self::OutcomeUnknown | Self::Unavailable => 503,
+            Self::InsufficientMemory => 507,
         }
     }
 }

@@ -3,6 +3,7 @@
 mod input;
 mod membership;
 mod monitoring;
+mod retention;
 mod subscribe;
 mod summaries;
 
@@ -92,6 +93,9 @@ pub fn create_router<J: JobApi>(
             .routes(routes!(summaries::get_summary))
             .routes(routes!(summaries::find_summaries))
             .routes(routes!(subscribe::subscribe))
+            .routes(routes!(retention::list_pins))
+            .routes(routes!(retention::add_pin, retention::delete_pin))
+            .routes(routes!(retention::prune_epochs))
             .routes(routes!(monitoring::get_status))
             .routes(routes!(monitoring::get_metrics))
             .routes(routes!(membership::describe_cluster))

@@ -157,6 +157,10 @@ impl Subscriber {
         }
         for _ in 1..MAX_ATTEMPTS {
             match self.create_complete_event().await {
+                Err(error) if error.is_rebuilding() => {
+                    tokio::time::sleep(RETRY_DELAY).await;
+                    return Ok(Event::default().comment("rebuilding"));
+                }
                 Err(error) if error.is_transient() => tokio::time::sleep(RETRY_DELAY).await,
                 result => return result,
             }

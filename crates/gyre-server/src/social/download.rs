@@ -113,7 +113,7 @@ pub(super) async fn export_epoch(
     CompleteEpoch(summary): CompleteEpoch,
 ) -> Result<impl IntoResponse, ApiError> {
     let permit = social.reserve_download()?;
-    let reader = social.reader.clone();
+    let reader = social.get_reader(&summary)?;
     let (content_type, chunks) = match parameters.format {
         ExportFormat::Results => {
             let end = stream::iter([Ok(vec![ExportLine::End { end: true }])]);

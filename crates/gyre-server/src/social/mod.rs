@@ -1,6 +1,7 @@
 //! The API of the built-in job: communities, rank and trending.
 
 mod download;
+mod folding;
 mod provisional;
 mod queries;
 mod subscription;
@@ -23,9 +24,13 @@ use tokio::sync::Semaphore;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use self::folding::SocialFolding;
 use self::provisional::ProvisionalFeed;
 use self::subscription::SocialSubscription;
-use crate::{ApiError, EncodedBatch, EpochTracker, JobApi, JobContext, Scope, Subscription};
+use crate::{
+    ApiError, EncodedBatch, EpochSource, EpochTracker, History, JobApi, JobContext, Scope,
+    Subscription,
+};
 
 /// The [`JobApi`] of the built-in job.
 pub struct SocialApi(Arc<Social>);
@@ -33,9 +38,18 @@ pub struct SocialApi(Arc<Social>);
 struct Social {
     context: JobContext,
     settings: JobSettings,
+    /// Reads provisional results. Those of complete epochs come from [`Self::get_reader`].
     reader: Reader<NodeHandle>,
+    history: Arc<History>,
     provisional_feed: ProvisionalFeed,
     download_limit: Arc<Semaphore>,
+}
+
+impl Social {
+    /// Returns a reader of the epoch of `summary`, or a 202 reply while it is being rebuilt.
+    fn get_reader(&self, summary: &control::Summary) -> Result<Reader<EpochSource>, ApiError> {
+        self.history.select_source(summary).map(Reader::new)
+    }
 }
 
 impl FromRef<Arc<Social>> for EpochTracker {
@@ -48,7 +62,9 @@ impl SocialApi {
     /// Creates the API of a node that runs the job with `settings`.
     pub fn new(context: JobContext, settings: JobSettings) -> Self {
         let reader = Reader::new(context.node.clone());
+        let folding = SocialFolding(settings.clone());
         Self(Arc::new(Social {
+            history: History::start(&context, folding, settings.retention.max_age),
             context,
             settings,
             provisional_feed: ProvisionalFeed::start(reader.clone()),

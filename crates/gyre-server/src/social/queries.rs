@@ -6,25 +6,29 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use gyre_cluster::control::Summary;
+use gyre_dataflow::QueryError;
 use gyre_model::api::{
-    AccountList, AccountRow, AccountsRequest, CommunityPage, Complete, FollowerPage, FollowingPage,
-    MemberPage, SeedList,
+    AccountList, AccountRow, AccountsRequest, CommunityPage, Complete, ErrorCode, FollowerPage,
+    FollowingPage, MemberPage, SeedList,
 };
 use gyre_model::text_format::id;
 use gyre_model::{AccountId, CommunityRow};
-use gyre_social::Direction;
+use gyre_social::{Direction, Page, Reader};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::{Social, decode_summary};
 use crate::epochs::{EpochPath, WaitParameters};
 use crate::extract::{Path, Query};
-use crate::{ApiError, CompleteEpoch};
+use crate::{ApiError, CompleteEpoch, EpochSource};
 
 /// The most rows in one page or one batch lookup.
 const MAX_ROW_COUNT: usize = 10_000;
 
 const DEFAULT_PAGE_LENGTH: usize = 1000;
+
+/// Added to the 32-bit neighbor cursors of a replica, whose order differs from the workers'.
+const REPLICA_CURSOR_TAG: u64 = 1 << u32::BITS;
 
 type CompleteReply<T> = Result<Json<Complete<T>>, ApiError>;
 
@@ -71,9 +75,50 @@ impl Social {
     ) -> Result<Vec<AccountRow>, ApiError> {
         let total_rank_units = decode_summary(summary)?.content.total_rank_units;
         Ok(self
-            .reader
+            .get_reader(summary)?
             .get_accounts(summary.epoch, accounts, total_rank_units)
             .await?)
+    }
+
+    /// Returns one page of neighbors, from the same kind of source as the previous page.
+    async fn list_neighbors(
+        &self,
+        summary: &Summary,
+        account: AccountId,
+        direction: Direction,
+        page: &PageParameters,
+    ) -> Result<Page<AccountId>, ApiError> {
+        let limit = page.get_limit()?;
+        let source = match page.after {
+            None => self.history.select_source(summary)?,
+            Some(after) if after >> u32::BITS == REPLICA_CURSOR_TAG >> u32::BITS => {
+                EpochSource::Replica(self.history.get_replica(summary)?)
+            }
+            Some(_) => EpochSource::Workers(self.context.node.clone()),
+        };
+        let tag = match source {
+            EpochSource::Workers(_) => 0,
+            EpochSource::Replica(_) => REPLICA_CURSOR_TAG,
+        };
+        let (reader, after) = (Reader::new(source), page.after.map(|after| after - tag));
+        match reader
+            .list_neighbors(summary.epoch, account, direction, after, limit)
+            .await
+        {
+            Ok(Page { items, next_after }) => Ok(Page {
+                items,
+                next_after: next_after.map(|after| after + tag),
+            }),
+            Err(QueryError::EpochNotRetained { .. }) if after.is_some() => {
+                let message = format!(
+                    "after has expired, because the workers no longer keep epoch {}; start again \
+                     from the first page",
+                    summary.epoch
+                );
+                Err(ApiError::new(ErrorCode::Conflict, message))
+            }
+            Err(error) => Err(error.into()),
+        }
     }
 }
 
@@ -132,14 +177,7 @@ pub(super) async fn list_followers(
     CompleteEpoch(summary): CompleteEpoch,
 ) -> CompleteReply<FollowerPage> {
     let page = social
-        .reader
-        .list_neighbors(
-            summary.epoch,
-            id,
-            Direction::In,
-            page.after,
-            page.get_limit()?,
-        )
+        .list_neighbors(&summary, id, Direction::In, &page)
         .await?;
     label_complete(
         &summary,
@@ -164,14 +202,7 @@ pub(super) async fn list_following(
     CompleteEpoch(summary): CompleteEpoch,
 ) -> CompleteReply<FollowingPage> {
     let page = social
-        .reader
-        .list_neighbors(
-            summary.epoch,
-            id,
-            Direction::Out,
-            page.after,
-            page.get_limit()?,
-        )
+        .list_neighbors(&summary, id, Direction::Out, &page)
         .await?;
     label_complete(
         &summary,
@@ -195,7 +226,10 @@ pub(super) async fn list_seeds(
     label_complete(
         &summary,
         SeedList {
-            seeds: social.reader.list_seeds(summary.epoch).await?,
+            seeds: social
+                .get_reader(&summary)?
+                .list_seeds(summary.epoch)
+                .await?,
         },
     )
 }
@@ -212,7 +246,10 @@ pub(super) async fn get_community(
 ) -> CompleteReply<CommunityRow> {
     label_complete(
         &summary,
-        social.reader.get_community(summary.epoch, id).await?,
+        social
+            .get_reader(&summary)?
+            .get_community(summary.epoch, id)
+            .await?,
     )
 }
 
@@ -231,7 +268,7 @@ pub(super) async fn list_members(
     label_complete(
         &summary,
         social
-            .reader
+            .get_reader(&summary)?
             .list_members(summary.epoch, id, page.after, page.get_limit()?)
             .await?,
     )
@@ -262,7 +299,7 @@ pub(super) async fn list_communities(
     label_complete(
         &summary,
         social
-            .reader
+            .get_reader(&summary)?
             .list_communities(summary.epoch, sizes, page.after, page.get_limit()?)
             .await?,
     )

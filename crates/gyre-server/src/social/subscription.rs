@@ -43,9 +43,14 @@ impl SocialSubscription {
             }
             self.social.get_account_rows(summary, &self.accounts).await
         };
-        let get_community = |&member| self.social.reader.get_community(summary.epoch, member);
-        let get_communities =
-            async { Ok(try_join_all(self.communities.iter().map(get_community)).await?) };
+        let get_communities = async {
+            if self.communities.is_empty() {
+                return Ok(Vec::new());
+            }
+            let reader = self.social.get_reader(summary)?;
+            let get_community = |&member| reader.get_community(summary.epoch, member);
+            Ok(try_join_all(self.communities.iter().map(get_community)).await?)
+        };
         let (accounts, communities) = try_join(get_accounts, get_communities).await?;
         Ok(CompleteEvent {
             summary: decode_summary(summary)?,

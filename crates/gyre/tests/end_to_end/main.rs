@@ -2,6 +2,7 @@
 
 mod access;
 mod command_line;
+mod history;
 mod input;
 mod membership;
 mod monitoring;

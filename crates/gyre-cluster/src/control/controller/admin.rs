@@ -53,6 +53,18 @@ impl Controller {
                 view.oldest_epoch = view.oldest_epoch.max(epoch);
                 None
             }
+            AdminCommand::Pin(epoch) => {
+                view.add_pin(epoch)?;
+                None
+            }
+            AdminCommand::Unpin(epoch) => {
+                view.pins.remove(&epoch);
+                None
+            }
+            AdminCommand::CommitSnapshot(snapshot) => {
+                view.commit_snapshot(snapshot)?;
+                None
+            }
         };
         Ok((view, node))
     }

@@ -92,12 +92,12 @@ impl MetadataReplica {
         }
         self.groups
             .set_placement(GROUP, build_placement(view, source.1));
-        if self.pruned_epoch < view.oldest_epoch
-            && let Some(index) =
-                Archive::new(&self.groups).find_first_needed_index(view.oldest_epoch)
+        let first_epoch = view.get_first_stored_epoch();
+        if self.pruned_epoch < first_epoch
+            && let Some(index) = Archive::new(&self.groups).find_first_needed_index(first_epoch)
         {
             self.groups.prune(GROUP, index);
-            self.pruned_epoch = view.oldest_epoch;
+            self.pruned_epoch = first_epoch;
         }
     }
 

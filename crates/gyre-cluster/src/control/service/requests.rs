@@ -238,7 +238,9 @@ impl ControlService {
             ControlRequest::GetSummaries { step: 0, .. } => Some(Err(ControlError::Invalid(
                 "step must be at least 1, got 0".to_owned(),
             ))),
-            ControlRequest::GetSummaries { from, .. } if from < oldest_epoch => {
+            ControlRequest::GetSummaries { from, .. }
+                if from < self.feed.view().get_first_stored_epoch() =>
+            {
                 Some(Err(ControlError::Pruned {
                     epoch: from,
                     oldest_epoch,

@@ -1,0 +1,102 @@
+//! Which epochs are retained, and how much of the input log they need.
+
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterView, ControlError};
+use crate::Epoch;
+
+/// The most epochs that can be pinned at once.
+pub const MAX_PIN_COUNT: usize = 16;
+
+/// The location of a compacted copy of the input before `next_epoch`.
+///
+/// Its parts are batches in the input log; see
+/// [`SavedBatch::is_snapshot_part`](crate::input::SavedBatch::is_snapshot_part).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputSnapshot {
+    /// The first epoch that the snapshot does not cover. The log deletes the earlier ones.
+    pub next_epoch: Epoch,
+    /// A random number that distinguishes the parts from those of other snapshots.
+    pub id: u64,
+    /// The partition that holds the parts.
+    pub partition: usize,
+    /// The epoch that holds the first part.
+    pub first_part_epoch: Epoch,
+    /// The epoch that holds the last part.
+    pub last_part_epoch: Epoch,
+    /// The number of parts.
+    pub part_count: u32,
+    /// The total size of the parts.
+    pub byte_count: u64,
+}
+
+impl ClusterView {
+    /// Returns the first epoch whose summary is stored: `oldest_epoch`, or an earlier pin.
+    pub fn get_first_stored_epoch(&self) -> Epoch {
+        let first_pin = self.pins.first().copied();
+        self.oldest_epoch.min(first_pin.unwrap_or(Epoch::MAX))
+    }
+
+    /// Returns the first epoch that the input log must keep for rebuilds.
+    pub fn get_first_log_epoch(&self) -> Epoch {
+        self.input_snapshot
+            .map_or(0, |snapshot| snapshot.next_epoch)
+    }
+
+    /// Returns [`ControlError::Pruned`] if `epoch` is before `oldest_epoch` and is not pinned.
+    pub fn check_retained(&self, epoch: Epoch) -> Result<(), ControlError> {
+        if epoch < self.oldest_epoch && !self.pins.contains(&epoch) {
+            return Err(ControlError::Pruned {
+                epoch,
+                oldest_epoch: self.oldest_epoch,
+            });
+        }
+        Ok(())
+    }
+
+    pub(super) fn add_pin(&mut self, epoch: Epoch) -> Result<(), ControlError> {
+        self.check_retained(epoch)?;
+        if self.pins.len() >= MAX_PIN_COUNT && !self.pins.contains(&epoch) {
+            return Err(ControlError::Invalid(format!(
+                "at most {MAX_PIN_COUNT} epochs can be pinned; delete a pin first"
+            )));
+        }
+        self.pins.insert(epoch);
+        Ok(())
+    }
+
+    /// Replaces the snapshot, unless the current one covers at least as many epochs.
+    pub(super) fn commit_snapshot(&mut self, snapshot: InputSnapshot) -> Result<(), ControlError> {
+        let (next_epoch, first_stored_epoch) = (snapshot.next_epoch, self.get_first_stored_epoch());
+        if next_epoch > first_stored_epoch {
+            return Err(ControlError::Invalid(format!(
+                "the snapshot's next_epoch {next_epoch} exceeds the retained epoch {first_stored_epoch}"
+            )));
+        }
+        if next_epoch > self.get_first_log_epoch() {
+            self.input_snapshot = Some(snapshot);
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn snapshot_never_covers_a_retained_epoch() {
+        let create_snapshot = |next_epoch| InputSnapshot {
+            next_epoch,
+            ..InputSnapshot::default()
+        };
+        let mut view = ClusterView::default();
+        view.add_pin(5).unwrap();
+        view.oldest_epoch = 10;
+        assert!(view.add_pin(6).is_err());
+        assert!(view.commit_snapshot(create_snapshot(6)).is_err());
+        view.commit_snapshot(create_snapshot(5)).unwrap();
+        view.commit_snapshot(create_snapshot(3)).unwrap();
+        assert_eq!(view.get_first_log_epoch(), 5);
+    }
+}

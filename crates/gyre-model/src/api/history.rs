@@ -1,0 +1,65 @@
+//! Replies about rebuilds, pins and pruning.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Epoch;
+
+/// The body of a 202 reply: the epoch is being rebuilt, and the request must be repeated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RebuildProgress {
+    /// Always `rebuilding`.
+    pub status: RebuildStatus,
+    /// The requested epoch.
+    pub epoch: Epoch,
+    /// What the node is doing.
+    pub phase: RebuildPhase,
+    /// The last epoch whose input has been read.
+    pub replayed_epoch: Option<Epoch>,
+    /// The bytes of input read so far.
+    pub replayed_bytes: u64,
+}
+
+impl RebuildProgress {
+    /// Creates the progress of a queued rebuild of `epoch`.
+    pub fn new(epoch: Epoch) -> Self {
+        Self {
+            status: RebuildStatus::Rebuilding,
+            epoch,
+            phase: RebuildPhase::Queued,
+            replayed_epoch: None,
+            replayed_bytes: 0,
+        }
+    }
+}
+
+/// The `status` of a [`RebuildProgress`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RebuildStatus {
+    /// The epoch is complete, but not ready for queries on this node.
+    Rebuilding,
+}
+
+/// The steps of a rebuild, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RebuildPhase {
+    /// Another rebuild is running.
+    Queued,
+    /// The snapshot and the input log are being read.
+    Reading,
+    /// The job is computing the results.
+    Computing,
+}
+
+/// The history that the cluster keeps.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Retention {
+    /// Earlier epochs are pruned, unless they are pinned.
+    pub oldest_epoch: Epoch,
+    /// The pinned epochs, in ascending order.
+    pub pins: Vec<Epoch>,
+    /// The input of earlier epochs has been replaced by a snapshot.
+    pub first_log_epoch: Epoch,
+}

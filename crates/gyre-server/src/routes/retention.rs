@@ -1,0 +1,97 @@
+//! Pins and pruning. Changes need the admin token.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::{Extension, Json};
+use gyre_cluster::control::{AdminCommand, ClusterView};
+use gyre_model::Epoch;
+use gyre_model::api::{ErrorCode, Retention};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::Server;
+use crate::epochs::{EpochPath, WaitParameters};
+use crate::extract::{Path, Query};
+use crate::{ApiError, CompleteEpoch, Scope};
+
+fn describe_retention(view: &ClusterView) -> Json<Retention> {
+    Json(Retention {
+        oldest_epoch: view.oldest_epoch,
+        pins: view.pins.iter().copied().collect(),
+        first_log_epoch: view.get_first_log_epoch(),
+    })
+}
+
+/// List the pins and the oldest epoch, as this node knows them.
+#[utoipa::path(
+    get, path = "/v1/pins", tag = "history",
+    responses((status = 200, description = "The retained history.", body = Retention)),
+)]
+pub(super) async fn list_pins(
+    State(server): State<Arc<Server>>,
+) -> Result<Json<Retention>, ApiError> {
+    let view = server.node.get_view().ok_or_else(|| {
+        let message = "this node has not reached the metadata group yet";
+        ApiError::new(ErrorCode::Unavailable, message)
+    })?;
+    Ok(describe_retention(&view))
+}
+
+/// Keep a complete epoch ready for queries and exempt from pruning.
+#[utoipa::path(
+    put, path = "/v1/pins/{epoch}", tag = "history", params(EpochPath, WaitParameters),
+    responses((status = 200, description = "The pin is saved.", body = Retention)),
+)]
+pub(super) async fn add_pin(
+    State(server): State<Arc<Server>>,
+    Extension(scope): Extension<Scope>,
+    CompleteEpoch(summary): CompleteEpoch,
+) -> Result<Json<Retention>, ApiError> {
+    change_retention(&server, scope, AdminCommand::Pin(summary.epoch)).await
+}
+
+/// Delete a pin. An epoch before `oldest_epoch` is then pruned.
+#[utoipa::path(
+    delete, path = "/v1/pins/{epoch}", tag = "history",
+    params(("epoch" = u64, Path, description = "An epoch number.")),
+    responses((status = 200, description = "The epoch is not pinned.", body = Retention)),
+)]
+pub(super) async fn delete_pin(
+    State(server): State<Arc<Server>>,
+    Extension(scope): Extension<Scope>,
+    Path(epoch): Path<Epoch>,
+) -> Result<Json<Retention>, ApiError> {
+    change_retention(&server, scope, AdminCommand::Unpin(epoch)).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct PruneParameters {
+    /// The first epoch to keep. It must be complete.
+    before_epoch: Epoch,
+}
+
+/// Delete the unpinned epochs before an epoch.
+#[utoipa::path(
+    post, path = "/v1/prune", tag = "history", params(PruneParameters),
+    responses((status = 200, description = "The epochs are pruned. Disk space is freed later.", body = Retention)),
+)]
+pub(super) async fn prune_epochs(
+    State(server): State<Arc<Server>>,
+    Extension(scope): Extension<Scope>,
+    Query(parameters): Query<PruneParameters>,
+) -> Result<Json<Retention>, ApiError> {
+    let command = AdminCommand::PruneBefore(parameters.before_epoch);
+    change_retention(&server, scope, command).await
+}
+
+async fn change_retention(
+    server: &Server,
+    scope: Scope,
+    command: AdminCommand,
+) -> Result<Json<Retention>, ApiError> {
+    scope.require(Scope::Admin, "changing pins or pruning")?;
+    let view = server.node.administer(command).await?;
+    Ok(describe_retention(&view))
+}

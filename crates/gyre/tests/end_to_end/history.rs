@@ -1,0 +1,272 @@
+//! Rebuilds of old epochs, pins and pruning.
+
+use std::fs;
+
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::support::{Api, Cluster, Reply, wait_for, wait_until};
+
+const JOB: &str = "[epochs]\ninterval_ms = 0\n[trending]\nwindow_epochs = 3\n";
+
+/// More epochs than the workers keep.
+const EXPIRY_EPOCH_COUNT: u64 = 370;
+
+fn start_cluster(options: &str) -> Cluster {
+    let files = [
+        ("job.toml", JOB),
+        ("edges", "1 2\n2 3\n3 1\n1 3\n4 5\n"),
+        ("seeds", "1\n"),
+    ];
+    let options = format!("--job job.toml --edges edges --seeds seeds {options}");
+    Cluster::start_with_files(3, &files, &options)
+}
+
+fn restart_cluster(cluster: &mut Cluster) {
+    assert!(cluster.up.stop(libc::SIGTERM).success());
+    cluster.restart();
+}
+
+fn send_request(api: &Api, method: Method, path: &str) -> Reply {
+    wait_for(path, || {
+        Reply::try_receive(api.create_request(method.clone(), path))
+            .filter(|reply| reply.status != 503)
+    })
+}
+
+fn send_events(api: &Api, partition: u64, epoch: u64, events: &[Value]) {
+    let body: String = events.iter().map(|event| format!("{event}\n")).collect();
+    let path = format!("/v1/events?producer=epoch-{epoch}@{partition}&sequence=0");
+    wait_until("a receipt", || api.post(&path, &body).status == 200);
+}
+
+fn seal_epoch(api: &Api, epoch: u64) {
+    send_request(api, Method::POST, &format!("/v1/epochs/seal?epoch={epoch}")).expect_json();
+}
+
+/// Completes `epoch` with events whose outcome depends on the order of epochs and of partitions.
+fn complete_busy_epoch(api: &Api, epoch: u64) {
+    let edge = |kind, source, target| json!({"type": kind, "source": source, "target": target});
+    let message =
+        json!({"type": "message", "source": epoch % 5, "topics": ["all", format!("t{epoch}")]});
+    // Up to three seeds keep the `units_per_seed` of one, which a run from scratch would not choose.
+    let seed = json!({"type": "add_seed", "source": 2 + epoch % 2});
+    let later_events = [edge("follow", 10 + epoch, 1), edge("unfollow", 3, 4), seed];
+    send_events(api, 4, epoch, &later_events);
+    let earlier_events = [
+        edge("follow", 3, 4),
+        edge("unfollow", 7 + epoch, 1),
+        edge("follow", 5, 100 + epoch),
+        message,
+    ];
+    send_events(api, 1, epoch, &earlier_events);
+    seal_epoch(api, epoch);
+    api.wait_for_summary(epoch);
+}
+
+fn complete_idle_epochs(api: &Api, first_epoch: u64, epoch_count: u64) {
+    (first_epoch..first_epoch + epoch_count).for_each(|epoch| seal_epoch(api, epoch));
+    api.wait_for_summary(first_epoch + epoch_count - 1);
+}
+
+fn get_after_rebuild(api: &Api, path: &str) -> Reply {
+    wait_for(path, || {
+        Some(api.get_with_retries(path)).filter(|reply| reply.status != 202)
+    })
+}
+
+/// Returns the sorted lines of the reply to every kind of query.
+fn collect_answers(api: &Api, epoch: u64) -> Vec<Vec<String>> {
+    let get_lines = |route| {
+        let text = get_after_rebuild(api, &format!("/v1/epochs/{epoch}{route}")).expect_text();
+        let mut lines: Vec<_> = text.lines().map(str::to_owned).collect();
+        lines.sort();
+        lines
+    };
+    [
+        "",
+        "/accounts/1",
+        "/accounts/999",
+        "/accounts/1/followers",
+        "/accounts/5/following",
+        "/seeds",
+        "/communities",
+        "/communities/2",
+        "/communities/4/members",
+        "/export",
+        "/export?format=edges",
+    ]
+    .map(get_lines)
+    .into()
+}
+
+#[test]
+fn old_epochs_give_their_original_answers_after_a_restart() {
+    let mut cluster = start_cluster("");
+    let api = cluster.get_api(0);
+    (1..=6).for_each(|epoch| complete_busy_epoch(&api, epoch));
+    let epochs = [0, 1, 2, 3, 4, 6];
+    let expected = epochs.map(|epoch| collect_answers(&api, epoch));
+    let expected_output = cluster.run_client(0, "query account 1 --epoch 5");
+    let followers_path = "/v1/epochs/6/accounts/1/followers";
+    let get_page = |query: &str| get_after_rebuild(&api, &format!("{followers_path}?{query}"));
+    let mut expected_followers = get_page("").expect_json()["followers"].take();
+    let live_cursor = get_page("limit=1").expect_json()["next_after"].take();
+    complete_idle_epochs(&api, 7, EXPIRY_EPOCH_COUNT);
+    restart_cluster(&mut cluster);
+
+    let reply = api.get_with_retries("/v1/epochs/4/seeds");
+    assert_eq!(reply.status, 202, "{}", reply.text);
+    assert_eq!(reply.headers["retry-after"], "1");
+    let progress: Value = serde_json::from_str(&reply.text).unwrap();
+    assert_eq!(progress["status"], "rebuilding");
+    assert_eq!(progress["epoch"], 4);
+    for api in cluster.list_apis(2) {
+        assert_eq!(epochs.map(|epoch| collect_answers(&api, epoch)), expected);
+    }
+    assert_eq!(
+        cluster.run_client(2, "query account 1 --epoch 5"),
+        expected_output
+    );
+    let event = (cluster
+        .get_api(2)
+        .subscribe("from_epoch=2&accounts=1", None)
+        .next())
+    .unwrap();
+    assert_eq!(event.id, Some(2));
+    let account = api.get("/v1/epochs/2/accounts/1").expect_json();
+    assert_eq!(
+        event.data["accounts"][0]["rank_units"],
+        account["rank_units"]
+    );
+
+    get_page(&format!("after={}", live_cursor.as_str().unwrap())).expect_error(409, "conflict");
+    let mut page = get_page("limit=1").expect_json();
+    let mut followers = vec![page["followers"][0].take()];
+    while let Some(after) = page["next_after"].as_str() {
+        page = get_page(&format!("limit=1&after={after}")).expect_json();
+        followers.append(page["followers"].as_array_mut().unwrap());
+    }
+    let expected_followers = expected_followers.as_array_mut().unwrap();
+    expected_followers.sort_by_key(Value::to_string);
+    followers.sort_by_key(Value::to_string);
+    assert_eq!(&followers, expected_followers);
+}
+
+#[test]
+fn rebuild_beyond_the_memory_limit_is_refused() {
+    let cluster = start_cluster("--set max_rebuild_bytes=1000");
+    let api = cluster.get_api(0);
+    complete_idle_epochs(&api, 1, EXPIRY_EPOCH_COUNT);
+    let message =
+        get_after_rebuild(&api, "/v1/epochs/0/seeds").expect_error(507, "insufficient_memory");
+    assert!(message.contains("max_rebuild_bytes is 1000"), "{message}");
+    api.get_with_retries("/v1/epochs/0").expect_json();
+    api.get_with_retries("/v1/epochs/latest/seeds")
+        .expect_json();
+}
+
+#[test]
+fn pruning_keeps_pinned_and_later_epochs_answerable() {
+    let mut cluster = start_cluster("");
+    let api = cluster.get_api(0);
+    // Seals epochs until the snapshot's parts are complete and it is committed.
+    let wait_for_snapshot = |first_log_epoch: u64| {
+        wait_until("a snapshot", || {
+            api.complete_epoch();
+            api.get_with_retries("/v1/pins").expect_json()["first_log_epoch"] == first_log_epoch
+        });
+    };
+    (1..=14).for_each(|epoch| complete_busy_epoch(&api, epoch));
+    let epochs = [5, 12, 14];
+    let expected = epochs.map(|epoch| collect_answers(&api, epoch));
+    let events_path = "/v1/events?from_epoch=12";
+    let expected_events = api.get_with_retries(events_path).expect_text();
+
+    send_request(&api, Method::PUT, "/v1/pins/99").expect_error(404, "epoch_not_complete");
+    send_request(&api, Method::PUT, "/v1/pins/5").expect_json();
+    send_request(&api, Method::POST, "/v1/prune?before_epoch=99")
+        .expect_error(400, "invalid_request");
+    let output = cluster.run_client(1, "prune --before-epoch 12");
+    assert!(output.contains("[5] remain"), "{output}");
+    wait_for_snapshot(3);
+    let open_epoch = api.complete_epoch()["epoch"].as_u64().unwrap() + 1;
+    complete_idle_epochs(&api, open_epoch, EXPIRY_EPOCH_COUNT);
+    restart_cluster(&mut cluster);
+
+    for api in cluster.list_apis(3) {
+        assert_eq!(epochs.map(|epoch| collect_answers(&api, epoch)), expected);
+        for path in [
+            "/v1/epochs/4",
+            "/v1/epochs/11/seeds",
+            "/v1/events?from_epoch=0",
+        ] {
+            api.get_with_retries(path).expect_error(410, "epoch_pruned");
+        }
+    }
+    send_request(&api, Method::PUT, "/v1/pins/6").expect_error(410, "epoch_pruned");
+    assert_eq!(api.get("/v1/status").expect_json()["oldest_epoch"], 12);
+    assert_eq!(
+        api.get_with_retries(events_path).expect_text(),
+        expected_events
+    );
+
+    // The second snapshot is built from the first.
+    send_request(&api, Method::DELETE, "/v1/pins/5").expect_json();
+    wait_for_snapshot(10);
+    restart_cluster(&mut cluster);
+    api.get_with_retries("/v1/epochs/5")
+        .expect_error(410, "epoch_pruned");
+    assert_eq!(
+        [12, 14].map(|epoch| collect_answers(&api, epoch)),
+        expected[1..]
+    );
+}
+
+#[test]
+fn max_age_frees_log_segments_and_keeps_the_graph() {
+    let job = "[trending]\nwindow_epochs = 3\n[retention]\nmax_age = \"5s\"\n";
+    let cluster = Cluster::start(job);
+    let api = cluster.get_api(0);
+    let follow = r#"{"type":"follow","source":1,"target":2}"#;
+    let topics: Vec<_> = (0..64).map(|index| format!("{index:0250}")).collect();
+    let message = json!({"type": "message", "source": 1, "topics": topics});
+    let body = format!("{follow}\n{}", format!("{message}\n").repeat(64));
+    let log_directory = cluster.path().join("data/node-0/log");
+    let count_segment_bytes = || -> u64 {
+        let groups = fs::read_dir(&log_directory).unwrap().flatten();
+        let segments = groups
+            .flat_map(|group| fs::read_dir(group.path()))
+            .flatten();
+        let sizes = segments.flat_map(|segment| segment?.metadata());
+        sizes.map(|metadata| metadata.len()).sum()
+    };
+    let send_batch = || {
+        let reply = wait_for("a receipt", || {
+            Some(api.post("/v1/events", &body)).filter(|reply| reply.status == 200)
+        });
+        api.wait_for_summary(reply.expect_json()["epoch"].as_u64().unwrap());
+    };
+    let mut peak_bytes = 0;
+    wait_until("8 MiB of segments", || {
+        send_batch();
+        peak_bytes = count_segment_bytes();
+        peak_bytes > 8 << 20
+    });
+    wait_until("deleted segments", || {
+        count_segment_bytes() < peak_bytes / 2
+    });
+    api.get_with_retries("/v1/epochs/0")
+        .expect_error(410, "epoch_pruned");
+
+    // A cursor with the replica's tag selects a rebuild, which starts from the snapshot.
+    let epoch = send_request(&api, Method::PUT, "/v1/pins/latest").expect_json()["pins"][0].take();
+    let path = format!(
+        "/v1/epochs/{epoch}/accounts/2/followers?after={}",
+        1_u64 << 32
+    );
+    assert_eq!(
+        get_after_rebuild(&api, &path).expect_json()["followers"],
+        json!(["1"])
+    );
+}
