@@ -4,17 +4,22 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use differential_dataflow::VecCollection;
-use differential_dataflow::algorithms::graphs::propagate::propagate_at;
+use differential_dataflow::operators::arrange::{Arranged, TraceAgent};
+use differential_dataflow::operators::iterate::Variable;
 use differential_dataflow::operators::{CountTotal, ThresholdTotal};
+use differential_dataflow::trace::implementations::{ValBuilder, ValSpine};
+use differential_dataflow::{AsCollection, VecCollection};
 use gyre_model::{JobSettings, dither, mix, weight};
 use timely::dataflow::ProbeHandle;
+use timely::dataflow::operators::vec::Map;
+use timely::order::Product;
 
 use crate::input::TopicIndex;
 use crate::top::select_least;
 
 pub type Time = u32;
 pub type Collection<'scope, D, R = i64> = VecCollection<'scope, Time, D, R>;
+type Edges<'scope> = Arranged<'scope, TraceAgent<ValSpine<u64, u64, Time, i64>>>;
 
 /// The digests of communities, rank and trending, summed over all workers and epochs so far.
 pub type Digests = Arc<[AtomicU64; 3]>;
@@ -52,7 +57,10 @@ pub fn build_job(
         terms.inspect_batch(add_batch).probe_with(probe);
     };
 
-    let ranks = compute_rank(edges.clone(), seeds, settings).count_total_core::<i64>();
+    let in_edges = edges.clone().map(|(source, target)| (target, source));
+    let (out_edges, in_edges) = (edges.arrange_by_key(), in_edges.arrange_by_key());
+
+    let ranks = compute_rank(out_edges.clone(), seeds, settings).count_total_core::<i64>();
     add_to_digest(
         1,
         ranks
@@ -62,21 +70,8 @@ pub fn build_job(
     let ranks = ranks.map(|(account, units)| ((), (Reverse(units), account)));
     select_least(ranks, top_k).probe_with(probe);
 
-    // An author without edges is a community of its own.
-    let undirected = edges.flat_map(|(source, target)| [(source, target), (target, source)]);
-    let accounts = undirected
-        .clone()
-        .concat(mentions.clone().map(|(author, _)| (author, 0)));
-    let accounts = accounts
-        .map(|(account, _)| account)
-        .distinct_total_core::<i64>();
-    // Hashed labels enter in order of magnitude, so that few propagate before the least one.
-    let labels = propagate_at(
-        undirected,
-        accounts.map(|account| (account, mix(account))),
-        |&label| label,
-    );
-    let labels = labels.arrange_by_key();
+    let authors = mentions.clone().map(|(author, _)| author);
+    let labels = compute_labels([out_edges, in_edges], authors).arrange_by_key();
     let members = labels
         .clone()
         .as_collection(|&account, &label| (label, account));
@@ -115,23 +110,63 @@ pub fn build_job(
     select_least(counts, top_k).probe_with(probe);
 }
 
+/// Returns the keys of `edges`, with their degree as the multiplicity.
+fn count_degrees(edges: Edges<'_>) -> Collection<'_, u64> {
+    edges
+        .as_collection(|&account, _| account)
+        .consolidate_stream()
+}
+
+/// Labels each account with the least hash in its community. An author without edges is a
+/// community of its own.
+///
+/// This is the library's `propagate_at`, with one join per direction so that it shares the
+/// arrangement of the outgoing edges with rank.
+fn compute_labels<'scope>(
+    edges: [Edges<'scope>; 2],
+    authors: Collection<'scope, u64>,
+) -> Collection<'scope, (u64, u64)> {
+    let outer = authors.scope();
+    let accounts = authors.concatenate(edges.clone().map(count_degrees));
+    let initial_labels = accounts
+        .distinct_total_core::<i64>()
+        .map(|account| (account, mix(account)));
+    outer.scoped::<Product<Time, usize>, _, _>("Labels", |scope| {
+        // Labels enter in order of magnitude, so that few propagate before the least one.
+        let initial_labels = initial_labels.enter_at(scope, |(_, label)| {
+            256 * (64 - label.leading_zeros() as usize)
+        });
+        let (variable, proposals) = Variable::new(scope, Product::new(0, 1));
+        let labels = proposals
+            .concat(initial_labels)
+            .reduce_abelian::<_, ValBuilder<_, _, _, _>, ValSpine<_, _, _, _>>(
+                "LeastLabel",
+                |_, input, output| output.push((*input[0].0, 1_i64)),
+            );
+        let [forward, backward] = edges.map(|edges| {
+            (labels.clone()).join_core(edges.enter(scope), |_, &label: &u64, &neighbor: &u64| {
+                Some((neighbor, label))
+            })
+        });
+        variable.set(forward.concat(backward));
+        labels
+            .as_collection(|&account, &label| (account, label))
+            .leave(outer)
+    })
+}
+
 /// Returns the accounts with `rank_units` as their multiplicity.
 ///
 /// The iterations are unrolled over one arrangement of the edges, so that time stays totally
 /// ordered. Mass, degree and share travel in the difference.
 fn compute_rank<'scope>(
-    edges: Collection<'scope, (u64, u64)>,
+    edges: Edges<'scope>,
     seeds: Collection<'scope, u64>,
     settings: &JobSettings,
 ) -> Collection<'scope, u64> {
     let damping_percent = u64::from(settings.rank.damping_percent);
-    let edges = edges.arrange_by_key();
-    let degrees = edges
-        .clone()
-        .as_collection(|&source, _| source)
-        .consolidate_stream();
-    let degrees = degrees.explode(|source| Some((source, (0_i64, 1_i64))));
-    let mut levels = vec![seeds];
+    let degrees = count_degrees(edges.clone()).explode(|source| Some((source, (0_i64, 1_i64))));
+    let (mut messages, mut levels) = (seeds, Vec::new());
     for iteration in 0..u64::from(settings.rank.iterations) {
         let compute_share = move |&account: &u64, &(mass, degree): &(i64, i64)| {
             let divisor = 100 * degree as u64;
@@ -139,18 +174,15 @@ fn compute_rank<'scope>(
                 damping_percent * mass as u64 + ((dither(account, iteration) * divisor) >> 32);
             scaled_mass.checked_div(divisor).unwrap_or(0) as i64
         };
-        let masses = levels[levels.len() - 1]
-            .clone()
-            .explode(|account| Some((account, (1_i64, 0_i64))));
-        let shares = masses
-            .concat(degrees.clone())
-            .threshold_total(compute_share);
-        levels.push(
-            shares
-                .arrange_by_self()
-                .join_core(edges.clone(), |_, (), &target| Some(target)),
-        );
+        let masses = messages.explode(|account| Some((account, (1_i64, 0_i64))));
+        let accounts = masses.concat(degrees.clone()).arrange_by_self();
+        // Summing the arranged masses avoids sorting each edge's message a second time.
+        let updates = accounts.clone().as_collection(|&account, ()| account).inner;
+        let masses = updates
+            .flat_map(|(account, time, (mass, _))| (mass != 0).then_some((account, time, mass)));
+        levels.push(masses.as_collection());
+        let shares = accounts.threshold_total(compute_share).arrange_by_self();
+        messages = shares.join_core(edges.clone(), |_, (), &target| Some(target));
     }
-    let first = levels.swap_remove(0);
-    first.concatenate(levels)
+    messages.concatenate(levels)
 }
