@@ -79,27 +79,17 @@ pub(super) struct Accumulator {
 }
 
 impl Accumulator {
-    /// Passes the nonzero sums of all `parts` to `visit`, in chunks, in ascending order of index.
-    pub fn consolidate(&mut self, parts: &[&RankChanges], mut visit: impl FnMut(&[RankChange])) {
+    /// Passes the nonzero sums of `changes` to `visit`, in chunks, in ascending order of index.
+    pub fn consolidate(&mut self, changes: &RankChanges, mut visit: impl FnMut(&[RankChange])) {
         // Rewriting the sums loads them sequentially, instead of by one cache miss per change.
         self.sums.clear();
         self.sums.resize(1 << OFFSET_BITS, 0);
-        for bucket_index in 0..parts
-            .iter()
-            .map(|part| part.buckets.len())
-            .max()
-            .unwrap_or(0)
-        {
-            for bucket in parts
-                .iter()
-                .filter_map(|part| part.buckets.get(bucket_index))
-            {
-                bucket.visit_changes(|offset, difference| {
-                    let sum = &mut self.sums[offset as usize];
-                    *sum = sum.wrapping_add(difference);
-                    self.touched_offsets.insert(offset);
-                });
-            }
+        for (bucket_index, bucket) in changes.buckets.iter().enumerate() {
+            bucket.visit_changes(|offset, difference| {
+                let sum = &mut self.sums[offset as usize];
+                *sum = sum.wrapping_add(difference);
+                self.touched_offsets.insert(offset);
+            });
             self.changes.clear();
             self.touched_offsets.drain(|offset| {
                 let index = (bucket_index as u32) << OFFSET_BITS | offset;

@@ -6,7 +6,8 @@
 use gyre_dataflow::Epoch;
 use serde::{Deserialize, Serialize};
 
-use super::changes::{RankChange, RankChanges};
+use super::changes::RankChange;
+use super::top::TopCandidates;
 use super::{RankResults, RankSummary, RankedAccount};
 use crate::graph::Graph;
 
@@ -62,7 +63,7 @@ impl RankResults {
     }
 
     /// Estimates this worker's total and top ranks, among the accounts that were near the top or
-    /// have changed since. The digests are 0.
+    /// have gained much in one epoch. The digests are 0.
     pub fn estimate_summary(&mut self, graph: &Graph) -> Estimates<RankSummary> {
         let Self {
             finished,
@@ -70,42 +71,33 @@ impl RankResults {
             accumulator,
             ..
         } = self;
-        let mut summarize_changes = |parts: &[&RankChanges]| {
-            let mut total_rank_units = finished.total_rank_units;
-            let mut top_candidates = finished.top_candidates.clone();
-            accumulator.consolidate(parts, |changes| {
+        let summarize = |total_rank_units, candidates: &TopCandidates| RankSummary {
+            total_rank_units,
+            digest: 0,
+            top_k: candidates.top_k(),
+            top_ranks: candidates.list_top_candidates(),
+        };
+        let (mut total, mut candidates) =
+            (finished.total_rank_units, finished.top_candidates.clone());
+        let pending = pending_epochs.iter().map(|(&epoch, pending)| {
+            accumulator.consolidate(&pending.changes, |changes| {
                 for &RankChange { index, difference } in changes {
-                    total_rank_units = total_rank_units.wrapping_add_signed(difference);
-                    let previous_units = finished.get(index);
-                    let rank_units = previous_units.wrapping_add_signed(difference);
-                    let ranked = RankedAccount {
-                        rank_units,
+                    total = total.wrapping_add_signed(difference);
+                    candidates.estimate_change(index, difference, || RankedAccount {
+                        rank_units: finished.get(index),
                         account: graph.account_id(index),
-                    };
-                    top_candidates.update(index, previous_units, ranked);
+                    });
                 }
             });
-            let (top_k, top_ranks) = (top_candidates.top_k(), top_candidates.list_top_candidates());
-            RankSummary {
-                total_rank_units,
-                digest: 0,
-                top_k,
-                top_ranks,
-            }
-        };
-        let mut parts = Vec::new();
-        let finished = summarize_changes(&parts);
-        let pending = pending_epochs.iter().map(|(&epoch, pending)| {
-            parts.push(&pending.changes);
             Estimate {
                 epoch,
                 iteration: pending.iteration,
-                value: summarize_changes(&parts),
+                value: summarize(total, &candidates),
             }
         });
         Estimates {
-            finished,
             pending: pending.collect(),
+            finished: summarize(finished.total_rank_units, &finished.top_candidates),
         }
     }
 }

@@ -139,11 +139,10 @@ impl RankResults {
     pub(super) fn finish_epoch(&mut self, epoch: Epoch, graph: &Graph) -> RankSummary {
         let pending = self.pending_epochs.remove(&epoch).unwrap_or_default();
         let mut packer = ChangePacker::default();
-        self.accumulator
-            .consolidate(&[&pending.changes], |changes| {
-                self.finished.apply_changes(changes, graph);
-                packer.extend(changes);
-            });
+        self.accumulator.consolidate(&pending.changes, |changes| {
+            self.finished.apply_changes(changes, graph);
+            packer.extend(changes);
+        });
         if let Some(changes) = packer.finish() {
             self.history.push(epoch, changes);
         }
