@@ -52,15 +52,29 @@ Restoring 5 million edges after 3,000 epochs, from memory, on a busy machine, th
 
 ## Hubs
 
-A list is one sorted slice, even with millions of entries; an epoch's changes to it are merged in one pass.
-Chunked lists were considered and not built: with a million followers added in 100 epochs, the slowest
-epoch took 166 ms, and `memmove` is under 5% of the job at ten times the standard rate.
+A list was first one sorted slice whatever its length, edited in one pass per epoch. The `celebrity` scenario
+did not expose the cost, because its new followers have the highest handles and go to the end. The top account
+at 2 billion edges does: 5 million followers, with about 560 follows and 190 unfollows per epoch at random
+positions. Time per epoch for that one list, three runs of 600 epochs on a busy machine:
+
+| Version | Mean, ms | Slowest, ms |
+|---|---|---|
+| Edit the slice in every epoch | 7.2 to 12.4 | 10 to 16 |
+| Collect changes in a side list, and merge at 1/32 of the length | 4.1 to 4.3 | 345 to 365 |
+| The same, with exponential instead of binary search in the merge | 2.1 to 3.2 | 27 to 40 |
+
+The second row would have been worse than the first for p99 freshness: 156,000 changes each took three binary
+searches through 20 MB. An ordinary worker's whole epoch is about 4 ms, so the first row tripled one worker's load.
+Chunked lists would remove the remaining spike, at the price of a second representation for every reader.
 
 ## Measured memory
 
 Heap in use at 5 million edges per worker: graph and rank take 20.4 bytes per edge after the load, 22 in
 the standard stream and 27 at ten times its rate, where the history grows. The whole job takes 24 after the
 load and 35 with a full trending window.
+
+Over 36,000 epochs at 10/10/80 (5 million edges, 2 workers), the heap stayed at 38.9 to 39.3 bytes per edge
+and the checkpoints at 43 to 45 kB per worker and epoch.
 
 Resident memory in the in-process benchmark was misleading (64 bytes per edge for graph and rank alone),
 because the allocator kept the benchmark's freed input. The benchmark now counts allocations. One real node

@@ -69,6 +69,13 @@ popular targets; sorting would catch all repeats at several times the cost.
 - A prefetch distance of 16 did little at the standard load, where a list has 60 to 400 elements, until the
   first elements were prefetched too.
 
+## Provisional ranks
+
+The first estimate summed every prefix of the epochs in flight and read the rank and id of each changed account.
+With 8 epochs in flight that is about 250,000 cache misses per query, by arithmetic, and a provisional subscriber
+asks continuously. It now makes one pass per epoch, and reads only the candidates for the top list and accounts
+that gained a quarter of their threshold.
+
 ## 34 rounds, not 33
 
 Iteration 0 needs `units_per_seed`, which needs the global edge count, which is known one round after the

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use hashbrown::HashMap;
 
-use super::sorted::{apply_toggles, insert_sorted, remove_sorted};
+use super::sorted::{apply_toggles, count_below, insert_sorted, remove_sorted};
 use super::{ListChange, Vertex};
 use crate::state::{Lookahead, PREFETCH_DISTANCE, grow_to, prefetch};
 
@@ -220,10 +220,11 @@ impl Adjacency {
                 },
             );
         } else {
-            let slot = &self.slots[self.header(index).offset as usize..][..slot_length];
-            let (removed, added): (Vec<_>, Vec<_>) = toggled
-                .into_iter()
-                .partition(|neighbor| slot.binary_search(neighbor).is_ok());
+            let mut slot = &self.slots[self.header(index).offset as usize..][..slot_length];
+            let (removed, added): (Vec<_>, Vec<_>) = toggled.into_iter().partition(|&neighbor| {
+                slot = &slot[count_below(slot, neighbor)..];
+                slot.first() == Some(&neighbor)
+            });
             self.edit_slot(index, slot_length, &added, &removed);
         }
     }

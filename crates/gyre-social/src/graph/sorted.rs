@@ -2,13 +2,41 @@
 
 use super::Vertex;
 
+/// Returns how many of `length` positions from 0 satisfy `is_counted`, which holds for a prefix.
+///
+/// The exponential search costs the logarithm of the result. A merge of many changes then reads the
+/// list in order, where a binary search per change would miss the cache at every step.
+#[inline]
+fn count_prefix(length: usize, is_counted: impl Fn(usize) -> bool) -> usize {
+    let (mut count, mut step) = (0, 16);
+    while count + step <= length && is_counted(count + step - 1) {
+        count += step;
+        step *= 2;
+    }
+    while step > 1 {
+        step /= 2;
+        if count + step <= length && is_counted(count + step - 1) {
+            count += step;
+        }
+    }
+    count
+}
+
+/// Returns the number of elements of `list` below `bound`.
+#[inline]
+pub(super) fn count_below(list: &[Vertex], bound: Vertex) -> usize {
+    count_prefix(list.len(), |position| list[position] < bound)
+}
+
 /// Moves the elements of `list` that are not in `removed` to its front.
 pub(super) fn remove_sorted(list: &mut [Vertex], removed: &[Vertex]) {
-    let Some(first) = removed.first() else { return };
-    let mut read_position = list.partition_point(|neighbor| neighbor < first) + 1;
+    let Some(&first) = removed.first() else {
+        return;
+    };
+    let mut read_position = count_below(list, first) + 1;
     for removed_count in 1..=removed.len() {
         let run_end = match removed.get(removed_count) {
-            Some(next) => read_position + list[read_position..].partition_point(|it| it < next),
+            Some(&next) => read_position + count_below(&list[read_position..], next),
             None => list.len(),
         };
         list.copy_within(read_position..run_end, read_position - removed_count);
@@ -24,7 +52,10 @@ pub(super) fn insert_sorted(list: &mut [Vertex], added: &[Vertex]) {
             list[..=position].copy_from_slice(&added[..=position]);
             return;
         }
-        let run_start = list[..unmoved_count].partition_point(|&other| other < neighbor);
+        let run_start = unmoved_count
+            - count_prefix(unmoved_count, |distance| {
+                list[unmoved_count - 1 - distance] > neighbor
+            });
         list.copy_within(run_start..unmoved_count, run_start + position + 1);
         list[run_start + position] = neighbor;
         unmoved_count = run_start;
@@ -39,7 +70,7 @@ pub(super) fn apply_toggles(mut list: &[Vertex], toggled: &[Vertex], limit: usiz
         .chunk_by(PartialEq::eq)
         .filter(|repeats| repeats.len() % 2 == 1)
     {
-        let run_length = list.partition_point(|&neighbor| neighbor < repeats[0]);
+        let run_length = count_below(list, repeats[0]);
         if run_length >= limit - result.len() {
             break;
         }
