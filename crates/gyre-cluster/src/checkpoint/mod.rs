@@ -1,8 +1,8 @@
 //! The Store service: incremental, checksummed and replicated checkpoints of workers.
 //!
 //! A worker hands over the records that changed since its previous checkpoint. The store sorts
-//! them into an immutable [run](run), which the worker's other holders copy. Each holder merges
-//! runs on its own, so only changes cross the network. The [catalog](catalog::Catalog) explains
+//! them into an immutable run, which the worker's other holders copy. Each holder merges
+//! runs on its own, so only changes cross the network. The `catalog` module explains
 //! how runs add up to checkpoints.
 
 mod catalog;
