@@ -193,6 +193,12 @@ impl Adjacency {
         self.compact_if_fragmented();
     }
 
+    /// Makes room for `neighbor_count` more neighbors by doubling, for a restore. The usual growth
+    /// by an eighth would copy the array nine times. Unused capacity is never touched.
+    pub fn reserve_neighbors(&mut self, neighbor_count: usize) {
+        self.slots.reserve(neighbor_count);
+    }
+
     /// Edits the list at `index`. `added` must be absent from it and `removed` present, and both
     /// must be in ascending order.
     pub fn edit_list(&mut self, index: u32, added: &[Vertex], removed: &[Vertex]) {

@@ -62,6 +62,7 @@ impl ListSnapshot {
                 let (mut index, mut neighbors) = ((block * BLOCK_LENGTH) as u32, Vec::new());
                 while !decoder.is_empty() {
                     decode_vertices(&mut decoder, &mut neighbors)?;
+                    adjacency.reserve_neighbors(2 * neighbors.len());
                     adjacency.edit_list(index, &neighbors, &[]);
                     index += 1;
                 }

@@ -179,6 +179,9 @@ impl MassColumn {
             SnapshotRecord::Progress => {}
             SnapshotRecord::Block(block) => {
                 let mut index = (block * BLOCK_LENGTH) as u32;
+                // The array grows once per block. Only a varint's last byte is below 0x80.
+                let mass_count = value.iter().filter(|&&byte| byte < 0x80).count();
+                grow_to(&mut self.cells.cells, index as usize + mass_count);
                 while !decoder.is_empty() {
                     self.cells.set(index, decoder.read_varint()?, 0);
                     index += 1;

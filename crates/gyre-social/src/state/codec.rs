@@ -50,6 +50,24 @@ impl<'a> Decoder<'a> {
     /// Reads the result of [`write_varint`].
     #[inline]
     pub fn read_varint(&mut self) -> Result<u64, DecodeError> {
+        // Lengths vary unpredictably, so up to four bytes are decoded without a branch on them.
+        if let Some(&word) = self.bytes.first_chunk() {
+            let word = u32::from_le_bytes(word);
+            let last_byte_flags = !word & 0x8080_8080;
+            if last_byte_flags != 0 {
+                let word = word & (last_byte_flags ^ (last_byte_flags - 1));
+                self.bytes = &self.bytes[last_byte_flags.trailing_zeros() as usize / 8 + 1..];
+                let groups = word & 0x7f
+                    | word >> 1 & 0x7f << 7
+                    | word >> 2 & 0x7f << 14
+                    | word >> 3 & 0x7f << 21;
+                return Ok(groups.into());
+            }
+        }
+        self.read_long_varint()
+    }
+
+    fn read_long_varint(&mut self) -> Result<u64, DecodeError> {
         let mut value = 0;
         for shift in (0..u64::BITS).step_by(7) {
             let Some(&byte) = self.bytes.split_off_first() else {
@@ -122,6 +140,16 @@ mod tests {
         decoder.read_ascending(|value| values.push(value)).unwrap();
         assert_eq!(values, [0, 7, u32::MAX]);
         assert!(decoder.is_empty());
+    }
+
+    #[test]
+    fn every_varint_length_round_trips() {
+        let values =
+            || (0..64).flat_map(|bit| [1 << bit, (1 << bit) - 1, 0xa5c3_96e1_5a3c_691e >> bit]);
+        let mut buffer = Vec::new();
+        values().for_each(|value| write_varint(&mut buffer, value));
+        let mut decoder = Decoder::new(&buffer);
+        values().for_each(|value| assert_eq!(decoder.read_varint().unwrap(), value));
     }
 
     #[test]

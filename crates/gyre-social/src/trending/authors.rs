@@ -168,6 +168,6 @@ impl Operator for Authors {
 
     fn finish_restore(&mut self, epoch: Epoch) {
         self.window
-            .relabel_all(|account| self.index.get_group(account, epoch));
+            .relabel_all(|accounts| self.index.list_groups(accounts, epoch));
     }
 }

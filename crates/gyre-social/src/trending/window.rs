@@ -159,11 +159,14 @@ impl<L: Copy> Window<L> {
         }
     }
 
-    /// Sets the label of every author.
-    pub fn relabel_all(&mut self, get_label: impl Fn(AccountId) -> L) {
-        for &index in &self.author_indexes {
-            let author = &mut self.authors[index as usize];
-            author.label = get_label(author.account);
+    /// Sets the label of every author. `list_labels` supplies those of several accounts at once,
+    /// so that their cache misses overlap.
+    pub fn relabel_all(&mut self, list_labels: impl Fn(&[AccountId]) -> Vec<L>) {
+        for authors in self.authors.chunks_mut(256) {
+            let accounts: Vec<_> = authors.iter().map(|author| author.account).collect();
+            for (author, label) in authors.iter_mut().zip(list_labels(&accounts)) {
+                author.label = label;
+            }
         }
     }
 
