@@ -113,6 +113,23 @@ a spare fetches adds 11 ms to the gap. The threshold is now 30%, which by calcul
 checkpoint near 105 MB and rewrites about twice as many bytes per changed byte. The figures above
 were measured at 75%.
 
+## Where a restore spends its time
+
+Of 0.8 s of processor time for 70 MB, reading and merging the runs took under 0.03 s. The rest was
+flat: the kernel zeroing new pages 0.16 s, neighbor lists 0.10 s, the authors' groups 0.08 s, masses
+0.06 s, and growing arrays 0.07 s. Four changes were made together, so their separate gains are
+unknown: a varint decoder without a branch on the length, growing the masses once per block, doubling
+the neighbor array instead of growing it by an eighth, and looking up groups in batches.
+
+| Per worker, 74 MB, alternating | Before | After |
+|---|---|---|
+| Processor time except zeroing, ms | 548, 595, 625 | 516, 548, 487 |
+| Zeroing pages, ms | 494, 128, 606 | 499, 660, 114 |
+
+The gain is about 12%. The first wall-clock runs showed a factor of three, which was an artifact:
+the cost of touching a page for the first time varies fivefold from run to run on this virtual
+machine. An idle spare could touch its memory in advance; that was not tried.
+
 ## Not done
 
 - A merge rewrites tables that only one run has. Copying their blocks would skip the decoding.

@@ -53,9 +53,8 @@ worker on one machine, the holder ran two workers for 5.8 s before and 0.9 s aft
 
 On 32 one-core machines the threshold proved too low. A holder took 3.15 s to restore 105 MB while
 it also served that checkpoint, and then ran two workers for 3 to 6 s, whereas an idle node fetched
-and restored 90 MB in 2.4 s. A spare now takes over directly up to 192 MiB per node. A profile of the
-restore itself was flat: the largest entries were the kernel zeroing new pages (0.2 to 0.4 s) and
-decoding neighbor lists (0.1 s), so the restore code was left as it is.
+and restored 90 MB in 2.4 s. A spare now takes over directly up to 192 MiB per node. `checkpoint-store.md`
+has the work on the restore itself.
 
 ## Stragglers
 
