@@ -146,6 +146,9 @@ pub struct Settings {
     pub max_pending_bytes: u64,
     /// The free disk space below which input is refused.
     pub min_free_disk_bytes: u64,
+    /// The resident memory at 80% of which input is refused. The node's share of what the machine
+    /// and its control group have available is a limit too, and the only one if this is 0.
+    pub memory_limit_bytes: u64,
     /// Whether workers are moved off a node that the others keep waiting for.
     pub move_stragglers: bool,
     /// Whether every worker permanently has a running copy on a second node.
@@ -198,6 +201,7 @@ impl Default for Settings {
             failure_timeout: Duration::from_millis(1000),
             max_pending_bytes: 64 << 20,
             min_free_disk_bytes: 256 << 20,
+            memory_limit_bytes: 0,
             move_stragglers: true,
             hot_standby: false,
             shared_tick: true,

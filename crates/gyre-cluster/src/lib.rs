@@ -13,6 +13,7 @@ mod directory;
 pub mod execution;
 mod factory;
 pub mod input;
+mod memory;
 mod message;
 pub mod metrics;
 mod runtime;
@@ -25,6 +26,7 @@ pub use config::{ClusterConfig, ClusterId, JobMismatch, NodeDescriptor, Settings
 pub use credentials::{CertificateAuthority, Credentials, CredentialsError};
 pub use directory::{DataDirectory, DirectoryError, NodeConfig};
 pub use factory::{PERMANENT_SERVICES, create_service};
+pub use memory::MemoryReading;
 pub use message::{Message, Notice, Reply, RequestId};
 pub use runtime::{JoinRequest, Node, NodeHandle, StartError};
 pub use service::{Delivery, Envelope, Fatal, Lane, Outbox, Output, Service, ServiceContext};

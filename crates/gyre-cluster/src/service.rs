@@ -7,7 +7,8 @@ use gyre_storage::FileSystem;
 
 use crate::metrics::Registry;
 use crate::{
-    Address, Clock, ClusterConfig, Instant, Message, NodeId, Notice, Reply, RequestId, Settings,
+    Address, Clock, ClusterConfig, Instant, MemoryReading, Message, NodeId, Notice, Reply,
+    RequestId, Settings,
 };
 
 /// A deterministic state machine that communicates only through messages.
@@ -97,6 +98,8 @@ pub struct ServiceContext {
     pub file_system: Arc<dyn FileSystem>,
     /// The node's clocks.
     pub clock: Arc<dyn Clock>,
+    /// Reads the memory of the process. It returns `None` where that is unknown, as in simulation.
+    pub measure_memory: fn() -> Option<MemoryReading>,
     /// The node's counters and gauges.
     pub metrics: Arc<Registry>,
 }

@@ -49,6 +49,7 @@ pub use retention::{InputSnapshot, MAX_PIN_COUNT};
 pub use service::ControlService;
 pub use status::{BlockReason, BlockedOn, ClusterStatus, NodeStatus, Redundancy, WorkerStatus};
 pub use view::{
-    ClusterView, CommittedCheckpoint, NodeInfo, NodeState, PartitionPlacement, WorkerPlacement,
+    ClusterView, CommittedCheckpoint, MemoryShortage, NodeInfo, NodeState, PartitionPlacement,
+    WorkerPlacement,
 };
 pub use view_file::save_view;

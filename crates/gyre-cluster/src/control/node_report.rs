@@ -23,6 +23,9 @@ const MIN_REPORTED_WAIT: Duration = Duration::from_millis(500);
 /// Neighbors that are waited for during a smaller fraction of the time are not reported.
 const MIN_REPORTED_WAIT_FRACTION: f32 = 0.1;
 
+/// A change of the pending events by about this many is reported without waiting for the timer.
+const PENDING_EVENT_STEP: u64 = 1 << 15;
+
 /// The whole state of one node, as far as the controller needs it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeReport {
@@ -38,12 +41,41 @@ pub struct NodeReport {
     pub open_epoch: Option<Epoch>,
     /// The number of sealed epochs that the node does not know to be complete.
     pub backlog_epoch_count: u64,
+    /// See [`LogReport::pending_event_count`].
+    pub pending_event_count: u64,
+    pub memory: Option<MemoryUsage>,
     pub instances: Vec<InstanceReport>,
     /// `None` until the Store has read its disk.
     pub checkpoints: Option<Vec<StoredCheckpoints>>,
     pub led_partitions: Vec<PartitionReport>,
     /// The nodes that do not answer this node's probes.
     pub unreachable_nodes: Vec<NodeId>,
+}
+
+/// A node's resident memory and its limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemoryUsage {
+    pub resident_bytes: u64,
+    /// The increase during the last second or so.
+    pub growth_bytes: u64,
+    pub limit_bytes: u64,
+}
+
+impl MemoryUsage {
+    /// Returns the usage at which input stops. The rest is for epochs in flight and for queries.
+    pub fn threshold_bytes(self) -> u64 {
+        self.limit_bytes / 5 * 4
+    }
+
+    /// Returns the usage by the time that a refusal would take effect.
+    pub fn projected_bytes(self) -> u64 {
+        self.resident_bytes + self.growth_bytes
+    }
+
+    /// Returns the projected usage in twentieths of the limit.
+    fn level(self) -> u64 {
+        self.projected_bytes() * 20 / self.limit_bytes.max(1)
+    }
 }
 
 /// The state of one worker instance of the current generation.
@@ -107,6 +139,7 @@ pub(super) struct Reporter {
     instances: BTreeMap<usize, Instance>,
     checkpoints: Option<Vec<StoredCheckpoints>>,
     log: LogReport,
+    memory: Option<MemoryUsage>,
     has_significant_change: bool,
 }
 
@@ -119,6 +152,7 @@ impl Reporter {
             instances: BTreeMap::new(),
             checkpoints: None,
             log: LogReport::default(),
+            memory: None,
             has_significant_change: false,
         }
     }
@@ -184,8 +218,15 @@ impl Reporter {
     }
 
     pub fn record_log(&mut self, report: LogReport) {
-        self.has_significant_change |= report.led_partitions != self.log.led_partitions;
+        self.has_significant_change |= report.led_partitions != self.log.led_partitions
+            || report.pending_event_count / PENDING_EVENT_STEP
+                != self.log.pending_event_count / PENDING_EVENT_STEP;
         self.log = report;
+    }
+
+    pub fn record_memory(&mut self, usage: MemoryUsage) {
+        let previous = self.memory.replace(usage);
+        self.has_significant_change |= previous.map(MemoryUsage::level) != Some(usage.level());
     }
 
     /// Returns the node's current state under a new sequence number.
@@ -229,6 +270,8 @@ impl Reporter {
                 .values()
                 .map(|instance| instance.report.clone())
                 .collect(),
+            pending_event_count: self.log.pending_event_count,
+            memory: self.memory,
             checkpoints: self.checkpoints.clone(),
             led_partitions: self.log.led_partitions.clone(),
             unreachable_nodes,

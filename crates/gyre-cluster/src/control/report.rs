@@ -110,6 +110,8 @@ pub struct LogReport {
     pub led_partitions: Vec<PartitionReport>,
     /// The highest open epoch among the replicas on this node.
     pub open_epoch: Option<Epoch>,
+    /// The approximate number of events of incomplete epochs in the led partitions.
+    pub pending_event_count: u64,
 }
 
 /// The health of one partition, according to its leader.

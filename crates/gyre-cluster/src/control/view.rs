@@ -1,6 +1,7 @@
 //! The cluster's membership and placement, as committed by the metadata group.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +40,32 @@ pub struct ClusterView {
     pub partitions: Vec<PartitionPlacement>,
     /// The checkpoint from which a starting worker restores.
     pub committed_checkpoint: Option<CommittedCheckpoint>,
+    /// While this is set, every partition refuses new input.
+    pub memory_shortage: Option<MemoryShortage>,
+}
+
+/// A node that is about to exceed its memory limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemoryShortage {
+    /// The node.
+    pub node: NodeId,
+    /// Its resident memory, plus an estimate for the input that is saved but not yet processed.
+    pub needed_bytes: u64,
+    /// Its memory limit.
+    pub limit_bytes: u64,
+}
+
+impl fmt::Display for MemoryShortage {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "node {} is near its memory limit: it needs {} MiB of {} MiB; \
+             raise memory_limit_bytes, add memory or add nodes",
+            self.node,
+            self.needed_bytes >> 20,
+            self.limit_bytes >> 20
+        )
+    }
 }
 
 /// One member of the cluster.

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ClusterView, CommittedCheckpoint, InputSnapshot, NodeInfo, PartitionPlacement, WorkerPlacement,
+    ClusterView, CommittedCheckpoint, InputSnapshot, MemoryShortage, NodeInfo, PartitionPlacement,
+    WorkerPlacement,
 };
 use crate::{Epoch, NodeId};
 
@@ -26,6 +27,7 @@ pub struct ViewDelta {
     nodes: Vec<(NodeId, NodeInfo)>,
     workers: Vec<(usize, WorkerPlacement)>,
     partitions: Vec<(usize, PartitionPlacement)>,
+    memory_shortage: Option<MemoryShortage>,
     checkpoint_epoch: Option<Epoch>,
     committed_holders: Vec<(usize, Vec<NodeId>)>,
 }
@@ -60,6 +62,7 @@ impl ViewDelta {
             nodes: nodes.map(|(&node, info)| (node, info.clone())).collect(),
             workers: list_changed_elements(&base.workers, &next.workers),
             partitions: list_changed_elements(&base.partitions, &next.partitions),
+            memory_shortage: next.memory_shortage,
             checkpoint_epoch: next.checkpoint_epoch(),
             committed_holders: list_changed_elements(&base_holders, &next_holders),
         }
@@ -93,6 +96,7 @@ impl ViewDelta {
         view.nodes.extend(self.nodes.iter().cloned());
         replace_elements(&mut view.workers, &self.workers);
         replace_elements(&mut view.partitions, &self.partitions);
+        view.memory_shortage = self.memory_shortage;
         let previous_checkpoint = view.committed_checkpoint.take();
         view.committed_checkpoint = self.checkpoint_epoch.map(|epoch| {
             let mut holders = previous_checkpoint.map_or_else(

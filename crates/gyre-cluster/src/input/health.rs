@@ -70,6 +70,7 @@ impl Health {
         let mut report = LogReport {
             led_partitions: Vec::new(),
             open_epoch: partitions.get_highest_open_epoch(),
+            pending_event_count: partitions.estimate_pending_event_count(),
         };
         let mut rejoining_count = 0;
         for partition in groups.iterate_groups() {

@@ -94,7 +94,9 @@ impl LogService {
         let down_nodes = view.nodes.iter().filter(|(_, info)| !info.state.is_live());
         groups.set_down_nodes(down_nodes.map(|(node, _)| node.0).collect());
         // The control service announces the last complete epoch before its first view.
-        self.partitions.environment_mut().is_completion_known = true;
+        let environment = self.partitions.environment_mut();
+        environment.is_completion_known = true;
+        environment.refusal_reason = view.memory_shortage.map(|shortage| shortage.to_string());
         self.view = view;
     }
 

@@ -99,6 +99,7 @@ impl Node {
             settings: Arc::new(settings),
             file_system: Arc::new(OsFileSystem::new(directory.path())?),
             clock: Arc::new(SystemClock(std::time::Instant::now())),
+            measure_memory: crate::memory::measure_memory,
             metrics: Arc::default(),
         };
         let (transport, network_thread) = Transport::new(TransportConfig {

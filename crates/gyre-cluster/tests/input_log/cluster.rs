@@ -164,6 +164,7 @@ impl Cluster {
             settings: Arc::clone(&self.settings),
             file_system: Arc::new(self.nodes[node].disk.clone()),
             clock: self.clock.clone(),
+            measure_memory: || None,
             metrics: Arc::default(),
         };
         self.stop_node(node, true);

@@ -41,6 +41,8 @@ pub struct Environment {
     pub is_completion_known: bool,
     /// The nodes whose disks are nearly full.
     pub full_nodes: Vec<NodeId>,
+    /// Why the cluster takes no new batches, if it does not.
+    pub refusal_reason: Option<String>,
 }
 
 impl AppendRequest {

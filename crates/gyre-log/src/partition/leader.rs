@@ -171,6 +171,9 @@ impl<Ticket> Leader<Ticket> {
             return Ok(position.into_receipt(self.partition));
         }
         let environment = &context.environment;
+        if let Some(reason) = &environment.refusal_reason {
+            return Err(LogError::Refused(reason.clone()));
+        }
         let is_member = |node: &u32| {
             let status = context.groups.get_status(self.partition);
             status.is_some_and(|status| status.membership.contains(*node))

@@ -11,6 +11,9 @@ use super::{
 };
 use crate::{Epoch, GroupEvent, Groups};
 
+/// The size of a follow event: two account ids.
+const TYPICAL_EVENT_BYTES: u64 = 16;
+
 /// Serves [`PartitionRequest`]s for the partitions that this node leads.
 ///
 /// Partition `p` is group `p` of the wrapped [`Groups`]. The caller exchanges that value's messages
@@ -70,6 +73,20 @@ impl<Ticket> Partitions<Ticket> {
     pub fn has_lost_records(&self, partition: usize) -> bool {
         let leader = self.leaders.get(&partition);
         leader.is_some_and(|leader| leader.check_completeness(&self.context).is_err())
+    }
+
+    /// Returns the approximate number of events of incomplete epochs in the led partitions.
+    pub fn estimate_pending_event_count(&self) -> u64 {
+        let first_incomplete_epoch = self.context.environment.first_incomplete_epoch;
+        let states = self
+            .leaders
+            .keys()
+            .filter_map(|&partition| self.groups().get_state(partition));
+        let estimate = |state: &PartitionState| match state.open_epoch() {
+            0 => state.next_offset(),
+            _ => state.count_bytes_from(first_incomplete_epoch) / TYPICAL_EVENT_BYTES,
+        };
+        states.map(estimate).sum()
     }
 
     /// Returns the highest open epoch among the local replicas, counting only committed seals.

@@ -148,6 +148,7 @@ impl World {
             settings: Arc::new(self.scenario.settings.clone()),
             file_system: Arc::new(machine.disk.clone()),
             clock: clock.clone(),
+            measure_memory: || None,
             metrics: Arc::default(),
         };
         machine.process = Some(Process {

@@ -5,6 +5,7 @@ mod command_line;
 mod history;
 mod input;
 mod membership;
+mod memory;
 mod monitoring;
 mod queries;
 mod recovery;

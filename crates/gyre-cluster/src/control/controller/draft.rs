@@ -197,7 +197,8 @@ impl<'a> Draft<'a> {
 
     /// Like [`Self::choose_up_node`], but falls back to a slow and then to a draining node.
     ///
-    /// A node that the leader is probing without an answer comes last within its class.
+    /// A node that the leader is probing without an answer, or that is short of memory, comes last
+    /// within its class.
     pub fn choose_live_node<Cost: Ord>(
         &self,
         excluded: &[NodeId],
@@ -211,7 +212,13 @@ impl<'a> Draft<'a> {
                     info.state == NodeState::Slow,
                 );
                 let is_suspect = self.state.monitor.is_unreachable(self.state.now, node);
-                (class, is_suspect, get_cost(node))
+                let memory = self
+                    .observations
+                    .get_last_report(node)
+                    .and_then(|report| report.memory);
+                let is_full =
+                    memory.is_some_and(|usage| usage.resident_bytes >= usage.threshold_bytes());
+                (class, is_suspect, is_full, get_cost(node))
             })
             .map(|(&node, _)| node)
     }

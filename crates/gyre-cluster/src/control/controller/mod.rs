@@ -11,11 +11,13 @@
 //! | [`workers`] | failover, moves, hot standby and rebalancing |
 //! | [`checkpoints`] | checkpoint holders, the committed checkpoint, restart from the log |
 //! | [`replicas`] | the members and leaders of the Raft groups |
+//! | [`memory`] | whether input must stop for lack of memory |
 
 mod admin;
 mod checkpoints;
 mod draft;
 mod liveness;
+mod memory;
 mod observations;
 mod replicas;
 mod status;
@@ -130,6 +132,7 @@ impl Controller {
         }
         self.checkpoints.plan(&mut draft);
         replicas::plan(&mut draft, &self.liveness);
+        memory::plan(&mut draft);
 
         let must_resign = self.is_handover_requested
             || verdict.is_leader_isolated

@@ -3,6 +3,7 @@
 mod commit_latency;
 mod history_guard;
 mod leadership;
+mod memory_monitor;
 mod publisher;
 mod requests;
 #[cfg(test)]
@@ -15,6 +16,7 @@ use std::time::Duration;
 use self::commit_latency::CommitLatencyMonitor;
 use self::history_guard::HistoryGuard;
 use self::leadership::Leadership;
+use self::memory_monitor::MemoryMonitor;
 use self::publisher::Publisher;
 use self::requests::{Origin, Reader, Requests};
 use super::feed::Feed;
@@ -57,6 +59,7 @@ pub struct ControlService {
     path: Option<(NodeId, Option<u64>)>,
 
     reporter: Reporter,
+    memory_monitor: MemoryMonitor,
     /// The unreachable nodes in the last report.
     reported_suspects: Vec<NodeId>,
     /// Reports of this node and its subtree that leave with the next heartbeat.
@@ -101,6 +104,7 @@ impl ControlService {
             children: Children::new(settings),
             path: None,
             reporter: Reporter::new(node, context.incarnation),
+            memory_monitor: MemoryMonitor::new(&context),
             reported_suspects: Vec::new(),
             pending_reports: BTreeMap::new(),
             offers: Offers::new(retry_interval),
@@ -238,8 +242,14 @@ impl ControlService {
         self.pending_reports.insert(report.node, report);
     }
 
-    /// Runs the timers of failure detection and of the tree.
+    /// Runs the timers of memory sampling, failure detection and the tree.
     fn run_tick(&mut self, now: Instant) {
+        if let Some(usage) = self
+            .memory_monitor
+            .sample_usage(now, &self.context, self.feed.view())
+        {
+            self.reporter.record_memory(usage);
+        }
         self.children.probe_silent_children(now, &mut self.monitor);
         for node in self.replica.list_awaited_members() {
             self.monitor.suspect_node(now, node);

@@ -2,5 +2,6 @@
 
 mod failures;
 mod membership;
+mod memory;
 mod model;
 mod stragglers;

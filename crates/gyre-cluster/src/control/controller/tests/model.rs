@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crate::control::controller::{Controller, LeaderState};
 use crate::control::layout::Layout;
-use crate::control::node_report::{InstanceReport, NodeReport, WorkerLoad};
+use crate::control::node_report::{InstanceReport, MemoryUsage, NodeReport, WorkerLoad};
 use crate::control::peer_monitor::PeerMonitor;
 use crate::control::testing::build_cluster;
 use crate::control::view_delta::ViewDelta;
@@ -40,6 +40,10 @@ pub struct Model {
     /// A node that stores no new checkpoints.
     pub stalled_store: Option<NodeId>,
     pub checkpoint_bytes: u64,
+    /// The memory by node, out of a limit of 1,000 MiB.
+    pub resident_bytes: BTreeMap<NodeId, u64>,
+    /// The unprocessed events on each node.
+    pub pending_event_count: u64,
     pub incarnations: BTreeMap<NodeId, u64>,
     /// The checkpoint epochs by node and worker.
     pub stored: BTreeMap<(NodeId, usize), BTreeSet<Epoch>>,
@@ -84,6 +88,8 @@ impl Model {
             wait_fractions: Vec::new(),
             stalled_store: None,
             checkpoint_bytes: 1 << 20,
+            resident_bytes: BTreeMap::new(),
+            pending_event_count: 0,
             incarnations: BTreeMap::new(),
             stored: BTreeMap::new(),
             started_instances: Vec::new(),
@@ -364,6 +370,12 @@ impl Model {
             checkpoint_epoch: view.checkpoint_epoch(),
             open_epoch: self.complete_epoch.map(|epoch| epoch + 5),
             backlog_epoch_count: 4,
+            pending_event_count: self.pending_event_count,
+            memory: Some(MemoryUsage {
+                resident_bytes: self.resident_bytes.get(&node).copied().unwrap_or(0),
+                growth_bytes: 0,
+                limit_bytes: 1000 << 20,
+            }),
             instances: view
                 .hosted_workers(node)
                 .map(|worker| self.describe_instance(node, worker))

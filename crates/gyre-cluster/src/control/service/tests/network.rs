@@ -100,6 +100,7 @@ impl Network {
             settings: Arc::new(Settings::default()),
             file_system: Arc::new(disk.clone()),
             clock: Arc::new(StartClock),
+            measure_memory: || None,
             metrics: Arc::default(),
         };
         let service = ControlService::new(context).unwrap();

@@ -1,0 +1,53 @@
+//! Stops the input before a node runs out of memory.
+//!
+//! Any partition's events reach every worker, so the whole cluster refuses input for one node.
+
+use super::draft::Draft;
+use crate::control::MemoryShortage;
+
+/// The peak memory that an event needs once it is processed. A new edge is the worst common case.
+const BYTES_PER_PENDING_EVENT: u64 = 100;
+
+/// Input resumes only below this fraction of the threshold, so that it does not flap.
+const RESUME_PERCENT: u64 = 95;
+
+/// Sets the view's shortage while some node's memory, plus its share of the input that is saved but
+/// not yet processed, exceeds its threshold. The initial load consists entirely of such input.
+pub(super) fn plan(draft: &mut Draft) {
+    let now = draft.state.now;
+    let reports = draft
+        .observations
+        .list_reports(now)
+        .filter(|report| draft.view.is_live(report.node));
+    let pending_event_count: u64 = reports.map(|report| report.pending_event_count).sum();
+    let pending_bytes_per_worker =
+        pending_event_count * BYTES_PER_PENDING_EVENT / draft.view.workers.len() as u64;
+    let find_shortage = |node, threshold_percent: u64| {
+        let usage = draft.observations.get_report(now, node)?.memory?;
+        let instance_count = draft.get_load(node).instance_count() as u64;
+        let needed_bytes = usage.projected_bytes() + instance_count * pending_bytes_per_worker;
+        (instance_count > 0 && needed_bytes >= usage.threshold_bytes() / 100 * threshold_percent)
+            .then_some(MemoryShortage {
+                node,
+                needed_bytes,
+                limit_bytes: usage.limit_bytes,
+            })
+    };
+    // The figures stay as first recorded, so that a shortage costs one view and not one per step.
+    let lasting_shortage = draft.view.memory_shortage.filter(|shortage| {
+        let is_unreported = draft.view.is_live(shortage.node)
+            && draft.observations.get_report(now, shortage.node).is_none();
+        is_unreported || find_shortage(shortage.node, RESUME_PERCENT).is_some()
+    });
+    let shortage = lasting_shortage.or_else(|| {
+        draft
+            .view
+            .nodes
+            .keys()
+            .find_map(|&node| find_shortage(node, 100))
+    });
+    if let (None, Some(shortage)) = (lasting_shortage, shortage) {
+        tracing::warn!("refusing input: {shortage}");
+    }
+    draft.view.memory_shortage = shortage;
+}

@@ -1,0 +1,37 @@
+use super::model::Model;
+use crate::NodeId;
+
+#[test]
+fn input_stops_at_the_threshold_and_resumes_well_below_it() {
+    let mut model = Model::start(4, 0, 4);
+    for (mebibytes, is_refused) in [(790, false), (800, true), (770, true), (750, false)] {
+        model.resident_bytes.insert(NodeId(2), mebibytes << 20);
+        model.run_for_seconds(1);
+        let node = model.view.memory_shortage.map(|shortage| shortage.node);
+        assert_eq!(node, is_refused.then_some(NodeId(2)), "at {mebibytes} MiB");
+    }
+}
+
+#[test]
+fn unprocessed_input_counts_before_it_takes_any_memory() {
+    let mut model = Model::start(4, 0, 4);
+    for (event_count, is_refused) in [(1_000_000, false), (20_000_000, true), (0, false)] {
+        model.pending_event_count = event_count;
+        model.run_for_seconds(1);
+        assert_eq!(
+            model.view.memory_shortage.is_some(),
+            is_refused,
+            "with {event_count} events"
+        );
+    }
+}
+
+#[test]
+fn failover_avoids_a_node_that_is_short_of_memory() {
+    let mut model = Model::start(4, 0, 4);
+    let holder = model.view.workers[3].checkpoint_holders[1];
+    model.resident_bytes.insert(holder, 900 << 20);
+    model.stopped_nodes.insert(NodeId(3));
+    model.run_until_healed();
+    assert_ne!(model.view.workers[3].primary, holder);
+}
