@@ -36,6 +36,8 @@ pub(super) struct Draft<'a> {
     pub layout: &'a Layout,
     pub settings: &'a Settings,
     pub observations: &'a Observations,
+    /// The number of sealed but incomplete epochs.
+    pub backlog_epoch_count: u64,
     loads: BTreeMap<NodeId, NodeLoad>,
 }
 
@@ -53,6 +55,7 @@ impl<'a> Draft<'a> {
             layout,
             settings,
             observations,
+            backlog_epoch_count: observations.get_median_backlog(state.now),
             loads: BTreeMap::new(),
         };
         for worker in &view.workers {

@@ -125,6 +125,19 @@ impl Observations {
         partitions
     }
 
+    /// Returns the number of sealed but incomplete epochs that the typical node has reported.
+    pub fn get_median_backlog(&self, now: Instant) -> u64 {
+        let reports = self
+            .list_reports(now)
+            .filter(|report| report.open_epoch.is_some());
+        let mut counts: Vec<_> = reports.map(|report| report.backlog_epoch_count).collect();
+        counts.sort_unstable();
+        counts
+            .get(counts.len().saturating_sub(1) / 2)
+            .copied()
+            .unwrap_or(0)
+    }
+
     /// Returns every pair of a reporting node and a member that it cannot reach.
     pub fn list_broken_links(&self, now: Instant, view: &ClusterView) -> Vec<(NodeId, NodeId)> {
         self.list_reports(now)

@@ -14,6 +14,9 @@ use crate::control::{NodeState, PartitionReport};
 /// then copies no log, and the copy does not compete with the recovery of the workers.
 const REPLACEMENT_DELAY_IN_TIMEOUTS: u32 = 5;
 
+/// The same delay while the job is still working off the backlog of the failure.
+const BACKLOG_REPLACEMENT_DELAY_IN_TIMEOUTS: u32 = 15;
+
 pub(super) fn plan(draft: &mut Draft, liveness: &LivenessPlanner) {
     let reports = draft
         .observations
@@ -78,7 +81,14 @@ fn repair_group(
     report: &PartitionReport,
     choose_replica: impl FnOnce(&[NodeId]) -> Option<NodeId>,
 ) -> Option<Vec<NodeId>> {
-    let replacement_delay = draft.settings.failure_timeout * REPLACEMENT_DELAY_IN_TIMEOUTS;
+    let is_backlogged =
+        draft.backlog_epoch_count * 4 >= draft.settings.max_epochs_in_flight as u64 * 3;
+    let timeout_count = if is_backlogged {
+        BACKLOG_REPLACEMENT_DELAY_IN_TIMEOUTS
+    } else {
+        REPLACEMENT_DELAY_IN_TIMEOUTS
+    };
+    let replacement_delay = draft.settings.failure_timeout * timeout_count;
     let has_failed = |node| {
         !draft.view.is_live(node)
             && (draft.is_gone(node)

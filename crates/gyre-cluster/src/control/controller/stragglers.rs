@@ -31,7 +31,7 @@ const OVERLOAD_FACTOR: f32 = 1.5;
 const HEAVY_KEY_RATIO: f32 = 1.5;
 
 /// The time spent as a straggler, less the time not, after which a machine is marked slow.
-const MIN_EVIDENCE: Duration = Duration::from_secs(4);
+const MIN_EVIDENCE: Duration = Duration::from_secs(3);
 
 /// Loads are ignored for this time after a recovery or a move. They are averages that are reported
 /// late, and the new instance still has the epochs in flight to catch up on.
@@ -227,10 +227,7 @@ impl StragglerPlanner {
 /// Returns the nodes whose latest loads mark them as stragglers, each with one of its workers.
 fn find_stragglers(draft: &Draft) -> BTreeMap<NodeId, (usize, BlockReason)> {
     let mut stragglers = BTreeMap::new();
-    let reports = draft.observations.list_reports(draft.state.now);
-    let log_reports = reports.filter(|report| report.open_epoch.is_some());
-    let backlog = compute_median(log_reports.map(|report| report.backlog_epoch_count as f32));
-    if backlog < MIN_BACKLOG_EPOCH_COUNT as f32 {
+    if draft.backlog_epoch_count < MIN_BACKLOG_EPOCH_COUNT {
         return stragglers;
     }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::draft::Draft;
 use super::liveness::LivenessPlanner;
+use crate::control::NodeState;
 use crate::{Instant, NodeId};
 
 /// A smaller checkpoint is fetched by the least loaded node. A larger one is restored where it
@@ -74,7 +75,11 @@ impl WorkerPlanner {
             return;
         };
         if !draft.view.is_up(copy) {
-            draft.place_worker(worker, primary, None);
+            let may_return_first =
+                draft.get_state(copy) == NodeState::Down && !draft.is_caught_up(primary, worker);
+            if !may_return_first {
+                draft.place_worker(worker, primary, None);
+            }
         } else if !draft.is_caught_up(copy, worker) {
             if now - lagging_since < MOVE_TIMEOUT + draft.get_max_transfer_time(worker) {
                 self.lagging_since.insert(worker, lagging_since);
@@ -148,7 +153,9 @@ fn replace_failed_primary(draft: &mut Draft, worker: usize) {
         .then(|| draft.choose_up_node(&[target], |node| get_hosting_cost(draft, worker, node)))
         .flatten()
         .filter(|&node| has_room(node));
-    draft.place_worker(worker, target, copy);
+    // A node that was only paused or cut off still runs the worker, and can take it back at once.
+    let former_primary = Some(placement.primary).filter(|&node| !draft.is_gone(node));
+    draft.place_worker(worker, target, copy.or(former_primary));
 }
 
 /// Starts a copy if the primary's node is slow or draining, or as a hot standby.

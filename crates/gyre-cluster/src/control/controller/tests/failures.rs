@@ -298,3 +298,31 @@ fn outage_of_most_nodes_is_reported_but_moves_nothing() {
     );
     assert_eq!(model.view.generation, 0);
 }
+
+#[test]
+fn node_that_returns_during_the_restore_takes_its_worker_back() {
+    let mut model = Model::start(8, 1, 8);
+    model.stuck_nodes.insert(NodeId(8));
+    model.stopped_nodes.insert(NodeId(5));
+    model.run_until(|model| model.view.workers[5].primary == NodeId(8));
+    model.run_for_seconds(2);
+    model.stopped_nodes.clear();
+    assert!(
+        model.run_until(|model| model.view.workers[5].primary == NodeId(5))
+            <= Duration::from_secs(1)
+    );
+    assert_eq!(model.view.workers[5].copy, None);
+}
+
+#[test]
+fn log_replicas_are_replaced_later_while_the_job_has_a_backlog() {
+    for (backlog_epoch_count, expected_seconds) in [(4, 5), (16, 15)] {
+        let mut model = Model::start(8, 1, 8);
+        model.backlog_epoch_count = backlog_epoch_count;
+        model.stopped_nodes.insert(NodeId(5));
+        model.run_until(|model| !model.view.is_live(NodeId(5)));
+        let elapsed =
+            model.run_until(|model| model.view.hosted_partitions(NodeId(5)).next().is_none());
+        assert_eq!(elapsed, Duration::from_secs(expected_seconds));
+    }
+}

@@ -40,6 +40,7 @@ pub struct Model {
     /// A node that stores no new checkpoints.
     pub stalled_store: Option<NodeId>,
     pub checkpoint_bytes: u64,
+    pub backlog_epoch_count: u64,
     /// The memory by node, out of a limit of 1,000 MiB.
     pub resident_bytes: BTreeMap<NodeId, u64>,
     /// The unprocessed events on each node.
@@ -88,6 +89,7 @@ impl Model {
             wait_fractions: Vec::new(),
             stalled_store: None,
             checkpoint_bytes: 1 << 20,
+            backlog_epoch_count: 4,
             resident_bytes: BTreeMap::new(),
             pending_event_count: 0,
             incarnations: BTreeMap::new(),
@@ -369,7 +371,7 @@ impl Model {
             software_version: String::new(),
             checkpoint_epoch: view.checkpoint_epoch(),
             open_epoch: self.complete_epoch.map(|epoch| epoch + 5),
-            backlog_epoch_count: 4,
+            backlog_epoch_count: self.backlog_epoch_count,
             pending_event_count: self.pending_event_count,
             memory: Some(MemoryUsage {
                 resident_bytes: self.resident_bytes.get(&node).copied().unwrap_or(0),
