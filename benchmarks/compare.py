@@ -95,7 +95,7 @@ def list_case_options(case: Case, options: argparse.Namespace) -> list[str]:
         f"--epochs={case.epoch_count}",
         f"--epochs-in-flight={options.epochs_in_flight}",
         f"--seed-count={options.seed_count}",
-        f"--producers={options.workers}",
+        f"--producers={options.producers or options.workers}",
     ]
 
 
@@ -193,6 +193,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--cores", type=int, default=8, help="cores of the measured system (8)")
     parser.add_argument("--nodes", type=int, default=2, help="Gyre's processes (2)")
     parser.add_argument("--workers", type=int, help="Gyre's workers over all nodes (one per core)")
+    parser.add_argument("--producers", type=int, help="batches per epoch (one per worker)")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting of `gyre up`")
     parser.add_argument("--epochs-in-flight", type=int, default=16, help="for both systems (16)")
     parser.add_argument("--seed-count", type=int, default=100, help="rank seeds (100)")

@@ -163,10 +163,6 @@ pub struct Settings {
     pub hot_standby: bool,
     /// Whether the batches of younger epochs wait to share a write with the oldest epoch's.
     pub shared_tick: bool,
-    /// The time after which a worker stops running operators, so that its batches and replies leave.
-    pub max_run_time: Duration,
-    /// The time for which an idle worker polls its mailbox, yielding its core, before it sleeps.
-    pub worker_spin_time: Duration,
     /// The bytes of sent batches that a worker retains in memory. The rest goes to disk.
     pub max_resident_batch_bytes: u64,
     /// The bytes of retained batches from which a worker discards them when its disk is short.
@@ -205,8 +201,6 @@ impl Default for Settings {
             move_stragglers: true,
             hot_standby: false,
             shared_tick: true,
-            max_run_time: Duration::from_millis(10),
-            worker_spin_time: Duration::ZERO,
             max_resident_batch_bytes: 16 << 20,
             min_discarded_batch_bytes: 64 << 20,
             max_rebuild_bytes: 1 << 30,

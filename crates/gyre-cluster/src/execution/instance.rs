@@ -19,7 +19,10 @@ use crate::control::{ClusterView, ControlMessage, Summary, WaitCause, WorkerRepo
 use crate::input::InputDelivery;
 use crate::{Address, Fatal, Instant, NodeId, Outbox, ServiceContext};
 
-/// The equivalent of `max_run_time` in steps, for a simulated clock that stands still during a poll.
+/// The time after which a poll stops running operators, so that its batches and replies leave.
+const MAX_RUN_TIME: Duration = Duration::from_millis(10);
+
+/// The same limit in steps, for a simulated clock that stands still during a poll.
 const MAX_STEP_COUNT: usize = 4096;
 
 /// The wait for a neighbor after which the subscription is repeated, in case it was lost.
@@ -219,7 +222,7 @@ impl Instance {
                 break;
             }
             end_time = self.context.clock.now();
-            if end_time - start_time >= self.context.settings.max_run_time {
+            if end_time - start_time >= MAX_RUN_TIME {
                 break;
             }
         }

@@ -1,7 +1,7 @@
 //! The queue between a service's thread and the threads that send to it.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 
@@ -66,16 +66,6 @@ impl Mailbox {
     pub fn is_busy(&self) -> bool {
         let state = self.state.lock();
         state.is_running || !state.deliveries.is_empty()
-    }
-
-    /// Yields the processor until a delivery is queued or `duration` has passed.
-    ///
-    /// A consumer that is still awake saves the producer a system call and itself a wake-up.
-    pub fn spin_while_empty(&self, duration: Duration) {
-        let deadline = Instant::now() + duration;
-        while Instant::now() < deadline && self.state.lock().deliveries.is_empty() {
-            std::thread::yield_now();
-        }
     }
 
     /// Makes the consumer stop.

@@ -92,9 +92,6 @@ impl Supervisor {
         let mut deliveries = Vec::new();
         let mut timeout = Some(Duration::ZERO);
         loop {
-            if let (ServiceId::Worker(_), Some(timeout)) = (id, timeout) {
-                mailbox.spin_while_empty(timeout.min(self.context.settings.worker_spin_time));
-            }
             match mailbox.receive_all(&mut deliveries, timeout) {
                 Ok(()) => {}
                 Err(Closure::NodeStopped) => return Ok(()),
