@@ -322,6 +322,40 @@ define_test!(detects_restarted_node, HealthyNodeKeepsRunning, "status", Operatio
 define_test!(detects_false_suspicion, HealthyNodeKeepsRunning, "status", Operation::Status(status) => status.nodes[1].state = "down".into());
 define_test!(detects_rollback, HealthyWorkerRestoresNothing, "counters", Operation::RestoredBytes(counters) => counters.insert(0, 1));
 
+define_test!(
+    detects_rollback_after_fault_elsewhere,
+    HealthyWorkerRestoresNothing,
+    |run| {
+        run.history.faults.push(Fault {
+            kind: "crash".into(),
+            nodes: vec![1],
+            unix_ms: 500,
+        });
+        run.push("rollback", Operation::RestoredBytes([(0, 1)].into()))
+    }
+);
+
+#[test]
+fn worker_may_restore_on_a_node_that_hosted_it_earlier() {
+    let mut run = Run::new();
+    let Operation::Status(status) = run.get_operation("status") else {
+        panic!("expected a status")
+    };
+    status.nodes[0].workers.clear();
+    status.nodes[1].workers.push(0);
+    let unix_ms = run.history.records.len() as u64 * 1000;
+    run.history.faults.push(Fault {
+        kind: "crash".into(),
+        nodes: vec![1],
+        unix_ms,
+    });
+    run.push("returned", build_status());
+    run.push("restoring", Operation::RestoredBytes([].into()));
+    run.push("restored", Operation::RestoredBytes([(0, 1)].into()));
+    let report = run.check();
+    assert!(report.violations.is_empty(), "{report}");
+}
+
 #[test]
 fn valid_run_passes() {
     let report = Run::new().check();

@@ -9,24 +9,14 @@ use crate::history::{History, Member, Operation, SECOND, Time};
 /// The time that a node has to come back and rejoin, from the next fault on another node.
 const REJOIN_ALLOWANCE: Time = 10 * SECOND;
 
-/// The time within which a status reply reflects a worker's move.
-const STATUS_DELAY: Time = 2 * SECOND;
-
 /// An increase of a counter of restored bytes.
 pub(super) struct Restore {
     pub time: Time,
     pub node: usize,
     pub worker: u32,
     pub byte_count: u64,
-    /// Whether the node had no fault and hosted the worker already.
+    /// Whether the node had no fault, and has hosted the worker since before the latest fault.
     pub is_unconfined: bool,
-}
-
-/// What the previous sample showed about one worker on one node.
-struct Placement {
-    was_hosted: bool,
-    /// Whether the worker has restored, or has run from the start, and not left the node since.
-    has_state: bool,
 }
 
 /// The samples of each node's entry in the status, and the times during which it had a fault.
@@ -85,49 +75,40 @@ impl<'a> NodeHistories<'a> {
 }
 
 /// Returns all increases of the counters.
-///
-/// A worker that arrives on a node restores once. Any further restore there is unconfined, as is
-/// any restore of a worker that has been on its node since the start, unless the node had a fault.
 pub(super) fn list_restores(history: &History) -> Vec<Restore> {
     let nodes = NodeHistories::new(history);
     let mut previous_samples = HashMap::new();
     let mut restores = Vec::new();
-    let mut placements: HashMap<(usize, u32), Placement> = HashMap::new();
     for record in &history.records {
         let Operation::RestoredBytes(counters) = &record.operation else {
             continue;
         };
         let (node, time) = (record.node, record.completed_at);
         let previous = previous_samples.insert(node, (record.invoked_at, counters));
+        let Some((previous_time, previous_counters)) = previous else {
+            continue;
+        };
         for (&worker, &total) in counters {
-            let placement = placements.entry((node, worker)).or_insert(Placement {
-                was_hosted: previous.is_none(),
-                has_state: previous.is_none(),
-            });
-            let Some((previous_time, previous_counters)) = previous else {
-                continue;
-            };
-            let times = previous_time.saturating_sub(STATUS_DELAY)..time;
-            let is_healthy = nodes.is_healthy(node, times.clone());
-            let is_hosted = nodes.is_hosted(node, worker, times);
             let previous_total = previous_counters.get(&worker).copied().unwrap_or(0);
             // A counter that decreased belongs to a new process.
             let byte_count = total.checked_sub(previous_total).unwrap_or(total);
-            if placement.was_hosted && !is_hosted {
-                placement.has_state = false;
+            if byte_count == 0 {
+                continue;
             }
-            placement.was_hosted = is_hosted;
-            if byte_count > 0 {
-                let is_unconfined = placement.has_state && is_hosted && is_healthy;
-                restores.push(Restore {
-                    time,
-                    node,
-                    worker,
-                    byte_count,
-                    is_unconfined,
-                });
-                placement.has_state = true;
-            }
+            let fault_times = history.list_fault_windows().map(|(_, window)| window.start);
+            let fault_time = fault_times
+                .take_while(|&start| start <= previous_time)
+                .last()
+                .unwrap_or(0);
+            let is_unconfined = nodes.is_healthy(node, previous_time..time)
+                && nodes.is_hosted(node, worker, fault_time..time);
+            restores.push(Restore {
+                time,
+                node,
+                worker,
+                byte_count,
+                is_unconfined,
+            });
         }
     }
     restores
