@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use hashbrown::HashMap;
 
-use super::sorted::{apply_toggles, count_below, insert_sorted, remove_sorted};
+use super::sorted::{apply_toggles, insert_sorted, remove_sorted, seek_vertex};
 use super::{ListChange, Vertex};
 use crate::state::{Lookahead, PREFETCH_DISTANCE, grow_to, prefetch};
 
@@ -71,8 +71,11 @@ pub(super) struct Adjacency {
 }
 
 /// Rounds `length` up to one of eight capacities per power of two, which wastes 4% on average.
+///
+/// The few very long lists have two, because each move of one frees enough to cause a compaction.
 fn get_capacity(length: usize) -> usize {
-    length.next_multiple_of((length.next_power_of_two() / 16).max(2))
+    let step_count = if length <= 1 << 16 { 16 } else { 4 };
+    length.next_multiple_of((length.next_power_of_two() / step_count).max(2))
 }
 
 impl Adjacency {
@@ -161,7 +164,7 @@ impl Adjacency {
             slot_lookahead.advance(|later| self.prefetch_neighbors(later[0].index));
 
             let index = list[0].index;
-            let (slot, toggled) = self.neighbor_parts(index);
+            let (mut slot, mut toggled) = self.neighbor_parts(index);
             let previous_degree = self.header(index).degree;
             added.clear();
             removed.clear();
@@ -171,8 +174,8 @@ impl Adjacency {
                 ..
             } in list
             {
-                let was_present = slot.binary_search(&neighbor).is_ok()
-                    != toggled.binary_search(&neighbor).is_ok();
+                let was_present =
+                    seek_vertex(&mut slot, neighbor) != seek_vertex(&mut toggled, neighbor);
                 if was_present != is_present {
                     if is_present { &mut added } else { &mut removed }.push(neighbor);
                 }
@@ -227,10 +230,9 @@ impl Adjacency {
             );
         } else {
             let mut slot = &self.slots[self.header(index).offset as usize..][..slot_length];
-            let (removed, added): (Vec<_>, Vec<_>) = toggled.into_iter().partition(|&neighbor| {
-                slot = &slot[count_below(slot, neighbor)..];
-                slot.first() == Some(&neighbor)
-            });
+            let (removed, added): (Vec<_>, Vec<_>) = toggled
+                .into_iter()
+                .partition(|&neighbor| seek_vertex(&mut slot, neighbor));
             self.edit_slot(index, slot_length, &added, &removed);
         }
     }

@@ -24,8 +24,15 @@ fn count_prefix(length: usize, is_counted: impl Fn(usize) -> bool) -> usize {
 
 /// Returns the number of elements of `list` below `bound`.
 #[inline]
-pub(super) fn count_below(list: &[Vertex], bound: Vertex) -> usize {
+fn count_below(list: &[Vertex], bound: Vertex) -> usize {
     count_prefix(list.len(), |position| list[position] < bound)
+}
+
+/// Advances `list` past its elements below `vertex`, and returns whether it contains `vertex`.
+#[inline]
+pub(super) fn seek_vertex(list: &mut &[Vertex], vertex: Vertex) -> bool {
+    *list = &list[count_below(list, vertex)..];
+    list.first() == Some(&vertex)
 }
 
 /// Moves the elements of `list` that are not in `removed` to its front.

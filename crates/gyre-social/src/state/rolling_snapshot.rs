@@ -64,8 +64,9 @@ impl RollingSnapshot {
 
     /// Records `change_count` changes to an array that now has `element_count` elements.
     ///
-    /// `encode` appends them to the log. It is not called once half as many changes as elements
-    /// have accumulated, and the next checkpoint then rewrites every block.
+    /// `encode` appends them to the log. It is not called once a quarter as many changes as
+    /// elements have accumulated, and the next checkpoint then rewrites every block. From there on
+    /// the log and the blocks that it pays for would be larger.
     pub fn record_changes(
         &mut self,
         change_count: usize,
@@ -76,7 +77,7 @@ impl RollingSnapshot {
             return;
         }
         self.change_count += change_count;
-        if self.change_count > element_count / 2 {
+        if self.change_count > element_count / 4 {
             self.is_log_abandoned = true;
             self.log = Vec::new();
         } else {
