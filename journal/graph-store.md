@@ -65,6 +65,9 @@ positions. Time per epoch for that one list, three runs of 600 epochs on a busy 
 
 The second row would have been worse than the first for p99 freshness: 156,000 changes each took three binary
 searches through 20 MB. An ordinary worker's whole epoch is about 4 ms, so the first row tripled one worker's load.
+In the `celebrity` scenario at 40 million edges, the hub's worker used 1.4 times the median CPU of the 8. A third
+of the excess was page faults: every move of the growing list freed enough to compact all lists. Lists above 65,536
+entries now grow in steps of a third or a half.
 Chunked lists would remove the remaining spike, at the price of a second representation for every reader.
 
 ## Measured memory

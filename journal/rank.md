@@ -73,8 +73,10 @@ popular targets; sorting would catch all repeats at several times the cost.
 
 The first estimate summed every prefix of the epochs in flight and read the rank and id of each changed account.
 With 8 epochs in flight that is about 250,000 cache misses per query, by arithmetic, and a provisional subscriber
-asks continuously. It now makes one pass per epoch, and reads only the candidates for the top list and accounts
-that gained a quarter of their threshold.
+asks continuously. The cost was quadratic in the epochs in flight, so it was highest when the job was already behind.
+The in-process benchmark has no subscriber and never showed it. One pass per epoch and query still took about 4% of
+all CPU of a real 8-node cluster in the `celebrity` scenario. Now an epoch remembers how far queries have read its
+changes, and keeps sums only for the candidates for the top list and for accounts with a large gain.
 
 ## 34 rounds, not 33
 

@@ -20,15 +20,27 @@ struct Bucket {
     large_changes: Vec<RankChange>,
 }
 
+/// How many small and large changes of a bucket have been visited.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct BucketCursor {
+    small_count: usize,
+    large_count: usize,
+}
+
 impl Bucket {
-    /// Calls `visit` with the offset and the difference of each change.
+    /// Calls `visit` with the offset and the difference of each change from `cursor` on, and
+    /// returns the cursor at the end.
     #[inline]
-    fn visit_changes(&self, mut visit: impl FnMut(u32, i64)) {
-        for &change in &self.small_changes {
+    fn visit_changes(&self, cursor: BucketCursor, mut visit: impl FnMut(u32, i64)) -> BucketCursor {
+        for &change in &self.small_changes[cursor.small_count..] {
             visit(change as u32 & OFFSET_MASK, (change >> OFFSET_BITS).into());
         }
-        for change in &self.large_changes {
+        for change in &self.large_changes[cursor.large_count..] {
             visit(change.index & OFFSET_MASK, change.difference);
+        }
+        BucketCursor {
+            small_count: self.small_changes.len(),
+            large_count: self.large_changes.len(),
         }
     }
 }
@@ -55,11 +67,28 @@ impl RankChanges {
         }
     }
 
+    /// Passes the changes since the last call with the same `cursors` to `visit`.
+    pub fn visit_new_changes(
+        &self,
+        cursors: &mut Vec<BucketCursor>,
+        mut visit: impl FnMut(RankChange),
+    ) {
+        cursors.resize(self.buckets.len(), BucketCursor::default());
+        for ((bucket_index, bucket), cursor) in (0_u32..).zip(&self.buckets).zip(cursors) {
+            *cursor = bucket.visit_changes(*cursor, |offset, difference| {
+                visit(RankChange {
+                    index: bucket_index << OFFSET_BITS | offset,
+                    difference,
+                });
+            });
+        }
+    }
+
     /// Returns the sum of the changes of the account at `index`.
     pub fn sum_account(&self, index: u32) -> i64 {
         let mut sum = 0_i64;
         if let Some(bucket) = self.buckets.get((index >> OFFSET_BITS) as usize) {
-            bucket.visit_changes(|offset, difference| {
+            bucket.visit_changes(BucketCursor::default(), |offset, difference| {
                 if offset == index & OFFSET_MASK {
                     sum = sum.wrapping_add(difference);
                 }
@@ -85,7 +114,7 @@ impl Accumulator {
         self.sums.clear();
         self.sums.resize(1 << OFFSET_BITS, 0);
         for (bucket_index, bucket) in changes.buckets.iter().enumerate() {
-            bucket.visit_changes(|offset, difference| {
+            bucket.visit_changes(BucketCursor::default(), |offset, difference| {
                 let sum = &mut self.sums[offset as usize];
                 *sum = sum.wrapping_add(difference);
                 self.touched_offsets.insert(offset);

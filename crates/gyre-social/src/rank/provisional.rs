@@ -4,9 +4,10 @@
 //! and the later ones from the newest epoch that has computed them.
 
 use gyre_dataflow::Epoch;
+use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 
-use super::changes::RankChange;
+use super::changes::{BucketCursor, RankChange, RankChanges};
 use super::top::TopCandidates;
 use super::{RankResults, RankSummary, RankedAccount};
 use crate::graph::Graph;
@@ -42,6 +43,31 @@ impl<T> Estimates<T> {
     }
 }
 
+/// The changes of one epoch that matter for its top ranks.
+///
+/// Each change is read once, however often a subscriber asks. Otherwise the queries would cost most
+/// exactly when epochs are large and many are in flight.
+#[derive(Debug, Default)]
+pub(super) struct ChangeSample {
+    cursors: Vec<BucketCursor>,
+    total_difference: i64,
+    /// By local index, for the candidates and for accounts with a large gain in some iteration.
+    differences: HashMap<u32, i64>,
+}
+
+impl ChangeSample {
+    fn read_new_changes(&mut self, changes: &RankChanges, candidates: &TopCandidates) {
+        let min_gain = (candidates.threshold_units() / 64) as i64;
+        changes.visit_new_changes(&mut self.cursors, |RankChange { index, difference }| {
+            self.total_difference = self.total_difference.wrapping_add(difference);
+            if difference > min_gain || candidates.get(index).is_some() {
+                let sum = self.differences.entry(index).or_default();
+                *sum = sum.wrapping_add(difference);
+            }
+        });
+    }
+}
+
 impl RankResults {
     /// Estimates the `rank_units` of the account at `index`, or of an unknown account.
     pub fn estimate_account(&self, index: Option<u32>) -> Estimates<u64> {
@@ -63,12 +89,11 @@ impl RankResults {
     }
 
     /// Estimates this worker's total and top ranks, among the accounts that were near the top or
-    /// have gained much in one epoch. The digests are 0.
+    /// have gained much. The digests are 0.
     pub fn estimate_summary(&mut self, graph: &Graph) -> Estimates<RankSummary> {
         let Self {
             finished,
             pending_epochs,
-            accumulator,
             ..
         } = self;
         let summarize = |total_rank_units, candidates: &TopCandidates| RankSummary {
@@ -79,16 +104,22 @@ impl RankResults {
         };
         let (mut total, mut candidates) =
             (finished.total_rank_units, finished.top_candidates.clone());
-        let pending = pending_epochs.iter().map(|(&epoch, pending)| {
-            accumulator.consolidate(&pending.changes, |changes| {
-                for &RankChange { index, difference } in changes {
-                    total = total.wrapping_add_signed(difference);
-                    candidates.estimate_change(index, difference, || RankedAccount {
-                        rank_units: finished.get(index),
-                        account: graph.account_id(index),
-                    });
-                }
-            });
+        let pending = pending_epochs.iter_mut().map(|(&epoch, pending)| {
+            pending
+                .sample
+                .read_new_changes(&pending.changes, &finished.top_candidates);
+            total = total.wrapping_add_signed(pending.sample.total_difference);
+            for (&index, &difference) in &pending.sample.differences {
+                let previous_units = candidates
+                    .get(index)
+                    .map_or_else(|| finished.get(index), |it| it.rank_units);
+                let rank_units = previous_units.saturating_add_signed(difference);
+                let ranked = RankedAccount {
+                    rank_units,
+                    account: graph.account_id(index),
+                };
+                candidates.update(index, previous_units, ranked);
+            }
             Estimate {
                 epoch,
                 iteration: pending.iteration,

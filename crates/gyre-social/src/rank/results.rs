@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::changes::{Accumulator, RankChange, RankChanges};
 use super::history::{ChangePacker, PackedChanges};
+use super::provisional::ChangeSample;
 use super::top::{RankedAccount, TopCandidates};
 use crate::graph::Graph;
 use crate::state::{EpochLog, Lookahead, grow_to, prefetch};
@@ -43,6 +44,8 @@ pub(super) struct PendingEpoch {
     pub iteration: u32,
     /// The changes to the masses so far.
     pub changes: RankChanges,
+    /// What provisional queries have read of `changes`.
+    pub sample: ChangeSample,
     /// The id of each account whose out-neighbors the epoch changed. Every iteration reads them.
     pub edited_ids: Vec<AccountId>,
 }

@@ -82,32 +82,15 @@ impl TopCandidates {
         }
     }
 
-    /// Like [`Self::update`], but ignores a small `difference` to an account that is no candidate,
-    /// which saves the cache misses of `get_previous`. The top list is then only an estimate.
+    /// Returns the candidate at `index`, if there is one.
     #[inline]
-    pub fn estimate_change(
-        &mut self,
-        index: u32,
-        difference: i64,
-        get_previous: impl FnOnce() -> RankedAccount,
-    ) {
-        let is_large = difference > (self.threshold.rank_units / 4) as i64;
-        let previous = self
-            .candidates
-            .get(&index)
-            .copied()
-            .or_else(|| is_large.then(get_previous));
-        if let Some(previous) = previous {
-            let rank_units = previous.rank_units.saturating_add_signed(difference);
-            self.update(
-                index,
-                previous.rank_units,
-                RankedAccount {
-                    rank_units,
-                    ..previous
-                },
-            );
-        }
+    pub fn get(&self, index: u32) -> Option<RankedAccount> {
+        self.candidates.get(&index).copied()
+    }
+
+    /// Returns the rank that an account needs to become a candidate.
+    pub fn threshold_units(&self) -> u64 {
+        self.threshold.rank_units
     }
 
     /// Returns the `top_k` first candidates.
