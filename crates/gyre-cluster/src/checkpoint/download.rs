@@ -9,7 +9,7 @@ use super::run::{PendingFile, RunError, RunReader, RunVerifier};
 use super::{CheckpointId, PeerMessage, RunId, RunInfo, SLICE_LENGTH};
 use crate::{Instant, NodeId};
 
-/// The length of one read request.
+/// The greatest length of one read request.
 pub const CHUNK_LENGTH: u64 = 256 << 10;
 
 /// The silence after which a download is interrupted.
@@ -122,7 +122,7 @@ impl Download {
         if file.length() < run.byte_count {
             while self.requested_length < run.byte_count.min(file.length() + window) {
                 let offset = self.requested_length;
-                let length = CHUNK_LENGTH.min(run.byte_count - offset);
+                let length = CHUNK_LENGTH.min(window / 2).min(run.byte_count - offset);
                 send(PeerMessage::Read {
                     run: run.id,
                     offset,

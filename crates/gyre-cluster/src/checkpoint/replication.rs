@@ -21,12 +21,23 @@ use crate::{Address, Instant, NodeId, Outbox};
 /// The time after which an unanswered offer or request is repeated.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
-/// The outstanding bytes of a background transfer. They can delay a round's batches on the same
-/// connection, by 6 ms at 87 MB/s.
+/// The outstanding bytes of a node's background transfers. They queue ahead of a round's batches,
+/// and delay each hop by up to 6 ms at 87 MB/s.
 const BACKGROUND_WINDOW: u64 = 2 * CHUNK_LENGTH;
 
 /// The outstanding bytes of a transfer that a worker instance is waiting for.
 const RESTORE_WINDOW: u64 = 16 * CHUNK_LENGTH;
+
+/// Returns the outstanding bytes of one transfer to a node that hosts `worker_count` workers.
+///
+/// Such a node receives about that many checkpoints at once, which share the background window.
+pub fn select_window(is_restoring: bool, worker_count: usize) -> u64 {
+    if is_restoring {
+        RESTORE_WINDOW
+    } else {
+        BACKGROUND_WINDOW / worker_count.clamp(1, 16) as u64
+    }
+}
 
 /// The state of the offers to one holder.
 #[derive(Default)]
@@ -228,7 +239,7 @@ impl Replicator {
     pub fn advance_download(
         &mut self,
         now: Instant,
-        is_restoring: bool,
+        window: u64,
         catalog: &Catalog,
         directory: &RunDirectory,
         outbox: &mut Outbox,
@@ -240,11 +251,6 @@ impl Replicator {
             return Ok(None);
         };
         let (sender, source) = (self.sender, download.source());
-        let window = if is_restoring {
-            RESTORE_WINDOW
-        } else {
-            BACKGROUND_WINDOW
-        };
         let send = |message| sender.send(source, message, outbox);
         let stored_run = match download.advance(now, directory, window, send) {
             Err(RunError::Corrupt { run, source: error }) => {

@@ -9,7 +9,7 @@ use super::catalog::Catalog;
 use super::compaction::Compaction;
 use super::directory::RunDirectory;
 use super::metrics::StoreMetrics;
-use super::replication::Replicator;
+use super::replication::{Replicator, select_window};
 use super::run::RunError;
 use super::scrub::Scrubber;
 use super::session::Session;
@@ -176,7 +176,7 @@ impl WorkerStore {
         outbox: &mut Outbox,
     ) -> io::Result<Instant> {
         if now >= self.write_time {
-            let result = self.write_slices(now, outbox);
+            let result = self.write_slices(now, view, outbox);
             self.recover_from_error(now, result)?;
         }
         let result = self
@@ -242,7 +242,12 @@ impl WorkerStore {
         Ok(true)
     }
 
-    fn write_slices(&mut self, now: Instant, outbox: &mut Outbox) -> Result<(), RunError> {
+    fn write_slices(
+        &mut self,
+        now: Instant,
+        view: &ClusterView,
+        outbox: &mut Outbox,
+    ) -> Result<(), RunError> {
         if let Some(session) = &mut self.session
             && let Some(run) = session.save_slice(&self.directory)?
         {
@@ -254,10 +259,13 @@ impl WorkerStore {
         }
         let is_restoring = self.is_restoring();
         let (catalog, directory) = (&self.catalog, &self.directory);
-        if let Some(run) =
-            self.replicator
-                .advance_download(now, is_restoring, catalog, directory, outbox)?
-        {
+        if let Some(run) = self.replicator.advance_download(
+            now,
+            select_window(is_restoring, view.hosted_workers(self.node).count()),
+            catalog,
+            directory,
+            outbox,
+        )? {
             self.metrics.downloaded_bytes.add(run.byte_count);
             self.catalog.insert(run);
         }
