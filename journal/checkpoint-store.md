@@ -109,7 +109,7 @@ link, the second copy of 7.5 GB would take 86 s to rebuild.
 
 All runs were first merged when the deltas reached 75% of the base, chosen for little rewriting. On
 32 one-core machines the same worker's checkpoint then measured 90 to 140 MB, and each megabyte that
-a spare fetches adds 11 ms to the gap. The threshold is now 30%, which by calculation caps that
+a spare fetches takes over 20 ms. The threshold is now 30%, which by calculation caps that
 checkpoint near 105 MB and rewrites about twice as many bytes per changed byte. The figures above
 were measured at 75%.
 

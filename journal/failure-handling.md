@@ -51,10 +51,14 @@ the checkpoint twice, to a new backup and later to the spare, with a 3 s wait in
 failover itself starts the copy on the spare, which is also the new backup. With 5 million edges per
 worker on one machine, the holder ran two workers for 5.8 s before and 0.9 s after (one run each).
 
-On 32 one-core machines the threshold proved too low. A holder took 3.15 s to restore 105 MB while
-it also served that checkpoint, and then ran two workers for 3 to 6 s, whereas an idle node fetched
-and restored 90 MB in 2.4 s. A spare now takes over directly up to 192 MiB per node. `checkpoint-store.md`
-has the work on the restore itself.
+On 32 one-core machines a holder took 3 to 4.5 s to restore 105 to 175 MB while it also served that
+checkpoint, and an idle node 1.5 to 2.2 s. Commit 021d054 therefore let a spare take over directly,
+on the belief that it had fetched and restored 90 MB in 2.4 s. That figure excluded the fetch. In the
+logs of six direct failovers, 1.6 to 7.2 s passed between the placement and the start of the restore,
+for 71 to 167 MB, so the change was reverted. Instead a holder now serves the checkpoint only after
+it has loaded it. Those six were an accident too: a new metadata leader had no reports yet and took
+the size to be 0. An unknown size now counts as large. `checkpoint-store.md` has the work on the
+restore itself.
 
 ## Stragglers
 

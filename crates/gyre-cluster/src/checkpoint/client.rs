@@ -106,7 +106,15 @@ impl StoreClient {
             result.map_err(|error| error.downcast().unwrap_or_else(RunError::Io))
         });
         match result {
-            Ok(()) => Ok(true),
+            Ok(()) => {
+                self.send_request(
+                    LocalRequest::Restored {
+                        session: self.session,
+                    },
+                    outbox,
+                );
+                Ok(true)
+            }
             Err(RunError::Corrupt { run, source }) => {
                 tracing::warn!(
                     "the restore of worker {} starts again: {source}",

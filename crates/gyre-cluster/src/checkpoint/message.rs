@@ -37,6 +37,12 @@ pub enum LocalRequest {
         /// A number that no instance on this node has used before.
         session: u64,
     },
+    /// The instance has loaded the session's checkpoint. Until then the store does not serve it to
+    /// other nodes, which would double the restore time on a one-core machine.
+    Restored {
+        /// The session.
+        session: u64,
+    },
     /// Saves the changes since the session's previous checkpoint.
     Save {
         /// The session.

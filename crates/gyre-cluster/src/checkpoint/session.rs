@@ -12,6 +12,8 @@ use super::{CheckpointId, RunInfo, SLICE_LENGTH};
 /// The deltas of one worker instance, from the checkpoint that it restored.
 pub struct Session {
     id: u64,
+    /// Whether the instance is still loading its first `head`.
+    pub is_loading: bool,
     /// The checkpoint that the next delta applies to.
     head: Option<CheckpointId>,
     /// The unsaved deltas, oldest first. The instance limits their number.
@@ -24,6 +26,7 @@ impl Session {
     pub fn new(id: u64, head: Option<CheckpointId>) -> Self {
         Self {
             id,
+            is_loading: head.is_some(),
             head,
             deltas: VecDeque::new(),
             writer: None,

@@ -132,6 +132,7 @@ impl WorkerStore {
                 self.scrubber.prioritize_run(now, run);
                 Ok(())
             }
+            StoreBody::Peer(PeerMessage::Request { .. }) if self.is_loading() => Ok(()),
             StoreBody::Peer(message) => {
                 let (catalog, directory) = (&self.catalog, &self.directory);
                 let result = self
@@ -157,6 +158,12 @@ impl WorkerStore {
                     .as_mut()
                     .expect("Save follows Opened")
                     .push_delta(delta);
+            }
+            LocalRequest::Restored { session } if current_id == Some(session) => {
+                self.session
+                    .as_mut()
+                    .expect("Restored follows Opened")
+                    .is_loading = false;
             }
             LocalRequest::Close { session } if current_id == Some(session) => {
                 (self.session, self.pending_session) = (None, None);
@@ -313,7 +320,9 @@ impl WorkerStore {
         let is_primary = view.workers[self.worker].primary == self.node;
         let head = self.session.as_ref().and_then(Session::head);
         let offer_deadline = head
-            .filter(|&head| is_primary && self.catalog.is_restorable(Some(head)))
+            .filter(|&head| {
+                is_primary && !self.is_loading() && self.catalog.is_restorable(Some(head))
+            })
             .and_then(|head| {
                 self.replicator
                     .offer_checkpoint(now, head, view, &self.catalog, outbox)
@@ -355,6 +364,12 @@ impl WorkerStore {
             self.directory.remove_run(run)?;
         }
         Ok(None)
+    }
+
+    fn is_loading(&self) -> bool {
+        self.session
+            .as_ref()
+            .is_some_and(|session| session.is_loading)
     }
 
     fn is_assigned(&self, view: &ClusterView) -> bool {

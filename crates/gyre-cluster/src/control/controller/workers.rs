@@ -16,10 +16,6 @@ use crate::{Instant, NodeId};
 /// already is, while a copy starts on a node with room.
 const MAX_FAILOVER_FETCH_BYTES: u64 = 32 << 20;
 
-/// The same limit for a whole node's workers if some node has room for them. A holder that restores
-/// a worker, serves its checkpoint and then runs two workers is slower than that fetch.
-const MAX_SPARE_FETCH_BYTES: u64 = 192 << 20;
-
 /// A move is abandoned after this time plus the checkpoint's longest transfer time.
 /// It must end, because no checkpoint commits while a copy lags.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -129,13 +125,9 @@ fn replace_failed_primary(draft: &mut Draft, worker: usize) {
     let nominal_count = draft.layout.nominal_worker_count;
     let has_room = |node| draft.get_load(node).instance_count() < nominal_count;
     let byte_count = draft.get_checkpoint_bytes(worker);
-    let fits_spare = byte_count * nominal_count as u64 <= MAX_SPARE_FETCH_BYTES
-        && draft
-            .view
-            .nodes
-            .keys()
-            .any(|&node| draft.view.is_up(node) && has_room(node));
-    let needs_holder = byte_count > MAX_FAILOVER_FETCH_BYTES && !fits_spare;
+    // A new metadata leader has no reports yet, so the size may be unknown.
+    let needs_holder =
+        byte_count > MAX_FAILOVER_FETCH_BYTES || (byte_count == 0 && !holders.is_empty());
     let target = (placement.copy.filter(|&copy| draft.view.is_live(copy))).or_else(|| {
         draft.choose_live_node(&[], |node| {
             (

@@ -61,14 +61,14 @@ fn large_checkpoint_is_restored_on_its_holder_and_then_moves_to_a_spare() {
 }
 
 #[test]
-fn spare_takes_over_a_checkpoint_of_moderate_size_directly() {
+fn checkpoint_of_unknown_size_is_restored_on_its_holder() {
     let mut model = Model::start(16, 1, 16);
-    model.checkpoint_bytes = 110 << 20;
+    model.checkpoint_bytes = 0;
     model.run_for_seconds(1);
+    let holder = model.view.workers[5].checkpoint_holders[1];
     model.stopped_nodes.insert(NodeId(5));
     model.run_for_seconds(30);
-    assert_eq!(model.started_instances, [(NodeId(16), 5)]);
-    assert_eq!(model.get_status().redundancy, Redundancy::Full);
+    assert_eq!(model.started_instances, [(holder, 5), (NodeId(16), 5)]);
 }
 
 #[test]
