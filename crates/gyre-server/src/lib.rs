@@ -7,6 +7,7 @@
 mod access;
 mod body;
 mod connection;
+mod dashboard;
 mod epochs;
 mod error;
 mod extract;

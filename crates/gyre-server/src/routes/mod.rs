@@ -13,7 +13,7 @@ use axum::Router;
 use axum::extract::FromRef;
 use axum::http::{HeaderValue, Method, Uri, header};
 use axum::middleware::{from_fn_with_state, map_response};
-use axum::response::{Html, Response};
+use axum::response::Response;
 use axum::routing::get;
 use bytes::Bytes;
 use gyre_cluster::NodeHandle;
@@ -83,7 +83,6 @@ pub fn create_router<J: JobApi>(
     let public_routes = OpenApiRouter::new()
         .routes(routes!(monitoring::check_health))
         .routes(routes!(monitoring::check_readiness))
-        .route("/", get(Html(include_str!("index.html"))))
         .with_state(Arc::clone(&server));
     let (router, mut description) =
         OpenApiRouter::with_openapi(openapi::BaseDescription::openapi())
@@ -123,6 +122,7 @@ pub fn create_router<J: JobApi>(
             get(([(header::CONTENT_TYPE, "application/json")], description)),
         )
         .route_layer(from_fn_with_state(metrics, metrics::record_request))
+        .merge(crate::dashboard::create_routes())
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
         .layer(access.create_cors_layer())

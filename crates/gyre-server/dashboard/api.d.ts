@@ -1,0 +1,92 @@
+// The parts of the HTTP API's replies that the dashboard reads. Account ids are decimal strings.
+
+interface Topic {
+  topic: string;
+  count: number;
+}
+interface RankRow {
+  account: string;
+  rank_units: number;
+  rank: number;
+}
+interface Community {
+  community: string;
+  size: number;
+  trending: Topic[];
+}
+
+interface Summary {
+  status: "complete";
+  epoch: number;
+  sealed_at: string;
+  event_count: number;
+  edge_count: number;
+  account_count: number;
+  community_count: number;
+  top_ranks: RankRow[];
+  top_communities: Community[];
+}
+
+interface Account extends RankRow {
+  epoch: number;
+  community: string;
+  community_size: number;
+  in_degree: number;
+  out_degree: number;
+}
+
+interface EstimateLabel {
+  status: "provisional";
+  epoch: number;
+  iteration: number;
+}
+type RankEstimate = EstimateLabel & { result: "rank"; top_ranks: RankRow[] };
+type Estimate = RankEstimate | (EstimateLabel & { result: "communities" });
+type AccountEstimate = EstimateLabel &
+  ({ result: "rank"; rank_units: number } | { result: "communities"; community: string });
+
+interface NodeStatus {
+  id: number;
+  http_address: string;
+  state: string;
+  is_spare: boolean;
+  version: string | null;
+  workers: number[];
+  worker_copies: number[];
+  partitions: number[];
+  is_metadata_replica: boolean;
+  restored_bytes: number;
+}
+
+interface BlockedOn {
+  node: number;
+  worker: number | null;
+  operator: string | null;
+  epoch: number;
+  iteration: number | null;
+  reason: string;
+  explanation: string | null;
+  duration_ms: number;
+}
+
+interface Status {
+  node: number;
+  has_quorum: boolean;
+  open_epoch: number;
+  complete_epoch: number | null;
+  oldest_epoch: number;
+  redundancy: string;
+  redundancy_issues: string[];
+  nodes: NodeStatus[];
+  blocked_on: BlockedOn[];
+}
+
+interface Job {
+  rank: { iterations: number };
+}
+/** The body of a 202 reply. */
+interface Rebuild {
+  epoch: number;
+  phase: string;
+  replayed_epoch: number | null;
+}

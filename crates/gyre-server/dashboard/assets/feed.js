@@ -1,0 +1,124 @@
+// The recent results of the subscription, in bounded memory.
+
+/** @typedef {{ time: number, value: number }} Point */
+/** @typedef {{ iteration: number, time: number }} Sample */
+/** @typedef {{ rank: Sample[], communities: Sample[], sealTime?: number, completionTime?: number }} EpochProgress */
+
+export const CHART_DURATION_MS = 60_000;
+export const PROGRESS_EPOCH_COUNT = 16;
+const RANK_HISTORY_LENGTH = 30;
+
+export class Feed {
+  /** @type {Summary | undefined} */
+  latest;
+  /** The peak age of the latest epoch in each second. @type {Point[]} */
+  freshness = [];
+  /** Events per second, by seal time. @type {Point[]} */
+  throughput = [];
+  /** @type {Map<number, EpochProgress>} */
+  progress = new Map();
+  /** The most recent lists of top ranks, oldest first. @type {(Summary | RankEstimate)[]} */
+  rankHistory = [];
+  /** The newest estimate of the oldest epoch in flight, or else of `latest`. @type {RankEstimate | undefined} */
+  rankEstimate;
+
+  /** Whether `latest` came from the current subscription. */
+  #isCurrent = false;
+  #windowStart = 0;
+  #windowEventCount = 0;
+
+  /** @param {Summary | Estimate} result @param {number} now */
+  addResult(result, now) {
+    if (result.status === "provisional") this.#addEstimate(result, now);
+    else {
+      if (result.epoch > (this.latest?.epoch ?? -1)) this.#addSummary(result, now);
+      this.#isCurrent = true;
+    }
+  }
+
+  /** Notes that a subscription begins, so that the time without one is not taken for a delay. */
+  markGap() {
+    this.#isCurrent = false;
+  }
+
+  /** Returns the time since the latest complete epoch was sealed. @param {number} now */
+  getFreshness(now) {
+    return this.#isCurrent && this.latest ? Math.max(0, now - Date.parse(this.latest.sealed_at)) : undefined;
+  }
+
+  /** Returns the last event rate, unless it is too old to describe the present. @param {number} now */
+  getThroughput(now) {
+    const last = this.throughput.at(-1);
+    const period = last ? last.time - (this.throughput.at(-2)?.time ?? last.time) : 0;
+    return last && now - last.time < 2 * period + 3000 ? last.value : undefined;
+  }
+
+  /** Records the current freshness, which keeps growing while no epoch completes. @param {number} now */
+  sampleFreshness(now) {
+    const value = this.getFreshness(now);
+    if (value === undefined) return;
+    const last = this.freshness.at(-1);
+    if (last && now - last.time < 1000) last.value = Math.max(last.value, value);
+    else appendPoint(this.freshness, { time: now, value });
+  }
+
+  /** @param {Summary} summary @param {number} now */
+  #addSummary(summary, now) {
+    const sealTime = Date.parse(summary.sealed_at);
+    // After a gap, neither the event count nor the time of completion is known.
+    if (this.#isCurrent && summary.epoch - 1 === this.latest?.epoch) {
+      this.sampleFreshness(now);
+      Object.assign(this.#getProgress(summary.epoch), { sealTime, completionTime: Math.max(now, sealTime) });
+      this.#windowEventCount += summary.event_count;
+      const duration = sealTime - this.#windowStart;
+      if (duration >= 1000) {
+        appendPoint(this.throughput, { time: sealTime, value: (1000 * this.#windowEventCount) / duration });
+        this.#startWindow(sealTime);
+      }
+    } else this.#startWindow(sealTime);
+
+    this.latest = summary;
+    this.#addRanks(summary);
+    if (this.rankEstimate && this.rankEstimate.epoch < summary.epoch) this.rankEstimate = undefined;
+    for (const epoch of this.progress.keys()) {
+      if (epoch <= summary.epoch - PROGRESS_EPOCH_COUNT) this.progress.delete(epoch);
+    }
+  }
+
+  /** @param {Estimate} estimate @param {number} now */
+  #addEstimate(estimate, now) {
+    const samples = this.#getProgress(estimate.epoch)[estimate.result];
+    if (estimate.iteration <= (samples.at(-1)?.iteration ?? -1)) return;
+    samples.push({ iteration: estimate.iteration, time: now });
+    if (estimate.result !== "rank") return;
+    const shownEpoch = this.rankEstimate?.epoch ?? Infinity;
+    if (estimate.epoch <= shownEpoch || shownEpoch === this.latest?.epoch) {
+      this.rankEstimate = estimate;
+      this.#addRanks(estimate);
+    }
+  }
+
+  /** @param {Summary | RankEstimate} result */
+  #addRanks(result) {
+    if (this.rankHistory.push(result) > RANK_HISTORY_LENGTH) this.rankHistory.shift();
+  }
+
+  /** @param {number} time */
+  #startWindow(time) {
+    this.#windowStart = time;
+    this.#windowEventCount = 0;
+  }
+
+  /** @param {number} epoch */
+  #getProgress(epoch) {
+    const progress = this.progress.get(epoch) ?? { rank: [], communities: [] };
+    this.progress.set(epoch, progress);
+    return progress;
+  }
+}
+
+/** @param {Point[]} points @param {Point} point */
+function appendPoint(points, point) {
+  points.push(point);
+  while (points[0].time < point.time - CHART_DURATION_MS) points.shift();
+}
