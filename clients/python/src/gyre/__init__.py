@@ -1,0 +1,54 @@
+"""The Python client of the Gyre stream processor. Start with `Client`."""
+
+from gyre.client import Client
+from gyre.errors import ApiError, GyreError, UnavailableError
+from gyre.events import AddSeed, Event, Follow, Message, RemoveSeed, Unfollow
+from gyre.producer import Producer
+from gyre.results import (
+    Account,
+    BlockedOn,
+    CommunitiesEstimate,
+    Community,
+    CommunitySize,
+    Digests,
+    Estimate,
+    NodeStatus,
+    Rank,
+    RankEstimate,
+    Receipt,
+    SavedEvent,
+    Status,
+    Summary,
+    Topic,
+)
+from gyre.snapshot import Snapshot
+
+__all__ = [
+    "Account",
+    "AddSeed",
+    "ApiError",
+    "BlockedOn",
+    "Client",
+    "CommunitiesEstimate",
+    "Community",
+    "CommunitySize",
+    "Digests",
+    "Estimate",
+    "Event",
+    "Follow",
+    "GyreError",
+    "Message",
+    "NodeStatus",
+    "Producer",
+    "Rank",
+    "RankEstimate",
+    "Receipt",
+    "RemoveSeed",
+    "SavedEvent",
+    "Snapshot",
+    "Status",
+    "Summary",
+    "Topic",
+    "UnavailableError",
+    "Unfollow",
+]

@@ -1,0 +1,227 @@
+"""HTTP requests with retries and node failover."""
+
+import logging
+import math
+import os
+import random
+import ssl
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from typing import Any, TypeVar
+
+import httpx
+import msgspec
+
+from gyre.errors import ApiError, GyreError, UnavailableError
+
+T = TypeVar("T")
+Parameters = Mapping[str, str | int | None]
+
+CONNECT_TIMEOUT = 3.0
+MIN_BACKOFF = 0.02
+MAX_BACKOFF = 1.0
+
+# The API's codes, followed by the statuses of a load balancer that reaches no node.
+TRANSIENT_CODES = frozenset(
+    {"request_timeout", "overloaded", "refused", "outcome_unknown", "unavailable"}
+    | {"http_502", "http_503", "http_504"}
+)
+
+logger = logging.getLogger("gyre")
+
+
+class TransientError(Exception):
+    """A failure that a retry can overcome."""
+
+    def __init__(self, message: str, retry_after: float = 0) -> None:
+        super().__init__(message)
+        self.retry_after = retry_after
+
+
+class _ErrorDetail(msgspec.Struct):
+    code: str
+    message: str
+
+
+class _ErrorReply(msgspec.Struct):
+    error: _ErrorDetail
+
+
+def decode_json(content: bytes, reply_type: type[T]) -> T:
+    """Decodes `content`, and converts decimal strings where `reply_type` has an `int`."""
+    try:
+        return msgspec.json.decode(content, type=reply_type, strict=False)
+    except msgspec.DecodeError as error:
+        raise GyreError(f"the reply {content[:100]!r} is invalid: {error}") from error
+
+
+def decode_error(content: bytes, status: int, retry_after: float = 0) -> Exception:
+    """Returns the exception for an error reply."""
+    try:
+        detail = decode_json(content, _ErrorReply).error
+        error = ApiError(detail.code, detail.message)
+    except GyreError:
+        error = ApiError(f"http_{status}", repr(content[:100]))
+    if error.code not in TRANSIENT_CODES:
+        return error
+    # Overload is the only failure that another node cannot avoid.
+    return TransientError(str(error), retry_after if error.code == "overloaded" else 0)
+
+
+def iter_lines(response: httpx.Response) -> Iterator[bytes]:
+    """Splits at line feeds only. `Response.iter_lines` would also split a topic at U+2028."""
+    partial_line = b""
+    for chunk in response.iter_bytes():
+        *lines, partial_line = (partial_line + chunk).split(b"\n")
+        yield from lines
+
+
+def _get_retry_after(response: httpx.Response) -> float:
+    value = response.headers.get("Retry-After", "")
+    return int(value) if value.isdecimal() else 1
+
+
+def _is_certificate_error(error: BaseException | None) -> bool:
+    return error is not None and (
+        isinstance(error, ssl.SSLCertVerificationError)
+        or _is_certificate_error(error.__cause__ or error.__context__)
+    )
+
+
+def _create_tls_context(ca_file: str | os.PathLike[str]) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.load_verify_locations(ca_file)
+    return context
+
+
+class Transport:
+    """A thread-safe connection pool that uses one node until that node fails."""
+
+    def __init__(
+        self,
+        urls: Sequence[str],
+        token: str | None,
+        ca_file: str | os.PathLike[str] | None,
+        request_timeout: float,
+        retry_timeout: float,
+    ) -> None:
+        if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
+            raise ValueError(f"urls must be one or more http:// or https:// URLs, got {urls!r}")
+        self.urls = [url.rstrip("/") for url in urls]
+        self.node_index = 0
+        self.request_timeout = request_timeout
+        self.retry_timeout = retry_timeout
+        self.http = httpx.Client(
+            headers={"Authorization": f"Bearer {token.strip()}"} if token else {},
+            verify=_create_tls_context(ca_file) if ca_file else True,
+            limits=httpx.Limits(max_connections=None),
+            trust_env=False,
+        )
+
+    def request(
+        self,
+        path: str,
+        reply_type: type[T],
+        parameters: Parameters | None = None,
+        *,
+        body: bytes | None = None,
+        content_type: str = "application/json",
+    ) -> T:
+        """Returns the JSON reply. A `body` makes it a POST, which must be safe to repeat."""
+        return self.download(
+            path,
+            lambda response: decode_json(response.read(), reply_type),
+            parameters,
+            body=body,
+            content_type=content_type,
+        )
+
+    def download(
+        self,
+        path: str,
+        read_reply: Callable[[httpx.Response], T],
+        parameters: Parameters | None = None,
+        **options: Any,
+    ) -> T:
+        """Returns the result of `read_reply`, which starts again after a transient failure."""
+        attempts = Attempts(self)
+        while True:
+            with attempts.catch_failure(), attempts.open(path, parameters, **options) as response:
+                return read_reply(response)
+
+
+class Attempts:
+    """The retry state of one operation, which is not retried after the monotonic `deadline`."""
+
+    def __init__(self, transport: Transport, deadline: float = math.inf) -> None:
+        self._transport = transport
+        self._deadline = deadline
+        self._node_index = transport.node_index
+        self._failure_count = 0
+        self._first_failure_time = 0.0
+
+    def record_progress(self) -> None:
+        """Restarts `retry_timeout` at the next failure."""
+        self._failure_count = 0
+
+    @contextmanager
+    def open(
+        self,
+        path: str,
+        parameters: Parameters | None = None,
+        *,
+        body: bytes | None = None,
+        content_type: str = "application/json",
+        timeout: float | None = None,
+    ) -> Iterator[httpx.Response]:
+        """Yields the current node's successful reply, after any rebuild of an old epoch."""
+        while True:
+            with self._transport.http.stream(
+                "GET" if body is None else "POST",
+                f"{self._transport.urls[self._node_index]}/v1/{path}",
+                params={
+                    key: value for key, value in (parameters or {}).items() if value is not None
+                },
+                content=body,
+                headers={} if body is None else {"Content-Type": content_type},
+                timeout=httpx.Timeout(
+                    timeout or self._transport.request_timeout, connect=CONNECT_TIMEOUT
+                ),
+            ) as response:
+                if response.status_code == httpx.codes.OK:
+                    yield response
+                    return
+                content, retry_after = response.read(), _get_retry_after(response)
+            if response.status_code != httpx.codes.ACCEPTED:
+                raise decode_error(content, response.status_code, retry_after)
+            logger.info("waiting for a rebuild: %r", content)
+            self.record_progress()
+            time.sleep(retry_after)
+
+    @contextmanager
+    def catch_failure(self) -> Iterator[None]:
+        """Suppresses a transient failure, selects the next node and backs off."""
+        try:
+            yield
+        except (TransientError, httpx.TransportError) as error:
+            urls = self._transport.urls
+            description = f"{urls[self._node_index]}: {str(error) or type(error).__name__}"
+            if _is_certificate_error(error):
+                raise GyreError(f"{description}; set ca_file to the cluster's ca.pem") from error
+            now = time.monotonic()
+            if self._failure_count == 0:
+                self._first_failure_time = now
+            self._failure_count += 1
+            self._node_index = self._transport.node_index = (self._node_index + 1) % len(urls)
+            retry_deadline = self._first_failure_time + self._transport.retry_timeout
+            remaining_time = min(self._deadline, retry_deadline) - now
+            if remaining_time <= 0:
+                raise UnavailableError(
+                    f"requests failed for {now - self._first_failure_time:.1f} s; "
+                    f"last error: {description}"
+                ) from error
+            logger.info("retrying after a failure of %s", description)
+            backoff = min(MIN_BACKOFF * 2 ** min(self._failure_count, 10), MAX_BACKOFF)
+            retry_after = error.retry_after if isinstance(error, TransientError) else 0
+            time.sleep(min(retry_after + random.uniform(0, backoff), remaining_time))

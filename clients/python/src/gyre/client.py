@@ -1,0 +1,214 @@
+"""The entry point of the package."""
+
+import os
+import time
+import uuid
+from collections.abc import Generator, Iterable, Sequence
+from datetime import UTC, datetime
+from typing import Literal, Self, overload
+
+import msgspec
+
+from gyre._streams import stream_events, stream_results
+from gyre._transport import Attempts, Transport, decode_json
+from gyre.errors import ApiError
+from gyre.events import validate_id
+from gyre.producer import Producer
+from gyre.results import Estimate, Receipt, SavedEvent, Status, Summary
+from gyre.snapshot import Snapshot
+
+DEFAULT_URL = "http://127.0.0.1:7400"
+
+# The longest wait of one request for an epoch, so that a silent node is noticed.
+MAX_POLL_DURATION = 2.0
+
+
+class _SealedEpoch(msgspec.Struct):
+    epoch: int
+
+
+class _Estimates(msgspec.Struct):
+    results: list[Estimate]
+
+
+class Client:
+    """A thread-safe connection to a cluster. Requests move to the next URL when a node fails.
+
+    Args:
+        urls: The nodes, as a list or comma-separated. Defaults to `GYRE_URL`, then to `gyre up`.
+        token: The bearer token. Defaults to `GYRE_TOKEN`.
+        ca_file: The cluster's `ca.pem`. Defaults to `GYRE_CA`.
+        request_timeout: The seconds of silence after which a request counts as failed.
+        retry_timeout: The seconds of consecutive failures after which a call raises
+            `UnavailableError`. `math.inf` retries without limit.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str] | None = None,
+        *,
+        token: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        request_timeout: float = 15,
+        retry_timeout: float = 60,
+    ) -> None:
+        if urls is None:
+            urls = os.environ.get("GYRE_URL") or DEFAULT_URL
+        self._transport = Transport(
+            urls.replace(",", " ").split() if isinstance(urls, str) else urls,
+            token or os.environ.get("GYRE_TOKEN"),
+            ca_file or os.environ.get("GYRE_CA"),
+            request_timeout,
+            retry_timeout,
+        )
+
+    def close(self) -> None:
+        """Closes the connections. Close every producer first."""
+        self._transport.http.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def create_producer(self, name: str | None = None, *, batch_bytes: int = 2**20) -> Producer:
+        """Returns a producer that continues after the last saved batch of `name`.
+
+        Only one producer may use a name at a time. The default name is random.
+        """
+        name = f"python-{uuid.uuid4()}" if name is None else name
+        return Producer(self._transport, name, batch_bytes)
+
+    def seal_epoch(self, epoch: int | None = None) -> int:
+        """Seals the open epoch, or only `epoch` if given, and returns the sealed epoch.
+
+        Without `epoch`, a retry after a lost reply seals one more epoch.
+        """
+        return self._transport.request(
+            "epochs/seal", _SealedEpoch, {"epoch": epoch}, body=b""
+        ).epoch
+
+    def get_snapshot(self, epoch: int | datetime | None = None) -> Snapshot:
+        """Returns a complete epoch: by number, the last one sealed by a time, or the latest.
+
+        A `datetime` without a time zone is local time.
+        """
+        if isinstance(epoch, datetime):
+            parameters = {"at": epoch.astimezone(UTC).isoformat()}
+            summary = self._transport.request("epochs", Summary, parameters)
+        else:
+            name = "latest" if epoch is None else validate_id("epoch", epoch)
+            summary = self._transport.request(f"epochs/{name}", Summary)
+        return Snapshot(self._transport, summary)
+
+    def wait_for_epoch(self, epoch: int | Receipt, *, timeout: float = 60) -> Snapshot:
+        """Returns `epoch`, or a receipt's epoch, once it is complete.
+
+        After `timeout` seconds, raises `TimeoutError`, or `UnavailableError` if no node answers.
+        """
+        epoch = epoch.epoch if isinstance(epoch, Receipt) else validate_id("epoch", epoch)
+        deadline = time.monotonic() + timeout
+        attempts = Attempts(self._transport, deadline)
+        while True:
+            duration = min(max(deadline - time.monotonic(), 0), MAX_POLL_DURATION)
+            try:
+                with (
+                    attempts.catch_failure(),
+                    attempts.open(
+                        f"epochs/{epoch}",
+                        {"wait_ms": round(1000 * duration)},
+                        timeout=duration + self._transport.request_timeout,
+                    ) as response,
+                ):
+                    return Snapshot(self._transport, decode_json(response.read(), Summary))
+            except ApiError as error:
+                if error.code != "epoch_not_complete":
+                    raise
+                if time.monotonic() >= deadline:
+                    raise TimeoutError(f"epoch {epoch} is not complete after {timeout} s") from None
+                attempts.record_progress()
+
+    @overload
+    def subscribe(
+        self,
+        from_epoch: int | None = None,
+        *,
+        accounts: Iterable[int] = (),
+        communities: Iterable[int] = (),
+        provisional: Literal[False] = False,
+    ) -> Generator[Summary, None, None]: ...
+
+    @overload
+    def subscribe(
+        self,
+        from_epoch: int | None = None,
+        *,
+        accounts: Iterable[int] = (),
+        communities: Iterable[int] = (),
+        provisional: bool,
+    ) -> Generator[Summary | Estimate, None, None]: ...
+
+    def subscribe(
+        self,
+        from_epoch: int | None = None,
+        *,
+        accounts: Iterable[int] = (),
+        communities: Iterable[int] = (),
+        provisional: bool = False,
+    ) -> Generator[Summary | Estimate, None, None]:
+        """Yields every epoch's summary once and in order, across node failures.
+
+        Args:
+            from_epoch: The first epoch. Defaults to the latest complete one at this call.
+            accounts: Up to 1,000 ids whose rows each `Summary.accounts` holds.
+            communities: Up to 100 member ids whose rows each `Summary.communities` holds.
+            provisional: Also yield a sample of the estimates of epochs in flight.
+        """
+        parameters = {
+            "accounts": _join_ids("accounts", accounts),
+            "communities": _join_ids("communities", communities),
+            "provisional": provisional,
+        }
+        first_epoch = self._get_latest_epoch() if from_epoch is None else from_epoch
+        return stream_results(self._transport, first_epoch, parameters)
+
+    def iter_events(
+        self,
+        from_epoch: int | None = None,
+        to_epoch: int | None = None,
+        *,
+        account: int | None = None,
+    ) -> Generator[SavedEvent, None, None]:
+        """Yields the saved events in the order of application, once each, across node failures.
+
+        The bounds are inclusive, and default to the oldest and the latest complete epoch.
+        `account` selects the events with that source or target.
+        """
+        parameters = {
+            "from_epoch": from_epoch,
+            "to_epoch": self._get_latest_epoch() if to_epoch is None else to_epoch,
+            "account": None if account is None else validate_id("account", account),
+        }
+        return stream_events(self._transport, parameters)
+
+    def get_estimates(self) -> list[Estimate]:
+        """Returns the provisional results of the epochs in flight, and none for an idle job."""
+        return self._transport.request("provisional", _Estimates).results
+
+    def get_status(self) -> Status:
+        """Returns the state of the cluster."""
+        return self._transport.request("status", Status)
+
+    def _get_latest_epoch(self) -> int:
+        """Returns 0 during the initial load."""
+        try:
+            return self.get_snapshot().epoch
+        except ApiError as error:
+            if error.code != "epoch_not_complete":
+                raise
+            return 0
+
+
+def _join_ids(name: str, ids: Iterable[int]) -> str | None:
+    return ",".join(str(validate_id(name, value)) for value in ids) or None

@@ -1,0 +1,120 @@
+"""Queries on one complete epoch."""
+
+from collections.abc import Iterable, Iterator
+from itertools import islice
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+
+from gyre._transport import Parameters, Transport
+from gyre.events import validate_id
+from gyre.results import Account, Community, CommunitySize, Summary
+
+if TYPE_CHECKING:
+    import pandas as pd
+
+MAX_ROWS_PER_REQUEST = 10_000
+
+
+class _Accounts(msgspec.Struct):
+    accounts: list[Account]
+
+
+class _Seeds(msgspec.Struct):
+    seeds: list[int]
+
+
+class Snapshot:
+    """The results of one complete epoch. They never change, so all answers agree with each other.
+
+    The first query on an old epoch blocks while the node rebuilds that epoch.
+    """
+
+    def __init__(self, transport: Transport, summary: Summary) -> None:
+        self.epoch = summary.epoch
+        self.summary = summary
+        self._transport = transport
+        self._path = f"epochs/{summary.epoch}"
+
+    def __repr__(self) -> str:
+        return f"<Snapshot of epoch {self.epoch}>"
+
+    def get_account(self, account: int) -> Account:
+        """Returns the results for `account`. An unknown one has rank 0 and is its own community."""
+        return self._transport.request(self._get_account_path(account), Account)
+
+    def get_accounts(self, accounts: Iterable[int]) -> list[Account]:
+        """Returns the results for any number of `accounts`, in the same order."""
+        ids = (validate_id("account", account) for account in accounts)
+        rows: list[Account] = []
+        while chunk := list(islice(ids, MAX_ROWS_PER_REQUEST)):
+            body = msgspec.json.encode({"accounts": chunk})
+            rows += self._transport.request(f"{self._path}/accounts", _Accounts, body=body).accounts
+        return rows
+
+    def iter_followers(self, account: int) -> Iterator[int]:
+        """Yields the accounts that follow `account`, in no defined order."""
+        return map(int, self._iter_rows(self._get_account_path(account), "followers"))
+
+    def iter_following(self, account: int) -> Iterator[int]:
+        """Yields the accounts that `account` follows, in no defined order."""
+        return map(int, self._iter_rows(self._get_account_path(account), "following"))
+
+    def get_seeds(self) -> list[int]:
+        """Returns the seeds of the rank."""
+        return self._transport.request(f"{self._path}/seeds", _Seeds).seeds
+
+    def get_community(self, member: int) -> Community:
+        """Returns the community that contains the account `member`."""
+        return self._transport.request(self._get_community_path(member), Community)
+
+    def iter_members(self, member: int) -> Iterator[int]:
+        """Yields the accounts of the community that contains `member`, in no defined order."""
+        return map(int, self._iter_rows(self._get_community_path(member), "members"))
+
+    def iter_communities(
+        self, *, min_size: int | None = None, max_size: int | None = None
+    ) -> Iterator[CommunitySize]:
+        """Yields the communities with edges whose size is within the inclusive bounds."""
+        bounds = {"min_size": min_size, "max_size": max_size}
+        for row in self._iter_rows(self._path, "communities", bounds):
+            yield msgspec.convert(row, CommunitySize, strict=False)
+
+    def export_accounts(self) -> "pd.DataFrame":
+        """Returns `account`, `community`, `rank_units` and `rank`, sorted by account."""
+        from gyre._export import read_accounts
+
+        return self._transport.download(
+            f"{self._path}/export",
+            lambda response: read_accounts(response, self.summary.total_rank_units),
+        )
+
+    def export_trending(self) -> "pd.DataFrame":
+        """Returns `community`, `topic` and `count`, with each community's top topic first."""
+        from gyre._export import read_trending
+
+        return self._transport.download(f"{self._path}/export", read_trending)
+
+    def export_edges(self) -> "pd.DataFrame":
+        """Returns `source` and `target`, in no defined order."""
+        from gyre._export import read_edges
+
+        return self._transport.download(f"{self._path}/export", read_edges, {"format": "edges"})
+
+    def _get_account_path(self, account: int) -> str:
+        return f"{self._path}/accounts/{validate_id('account', account)}"
+
+    def _get_community_path(self, member: int) -> str:
+        return f"{self._path}/communities/{validate_id('member', member)}"
+
+    def _iter_rows(
+        self, parent_path: str, field: str, filters: Parameters | None = None
+    ) -> Iterator[Any]:
+        """Yields the rows in `field` of every page of `parent_path`/`field`."""
+        parameters = {**(filters or {}), "limit": MAX_ROWS_PER_REQUEST}
+        while True:
+            page = self._transport.request(f"{parent_path}/{field}", dict[str, Any], parameters)
+            yield from page[field]
+            if page["next_after"] is None:
+                return
+            parameters["after"] = page["next_after"]

@@ -1,0 +1,108 @@
+from collections.abc import Iterable
+from itertools import islice
+
+import pytest
+from support import FaultProxy
+
+import gyre
+from gyre import AddSeed, Follow, Message, Topic, Unfollow
+
+MAX_ID = 2**64 - 1
+FOLLOWERS = range(100, 12_100)
+UNUSUAL_TOPIC = 'a\u2028b\x85\n"data:'
+
+
+@pytest.fixture(scope="module", autouse=True)
+def load_epochs(urls: list[str]) -> None:
+    """Epochs 1 and 2 are the worked example of docs/results.md. Epoch 3 needs several pages."""
+    epochs: list[Iterable[gyre.Event]] = [
+        [Follow(1, 2), Follow(2, 3), Follow(3, 1), Follow(1, 3), Follow(4, 5), AddSeed(1)],
+        [Unfollow(1, 3), Follow(3, 4), Message(5, ["rust", "café", "rust"]), Message(9, ["rust"])],
+        [*(Follow(source, MAX_ID) for source in FOLLOWERS), Message(MAX_ID, [UNUSUAL_TOPIC])],
+    ]
+    with gyre.Client(urls) as client, client.create_producer() as producer:
+        for events in epochs:
+            producer.send_all(events)
+            receipt = producer.flush()
+            assert client.seal_epoch(receipt.epoch) == receipt.epoch
+            client.wait_for_epoch(receipt)
+
+
+def test_results_match_worked_example(client: gyre.Client) -> None:
+    snapshot = client.get_snapshot(2)
+    assert snapshot.summary.digests == gyre.Digests(
+        "70fa18ce40874260", "c1b1e89380170b15", "1ae46076ee194e19"
+    )
+    assert snapshot.get_account(5) == gyre.Account(5, 1579796, 1579796 / 19009493, 1, 5, 1, 0)
+    assert snapshot.get_community(5) == gyre.Community(1, 5, [Topic("café", 1), Topic("rust", 1)])
+    assert snapshot.get_seeds() == [1]
+    assert sorted(client.get_snapshot(1).iter_following(1)) == [2, 3]
+    assert client.get_snapshot(client.get_snapshot().summary.sealed_at).epoch == 3
+    assert client.get_estimates() == []
+
+
+def test_large_results_are_paged(client: gyre.Client) -> None:
+    snapshot = client.get_snapshot()
+    members = [*FOLLOWERS, MAX_ID]
+    assert sorted(snapshot.iter_followers(MAX_ID)) == list(FOLLOWERS)
+    assert sorted(snapshot.iter_members(MAX_ID)) == members
+    assert [row.account for row in snapshot.get_accounts(members)] == members
+    assert list(snapshot.iter_communities(min_size=6)) == [gyre.CommunitySize(100, len(members))]
+
+
+def test_exports_keep_ids_and_topics_exact(client: gyre.Client) -> None:
+    snapshot = client.get_snapshot()
+    accounts = snapshot.export_accounts()
+    assert accounts["account"].tolist() == [1, 2, 3, 4, 5, *FOLLOWERS, MAX_ID]
+    assert accounts["rank_units"].tolist()[:5] == [6052919, 5144953, 4373210, 1858615, 1579796]
+    assert accounts["rank"].sum() == pytest.approx(1)
+    assert snapshot.export_edges()["target"].tolist().count(MAX_ID) == len(FOLLOWERS)
+    assert snapshot.export_trending().to_numpy().tolist() == [
+        [1, "café", 1],
+        [1, "rust", 1],
+        [9, "rust", 1],
+        [100, UNUSUAL_TOPIC, 1],
+    ]
+
+
+def test_empty_exports_keep_their_columns(client: gyre.Client) -> None:
+    snapshot = client.get_snapshot(0)
+    frames = [snapshot.export_accounts(), snapshot.export_trending(), snapshot.export_edges()]
+    assert [frame.shape for frame in frames] == [(0, 4), (0, 3), (0, 2)]
+
+
+def test_subscription_adds_named_rows(client: gyre.Client) -> None:
+    summaries = list(islice(client.subscribe(1, accounts=[5], communities=[MAX_ID]), 3))
+    assert [summary.accounts[0].community for summary in summaries] == [4, 1, 1]
+    assert summaries[2].communities[0].trending == [Topic(UNUSUAL_TOPIC, 1)]
+    assert next(client.subscribe()).epoch == 3
+
+
+def test_events_are_filtered_by_account(client: gyre.Client) -> None:
+    assert [(saved.epoch, saved.event) for saved in client.iter_events(account=4)] == [
+        (1, Follow(4, 5)),
+        (2, Follow(3, 4)),
+    ]
+
+
+def test_incomplete_epoch_raises(client: gyre.Client) -> None:
+    with pytest.raises(gyre.ApiError, match="epoch_not_complete"):
+        client.get_snapshot(4)
+    with pytest.raises(TimeoutError, match="epoch 4"):
+        client.wait_for_epoch(4, timeout=0.1)
+
+
+def test_interrupted_downloads_are_complete(client: gyre.Client, proxy: FaultProxy) -> None:
+    with gyre.Client(proxy.url) as proxied_client:
+        snapshot = proxied_client.get_snapshot()
+        proxy.faults += ["truncate", (200, b'{"account":"1","community":"1","rank_units":1}\n')]
+        assert snapshot.export_accounts().equals(client.get_snapshot().export_accounts())
+        proxy.faults += ["truncate", "truncate"]
+        assert list(proxied_client.iter_events(to_epoch=3)) == list(client.iter_events())
+
+
+def test_query_waits_for_mocked_rebuild(proxy: FaultProxy) -> None:
+    with gyre.Client(proxy.url, retry_timeout=0) as client:
+        snapshot = client.get_snapshot(1)
+        proxy.faults += [(202, b'{"status":"rebuilding"}')] * 3
+        assert snapshot.get_account(1).rank_units == 12572804
