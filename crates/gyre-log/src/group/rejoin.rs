@@ -97,6 +97,12 @@ impl Rejoin {
         }
 
         let membership = self.find_membership(&own.membership);
+        // The membership on disk can be so old that all of its other members have been replaced.
+        // Only another replica can then name the current ones.
+        let has_other_members = membership.iterate_members().any(|member| member != node);
+        if has_other_members && self.answers.values().all(Option::is_none) {
+            return None;
+        }
         let mut admission = Admission {
             term: own.term,
             floor: self.committed_position.max(own.committed_position),
@@ -159,6 +165,22 @@ mod tests {
         assert_eq!(rejoin.evaluate(0, &own, &[2]), create_admission(3, 9));
         rejoin.record_answer(2, Some(create_summary(4, 8)));
         assert_eq!(rejoin.evaluate(0, &own, &[]), create_admission(4, 8));
+    }
+
+    #[test]
+    fn replica_whose_former_members_are_all_gone_waits_for_the_current_ones() {
+        let (mut rejoin, own) = (Rejoin::default(), create_summary(2, 5));
+        assert_eq!(rejoin.evaluate(0, &own, &[1, 2]), None);
+        rejoin.record_answer(2, None);
+        assert_eq!(rejoin.evaluate(0, &own, &[1]), None);
+
+        let mut summary = create_summary(3, 9);
+        summary.membership.index = 8;
+        summary.membership.voters = vec![0, 3, 4];
+        rejoin.record_answer(3, Some(summary));
+        assert_eq!(rejoin.evaluate(0, &own, &[1, 2]), None);
+        rejoin.record_answer(4, Some(create_summary(3, 10)));
+        assert_eq!(rejoin.evaluate(0, &own, &[1, 2]), create_admission(3, 10));
     }
 
     #[test]
