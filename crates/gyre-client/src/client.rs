@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use gyre_model::api::{ErrorCode, ErrorReply};
+use gyre_model::api::{ErrorCode, ErrorReply, RebuildProgress};
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue, RETRY_AFTER};
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
@@ -32,6 +32,8 @@ pub struct ClientConfig {
     pub retry_timeout: Duration,
     /// Whether to retry although no node has accepted a connection yet.
     pub waits_for_startup: bool,
+    /// Called with each reply that says that the requested epoch is being rebuilt.
+    pub report_rebuild: fn(RebuildProgress),
 }
 
 impl ClientConfig {
@@ -44,6 +46,7 @@ impl ClientConfig {
             attempt_timeout: Duration::from_secs(10),
             retry_timeout: Duration::from_secs(60),
             waits_for_startup: false,
+            report_rebuild: drop,
         }
     }
 }
@@ -57,6 +60,7 @@ pub struct Client {
     retries_unreachable: Arc<AtomicBool>,
     attempt_timeout: Duration,
     retry_timeout: Duration,
+    report_rebuild: fn(RebuildProgress),
 }
 
 /// What [`Client::execute`] does with a 429 reply.
@@ -94,6 +98,7 @@ impl Client {
             retries_unreachable: Arc::new(config.waits_for_startup.into()),
             attempt_timeout: config.attempt_timeout,
             retry_timeout: config.retry_timeout,
+            report_rebuild: config.report_rebuild,
         })
     }
 
@@ -195,7 +200,7 @@ impl Client {
     where
         Reply: Future<Output = reqwest::Result<Result<T, ClientError>>>,
     {
-        let started_at = Instant::now();
+        let mut started_at = Instant::now();
         let (mut failure_count, mut timeout_count) = (0, 0);
         let mut is_outcome_unknown = false;
         loop {
@@ -210,7 +215,12 @@ impl Client {
                 retry_after = parse_retry_after(&response);
                 match response.status() {
                     // The epoch is being rebuilt.
-                    StatusCode::ACCEPTED if retry_after.is_some() => Ok(Ok(None)),
+                    StatusCode::ACCEPTED if retry_after.is_some() => {
+                        if let Ok(progress) = read_json(response).await? {
+                            (self.report_rebuild)(progress);
+                        }
+                        Ok(Ok(None))
+                    }
                     status if status.is_success() => Ok(read_reply(response).await?.map(Some)),
                     _ => read_error(response).await.map(Err),
                 }
@@ -220,6 +230,8 @@ impl Client {
                 Ok(Ok(Ok(Some(reply)))) => return Ok(reply),
                 Ok(Ok(Ok(None))) => {
                     sleep(retry_after.unwrap_or_default().max(MIN_BACKOFF)).await;
+                    // A long rebuild must not use up the time for retries.
+                    started_at = Instant::now();
                     continue;
                 }
                 Ok(Ok(Err(error))) => error,

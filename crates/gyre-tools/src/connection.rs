@@ -1,10 +1,12 @@
 //! How commands reach a cluster.
 
+use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use gyre_client::{Client, ClientConfig};
+use gyre_model::api::{RebuildPhase, RebuildProgress};
 
 /// The options that select a cluster and authenticate to it.
 #[derive(Clone, clap::Args)]
@@ -47,12 +49,24 @@ impl ConnectionArgs {
             token: self.token.clone(),
             ca_certificate: self.ca.as_ref().map(read_certificate).transpose()?,
             retry_timeout: self.retry_timeout,
+            report_rebuild: print_rebuild_progress,
             ..ClientConfig::new(&self.urls)
         })?)
     }
 
     pub(crate) async fn discover_cluster(&self) -> Result<Cluster> {
         Cluster::discover(self.connect()?, !self.no_discovery).await
+    }
+}
+
+fn print_rebuild_progress(progress: RebuildProgress) {
+    let activity = match progress.phase {
+        RebuildPhase::Queued => "queued".to_owned(),
+        RebuildPhase::Reading => format!("{} MiB of input read", progress.replayed_bytes >> 20),
+        RebuildPhase::Computing => "computing the results".to_owned(),
+    };
+    if std::io::stderr().is_terminal() {
+        eprintln!("Rebuilding epoch {}: {activity}", progress.epoch);
     }
 }
 

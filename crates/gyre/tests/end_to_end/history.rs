@@ -5,7 +5,7 @@ use std::fs;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::support::{Api, Cluster, Reply, wait_for, wait_until};
+use crate::support::{Api, Cluster, Reply, send_signal, wait_for, wait_until};
 
 const JOB: &str = "[epochs]\ninterval_ms = 0\n[trending]\nwindow_epochs = 3\n";
 
@@ -215,6 +215,10 @@ fn pruning_keeps_pinned_and_later_epochs_answerable() {
     send_request(&api, Method::DELETE, "/v1/pins/5").expect_json();
     wait_for_snapshot(10);
     restart_cluster(&mut cluster);
+    // The snapshot survives the loss of the node that wrote it.
+    api.wait_until_healthy(3);
+    send_signal(cluster.get_pid(0), libc::SIGKILL);
+    let api = cluster.get_api(1);
     api.get_with_retries("/v1/epochs/5")
         .expect_error(410, "epoch_pruned");
     assert_eq!(
