@@ -168,7 +168,8 @@ pub struct Settings {
     /// The bytes of retained batches from which a worker discards them when its disk is short.
     /// A failure then restarts that worker too, until the next checkpoint is committed.
     pub min_discarded_batch_bytes: u64,
-    /// The estimated memory that a node may use to rebuild and hold old epochs.
+    /// The estimated memory that a node may use to rebuild and hold old epochs. With 0, it is a
+    /// quarter of the node's memory limit.
     pub max_rebuild_bytes: u64,
     /// The pause between background verifications of the stored checkpoints.
     pub checkpoint_scrub_interval: Duration,
@@ -203,7 +204,7 @@ impl Default for Settings {
             shared_tick: true,
             max_resident_batch_bytes: 16 << 20,
             min_discarded_batch_bytes: 64 << 20,
-            max_rebuild_bytes: 1 << 30,
+            max_rebuild_bytes: 0,
             checkpoint_scrub_interval: Duration::from_secs(600),
             allow_plaintext_peers: false,
         }

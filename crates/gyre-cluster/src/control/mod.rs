@@ -41,6 +41,7 @@ pub use message::{
     AdminCommand, ControlError, ControlMessage, ControlReply, ControlRequest, ControlResult,
     MAX_SUMMARIES_PER_REPLY, Summary,
 };
+pub use node_report::MemoryUsage;
 pub use report::{
     LogReport, NeighborWait, PartitionReport, StoreReport, StoredCheckpoints, WaitCause,
     WorkerReport, WorkerWait,

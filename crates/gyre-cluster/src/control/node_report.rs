@@ -55,9 +55,11 @@ pub struct NodeReport {
 /// A node's resident memory and its limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemoryUsage {
+    /// The resident memory of the process.
     pub resident_bytes: u64,
     /// The increase during the last second or so.
     pub growth_bytes: u64,
+    /// The memory that the node may use.
     pub limit_bytes: u64,
 }
 

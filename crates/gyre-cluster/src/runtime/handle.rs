@@ -12,7 +12,7 @@ use super::router::Dispatcher;
 use super::supervisor::Supervisor;
 use crate::control::{
     AdminCommand, ClusterStatus, ClusterView, ControlError, ControlMessage, ControlReply,
-    ControlRequest, ControlResult, Summary,
+    ControlRequest, ControlResult, MemoryUsage, Summary,
 };
 use crate::execution::WorkerMessage;
 use crate::input::{
@@ -80,6 +80,12 @@ impl NodeHandle {
     /// Returns the node's current view, or `None` until the metadata group has confirmed one.
     pub fn get_view(&self) -> Option<Arc<ClusterView>> {
         self.supervisor.view.borrow().clone()
+    }
+
+    /// Reads the node's memory usage from the operating system, if that reports it. It blocks.
+    pub fn measure_memory(&self) -> Option<MemoryUsage> {
+        let view = self.get_view().unwrap_or_default();
+        MemoryUsage::measure(&self.supervisor.context, &view)
     }
 
     /// Watches the last epoch that this node knows to be complete.

@@ -12,6 +12,7 @@ mod retention;
 mod snapshot;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use gyre_cluster::NodeHandle;
@@ -24,7 +25,6 @@ use parking_lot::Mutex;
 
 use self::cache::Cache;
 pub use self::folding::{InputCompactor, InputFolding};
-use self::memory::MemoryBudget;
 pub use self::replica::Replica;
 use crate::{ApiError, EpochTracker, JobContext};
 
@@ -39,7 +39,8 @@ pub struct History {
     epochs: EpochTracker,
     folding: Box<dyn InputFolding>,
     cache: Mutex<Cache>,
-    memory: MemoryBudget,
+    /// The estimated memory of all rebuilds and replicas.
+    reserved_bytes: Arc<AtomicU64>,
     /// Held by the one rebuild or snapshot that is running. Waiters get it in order.
     rebuild_lock: tokio::sync::Mutex<()>,
 }
@@ -60,7 +61,7 @@ impl History {
             epochs: context.epochs.clone(),
             folding: Box::new(folding),
             cache: Mutex::default(),
-            memory: MemoryBudget::new(context.node.settings().max_rebuild_bytes),
+            reserved_bytes: Arc::default(),
             rebuild_lock: Default::default(),
         });
         tokio::spawn(Arc::clone(&history).maintain_cache());

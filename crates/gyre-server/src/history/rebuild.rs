@@ -114,7 +114,7 @@ impl History {
 
     /// Reserves the least memory that a rebuild of `summary` needs, so that it can fail early.
     pub(super) async fn reserve_minimum(&self, summary: &Summary) -> Result<Reservation, ApiError> {
-        let mut reservation = self.memory.create_reservation();
+        let mut reservation = self.create_reservation();
         let byte_count = self.folding.estimate_job_bytes(summary, &[])?;
         self.reserve_memory(&mut reservation, byte_count).await?;
         Ok(reservation)

@@ -1,6 +1,5 @@
 //! Folds the input of many epochs into one: the final edges and seeds, and the window's messages.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use gyre_cluster::control::Summary;
@@ -8,21 +7,22 @@ use gyre_dataflow::{InputBatch, Job};
 use gyre_model::api::ErrorCode;
 use gyre_model::{AccountId, Batch, BatchWriter, Epoch, GraphEvent, JobSettings, SummaryContent};
 use gyre_social::SocialJob;
+use hashbrown::HashSet;
 
 use super::decode_summary;
 use crate::{ApiError, InputCompactor, InputFolding};
 
 const BATCH_BYTES: usize = 1 << 20;
 
-/// An element of a half-full B-tree node, and its encoding in the result.
-const COMPACTOR_BYTES_PER_ELEMENT: u64 = 48;
+/// The peak is during the growth of a hash table, when the old and the new one exist.
+const COMPACTOR_BYTES_PER_ELEMENT: u64 = 64;
 
 // The terms of the job's peak memory. `journal/history.md` compares them with measurements.
 const JOB_BASE_BYTES: u64 = 16 << 20;
-const JOB_BYTES_PER_EDGE: u64 = 100;
-const JOB_BYTES_PER_ACCOUNT: u64 = 400;
+const JOB_BYTES_PER_EDGE: u64 = 72;
+const JOB_BYTES_PER_ACCOUNT: u64 = 1200;
 const JOB_BYTES_PER_ACCOUNT_ITERATION: u64 = 8;
-const JOB_BYTES_PER_MENTION: u64 = 200;
+const JOB_BYTES_PER_MENTION: u64 = 300;
 const JOB_BYTES_PER_TOPIC_BYTE: u64 = 4;
 
 /// The [`InputFolding`] of the built-in job with these settings.
@@ -87,8 +87,8 @@ impl InputFolding for SocialFolding {
 #[derive(Default)]
 struct Compactor {
     window_start: Epoch,
-    edges: BTreeSet<(AccountId, AccountId)>,
-    seeds: BTreeSet<AccountId>,
+    edges: HashSet<(AccountId, AccountId)>,
+    seeds: HashSet<AccountId>,
     /// The messages so far.
     output: BatchSequence,
 }
@@ -126,14 +126,20 @@ impl InputCompactor for Compactor {
     fn finish(self: Box<Self>) -> Vec<InputBatch> {
         let mut output = self.output;
         let follows =
-            (self.edges.into_iter()).map(|(source, target)| GraphEvent::Follow { source, target });
-        let seeds = (self.seeds.into_iter()).map(|source| GraphEvent::AddSeed { source });
+            sort_set(self.edges).map(|(source, target)| GraphEvent::Follow { source, target });
+        let seeds = sort_set(self.seeds).map(|source| GraphEvent::AddSeed { source });
         for event in follows.chain(seeds) {
             output.get_writer().push_graph_event(event);
         }
         output.finish_batch();
         output.batches
     }
+}
+
+fn sort_set<T: Ord>(set: HashSet<T>) -> impl Iterator<Item = T> {
+    let mut elements = Vec::from_iter(set);
+    elements.sort_unstable();
+    elements.into_iter()
 }
 
 /// Splits a sequence of events into batches of about [`BATCH_BYTES`].

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use gyre_model::mix;
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -67,6 +68,14 @@ fn complete_busy_epoch(api: &Api, epoch: u64) {
 fn complete_idle_epochs(api: &Api, first_epoch: u64, epoch_count: u64) {
     (first_epoch..first_epoch + epoch_count).for_each(|epoch| seal_epoch(api, epoch));
     api.wait_for_summary(first_epoch + epoch_count - 1);
+}
+
+/// Seals epochs until the parts of a snapshot are complete and it is committed.
+fn wait_for_snapshot(api: &Api, first_log_epoch: u64) {
+    wait_until("a snapshot", || {
+        api.complete_epoch();
+        api.get_with_retries("/v1/pins").expect_json()["first_log_epoch"] == first_log_epoch
+    });
 }
 
 fn get_after_rebuild(api: &Api, path: &str) -> Reply {
@@ -167,16 +176,21 @@ fn rebuild_beyond_the_memory_limit_is_refused() {
 }
 
 #[test]
+fn rebuild_that_would_stop_the_input_is_refused() {
+    let cluster = start_cluster("");
+    complete_idle_epochs(&cluster.get_api(0), 1, EXPIRY_EPOCH_COUNT);
+    let address = cluster.ports.get_address(0);
+    let limits = "--set memory_limit_bytes=16000000 --set max_rebuild_bytes=1000000000";
+    let _spare = cluster.spawn_node(3, &format!("--join {address} --spare {limits}"));
+    let message = get_after_rebuild(&cluster.get_api(3), "/v1/epochs/0/seeds")
+        .expect_error(507, "insufficient_memory");
+    assert!(message.contains("bytes are spare"), "{message}");
+}
+
+#[test]
 fn pruning_keeps_pinned_and_later_epochs_answerable() {
     let mut cluster = start_cluster("");
     let api = cluster.get_api(0);
-    // Seals epochs until the snapshot's parts are complete and it is committed.
-    let wait_for_snapshot = |first_log_epoch: u64| {
-        wait_until("a snapshot", || {
-            api.complete_epoch();
-            api.get_with_retries("/v1/pins").expect_json()["first_log_epoch"] == first_log_epoch
-        });
-    };
     (1..=14).for_each(|epoch| complete_busy_epoch(&api, epoch));
     let epochs = [5, 12, 14];
     let expected = epochs.map(|epoch| collect_answers(&api, epoch));
@@ -189,7 +203,7 @@ fn pruning_keeps_pinned_and_later_epochs_answerable() {
         .expect_error(400, "invalid_request");
     let output = cluster.run_client(1, "prune --before-epoch 12");
     assert!(output.contains("[5] remain"), "{output}");
-    wait_for_snapshot(3);
+    wait_for_snapshot(&api, 3);
     let open_epoch = api.complete_epoch()["epoch"].as_u64().unwrap() + 1;
     complete_idle_epochs(&api, open_epoch, EXPIRY_EPOCH_COUNT);
     restart_cluster(&mut cluster);
@@ -213,7 +227,7 @@ fn pruning_keeps_pinned_and_later_epochs_answerable() {
 
     // The second snapshot is built from the first.
     send_request(&api, Method::DELETE, "/v1/pins/5").expect_json();
-    wait_for_snapshot(10);
+    wait_for_snapshot(&api, 10);
     restart_cluster(&mut cluster);
     // The snapshot survives the loss of the node that wrote it.
     api.wait_until_healthy(3);
@@ -225,6 +239,27 @@ fn pruning_keeps_pinned_and_later_epochs_answerable() {
         [12, 14].map(|epoch| collect_answers(&api, epoch)),
         expected[1..]
     );
+}
+
+#[test]
+fn snapshot_of_several_parts_restores_every_edge() {
+    // Ids of eight bytes make these edges larger than two parts.
+    let mut expected: Vec<_> = (0..300_000)
+        .map(|index| format!("{} {}", mix(index / 500), mix(1000 + index % 500)))
+        .collect();
+    let edges = expected.join("\n");
+    let files = [("job.toml", JOB), ("edges", &edges)];
+    let cluster = Cluster::start_with_files(3, &files, "--job job.toml --edges edges");
+    let api = cluster.get_api(1);
+    complete_idle_epochs(&api, 1, EXPIRY_EPOCH_COUNT);
+    cluster.run_client(1, "prune --before-epoch 10");
+    wait_for_snapshot(&api, 8);
+
+    let text = get_after_rebuild(&api, "/v1/epochs/10/export?format=edges").expect_text();
+    let mut actual: Vec<_> = text.lines().collect();
+    actual.sort_unstable();
+    expected.sort_unstable();
+    assert!(actual == expected, "the exported edges differ");
 }
 
 #[test]

@@ -15,6 +15,31 @@ const RELAXED_HEADROOM_BYTES: u64 = 2 << 30;
 /// About how long memory keeps growing after a sample has caused the input to stop.
 const GROWTH_WINDOW: Duration = Duration::from_secs(1);
 
+impl MemoryUsage {
+    /// Reads the node's usage and limit, with `growth_bytes` 0.
+    ///
+    /// Nodes on one host divide its available memory, so that together they do not exceed it.
+    pub(crate) fn measure(context: &ServiceContext, view: &ClusterView) -> Option<Self> {
+        let reading = (context.measure_memory)()?;
+        let get_host = |node| Some(view.nodes.get(node)?.peer_address.rsplit_once(':')?.0);
+        let host = get_host(&context.node_id);
+        let sharing_nodes = view
+            .nodes
+            .keys()
+            .filter(|&node| view.is_live(*node) && get_host(node) == host);
+        let mut limit_bytes =
+            reading.resident_bytes + reading.available_bytes / sharing_nodes.count().max(1) as u64;
+        if context.settings.memory_limit_bytes > 0 {
+            limit_bytes = limit_bytes.min(context.settings.memory_limit_bytes);
+        }
+        Some(Self {
+            resident_bytes: reading.resident_bytes,
+            growth_bytes: 0,
+            limit_bytes,
+        })
+    }
+}
+
 pub(super) struct MemoryMonitor {
     next_sample_at: Instant,
     /// The resident bytes since the last sample before the growth window.
@@ -41,8 +66,6 @@ impl MemoryMonitor {
     }
 
     /// Returns the node's usage if a sample is due.
-    ///
-    /// Nodes on one host divide its available memory, so that together they do not exceed it.
     pub fn sample_usage(
         &mut self,
         now: Instant,
@@ -53,22 +76,11 @@ impl MemoryMonitor {
             return None;
         }
         self.next_sample_at = now + RELAXED_INTERVAL;
-        let reading = (context.measure_memory)()?;
-        let get_host = |node| Some(view.nodes.get(node)?.peer_address.rsplit_once(':')?.0);
-        let host = get_host(&context.node_id);
-        let sharing_nodes = view
-            .nodes
-            .keys()
-            .filter(|&node| view.is_live(*node) && get_host(node) == host);
-        let mut limit_bytes =
-            reading.resident_bytes + reading.available_bytes / sharing_nodes.count().max(1) as u64;
-        if context.settings.memory_limit_bytes > 0 {
-            limit_bytes = limit_bytes.min(context.settings.memory_limit_bytes);
-        }
-        if limit_bytes < reading.resident_bytes + RELAXED_HEADROOM_BYTES {
+        let usage = MemoryUsage::measure(context, view)?;
+        if usage.limit_bytes < usage.resident_bytes + RELAXED_HEADROOM_BYTES {
             self.next_sample_at = now + context.settings.heartbeat_interval / 2;
         }
-        self.samples.push_back((now, reading.resident_bytes));
+        self.samples.push_back((now, usage.resident_bytes));
         while self
             .samples
             .get(1)
@@ -76,12 +88,11 @@ impl MemoryMonitor {
         {
             self.samples.pop_front();
         }
-        self.resident_metric.set(reading.resident_bytes);
-        self.limit_metric.set(limit_bytes);
+        self.resident_metric.set(usage.resident_bytes);
+        self.limit_metric.set(usage.limit_bytes);
         Some(MemoryUsage {
-            resident_bytes: reading.resident_bytes,
-            growth_bytes: reading.resident_bytes.saturating_sub(self.samples[0].1),
-            limit_bytes,
+            growth_bytes: usage.resident_bytes.saturating_sub(self.samples[0].1),
+            ..usage
         })
     }
 }
