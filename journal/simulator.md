@@ -50,7 +50,25 @@ The first 600 seeds had no wrong answer, and neither has any later one. All find
 - A removed node exits by design, and that was reported as a crash.
 - When a replica restarts before it has learned of a removal, the documented remedy is to repeat the
   removal, and the simulated operator did not. Adding that did not end the stalls, which exposed the
-  last finding above.
+  last finding above. The repetition has since been reverted.
+
+## Independent check of those four changes
+
+A model that had written neither the changes nor the services checked each one.
+
+| Change | Was the old check wrong? | Was the new one as strict? | Now |
+|---|---|---|---|
+| Waiting for a scrub | Yes. Silent corruption and the loss of the other copy are two failures at once, and two copies cannot survive that | No. Corruption existed only in the sequential profile, so no other fault ever met an unrepaired disk | The wait stays. Corruption is also a fault of the overlapping profile, where answers and liveness are checked but confinement is not |
+| Comparing whole batches | Yes. `split_into_messages` cuts a batch wherever the message is full | Almost. Overlapping fragments were accepted, and a gap was noticed only if the batch was sent again | Each fragment must start where the previous one ended, and the hop is part of the hash |
+| A removed node may exit | Yes. The exit is documented | No. It reused the flag for disk faults, which excuses every error | Only the removal error is accepted, and only from a node whose removal was requested |
+| Repeating `gyre remove` | **No.** The command had succeeded, and the stall was a bug in the system | No. It could hide that bug's return | Reverted. With the restarted replica fixed, no repetition is needed |
+
+With these checks, `--profile overlapping --seed 50000 --count 250` had 5,569 faults and no violation.
+The stall had appeared in 7 of about 400 such seeds.
+
+One limit remains. `redundancy` is `full` while corruption is undetected, and the default scrub interval
+is 10 minutes, against 2 or 5 s in the simulator. A failure of the other holder in that time makes every
+worker replay the input log.
 
 ## Coverage
 

@@ -185,7 +185,6 @@ async fn run_clients(handle: WorldHandle) -> Result<(), Violation> {
             writers::run_producer(handle, "second").boxed_local(),
             writers::run_anonymous_producer(handle).boxed_local(),
             writers::run_sealer(handle).boxed_local(),
-            operator::repeat_removals(handle).boxed_local(),
             readers::run_latest_reader(handle).boxed_local(),
             readers::run_result_reader(handle).boxed_local(),
         ];

@@ -1,6 +1,5 @@
 //! What a cluster's operator does: wait for health, restart, replace, add and drain machines.
 
-use std::convert::Infallible;
 use std::time::Duration;
 
 use gyre_cluster::control::{
@@ -156,8 +155,6 @@ pub async fn retire_node(handle: &WorldHandle, machine: MachineIndex) -> Result<
         Ok((is_empty && status.redundancy == Redundancy::Full).then_some(()))
     };
     wait_until(handle, "a drain", is_drained).await?;
-    // A node stops by itself when it learns of its removal.
-    handle.world().machines[machine].may_fail = true;
     remove_node(handle, machine).await?;
     handle.world().stop_process(machine, Shutdown::PowerLoss);
     Ok(())
@@ -166,31 +163,12 @@ pub async fn retire_node(handle: &WorldHandle, machine: MachineIndex) -> Result<
 /// Removes the node of `machine`, as soon as it is drained or down.
 pub async fn remove_node(handle: &WorldHandle, machine: MachineIndex) -> Result<(), Violation> {
     let node_id = handle.world().machines[machine].node_id;
+    handle.world().removed_nodes.insert(node_id);
     let command = AdminCommand::Remove(node_id);
     wait_until(handle, "a removal", async || {
         Ok(administer(handle, command.clone()).await.ok().map(drop))
     })
-    .await?;
-    handle.world().removed_node = Some(node_id);
-    Ok(())
-}
-
-/// Repeats the last removal whenever the metadata group has no leader.
-///
-/// A replica that restarts before it has learned of the removal waits for the removed node, and
-/// the documented remedy is to run the command again.
-pub async fn repeat_removals(handle: &WorldHandle) -> Result<Infallible, Violation> {
-    loop {
-        handle.sleep_millis(10_000..20_000).await;
-        let removed_node = handle.world().removed_node;
-        if let Some(node_id) = removed_node
-            && get_status(handle)
-                .await
-                .is_some_and(|status| status.metadata_leader.is_none())
-        {
-            _ = administer(handle, AdminCommand::Remove(node_id)).await;
-        }
-    }
+    .await
 }
 
 /// Deletes the history before a random complete epoch.

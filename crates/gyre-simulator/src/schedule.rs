@@ -9,7 +9,7 @@ use crate::faults::{Fault, list_pairs, record_fault, run_fault, set_blocked};
 use crate::handle::WorldHandle;
 use crate::operator::wait_for_health;
 use crate::scenario::choose;
-use crate::world::Shutdown;
+use crate::world::{Shutdown, World};
 use crate::{Profile, Violation};
 
 const SHUTDOWNS: [Shutdown; 3] = [
@@ -84,9 +84,9 @@ pub async fn inject_faults(handle: &WorldHandle) -> Result<(), Violation> {
 
 fn draw_single_fault(handle: &WorldHandle) -> Fault {
     let world = &mut *handle.world();
-    let random = &mut world.scheduler.random;
+    let shutdown = choose(&mut world.scheduler.random, &SHUTDOWNS);
     let mut faults = TRANSIENT_FAULTS.to_vec();
-    faults.extend([Fault::ClusterRestart(choose(random, &SHUTDOWNS)); 2]);
+    faults.extend([Fault::ClusterRestart(shutdown); 2]);
     faults.push(Fault::Prune);
     if world.scenario.node_count >= 3 {
         faults.extend([
@@ -101,15 +101,19 @@ fn draw_single_fault(handle: &WorldHandle) -> Fault {
             Fault::AddMachine,
             Fault::RemoveAndJoin,
         ]);
-        // Damage can stay undetected, so a second damaged disk would be a second failure.
-        if world.machines.iter().all(|machine| !machine.may_fail) {
+        if !has_failing_disk(world) {
             faults.extend([Fault::CorruptDisk, Fault::CorruptDisk, Fault::FailedSync]);
         }
     }
     if world.machines.len() >= 4 {
         faults.extend([Fault::DrainAndJoin; 2]);
     }
-    choose(random, &faults)
+    choose(&mut world.scheduler.random, &faults)
+}
+
+/// Returns whether a disk may hold undetected damage, so that damaging another is a second failure.
+fn has_failing_disk(world: &World) -> bool {
+    world.machines.iter().any(|machine| machine.may_fail)
 }
 
 /// Runs a sequence of faults on each of several machines at the same time.
@@ -131,6 +135,9 @@ async fn run_burst(handle: &WorldHandle, is_forming: bool) -> Result<(), Violati
             ]
             .map(Some),
         );
+    }
+    if machine_count >= 3 && !is_forming && !has_failing_disk(&handle.world()) {
+        special_faults.extend([Some(Fault::CorruptDisk); 2]);
     }
     if machine_count >= 4 && !is_forming {
         special_faults.extend([Some(Fault::DrainAndJoin); 2]);

@@ -11,7 +11,7 @@ use gyre_cluster::control::{ClusterView, ControlMessage, Summary, WorkerReport};
 use gyre_cluster::execution::{ExchangeMessage, Fragment, WorkerMessage};
 use gyre_cluster::{Address, Message, NodeId, ServiceId};
 use gyre_dataflow::Epoch;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::input::{BatchId, InputHistory};
 pub use self::results::ResultHistory;
@@ -171,28 +171,30 @@ impl Checker {
     ) -> Result<(), Violation> {
         let Fragment {
             position,
+            hop,
             offset,
             is_last,
             data,
-            ..
         } = fragment;
-        let hash = if *offset == 0 && *is_last {
-            xxh3_64(data)
-        } else {
-            let payload = self.partial_batches.entry(route).or_default();
-            payload.truncate(*offset as usize);
-            payload.extend_from_slice(data);
-            if !is_last {
-                return Ok(());
-            }
-            xxh3_64(&std::mem::take(payload))
-        };
         let key = BatchKey {
             sender,
             receiver,
             epoch: position.epoch,
             round: position.round,
         };
+        let mut payload = self.partial_batches.remove(&route).unwrap_or_default();
+        if *offset != payload.len() as u64 {
+            return Err(Violation::DivergentBatch(format!(
+                "{key:?} has a fragment at offset {offset} after {} bytes",
+                payload.len()
+            )));
+        }
+        payload.extend_from_slice(data);
+        if !is_last {
+            self.partial_batches.insert(route, payload);
+            return Ok(());
+        }
+        let hash = xxh3_64_with_seed(&payload, u64::from(*hop));
         match self.batch_hashes.insert(key, hash) {
             Some(previous_hash) if previous_hash != hash => {
                 return Err(Violation::DivergentBatch(format!("{key:?}")));

@@ -29,6 +29,9 @@ pub type MachineIndex = usize;
 
 /// The typical computation between two readings of the clock.
 const TIME_PER_READING: Duration = Duration::from_micros(10);
+
+/// Part of the error with which a node stops when it learns of its removal.
+const REMOVAL_ERROR: &str = "has been removed from the cluster";
 /// The typical time from a delivery until the receiver's thread runs.
 const WAKEUP_DELAY: Duration = Duration::from_micros(20);
 
@@ -53,8 +56,8 @@ pub struct World {
     pub checker: Checker,
     /// Whether a disk has lost synced data, so that an old batch may be left with one copy.
     pub has_damaged_disk: bool,
-    /// The node that the operator removed last.
-    pub removed_node: Option<NodeId>,
+    /// The nodes whose removal the operator has requested.
+    pub removed_nodes: BTreeSet<NodeId>,
     /// The time until which producers send nothing.
     pub idle_until: Duration,
     /// The first epoch that the operator has not tried to prune.
@@ -99,7 +102,7 @@ impl World {
             machines: Vec::new(),
             checker: Checker::new(scenario),
             has_damaged_disk: false,
-            removed_node: None,
+            removed_nodes: BTreeSet::new(),
             idle_until: Duration::ZERO,
             oldest_epoch: 0,
             failed_machines: BTreeSet::new(),
@@ -314,7 +317,12 @@ impl World {
         id: ServiceId,
         error: &Fatal,
     ) -> Result<(), Violation> {
-        let description = format!("node-{}/{id}: {error}", self.machines[index].node_id);
+        let node_id = self.machines[index].node_id;
+        let description = format!("node-{node_id}/{id}: {error}");
+        if self.removed_nodes.contains(&node_id) && description.contains(REMOVAL_ERROR) {
+            self.stop_process(index, Shutdown::Crash);
+            return Ok(());
+        }
         if !self.machines[index].may_fail {
             return Err(Violation::NodeFailure(description));
         }
