@@ -7,7 +7,7 @@ use gyre_model::{BATCH_CONTENT_TYPE, MAX_BATCH_BYTES, parse_json_lines};
 use reqwest::Method;
 use serde_json::json;
 
-use crate::support::{Cluster, MANUAL_SEAL_JOB, Reply};
+use crate::support::{Cluster, MANUAL_SEAL_JOB, Reply, wait_for};
 
 const FOLLOW: &str = "{\"type\":\"follow\",\"source\":1,\"target\":2}\n";
 const UNFOLLOW: &str = "{\"type\":\"unfollow\",\"source\":1,\"target\":2}\n";
@@ -157,4 +157,27 @@ fn seal_with_an_epoch_is_idempotent() {
             json!({"epoch": epoch})
         );
     }
+}
+
+#[test]
+fn overload_is_refused_until_the_backlog_has_completed() {
+    let options = "--job job.toml --set max_pending_bytes=10";
+    let cluster = Cluster::start_with_files(3, &[("job.toml", MANUAL_SEAL_JOB)], options);
+    let api = cluster.get_api(0);
+    let backlog = FOLLOW.repeat(1000);
+    api.post("/v1/events?producer=p&sequence=0", &backlog)
+        .expect_json();
+
+    let send_next_batch = || api.post("/v1/events?producer=p&sequence=1", UNFOLLOW);
+    let reply = send_next_batch();
+    let retry_after = reply.headers["Retry-After"].to_str().unwrap();
+    assert!(retry_after.parse::<u32>().unwrap() >= 1);
+    reply.expect_error(429, "overloaded");
+    assert_eq!(api.complete_epoch()["event_count"], 1000);
+
+    let receipt = wait_for("the batch is accepted", || {
+        Some(send_next_batch()).filter(|reply| reply.status != 429)
+    });
+    assert_eq!(receipt.expect_json()["offset"], 1000);
+    assert_eq!(api.complete_epoch()["edge_count"], 0);
 }
