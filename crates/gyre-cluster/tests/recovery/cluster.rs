@@ -150,10 +150,10 @@ impl Cluster {
             .copied()
             .collect();
         for address in obsolete {
-            self.call_service(address, |service, now, outbox| {
-                service.stop(now, outbox).unwrap()
-            });
-            self.services.remove(&address);
+            let (mut service, _) = self.services.remove(&address).unwrap();
+            let mut outbox = Outbox::default();
+            service.stop(self.now, &mut outbox).unwrap();
+            self.flush_outbox(address, outbox);
         }
         for address in expected {
             if !self.services.contains_key(&address) {
@@ -303,6 +303,10 @@ impl Cluster {
         let mut outbox = Outbox::default();
         handle(&mut **service, self.now, &mut outbox);
         *deadline = service.poll(self.now, &mut outbox).unwrap();
+        self.flush_outbox(address, outbox);
+    }
+
+    fn flush_outbox(&mut self, address: Address, mut outbox: Outbox) {
         let mut peers = std::collections::BTreeSet::new();
         for output in outbox.drain() {
             let Output::Send(envelope) = output else {
