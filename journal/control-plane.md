@@ -63,3 +63,16 @@ I first assumed that any old view is safe because duplicate workers are. It is s
 the Store and the Log delete what the view does not place on their node. A node that restarted from
 its stored view could delete a checkpoint that it had received since. So the first view after a start
 is published only after a linearizable read, and the stored one feeds only the address book.
+
+## An idle cluster
+
+Three nodes with one worker each and a 1 ms epoch interval completed 112,000 empty epochs. Anonymous
+resident memory stayed between 27 and 32 MiB per node, and a node's directory grew by 23 bytes per
+epoch toward the end.
+
+Processor time misses its target of 2% of a core. At ten epochs a second, on a heavily shared virtual
+machine, a node used about 3.5%: log 1.2, control 1.0, network 0.5, worker 0.4, store 0.2, HTTP 0.2.
+That was before the change to the timers in `failure-handling.md`. No thread dominates; each wakeup cost
+about 100 µs, and an empty epoch still takes a replicated seal per partition and a replicated summary.
+Reaching the target probably means sealing and committing runs of empty epochs together, which I did
+not build.

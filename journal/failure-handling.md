@@ -125,3 +125,25 @@ returned only after a quorum read, because a deposed leader is behind too.
 
 The opposite case, a new metadata group among old nodes, has no epoch to compare. The metadata log
 starts with a random `history_id`, which each node stores before it acts on a view.
+
+## Findings on 32 machines
+
+The checker measured gaps of 3.5 to 7.3 s, most of it the restore. Three changes to the controller
+followed. They are tested in the model and the simulator, and their separate gains were not measured.
+
+- In two of the long gaps, the old instance was reachable again before the restore had ended. A failed
+  primary now stays listed as the worker's copy until its replacement has caught up.
+- Copying the log partitions started in the middle of the catch-up. It now waits, up to 15 s, while
+  the backlog is near its limit.
+- A slow machine took 21 s to get back under 1 s of freshness. The evidence needed fell from 4 s to 3 s.
+
+## A replica that awaited nobody
+
+One simulator seed in 200 stalled with a metadata follower that never became healthy. The trace showed
+two different committed entries at one index. A rolled-back replica had been elected 0.1 s after its
+restart, without an answer from the member that held the entry.
+
+A replica starts from the membership in its snapshot, and does not wait for members that were removed.
+Both other founders had been removed, so nobody was left to wait for. It now needs an answer from at
+least one other replica, which names the current members. With the fix the seed takes another path from
+an earlier restart on, so the regression test is a unit test of the rule.
