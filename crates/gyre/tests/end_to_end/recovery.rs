@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use crate::queries::{EXAMPLE_EPOCH_1, assert_worked_example};
-use crate::support::{Cluster, Load, send_signal, wait_until};
+use crate::support::{Cluster, Load, pause_process, send_signal, wait_until};
 
 #[test]
 fn stopped_cluster_restarts_with_results_receipts_and_unsealed_input() {
@@ -104,7 +104,7 @@ fn node_without_a_quorum_refuses_latest_but_stays_ready() {
     let api = cluster.get_api(2);
     api.wait_until_healthy(3);
     let pids = [0, 1].map(|index| cluster.get_pid(index));
-    pids.iter().for_each(|&pid| send_signal(pid, libc::SIGSTOP));
+    pids.into_iter().for_each(pause_process);
     let paths = [
         "/v1/epochs/latest",
         "/v1/epochs/1",

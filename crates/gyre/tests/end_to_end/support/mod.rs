@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 pub use cluster::{Cluster, MANUAL_SEAL_JOB, PortRange};
 pub use http::{Api, Reply};
 pub use load::Load;
-pub use process::{Process, run_gyre, send_signal};
+pub use process::{Process, pause_process, run_gyre, send_signal};
 
 /// The time after which a test gives up on anything. It is not a performance assertion.
 pub const TIMEOUT: Duration = Duration::from_secs(120);

@@ -103,3 +103,17 @@ pub fn send_signal(pid: u32, signal: i32) {
     let result = unsafe { libc::kill(pid as i32, signal) };
     assert_eq!(result, 0, "cannot signal process {pid}");
 }
+
+/// Stops the process `pid`, and waits until all of its threads have stopped.
+///
+/// `kill` returns before that, and a thread that is still running can answer a request.
+pub fn pause_process(pid: u32) {
+    send_signal(pid, libc::SIGSTOP);
+    wait_until("all threads to stop", || {
+        let mut threads = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap();
+        threads.all(|thread| {
+            let status = std::fs::read_to_string(thread.unwrap().path().join("status"));
+            status.is_ok_and(|status| status.contains("State:\tT"))
+        })
+    });
+}
