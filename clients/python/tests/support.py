@@ -18,7 +18,7 @@ import gyre
 
 GYRE_BINARY = Path(os.environ.get("GYRE_BINARY", Path(__file__).parents[3] / "target/debug/gyre"))
 PEER_PORT_OFFSET = 1000
-NODE_COUNT = 3
+CLUSTER_SIZE = 3
 
 
 def find_free_port() -> int:
@@ -26,7 +26,7 @@ def find_free_port() -> int:
     while True:
         port = random.SystemRandom().randrange(20_000, 30_000)
         with suppress(OSError), ExitStack() as stack:
-            for index in range(NODE_COUNT):
+            for index in range(CLUSTER_SIZE):
                 for offset in (0, PEER_PORT_OFFSET):
                     stack.enter_context(socket.socket()).bind(("127.0.0.1", port + index + offset))
             return port
@@ -46,7 +46,7 @@ def run_gyre(directory: Path, arguments: str) -> Iterator[None]:
 def run_cluster(directory: Path, interval_ms: int) -> Iterator[list[str]]:
     """Yields the URLs of a new cluster once it can survive a failure."""
     port = find_free_port()
-    urls = [f"http://127.0.0.1:{port + index}" for index in range(NODE_COUNT)]
+    urls = [f"http://127.0.0.1:{port + index}" for index in range(CLUSTER_SIZE)]
     (directory / "job.toml").write_text(f"[epochs]\ninterval_ms = {interval_ms}\n")
     with run_gyre(directory, f"up --workers-per-node 1 --port {port} --job job.toml"):
         with gyre.Client(urls) as client:
