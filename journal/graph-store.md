@@ -70,9 +70,16 @@ of the excess was page faults: every move of the growing list freed enough to co
 entries now grow in steps of a third or a half.
 Chunked lists would remove the remaining spike, at the price of a second representation for every reader.
 
+## Reading as of an older epoch
+
+A list's header first named only the epoch of its newest change, and a read found the change by binary search in
+that epoch. With 8 epochs of a mass deletion in flight, those searches were 20% of a real cluster's CPU. A link now
+holds the position too, for 0.4 bytes per edge. The scenario's p99 freshness went from 9.3 to 8.8 s, in one run each;
+the first page faults of its buffers are now the largest item, at 12%.
+
 ## Measured memory
 
-Heap in use at 5 million edges per worker: graph and rank take 20.4 bytes per edge after the load, 22 in
+Heap in use at 5 million edges per worker, before links held positions: graph and rank take 20.4 bytes per edge after the load, 22 in
 the standard stream and 27 at ten times its rate, where the history grows. The whole job takes 24 after the
 load and 35 with a full trending window.
 

@@ -101,5 +101,10 @@ built.
 | `seed-churn` | 102 ms | |
 | `shared-low-bits` | 104 ms | The same median as random ids |
 
+On a real cluster of 8 nodes on one busy machine, with 40 million edges and `gyre bench`, one run each: `celebrity`
+had a p99 freshness of 0.37 s, and `mass-deletion` one of 8.8 s, against 11.7 to 12.8 s for the load. The deletion
+arrives as 8 epochs, and each is nearly a full recomputation of rank. Sealing fewer, larger epochs would help most,
+and was not tried.
+
 One account's fan-out is not split across rounds, so a share change of an account that follows 500,000
 others is one 2 MB burst from its worker.

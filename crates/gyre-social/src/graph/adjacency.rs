@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use hashbrown::HashMap;
 
+use super::changes::ChangeLink;
 use super::sorted::{apply_toggles, insert_sorted, remove_sorted, seek_vertex};
 use super::{ListChange, Vertex};
 use crate::state::{Lookahead, PREFETCH_DISTANCE, grow_to, prefetch};
@@ -30,8 +31,7 @@ struct DeferredChanges {
 pub(super) struct ListHeader {
     offset: u32,
     pub degree: u32,
-    /// Low 32 bits of the epoch of the newest change.
-    pub changed_epoch: u32,
+    pub newest_change: ChangeLink,
 }
 
 /// The statement that the list at `index` does or does not contain `neighbor`.
@@ -135,13 +135,10 @@ impl Adjacency {
         }
     }
 
-    /// Sets the `changed_epoch` of the list at `index`, and returns the previous value.
-    pub fn replace_changed_epoch(&mut self, index: u32, changed_epoch: u32) -> u32 {
+    /// Sets the `newest_change` of the list at `index`, and returns the previous value.
+    pub fn replace_newest_change(&mut self, index: u32, link: ChangeLink) -> ChangeLink {
         grow_to(&mut self.headers, index as usize + 1);
-        std::mem::replace(
-            &mut self.headers[index as usize].changed_epoch,
-            changed_epoch,
-        )
+        std::mem::replace(&mut self.headers[index as usize].newest_change, link)
     }
 
     /// Applies `assignments`, which must be distinct and ordered by index and neighbor, and calls

@@ -2,6 +2,9 @@
 
 use std::ops::Range;
 
+use gyre_dataflow::Epoch;
+
+use super::adjacency::Adjacency;
 use super::{Direction, Vertex};
 
 /// The effective changes of one epoch to the accounts of one worker.
@@ -51,12 +54,22 @@ impl ListChange<'_> {
     }
 }
 
+/// The location of one change to a list. The changes of a list are chained from newest to oldest.
+///
+/// A link may be stale or the default, and then leads to no change of that list.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct ChangeLink {
+    /// The low 32 bits of the epoch.
+    pub epoch: u32,
+    /// The position in that epoch's [`EdgeChanges`].
+    pub position: u32,
+}
+
 #[derive(Debug)]
 struct Entry {
     index: u32,
     previous_degree: u32,
-    /// Low 32 bits of the epoch of the list's previous change, which chains the epochs of a list.
-    previous_epoch: u32,
+    previous_change: ChangeLink,
     added: Range<u32>,
     removed_end: u32,
 }
@@ -102,23 +115,21 @@ impl EdgeChanges {
             .map(|entry| self.view_entry(entry))
     }
 
-    /// Returns the change to the list of the account at `index`, by binary search.
-    pub fn find(&self, index: u32) -> Option<ListChange<'_>> {
-        self.find_link(index).map(|(change, _)| change)
+    /// Returns the change at `position` and the link to the list's previous change.
+    #[inline]
+    pub(super) fn get_linked(&self, position: u32) -> Option<(ListChange<'_>, ChangeLink)> {
+        let entry = self.entries.get(position as usize)?;
+        Some((self.view_entry(entry), entry.previous_change))
     }
 
-    /// Like [`Self::find`], and also returns the low 32 bits of the epoch of the previous change.
-    pub(super) fn find_link(&self, index: u32) -> Option<(ListChange<'_>, u32)> {
-        let position = self
-            .entries
-            .binary_search_by_key(&index, |entry| entry.index)
-            .ok()?;
-        let entry = &self.entries[position];
-        Some((self.view_entry(entry), entry.previous_epoch))
-    }
-
-    /// Appends `change`, whose index must exceed that of every earlier change.
-    pub(super) fn push(&mut self, change: ListChange<'_>, previous_epoch: u32) {
+    /// Appends `change` of `epoch`, and makes it the newest in its list's chain in `adjacency`. Its
+    /// index must exceed that of every earlier change.
+    pub(super) fn push(&mut self, change: ListChange<'_>, epoch: Epoch, adjacency: &mut Adjacency) {
+        let link = ChangeLink {
+            epoch: epoch as u32,
+            position: self.entries.len() as u32,
+        };
+        let previous_change = adjacency.replace_newest_change(change.index, link);
         let mut append = |neighbors: &[Vertex]| {
             let start = self.neighbors.len() as u32;
             self.neighbors.extend_from_slice(neighbors);
@@ -133,7 +144,7 @@ impl EdgeChanges {
         self.entries.push(Entry {
             index,
             previous_degree,
-            previous_epoch,
+            previous_change,
             added,
             removed_end,
         });

@@ -121,10 +121,7 @@ pub(super) fn decode_changes(
     let mut changes = GraphChanges::default();
     for (edges, adjacency) in changes.edges.iter_mut().zip(adjacency) {
         decode_edge_changes(&mut decoder, |change| {
-            edges.push(
-                change,
-                adjacency.replace_changed_epoch(change.index, epoch as u32),
-            );
+            edges.push(change, epoch, adjacency);
         })?;
         edges.shrink_to_fit();
     }

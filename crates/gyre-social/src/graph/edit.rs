@@ -88,10 +88,7 @@ fn apply_edge_events(
 ) -> EdgeChanges {
     let mut changes = EdgeChanges::default();
     adjacency.apply_assignments(assignments, |adjacency, change| {
-        changes.push(
-            change,
-            adjacency.replace_changed_epoch(change.index, epoch as u32),
-        );
+        changes.push(change, epoch, adjacency);
     });
     changes.shrink_to_fit();
     changes

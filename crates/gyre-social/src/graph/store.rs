@@ -86,7 +86,7 @@ impl Graph {
     pub fn degree(&self, direction: Direction, index: u32, epoch: Epoch) -> u32 {
         let header = self.adjacency[direction as usize].header(index);
         if self
-            .widen_epoch_after(header.changed_epoch, epoch)
+            .widen_epoch_after(header.newest_change.epoch, epoch)
             .is_none()
         {
             return header.degree;
@@ -108,7 +108,7 @@ impl Graph {
     #[inline]
     pub fn neighbors(&self, direction: Direction, index: u32, epoch: Epoch) -> Cow<'_, [Vertex]> {
         let adjacency = &self.adjacency[direction as usize];
-        match self.widen_epoch_after(adjacency.header(index).changed_epoch, epoch) {
+        match self.widen_epoch_after(adjacency.header(index).newest_change.epoch, epoch) {
             None => adjacency.neighbors(index),
             Some(_) => {
                 Cow::Owned(self.list_neighbors(direction, index, epoch, Vertex(0), usize::MAX))
@@ -193,20 +193,20 @@ impl Graph {
     ) -> impl Iterator<Item = ListChange<'_>> {
         let mut link = self.adjacency[direction as usize]
             .header(index)
-            .changed_epoch;
+            .newest_change;
         let mut upper_bound = Epoch::MAX;
         // A link from 2^32 epochs ago, or of a list that never changed, leads to an epoch that has
         // no entry for the list or is not older, and ends the chain.
         std::iter::from_fn(move || {
             upper_bound = self
-                .widen_epoch_after(link, epoch)
+                .widen_epoch_after(link.epoch, epoch)
                 .filter(|&it| it < upper_bound)?;
             let change;
             (change, link) = self
                 .changes(upper_bound)?
                 .edges(direction)
-                .find_link(index)?;
-            Some(change)
+                .get_linked(link.position)?;
+            (change.index == index).then_some(change)
         })
     }
 }
