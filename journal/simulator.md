@@ -70,6 +70,12 @@ One limit remains. `redundancy` is `full` while corruption is undetected, and th
 is 10 minutes, against 2 or 5 s in the simulator. A failure of the other holder in that time makes every
 worker replay the input log.
 
+The same check covered a change to an end-to-end test.
+`node_without_a_quorum_refuses_latest_but_stays_ready` got 404 instead of 503 once, and now waits until
+`SIGSTOP` has stopped every thread of both peers. Its assertions are unchanged, and the old test was wrong.
+A 404 needs a read that a quorum confirms after the request has arrived, with no lease, so a peer was still
+running. The answer was also true, because nobody had sealed that epoch.
+
 ## Coverage
 
 The first workload had batches of ten events and runs of about 200 epochs. It never filled a log page
