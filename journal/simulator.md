@@ -76,6 +76,13 @@ The same check covered a change to an end-to-end test.
 A 404 needs a read that a quorum confirms after the request has arrived, with no lease, so a peer was still
 running. The answer was also true, because nobody had sealed that epoch.
 
+Two more changed tests were checked:
+
+| Change | Verdict |
+|---|---|
+| The recovery tests no longer poll a stopped service | Correct. Neither the node nor the simulator does, and no assertion changed |
+| `gyre-checker` judges a restore by where the worker ran before the fault | The old rule missed a worker's departure. The new one accepted a second restore of a worker that had just moved, which is now a violation again |
+
 ## Coverage
 
 The first workload had batches of ten events and runs of about 200 epochs. It never filled a log page

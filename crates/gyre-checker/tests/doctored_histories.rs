@@ -335,9 +335,8 @@ define_test!(
     }
 );
 
-#[test]
-fn worker_may_restore_on_a_node_that_hosted_it_earlier() {
-    let mut run = Run::new();
+/// Moves worker 0 to node 1, crashes that node, and restores the worker on node 0.
+fn return_worker_after_crash(run: &mut Run) {
     let Operation::Status(status) = run.get_operation("status") else {
         panic!("expected a status")
     };
@@ -352,6 +351,21 @@ fn worker_may_restore_on_a_node_that_hosted_it_earlier() {
     run.push("returned", build_status());
     run.push("restoring", Operation::RestoredBytes([].into()));
     run.push("restored", Operation::RestoredBytes([(0, 1)].into()));
+}
+
+define_test!(
+    detects_second_restore_of_a_moved_worker,
+    HealthyWorkerRestoresNothing,
+    |run| {
+        return_worker_after_crash(&mut run);
+        run.push("rollback", Operation::RestoredBytes([(0, 2)].into()))
+    }
+);
+
+#[test]
+fn worker_may_restore_on_a_node_that_hosted_it_earlier() {
+    let mut run = Run::new();
+    return_worker_after_crash(&mut run);
     let report = run.check();
     assert!(report.violations.is_empty(), "{report}");
 }

@@ -15,7 +15,8 @@ pub(super) struct Restore {
     pub node: usize,
     pub worker: u32,
     pub byte_count: u64,
-    /// Whether the node had no fault, and has hosted the worker since before the latest fault.
+    /// Whether the node had no fault, and has hosted the worker since before the latest fault or
+    /// since the worker's previous restore there.
     pub is_unconfined: bool,
 }
 
@@ -78,6 +79,7 @@ impl<'a> NodeHistories<'a> {
 pub(super) fn list_restores(history: &History) -> Vec<Restore> {
     let nodes = NodeHistories::new(history);
     let mut previous_samples = HashMap::new();
+    let mut restore_times = HashMap::new();
     let mut restores = Vec::new();
     for record in &history.records {
         let Operation::RestoredBytes(counters) = &record.operation else {
@@ -100,8 +102,9 @@ pub(super) fn list_restores(history: &History) -> Vec<Restore> {
                 .take_while(|&start| start <= previous_time)
                 .last()
                 .unwrap_or(0);
+            let restore_time = restore_times.insert((node, worker), time).unwrap_or(0);
             let is_unconfined = nodes.is_healthy(node, previous_time..time)
-                && nodes.is_hosted(node, worker, fault_time..time);
+                && nodes.is_hosted(node, worker, fault_time.max(restore_time)..time);
             restores.push(Restore {
                 time,
                 node,
