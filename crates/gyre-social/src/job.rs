@@ -6,6 +6,10 @@ use gyre_model::JobSettings;
 use crate::accounts::AccountHandler;
 use crate::{communities, graph, rank, summary, trending};
 
+/// The version of the operators' checkpoint tables and exchanged records, and of the thresholds
+/// that determine them. A node refuses a cluster that was created with another version.
+const STATE_FORMAT_VERSION: u32 = 1;
+
 /// The job that keeps communities, rank and trending topics exact for every epoch.
 ///
 /// Its input payloads are [`gyre_model::Batch`]es, its output is one encoded
@@ -24,7 +28,13 @@ impl SocialJob {
 
 impl Job for SocialJob {
     fn identity(&self) -> Vec<(String, String)> {
-        let mut identity = vec![("name".to_owned(), "social".to_owned())];
+        let mut identity = vec![
+            ("name".to_owned(), "social".to_owned()),
+            (
+                "state_format_version".to_owned(),
+                STATE_FORMAT_VERSION.to_string(),
+            ),
+        ];
         identity.extend(self.settings.list_result_settings());
         identity
     }
