@@ -20,6 +20,7 @@ import urllib.request
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
 PEER_DIRECTORY = ROOT / "benchmarks/peer"
@@ -27,7 +28,8 @@ STANDARD_CASES = ["5M:375:3000", "40M:3000:1200", "40M:30000:300", "200M:15000:3
 START_TIMEOUT_SECONDS = 30
 LOAD_TIMEOUT_SECONDS = 1800
 HEADER = (
-    "| Edges | Events per epoch | System | Events/s | p50 ms | p99 ms | Load s | Bytes per edge | Speedup |\n"
+    "| Edges | Events per epoch | System | Events/s | p50 ms | p99 ms "
+    "| Load s | Bytes per edge | Speedup |\n"
     "|---|---|---|---|---|---|---|---|---|"
 )
 
@@ -70,7 +72,7 @@ def run_command(cores: list[int], *command: object) -> str:
     return result.stdout
 
 
-def fetch_json(url: str, timeout_seconds: float) -> dict:
+def fetch_json(url: str, timeout_seconds: float) -> Any:
     """Retries until `url` answers with status 200."""
     deadline = time.monotonic() + timeout_seconds
     while True:
@@ -104,19 +106,32 @@ def start_cluster(case: Case, options: argparse.Namespace) -> Iterator[str]:
     """Yields the URL of an empty cluster's first node."""
     with tempfile.TemporaryDirectory(prefix="gyre-compare-", dir=options.data_dir) as directory:
         job_path = Path(directory, "job.toml")
-        job_path.write_text(f"[epochs]\ninterval_ms = 0\n[trending]\nwindow_epochs = {case.window_epochs}\n")
+        job_path.write_text(
+            f"[epochs]\ninterval_ms = 0\n[trending]\nwindow_epochs = {case.window_epochs}\n"
+        )
         command = pin_command(
             options.system_cores,
-            *[options.gyre, "up", "--await-load", f"--job={job_path}", f"--data-dir={directory}/data"],
+            *[
+                options.gyre,
+                "up",
+                "--await-load",
+                f"--job={job_path}",
+                f"--data-dir={directory}/data",
+            ],
             *[f"--port={options.port}", f"--nodes={options.nodes}"],
             f"--workers-per-node={options.workers // options.nodes}",
             *[f"--set={setting}" for setting in options.set],
         )
         log_path = Path(directory, "log")
-        with log_path.open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as process:
+        with (
+            log_path.open("w") as log,
+            subprocess.Popen(command, stdout=log, stderr=log) as process,
+        ):
             try:
                 for index in range(options.nodes):
-                    fetch_json(f"http://127.0.0.1:{options.port + index}/v1/status", START_TIMEOUT_SECONDS)
+                    fetch_json(
+                        f"http://127.0.0.1:{options.port + index}/v1/status", START_TIMEOUT_SECONDS
+                    )
                 yield f"http://127.0.0.1:{options.port}"
             except BaseException:
                 print(log_path.read_text(), file=sys.stderr)
@@ -135,7 +150,13 @@ def measure_gyre(case: Case, options: argparse.Namespace) -> Measurement:
         )
         fetch_json(f"{url}/v1/epochs/0?wait_ms=1000", LOAD_TIMEOUT_SECONDS)
         load_seconds = time.monotonic() - start_time
-        bench_command = [options.gyre, "bench", f"--url={url}", "--json", *list_case_options(case, options)]
+        bench_command = [
+            options.gyre,
+            "bench",
+            f"--url={url}",
+            "--json",
+            *list_case_options(case, options),
+        ]
         report = json.loads(run_command(options.client_cores, *bench_command))
         nodes = fetch_json(f"{url}/v1/status", START_TIMEOUT_SECONDS)["nodes"]
         return Measurement(
@@ -144,14 +165,20 @@ def measure_gyre(case: Case, options: argparse.Namespace) -> Measurement:
             p99_ms=report["freshness_ms"]["p99"],
             load_seconds=load_seconds,
             resident_bytes=sum(read_resident_bytes(node["pid"]) for node in nodes),
-            digests=fetch_json(f"{url}/v1/epochs/{case.epoch_count}", START_TIMEOUT_SECONDS)["digests"],
+            digests=fetch_json(f"{url}/v1/epochs/{case.epoch_count}", START_TIMEOUT_SECONDS)[
+                "digests"
+            ],
         )
 
 
 def measure_peer(case: Case, options: argparse.Namespace) -> Measurement:
     output = run_command(
         options.system_cores,
-        *[options.peer, f"--workers={len(options.system_cores)}", f"--window-epochs={case.window_epochs}"],
+        *[
+            options.peer,
+            f"--workers={len(options.system_cores)}",
+            f"--window-epochs={case.window_epochs}",
+        ],
         *list_case_options(case, options),
     )
     return Measurement(**json.loads(output))
@@ -159,7 +186,8 @@ def measure_peer(case: Case, options: argparse.Namespace) -> Measurement:
 
 def print_row(case: Case, system: str, measurement: Measurement, speedup: str) -> None:
     print(
-        f"| {case.edge_count:,} | {case.events_per_epoch:,} | {system} | {measurement.events_per_second:,.0f} "
+        f"| {case.edge_count:,} | {case.events_per_epoch:,} | {system} "
+        f"| {measurement.events_per_second:,.0f} "
         f"| {measurement.p50_ms:.0f} | {measurement.p99_ms:.0f} | {measurement.load_seconds:.1f} "
         f"| {measurement.resident_bytes / case.edge_count:.0f} | {speedup} |",
         flush=True,
@@ -173,41 +201,59 @@ def compare_systems(case: Case, options: argparse.Namespace) -> bool:
         if options.only in (None, system):
             measurements[system] = measurement = measure(case, options)
             peer = measurements.get("peer")
-            speedup = f"{measurement.events_per_second / peer.events_per_second:.2f}" if peer else ""
+            speedup = (
+                f"{measurement.events_per_second / peer.events_per_second:.2f}" if peer else ""
+            )
             print_row(case, system, measurement, speedup)
     digests = {system: measurement.digests for system, measurement in measurements.items()}
     are_equal = all(value == measurement.digests for value in digests.values())
     if options.only or not are_equal:
-        print(f"{'digests' if are_equal else 'error: the digests differ'}: {digests}", file=sys.stderr)
+        print(
+            f"{'digests' if are_equal else 'error: the digests differ'}: {digests}", file=sys.stderr
+        )
     return are_equal
 
 
 def build_program(directory: Path, name: str) -> Path:
-    subprocess.run(["cargo", "build", "--release", "--target-dir=target"], cwd=directory, check=True)
+    subprocess.run(
+        ["cargo", "build", "--release", "--target-dir=target"], cwd=directory, check=True
+    )
     return directory / "target/release" / name
 
 
 def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("cases", nargs="*", type=Case.parse, default=list(map(Case.parse, STANDARD_CASES)))
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument(
+        "cases", nargs="*", type=Case.parse, default=list(map(Case.parse, STANDARD_CASES))
+    )
     parser.add_argument("--cores", type=int, default=8, help="cores of the measured system (8)")
     parser.add_argument("--nodes", type=int, default=2, help="Gyre's processes (2)")
     parser.add_argument("--workers", type=int, help="Gyre's workers over all nodes (one per core)")
     parser.add_argument("--producers", type=int, help="batches per epoch (one per worker)")
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting of `gyre up`")
+    parser.add_argument(
+        "--set", action="append", default=[], metavar="KEY=VALUE", help="a setting of `gyre up`"
+    )
     parser.add_argument("--epochs-in-flight", type=int, default=16, help="for both systems (16)")
     parser.add_argument("--seed-count", type=int, default=100, help="rank seeds (100)")
     parser.add_argument("--repeats", type=int, default=1, help="alternating runs of each case (1)")
-    parser.add_argument("--only", choices=["gyre", "peer"], help="run one system and print its digests")
+    parser.add_argument(
+        "--only", choices=["gyre", "peer"], help="run one system and print its digests"
+    )
     parser.add_argument("--gyre", type=Path, help="the gyre binary (built from this checkout)")
     parser.add_argument("--peer", type=Path, help="the gyre-peer binary (built from this checkout)")
     parser.add_argument("--port", type=int, default=7400, help="the first node's HTTP port (7400)")
-    parser.add_argument("--data-dir", type=Path, default=ROOT / "target", help="a directory on a disk (target)")
+    parser.add_argument(
+        "--data-dir", type=Path, default=ROOT / "target", help="a directory on a disk (target)"
+    )
     options = parser.parse_args()
     options.workers = options.workers or options.cores
     cores = sorted(os.sched_getaffinity(0))
     if len(cores) <= options.cores:
-        parser.error(f"--cores {options.cores} leaves none of the {len(cores)} cores for the load generator")
+        parser.error(
+            f"--cores {options.cores} leaves none of the {len(cores)} cores for the load generator"
+        )
     if options.workers % options.nodes != 0:
         parser.error(f"--workers {options.workers} must be a multiple of --nodes {options.nodes}")
     options.system_cores, options.client_cores = cores[: options.cores], cores[options.cores :]
@@ -222,7 +268,9 @@ def main() -> None:
         options.peer = options.peer or build_program(PEER_DIRECTORY, "gyre-peer")
     options.data_dir.mkdir(parents=True, exist_ok=True)
     print(HEADER)
-    outcomes = [compare_systems(case, options) for case in options.cases for _ in range(options.repeats)]
+    outcomes = [
+        compare_systems(case, options) for case in options.cases for _ in range(options.repeats)
+    ]
     sys.exit(0 if all(outcomes) else 1)
 
 

@@ -14,7 +14,9 @@ import statistics
 import subprocess
 import tempfile
 import time
+from itertools import islice
 from pathlib import Path
+from typing import Any
 
 MAX_REPETITIONS = 200
 SECONDS_PER_ROUTE = 2
@@ -22,10 +24,10 @@ STREAM_EPOCH_COUNT = 20
 
 
 class Api:
-    def __init__(self, port):
+    def __init__(self, port: int) -> None:
         self.connection = http.client.HTTPConnection("127.0.0.1", port)
 
-    def request(self, path, body=None):
+    def request(self, path: str, body: bytes | None = None) -> bytes:
         self.connection.request("GET" if body is None else "POST", path, body)
         response = self.connection.getresponse()
         content = response.read()
@@ -33,25 +35,36 @@ class Api:
             raise RuntimeError(f"{path}: {response.status} {content.decode()}")
         return content
 
-    def complete_epoch(self):
+    def complete_epoch(self) -> Any:
         epoch = json.loads(self.request("/v1/epochs/seal", b""))["epoch"]
         return json.loads(self.request(f"/v1/epochs/{epoch}?wait_ms=600000"))
 
-    def time_route(self, label, path, body=None, max_repetitions=MAX_REPETITIONS):
-        durations = []
-        while len(durations) < max_repetitions and (len(durations) < 3 or sum(durations) < SECONDS_PER_ROUTE):
+    def time_route(
+        self,
+        label: str,
+        path: str,
+        body: bytes | None = None,
+        max_repetitions: int = MAX_REPETITIONS,
+    ) -> None:
+        durations: list[float] = []
+        while len(durations) < max_repetitions and (
+            len(durations) < 3 or sum(durations) < SECONDS_PER_ROUTE
+        ):
             start = time.perf_counter()
             reply = self.request(path, body)
             durations.append(time.perf_counter() - start)
         median, worst = statistics.median(durations) * 1e3, max(durations) * 1e3
-        print(f"| {label} | {len(reply):,} | {len(durations)} | {median:.2f} | {worst:.2f} |", flush=True)
+        print(
+            f"| {label} | {len(reply):,} | {len(durations)} | {median:.2f} | {worst:.2f} |",
+            flush=True,
+        )
 
 
-def time_reads(api, summary, edges_path):
+def time_reads(api: Api, summary: Any, edges_path: Path) -> None:
     epoch = f"/v1/epochs/{summary['epoch']}"
     account = summary["top_ranks"][0]["account"]
     with open(edges_path) as edges:
-        accounts = [line.split()[1] for line, _ in zip(edges, range(10_000))]
+        accounts = [line.split()[1] for line in islice(edges, 10_000)]
     for label, path in [
         ("Health", "/healthz"),
         ("Status", "/v1/status"),
@@ -59,7 +72,10 @@ def time_reads(api, summary, edges_path):
         ("Producer", "/v1/producers/p"),
         ("Summary by number", epoch),
         ("Summary, latest", "/v1/epochs/latest"),
-        ("Summary by time", f"/v1/epochs?at={json.loads(api.request('/v1/epochs/5'))['sealed_at']}"),
+        (
+            "Summary by time",
+            f"/v1/epochs?at={json.loads(api.request('/v1/epochs/5'))['sealed_at']}",
+        ),
         ("Series of all summaries", "/v1/epochs"),
         ("Account", f"{epoch}/accounts/{account}"),
         ("Followers, page of 1,000", f"{epoch}/accounts/{account}/followers"),
@@ -76,10 +92,14 @@ def time_reads(api, summary, edges_path):
         ("Saved batches, whole log", "/v1/events?format=batches"),
     ]:
         api.time_route(label, path)
-    api.time_route(f"{len(accounts):,} accounts", f"{epoch}/accounts", json.dumps({"accounts": accounts}).encode())
+    api.time_route(
+        f"{len(accounts):,} accounts",
+        f"{epoch}/accounts",
+        json.dumps({"accounts": accounts}).encode(),
+    )
 
 
-def time_writes(api, events):
+def time_writes(api: Api, events: bytes) -> None:
     lines = events.splitlines(keepends=True)
     for event_count, repetitions in [(1, 200), (1000, 200), (200_000, 3)]:
         body = b"".join(lines[index % len(lines)] for index in range(event_count))
@@ -88,7 +108,7 @@ def time_writes(api, events):
     api.time_route("Seal", "/v1/epochs/seal", b"", 10)
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("gyre", type=os.path.abspath)
     parser.add_argument("--edges", default="1M")
@@ -97,19 +117,25 @@ def main():
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
         (directory / "job.toml").write_text("[epochs]\ninterval_ms = 0\n")
-        generate = f"generate --edges {arguments.edges} --epochs {STREAM_EPOCH_COUNT} --rate 10000 -o load"
+        generate = (
+            f"generate --edges {arguments.edges} --epochs {STREAM_EPOCH_COUNT} --rate 10000 -o load"
+        )
         subprocess.run([arguments.gyre, *generate.split()], cwd=directory, check=True)
-        up = f"up --workers-per-node 2 --port {arguments.port} --job job.toml --edges load/edges.txt --seeds load/seeds.txt"
-        with subprocess.Popen([arguments.gyre, *up.split()], cwd=directory, stdout=subprocess.PIPE) as cluster:
+        up = f"up --workers-per-node 2 --port {arguments.port} --job job.toml"
+        up += " --edges load/edges.txt --seeds load/seeds.txt"
+        with subprocess.Popen(
+            [arguments.gyre, *up.split()], cwd=directory, stdout=subprocess.PIPE
+        ) as cluster:
             try:
-                if not any(line.startswith(b"Ready") for line in cluster.stdout):
+                if not any(line.startswith(b"Ready") for line in cluster.stdout or ()):
                     raise RuntimeError("gyre up ended before the cluster was ready")
                 api = Api(arguments.port + 1)
                 for path in sorted((directory / "load").glob("epoch-*.jsonl")):
                     events = path.read_bytes()
                     api.request("/v1/events", events)
                     summary = api.complete_epoch()
-                print("| Request | Reply bytes | Requests | Median ms | Worst ms |\n|---|---|---|---|---|")
+                print("| Request | Reply bytes | Requests | Median ms | Worst ms |")
+                print("|---|---|---|---|---|")
                 time_reads(api, summary, directory / "load/edges.txt")
                 time_writes(api, events)
             finally:
