@@ -24,3 +24,16 @@ merge and split in every epoch would move millions of counts each time.
   and deleted once. Moving an author walks the list.
 - **Expiry is announced by the partition that received the messages.** An operator behind the exchange
   that ran in every epoch to look for expired messages would cost every idle epoch a second round.
+
+## Profile
+
+In a whole cluster, trending's own functions took 2% of the samples with 3,000-event epochs and 5 to 7% with
+15,000 to 30,000. Looking up the group of each new author took 2% more. Most of it is cache misses.
+
+Three changes were made together: topics of up to 22 bytes are copied, compared and hashed at a fixed
+width (24 bytes instead of a 32-byte `SmallVec`), mentions and count changes bypass serde, and the lookups
+of authors and their groups run as separate passes. Trending, group lookup, `hashbrown` and `postcard`
+together went from 9.9% to 8.8% of the samples, while rank went from 18% to 21% (10M edges, 30,000-event
+epochs, one 2-second profile each on a busy machine, with other commits in between). So the gain is about
+1% of the cluster's time, too small to see in throughput, and the changes were not timed separately. The
+guess that serde was the cost was wrong: it had under 2%. A smaller `Group` was not tried.

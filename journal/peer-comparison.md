@@ -1,0 +1,103 @@
+# The comparison with differential dataflow
+
+## The problem
+
+The target is 5 times (goal: 10 times) the throughput of an expert's differential dataflow program on
+the same 8 cores, with HTTP, JSON parsing and the replicated log on Gyre's side only. A slow peer would
+make that easy, so the peer had to reach an earlier program's figures first: 45,600 events/s at 40
+million edges with 3,000-event epochs, and 118,000 with 30,000-event epochs.
+
+Unless stated otherwise, figures are from `benchmarks/compare.py` on an otherwise idle 32-core AMD EPYC
+VM: 8 cores, 2 nodes of 4 workers, 16 epochs in flight, 100 seeds, a window of half the run. Equal runs
+differ by up to 25%, so a single run shows only large effects.
+
+## Results
+
+Every pair had equal digests in its last epoch. Each cell lists alternating runs. The last two pairs ran
+at a load average near 20, which slows both sides: Gyre alone ran 1,147,000 events/s on the idle VM, and the
+peer was not run there, so it is not shown to exceed 118,000.
+
+| Edges, events per epoch, epochs | System | 1,000 events/s | p99 ms | Load s | Bytes per edge | Ratio |
+|---|---|---|---|---|---|---|
+| 5M, 375, 600 | Peer | 51, 54, 56 | 147, 149, 138 | 4.1, 3.7, 3.5 | 285, 295, 285 | |
+| | Gyre `180c2ec` | 51, 58, 55 | 56, 53, 54 | 1.8, 1.5, 1.5 | 118, 116, 116 | **0.99, 1.07, 0.97** |
+| 40M, 3,000, 700 | Peer | 54, 60, 67 | 1186, 1116, 1000 | 33, 25, 25 | 186, 192, 194 | |
+| | Gyre `6da7531` | 332, 316, 352 | 204, 208, 175 | 15, 15, 12 | 49, 49, 45 | **6.1, 5.3, 5.2** |
+| 40M, 30,000, 120; **busy machine** | Peer | 118, 82 | 5470, 8406 | 33, 39 | 230, 214 | |
+| | Gyre, about `2204b58` | 771, 670 | 774, 987 | 13, 19 | 56, 47 | **6.6, 8.2** |
+
+The required 5 times is met at 40 million edges and missed at 5 million. The goal is missed. 200 million
+edges were not measured. Gyre's runs last 4 to 7 s, so they span at most two checkpoints. No run had the
+default window of 3,000 epochs.
+
+The tag `baseline` against `180c2ec`, each with its own `gyre bench`, at 40M edges, 3,000 events per
+epoch, 1,200 epochs and a 600-epoch window (2 to 5 checkpoints, equal digests):
+
+| | 1,000 events/s | p50 ms | p99 ms | Load s |
+|---|---|---|---|---|
+| `baseline` | 213, 215, 268 | 184, 184, 142 | 367, 283, 227 | 22.8, 17.2, 14.9 |
+| `180c2ec` | 278, 328, 368 | 99, 77, 74 | 240, 206, 197 | 15.0, 13.3, 11.1 |
+
+The median gain is 1.53 times. It includes all changes between them, also that `gyre bench` now
+generates batches on other threads instead of between a seal and the next send.
+
+## Making the peer fast
+
+The first draft ran 31,000 events/s at 40M edges (150 epochs, one run). Three changes together doubled
+it to 61,000 (400 epochs, one run); they were not timed separately.
+
+- **Top-k from one ordered set per worker.** The draft used the library's idiom, a hierarchy of `reduce`
+  operators. `reduce` took over a quarter of a profile, since each rank change replayed five groups.
+- **Rank sums arranged masses.** The draft exchanged and sorted each edge's message twice: for the next
+  stage and for the sum of all stages.
+- **Communities share rank's edge arrangement,** with one join per direction, instead of `propagate_at`
+  over a third copy of the edges.
+
+The peer still loads more slowly (25 to 33 s against 16) and takes more memory (190 bytes per edge against
+145) than the earlier program, which had 1,000 seeds and was not available for a comparison.
+
+## What limits Gyre
+
+At 3,000 events per epoch, the cluster uses 5.3 of its 8 cores: workers 4.2, log 0.4, HTTP and JSON 0.4,
+network 0.3. At 30,000 the workers use 5.6. The profile is flat. On a busy machine, at `6319a07`, rank had
+16% of the samples, the workers' kernel time 16%, the dataflow runtime 11%, B-trees 7%, the log 7%, the
+network 5%, allocation 5%, communities 4%, HTTP and JSON 3%, and trending 2%.
+
+**Small epochs wait for the closed loop.** An epoch's appends must be acknowledged before its seal is
+requested, and the seal before the next appends: two commits and two more round trips, each through
+several threads. Epochs complete every 6 to 7 ms with 375 events and every 9 ms with 3,000, and the median
+latency implies only 5 and 9 epochs in flight of the 16 allowed. The peer has no such step. The first guess
+was the disk, but a synchronous 32 KiB write takes 0.15 ms there. Timed epochs have no such dependency.
+
+Single runs, in 1,000 events/s:
+
+| Change | 3,000 per epoch | 30,000 per epoch | Outcome |
+|---|---|---|---|
+| *40M edges, defaults* | 316 to 364 | 1,147 | |
+| Workers at `SCHED_IDLE` | 373 | | 13 epochs in flight but no gain, so the workers' limit is close behind |
+| A 100 µs time slice for the I/O threads | 369 | | No gain |
+| 2 producers instead of 8 | 394 | | Fewer batches help; the comparison keeps one producer per worker |
+| One node, so no replication or sockets | 498, 476 | | An upper bound, not a valid configuration |
+| *20M edges, defaults* | 308, 341 | 1,170 | |
+| A: send after 200 µs of running, not 10 ms | 332 | 1,420 | |
+| B: yield for 100 µs before sleeping | 359 | | |
+| C: `shared_tick=false` | 313 | 1,405 | |
+| A and B | 337 | | |
+| A and C | 302 | 1,308 | |
+| A, B and C | 316 | 1,314 | |
+
+A and B are in `2204b58` and were removed. At 3,000 events no effect exceeds the variation. At 30,000, A
+and C may be worth 10 to 20%, but there is one default run to compare with, and neither was tried on
+one-core machines, where packets cost the most.
+
+**Not built:** an append that names its earliest epoch, so that the next epoch's batches could travel with
+the seal. It would leave one commit per epoch. It changes the API and the log's ordering rules for the
+benefit of manual sealing only, and the one-node figure bounds its gain at 40M edges to about 1.5 times.
+
+## More workers than cores
+
+24 workers in 3 nodes on 8 cores ran 34,600 events/s with a p99 of 174 ms, against 65,400 and 49 ms for 8
+workers in 2 nodes (5M edges, 375 events per epoch, one run each). That is the cost of more batches per
+round, not a collapse. An earlier p99 of 1.4 s at 7,500 events/s was taken on an overloaded machine, and
+8 workers did as badly there: 82,000 events/s at a load average of 90, against over a million when idle.
+Rounds advance with the slowest worker, so other busy processes cost far more than their share of the cores.
