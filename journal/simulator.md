@@ -83,6 +83,15 @@ Two more changed tests were checked:
 | The recovery tests no longer poll a stopped service | Correct. Neither the node nor the simulator does, and no assertion changed |
 | `gyre-checker` judges a restore by where the worker ran before the fault | The old rule missed a worker's departure. The new one accepted a second restore of a worker that had just moved, which is now a violation again |
 
+## A slow disk that outlasted its fault
+
+Fresh seeds then passed 500 of 500 at 180c2ec and 399 of 400 at 27fa5fe. In seed 7200388 a node stayed
+`down` after all faults had ended. An iteration's duration is fixed when it starts, and one with three
+fsyncs had drawn a rare long delay on a disk 300 times slower: 250 s, beginning 2 s before the fault was
+undone. The node really was unresponsive, so `down` was right and the fault injection was wrong. Undoing
+the fault now ends the iterations in progress within 30 s. Ending them at once changed every seed with a
+slow disk, so this one could not be replayed. No check or timeout changed.
+
 ## Coverage
 
 The first workload had batches of ten events and runs of about 200 epochs. It never filled a log page

@@ -128,7 +128,7 @@ pub async fn run_fault(
             let slowdown = choose(&mut handle.random(), &[20, 300]);
             handle.world().machines[machine].disk_slowdown = slowdown;
             handle.sleep_millis(1000..15_000).await;
-            handle.world().machines[machine].disk_slowdown = 1;
+            handle.world().restore_disk_speed(machine);
         }
         Fault::ClockJump => {
             const DAY_MICROS: u64 = 86_400_000_000;

@@ -189,6 +189,23 @@ impl World {
             .set_listener(index, listener, &mut self.scheduler);
     }
 
+    /// Ends the slowdown of the disk of machine `index`. Fsyncs in progress end within 30 s.
+    pub fn restore_disk_speed(&mut self, index: MachineIndex) {
+        let machine = &mut self.machines[index];
+        machine.disk_slowdown = 1;
+        let Some(process) = &mut machine.process else {
+            return;
+        };
+        let max_delay = Duration::from_secs(30);
+        let deadline = self.scheduler.now() + max_delay;
+        for (&id, thread) in &mut process.threads {
+            if thread.is_busy && thread.due_time > Some(deadline) {
+                let event = Event::Service(index, id);
+                thread.due_time = Some(self.scheduler.schedule(max_delay, event));
+            }
+        }
+    }
+
     /// Freezes or resumes the process on machine `index`, if there is one.
     pub fn set_paused(&mut self, index: MachineIndex, is_paused: bool) {
         let machine = &mut self.machines[index];
