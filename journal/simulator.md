@@ -89,8 +89,9 @@ Fresh seeds then passed 500 of 500 at 180c2ec and 399 of 400 at 27fa5fe. In seed
 `down` after all faults had ended. An iteration's duration is fixed when it starts, and one with three
 fsyncs had drawn a rare long delay on a disk 300 times slower: 250 s, beginning 2 s before the fault was
 undone. The node really was unresponsive, so `down` was right and the fault injection was wrong. Undoing
-the fault now ends the iterations in progress within 30 s. Ending them at once changed every seed with a
-slow disk, so this one could not be replayed. No check or timeout changed.
+the fault now ends the iterations in progress within 30 s. No check or timeout changed. The seed now passes, but
+it takes another course after an earlier slow disk, so that is no replay. The diagnosis rests on the
+iteration's logged duration.
 
 ## Coverage
 
