@@ -21,8 +21,9 @@ socket, disk, clock or processor contention. Nobody had looked at what a client 
 
 | Bug | Scenario | Result |
 |---|---|---|
-| `OldDiskVotes` | Three nodes; one restarts from an old image together with a node that was down | Caught: acknowledged batches missing, summaries changed, and eight more rules |
+| `OldDiskVotes` | Three nodes; one restarts from an old image together with a node that was down | Caught: acknowledged batches missing, summaries changed, and other rules |
 | `CompleteEarly` | The metadata followers die, then the leader dies and loses its disk | Caught: `LatestIsLinearizable`, 3 replies |
+| `AcknowledgeBeforeSync` | Three separate machines lose power at once (run once by hand; a test on one machine cannot drop the page cache) | Caught: `CompleteEpochIsClosed`, `LatestIsLinearizable`, `SummaryIsStable` and three more. The correct build on the same machines passed. |
 | `SkipReplay` | All nodes crash and restart | Caught only as a stall (`AcknowledgedCompletes`): nodes exit after the replay, so no wrong summary reached a client |
 
 Wrong guesses:
@@ -33,7 +34,52 @@ Wrong guesses:
 - I expected `SkipReplay` to give a wrong summary. Twice it stopped the cluster instead, and the first time the
   checker had no log to check and so no verdict. The recorder now writes the stall into the history.
 - Four busy loops did not make a one-core machine five times slower: freshness did not move. The kernel's
-  `sched_autogroup_enabled` was 1, which makes them share one half. Stopping the process for 16 ms of every 20 ms works.
+  `sched_autogroup_enabled` was 1, which probably made them share one half. Stopping the process for 16 ms of every 20 ms works.
 - My first recovery time took the stalest batch *sent* before the next fault, which that next fault had delayed.
   It reported 37 s for a 16 s recovery. It now takes the stalest batch *completed* by then, and prints `-` if
   the recovery overlaps the next fault.
+- The first rule for confined recovery raised two false alarms in run 1. It remembered that a node had once run a
+  worker, so it called it a rollback when a failed node's worker later returned there. The nodes' logs show both
+  workers being placed there by a failover seconds earlier. The rule now asks where the worker ran before the fault,
+  and has a test for each direction. Nobody else has reviewed that change.
+
+## Runs on 32 machines
+
+32 one-core virtual machines (30 workers, 2 spares, TLS, default settings) whose traffic passes through tunnels on
+the same core, and one 8-core machine for `gyre bench` (150 million edges, 112,500 events/s,
+`--failover-timeout 1s`) and the recorder. Freshness is that of the recorder's batches. Without faults its p99 is
+1.0 to 1.1 s on these machines, so "back under 1 s" has little margin. Most faults followed at once on
+`redundancy: full`, before freshness had recovered. Only the isolated ones give a recovery time.
+
+### Run 1, at c5c6c44
+
+101 faults in 22 minutes, 8,616 epochs, 151 million acknowledged events, a full trending window from the sixth
+minute. **No violation** in 225,820 acknowledged batches, 8,688 refused ones, 14,704 repeated receipts, 44,618
+reads checked for linearizability, 27,956 account rows and 4 whole summaries. Healthy workers restored 0 bytes.
+
+| Fault | Count | Longest gap, s | Back under 1 s when isolated, s |
+|---|---|---|---|
+| Kill, 4 of the metadata leader | 19 | 9.9 | 15.5 |
+| Power loss | 14 | 6.1 | 17.1 |
+| Destroyed and replaced | 1 | 3.7 | 11.8 |
+| Wiped disk, 2 of the leader | 7 | 10.9 | |
+| Old disk | 4 | 7.8 | |
+| Pause of 3 to 6 s, 2 of the leader | 9 | 6.2 | 13.4 |
+| Pause of 0.5 to 1.3 s | 15 | 5.7 | |
+| Two-way partition | 3 | 4.3 | |
+| One-way partition, 1 of the leader | 4 | 5.0 | 13.8 |
+| One cut link | 3 | 7.3 | |
+| Clock jump of 5 s to a day | 19 | 0.9 | |
+| Five times slower | 1 | 0.7 | 20.4 |
+| Busy loops, without effect | 1 | 0.4 | |
+| Power loss of all 32 | 1 | 16.4 | 35.6 |
+
+The run missed the timing targets: 17 of the 100 single faults had a gap over 5 s. Freshness p99 was 1.04 s during
+checkpoints and 1.00 s outside (+4%). What the logs showed:
+
+- The gap was mostly the restore: 3 to 4 s for 105 to 140 MB on a checkpoint holder that also ran its own worker,
+  against 1.6 s on an idle spare. The holder then ran two workers on one core for 3 to 6 s.
+- A node that paused for just over a second lost its worker although it was back before the restore had ended.
+- Log replicas were copied in the middle of the catch-up.
+- In the two gaps of about 10 s, the metadata leader had failed and the restore began 5 s or more after the placement.
+- After a wiped node rejoins under a new id, its peers log hundreds of handshake warnings about the old id.
