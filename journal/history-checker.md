@@ -41,15 +41,17 @@ Wrong guesses:
 - The first rule for confined recovery raised two false alarms in run 1. It remembered that a node had once run a
   worker, so it called it a rollback when a failed node's worker later returned there. The nodes' logs show both
   workers being placed there by a failover seconds earlier. The rule now asks where the worker ran before the fault,
-  and has a test for each direction. Nobody else has reviewed that change.
+  and has a test for each direction. Another model reviewed that change and found it weaker in one case, a second
+  restore of a worker that had just moved, and closed it (b68d08c). All three histories pass the final rule.
 
 ## Runs on 32 machines
 
 32 one-core virtual machines (30 workers, 2 spares, TLS, default settings) whose traffic passes through tunnels on
 the same core, and one 8-core machine for `gyre bench` (150 million edges, 112,500 events/s,
 `--failover-timeout 1s`) and the recorder. Freshness is that of the recorder's batches. Without faults its p99 is
-1.0 to 1.1 s on these machines, so "back under 1 s" has little margin. Most faults followed at once on
-`redundancy: full`, before freshness had recovered. Only the isolated ones give a recovery time.
+1.0 to 1.2 s on these machines, so "back under 1 s" has little margin. Most faults followed at once on
+`redundancy: full`, before freshness had recovered. Only the isolated ones give a reliable recovery time. A few faults hit a
+node that had no worker at the time. Each configuration ran once.
 
 ### Run 1, at c5c6c44
 
@@ -83,3 +85,36 @@ checkpoints and 1.00 s outside (+4%). What the logs showed:
 - Log replicas were copied in the middle of the catch-up.
 - In the two gaps of about 10 s, the metadata leader had failed and the restore began 5 s or more after the placement.
 - After a wiped node rejoins under a new id, its peers log hundreds of handshake warnings about the old id.
+
+### Run 2, at 92b69fe: failing over straight to a spare
+
+This build also kept smaller checkpoints, let a returning node take its worker back, and delayed the copying of log
+replicas. It was ended after 38 faults, to make room for the final code. **No violation** in 90,286 acknowledged
+batches, 4,556 epochs and 2 whole summaries. Three gaps were over 5 s: 6.3 and 6.0 s for wiped disks, and 5.7 s for
+a destroyed machine.
+
+### Run 3, at 0905cf6: restoring on the holder, which serves the checkpoint afterwards
+
+Runs 2 and 3 start with the same 29 faults, so they compare the two policies, although other commits lie between
+them too. Restoring on the holder won, and stays.
+
+| Gap / back under 1 s, in seconds | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Kill | 3.5 / 15.5 | 3.5 / 10.1 | 1.6 / 5.8 |
+| Power loss of node 0 | 4.6 / 17.1 | 4.1 / 10.8 | 2.3 / 6.3 |
+| One-way partition | 5.0 / 13.8 | 4.5 / 10.2 | 2.7 / 10.6 |
+| Pause of the metadata leader | 3.9 / 13.4 | 3.3 / 14.9 | 3.6 / 10.7 |
+| Five times slower | 0.7 / 20.4 | 0.5 / 20.9 | 0.4 / 15.3 |
+| Longest gap in the 29 common faults | | 6.3 | 4.4 |
+| Freshness p99 during / outside checkpoints | 1.04 / 1.00 | 1.03 / 1.12 | 1.21 / 1.22 |
+
+Run 1 had a full trending window for most of these rows and the others had not, except for the slow machine, so its
+checkpoints were larger. The medians during checkpoints were 17 to 30% higher than outside.
+
+RESULT3
+
+Two of the 100 gaps miss the 5 s target, both after a power loss: 6.2 and 6.7 s. Each came while the previous
+fault's worker was still moving to a spare. `redundancy` is `full` by then, but no checkpoint commits during a move,
+so the recovery started from the same checkpoint as the previous one, after a restore of 3.0 and 4.3 s. Letting
+checkpoints commit during a move, or reporting `full` only after it, is the next thing to try. One recovery, after a
+one-way partition, took 15.2 s against the target of 15 s. Two nodes were marked `slow` without an injected slowdown.
