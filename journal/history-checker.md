@@ -111,7 +111,28 @@ them too. Restoring on the holder won, and stays.
 Run 1 had a full trending window for most of these rows and the others had not, except for the slow machine, so its
 checkpoints were larger. The medians during checkpoints were 17 to 30% higher than outside.
 
-RESULT3
+All of run 3: 100 faults in 14 minutes, each after `redundancy: full`, with 6,596 epochs and 97 million acknowledged
+events. **No violation** in 145,405 acknowledged batches, 5,546 refused ones, 9,525 repeated receipts, 30,554 reads
+checked for linearizability, 18,713 account rows and 2 whole summaries. Healthy workers restored 0 bytes.
+
+| Fault | Count | Longest gap, s | Longest time back under 1 s, s |
+|---|---|---|---|
+| Kill, 3 of the metadata leader | 16 | 4.0 | 11.0 |
+| Power loss | 11 | 6.7 | 10.0 |
+| Destroyed and replaced | 1 | 0.5 | 6.2 |
+| Wiped disk, 2 of the leader | 5 | 4.9 | Not measured |
+| Old disk | 4 | 3.9 | 13.4 |
+| Pause of 2 to 6 s, 3 of the leader | 11 | 3.9 | 13.8 |
+| Pause of 0.6 to 1.3 s | 21 | 3.9 | 7.4 |
+| Two-way partition | 2 | 4.4 | 11.5 |
+| One-way partition | 3 | 3.6 | 15.2 |
+| One cut link | 2 | 4.2 | 6.3 |
+| Clock jump of 5 s to a day | 23 | 0.6 | 6.8 |
+| Five times slower | 1 | 0.4 | 15.3 |
+
+The last column omits the 49 faults whose recovery overlapped the next fault, and can include the end of the
+previous fault's recovery. A gap counts for the fault after which it began, so the destroyed machine's
+0.5 s may understate its effect.
 
 Two of the 100 gaps miss the 5 s target, both after a power loss: 6.2 and 6.7 s. Each came while the previous
 fault's worker was still moving to a spare. `redundancy` is `full` by then, but no checkpoint commits during a move,
