@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::lists::{ListStore, TopicList};
 use super::topic::{RankedTopic, keep_first, to_topic_counts};
+use crate::remote::query_worker;
 
 /// The number of communities in one page of an export.
 const EXPORT_PAGE_LENGTH: usize = 16_384;
@@ -61,19 +62,6 @@ fn list_page(
     page
 }
 
-async fn query_lists(
-    transport: &impl QueryTransport,
-    worker: usize,
-    epoch: Epoch,
-    request: Request,
-) -> Result<Vec<TopicList>, QueryError> {
-    Ok(codec::decode(
-        &transport
-            .query(worker, Some(epoch), codec::encode(&request))
-            .await?,
-    )?)
-}
-
 /// Returns the top topics at `epoch` of the community whose name is `community`.
 pub async fn get_topics(
     transport: &impl QueryTransport,
@@ -81,7 +69,13 @@ pub async fn get_topics(
     community: AccountId,
 ) -> Result<Vec<TopicCount>, QueryError> {
     let worker = transport.partitioner().worker_for(community);
-    let lists = query_lists(transport, worker, epoch, Request::GetTopics(community)).await?;
+    let lists: Vec<TopicList> = query_worker(
+        transport,
+        worker,
+        Some(epoch),
+        &Request::GetTopics(community),
+    )
+    .await?;
     Ok(lists
         .first()
         .map(|list| to_topic_counts(&list.topics))
@@ -96,7 +90,8 @@ pub async fn export_page(
     worker: usize,
     after: Option<AccountId>,
 ) -> Result<(Vec<ExportLine>, Option<AccountId>), QueryError> {
-    let lists = query_lists(transport, worker, epoch, Request::Export { after }).await?;
+    let lists: Vec<TopicList> =
+        query_worker(transport, worker, Some(epoch), &Request::Export { after }).await?;
     let next_after = lists.get(EXPORT_PAGE_LENGTH - 1).map(|list| list.community);
     let to_line = |list: &TopicList| ExportLine::Community {
         community: list.community,
