@@ -47,7 +47,7 @@ mod worker;
 pub use batch::Batch;
 pub use codec::DecodeError;
 pub use graph::{
-    Dataflow, Feedback, Input, Message, OperatorBuilder, Output, Record, Scope, Stream,
+    Dataflow, Feedback, Increment, Input, Message, OperatorBuilder, Output, Record, Scope, Stream,
 };
 pub use grid::Grid;
 pub use job::{EpochInput, InputBatch, Job, QueryError, QueryHandler, QueryTransport};

@@ -3,11 +3,11 @@
 use std::cell::Cell;
 
 use super::port::RecordQueue;
-use super::{Message, Output, Shared};
+use super::{Message, Output};
 use crate::batch::PayloadWriter;
 use crate::codec::DecodeError;
 use crate::progress::{Location, Pointstamp};
-use crate::{Epoch, Iteration, Timestamp};
+use crate::{Epoch, Grid, Iteration, Timestamp};
 
 pub(super) type Combiner<T> = Box<dyn Fn(&mut Vec<T>)>;
 
@@ -38,52 +38,47 @@ pub(crate) trait Channel {
     fn deliver(&self, timestamp: Timestamp);
 }
 
-pub(super) struct TypedChannel<T, F> {
-    index: usize,
+/// The destinations and the wire format of a channel's records.
+pub(super) trait Router<T>: 'static {
+    /// Appends each of `records` to the writer of its next worker, by coordinate along `hop`.
+    fn encode_records(&self, records: Vec<T>, hop: usize, writers: &mut [PayloadWriter]);
+
+    /// Appends the records of one section, `bytes`, to `records`.
+    fn decode_records(&self, bytes: &[u8], records: &mut Vec<T>) -> Result<(), DecodeError>;
+}
+
+/// Routes and encodes each [`Message`] separately, which keeps their order.
+pub(super) struct MessageRouter<T, F> {
     /// Indexed by hop, then worker.
     coordinates: Vec<Vec<u16>>,
     route: Route<F>,
     combine: Option<Combiner<T>>,
-    in_transit: RecordQueue<T>,
-    /// The number of records of the last hop received, which sizes the next one's buffer.
-    expected_count: Cell<usize>,
-    output: Output<T>,
 }
 
-impl<T: Message, F: Fn(&T) -> usize> TypedChannel<T, F> {
-    pub(super) fn new(
-        index: usize,
-        shared: &Shared,
-        route: Route<F>,
-        combine: Option<Combiner<T>>,
-        output: Output<T>,
-    ) -> Self {
-        let grid = &shared.grid;
+impl<T, F> MessageRouter<T, F> {
+    pub(super) fn new(grid: &Grid, route: Route<F>, combine: Option<Combiner<T>>) -> Self {
         let list_coordinates = |hop| {
             (0..grid.worker_count())
                 .map(|worker| grid.coordinate(worker, hop) as u16)
                 .collect()
         };
         Self {
-            index,
             coordinates: (0..grid.hop_count()).map(list_coordinates).collect(),
             route,
             combine,
-            in_transit: RecordQueue::default(),
-            expected_count: Cell::new(0),
-            output,
         }
     }
+}
 
-    pub(super) fn push(&self, timestamp: Timestamp, records: Vec<T>) {
-        self.in_transit.append(timestamp, records);
-    }
-
-    fn encode_records(&self, records: &[T], hop: usize, writers: &mut [PayloadWriter]) {
+impl<T: Message, F: Fn(&T) -> usize + 'static> Router<T> for MessageRouter<T, F> {
+    fn encode_records(&self, mut records: Vec<T>, hop: usize, writers: &mut [PayloadWriter]) {
+        if let Some(combine) = &self.combine {
+            combine(&mut records);
+        }
         match &self.route {
             Route::To(select_worker) => {
                 let coordinates = &self.coordinates[hop][..];
-                for record in records {
+                for record in &records {
                     let coordinate = usize::from(coordinates[select_worker(record)]);
                     record.encode(&mut writers[coordinate].bytes);
                 }
@@ -97,6 +92,38 @@ impl<T: Message, F: Fn(&T) -> usize> TypedChannel<T, F> {
             }
         }
     }
+
+    fn decode_records(&self, mut bytes: &[u8], records: &mut Vec<T>) -> Result<(), DecodeError> {
+        while !bytes.is_empty() {
+            records.push(T::decode(&mut bytes)?);
+        }
+        Ok(())
+    }
+}
+
+pub(super) struct TypedChannel<T, R> {
+    index: usize,
+    router: R,
+    in_transit: RecordQueue<T>,
+    /// The number of records of the last hop received, which sizes the next one's buffer.
+    expected_count: Cell<usize>,
+    output: Output<T>,
+}
+
+impl<T, R> TypedChannel<T, R> {
+    pub(super) fn new(index: usize, router: R, output: Output<T>) -> Self {
+        Self {
+            index,
+            router,
+            in_transit: RecordQueue::default(),
+            expected_count: Cell::new(0),
+            output,
+        }
+    }
+
+    pub(super) fn push(&self, timestamp: Timestamp, records: Vec<T>) {
+        self.in_transit.append(timestamp, records);
+    }
 }
 
 fn span_epoch(epoch: Epoch) -> std::ops::Range<Timestamp> {
@@ -107,7 +134,7 @@ fn span_epoch(epoch: Epoch) -> std::ops::Range<Timestamp> {
     start_of(epoch)..start_of(epoch + 1)
 }
 
-impl<T: Message, F: Fn(&T) -> usize> Channel for TypedChannel<T, F> {
+impl<T, R: Router<T>> Channel for TypedChannel<T, R> {
     fn receiver(&self) -> Location {
         self.output.0.location
     }
@@ -124,26 +151,21 @@ impl<T: Message, F: Fn(&T) -> usize> Channel for TypedChannel<T, F> {
 
     fn send(&self, epoch: Epoch, hop: usize, writers: &mut [PayloadWriter]) {
         let mut in_transit = self.in_transit.0.borrow_mut();
-        for (timestamp, mut records) in in_transit.extract_if(span_epoch(epoch), |_, _| true) {
-            if let Some(combine) = &self.combine {
-                combine(&mut records);
-            }
+        for (timestamp, records) in in_transit.extract_if(span_epoch(epoch), |_, _| true) {
             for writer in &mut *writers {
                 writer.begin_section(self.index, timestamp.iteration);
             }
-            self.encode_records(&records, hop, writers);
+            self.router.encode_records(records, hop, writers);
             writers.iter_mut().for_each(PayloadWriter::end_section);
         }
     }
 
-    fn receive(&self, timestamp: Timestamp, mut records: &[u8]) -> Result<(), DecodeError> {
+    fn receive(&self, timestamp: Timestamp, records: &[u8]) -> Result<(), DecodeError> {
         let mut in_transit = self.in_transit.0.borrow_mut();
         let decoded = in_transit
             .entry(timestamp)
             .or_insert_with(|| Vec::with_capacity(self.expected_count.get() * 5 / 4));
-        while !records.is_empty() {
-            decoded.push(T::decode(&mut records)?);
-        }
+        self.router.decode_records(records, decoded)?;
         self.expected_count.set(decoded.len());
         Ok(())
     }

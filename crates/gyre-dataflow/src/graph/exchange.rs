@@ -4,7 +4,8 @@
 
 use std::rc::Rc;
 
-use super::channel::{Combiner, Route, TypedChannel};
+use super::channel::{Combiner, MessageRouter, Route, Router, TypedChannel};
+use super::increments::{Increment, IncrementRouter};
 use super::{Message, Source, Stream};
 use crate::Context;
 use crate::progress::{Edge, PathSummary};
@@ -85,12 +86,30 @@ impl<T: Message> Stream<T> {
         stream
     }
 
-    /// Adds a sending vertex, a receiving vertex and the remote edge between them.
     fn add_channel(
         &self,
         route: Route<impl Fn(&T) -> usize + 'static>,
         combine: Option<Combiner<T>>,
     ) -> Self {
+        self.add_routed_channel(MessageRouter::new(&self.scope.shared.grid, route, combine))
+    }
+}
+
+impl Stream<Increment> {
+    /// Sends each increment to its worker, in about two bytes if its difference is small.
+    ///
+    /// The sender and every relay add up the increments of each element and drop zero sums, so
+    /// what arrives does not depend on the order of sending. The receiver gets one ascending run
+    /// of indexes from each neighbor of the last hop.
+    pub fn exchange_increments(&self) -> Self {
+        let grid = &self.scope.shared.grid;
+        self.add_routed_channel(IncrementRouter::new(grid, self.scope.worker_index()))
+    }
+}
+
+impl<T: Clone + 'static> Stream<T> {
+    /// Adds a sending vertex, a receiving vertex and the remote edge between them.
+    fn add_routed_channel(&self, router: impl Router<T>) -> Self {
         let mut sender = self.scope.new_operator("send");
         let input = sender.new_input(self);
         let mut receiver = self.scope.new_operator("receive");
@@ -104,9 +123,7 @@ impl<T: Message> Stream<T> {
         };
         let channel = {
             let mut graph = self.scope.graph();
-            let shared = &self.scope.shared;
-            let channel = TypedChannel::new(graph.channels.len(), shared, route, combine, output);
-            let channel = Rc::new(channel);
+            let channel = Rc::new(TypedChannel::new(graph.channels.len(), router, output));
             graph.edges.push(edge);
             graph.channels.push(channel.clone());
             channel

@@ -3,8 +3,10 @@
 mod builder;
 mod channel;
 mod exchange;
+mod increments;
 mod message;
 mod port;
+mod radix_sort;
 mod scope;
 mod stream;
 
@@ -13,6 +15,7 @@ use std::rc::Rc;
 
 pub use builder::OperatorBuilder;
 pub(crate) use channel::Channel;
+pub use increments::Increment;
 pub use message::{Message, Record};
 pub use port::{Input, Output};
 pub(crate) use port::{InputPort, OutputPort};

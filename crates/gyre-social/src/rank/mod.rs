@@ -7,7 +7,6 @@
 mod changes;
 mod history;
 mod masses;
-mod message;
 mod propagate;
 mod provisional;
 mod results;

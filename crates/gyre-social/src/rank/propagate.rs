@@ -4,14 +4,13 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use gyre_dataflow::{
-    Context, Dataflow, DecodeError, Epoch, Input, Iteration, Operator, Output, StateWriter, Stream,
-    codec,
+    Context, Dataflow, DecodeError, Epoch, Increment, Input, Iteration, Operator, Output,
+    StateWriter, Stream, codec,
 };
 use gyre_model::RankSettings;
 
 use super::changes::RankChange;
 use super::masses::MassColumn;
-use super::message::{MassMessage, combine_messages};
 use super::results::PendingEpoch;
 use super::step::{Step, StepContext};
 use super::units::Units;
@@ -55,9 +54,7 @@ pub(super) fn build(
         idle_steps: Vec::new(),
     });
 
-    let space = graph.borrow().space();
-    let get_worker = move |message: &MassMessage| space.worker(message.target);
-    feedback.connect(&sent_messages.send_to_combined(get_worker, combine_messages));
+    feedback.connect(&sent_messages.exchange_increments());
     summaries.leave()
 }
 
@@ -81,8 +78,8 @@ struct Propagate {
     graph: SharedGraph,
     results: Rc<RefCell<RankResults>>,
     units: Input<Units>,
-    messages: Input<MassMessage>,
-    message_output: Output<MassMessage>,
+    messages: Input<Increment>,
+    message_output: Output<Increment>,
     summary_output: Output<RankSummary>,
     /// Indexed by iteration. The last one also owns `results`.
     stages: Vec<Stage>,

@@ -2,12 +2,11 @@
 //!
 //! The work is split into passes over lists, so that each pass can prefetch what it reads.
 
-use gyre_dataflow::Epoch;
+use gyre_dataflow::{Epoch, Increment};
 use gyre_model::AccountId;
 
 use super::changes::RankChanges;
 use super::masses::MassColumn;
-use super::message::MassMessage;
 use super::share::{ShareFunction, Slack};
 use crate::graph::{Direction, EdgeChanges, Graph, Vertex};
 use crate::state::{Bitmap, Lookahead};
@@ -43,7 +42,7 @@ pub(super) struct StepContext<'a> {
     pub damping_percent: u32,
     pub masses: &'a mut MassColumn,
     pub rank_changes: &'a mut RankChanges,
-    pub messages: &'a mut Vec<MassMessage>,
+    pub messages: &'a mut Vec<Increment>,
 }
 
 impl StepContext<'_> {
@@ -54,11 +53,13 @@ impl StepContext<'_> {
 
     #[inline]
     fn send_messages(&mut self, targets: &[Vertex], difference: i64) {
-        self.messages.extend(
-            targets
-                .iter()
-                .map(|&target| MassMessage { target, difference }),
-        );
+        let space = self.graph.space();
+        self.messages
+            .extend(targets.iter().map(|&target| Increment {
+                worker: space.worker(target) as u32,
+                index: space.index(target),
+                difference,
+            }));
     }
 }
 
@@ -70,6 +71,8 @@ pub(super) struct Step {
     touched_accounts: Vec<TouchedAccount>,
     touched_indexes: Bitmap,
     fan_outs: Vec<FanOut>,
+    /// The number of messages of `fan_outs`, while shares are compared.
+    message_count: usize,
     /// The number of `fan_outs` that earlier rounds sent.
     sent_count: usize,
 }
@@ -92,14 +95,15 @@ impl Step {
     }
 
     /// Adds `messages` to the masses.
-    pub fn receive_messages(&mut self, context: &mut StepContext, messages: &[MassMessage]) {
-        let space = context.graph.space();
+    pub fn receive_messages(&mut self, context: &mut StepContext, messages: &[Increment]) {
         // An iteration sends about as many messages as it receives.
         context.messages.reserve(messages.len());
         let mut lookahead = Lookahead::new(messages);
-        for &MassMessage { target, difference } in messages {
-            lookahead.advance(|later| context.masses.prefetch(space.index(later.target)));
-            let index = space.index(target);
+        for &Increment {
+            index, difference, ..
+        } in messages
+        {
+            lookahead.advance(|later| context.masses.prefetch(later.index));
             if context.masses.add_within_slack(index, difference) {
                 context.rank_changes.push(index, difference);
             } else {
@@ -151,8 +155,13 @@ impl Step {
             self.finish_account(context, account, previous_share, function);
         }
 
-        // The order of the touched accounts depends on the slack, which a restore forgets.
-        self.fan_outs.sort_unstable_by_key(|fan_out| fan_out.index);
+        // The order of the touched accounts depends on the slack, which a restore forgets. It shows
+        // in the batches only if the messages take several rounds.
+        if context.messages.len() + std::mem::take(&mut self.message_count)
+            >= MAX_MESSAGES_PER_ROUND
+        {
+            self.fan_outs.sort_unstable_by_key(|fan_out| fan_out.index);
+        }
         touched_accounts.clear();
         self.touched_accounts = touched_accounts;
     }
@@ -207,6 +216,7 @@ impl Step {
         }
         if share != previous_share {
             context.graph.prefetch_degree(Direction::Out, index);
+            self.message_count += function.get_out_degree();
             self.fan_outs.push(FanOut {
                 index,
                 difference: share.wrapping_sub(previous_share) as i64,

@@ -3,6 +3,9 @@
 //! Integers are variable-length. Mark a hash or a sparse id with
 //! `#[serde(with = "postcard::fixint::le")]`, which is shorter and faster for such values.
 
+mod bits;
+
+pub use bits::{BitReader, BitWriter};
 use serde::{Deserialize, Serialize};
 
 /// Bytes that do not hold the expected value.
