@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
 
+/// Dedicated roles need this many nodes without workers: three replicas and one replacement.
+const MIN_STORAGE_NODE_COUNT: usize = 4;
+
 /// A random number that distinguishes a cluster from all others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
@@ -86,6 +89,13 @@ impl ClusterConfig {
     /// Returns the number of logical workers, which is also the number of log partitions.
     pub fn worker_count(&self) -> usize {
         self.grid.worker_count()
+    }
+
+    /// Returns whether the founders without workers are numerous enough to store the log, the
+    /// backup checkpoints and the metadata, so that the other nodes only compute.
+    pub fn has_dedicated_roles(&self) -> bool {
+        let spare_count = self.founders.iter().filter(|node| node.is_spare).count();
+        spare_count >= MIN_STORAGE_NODE_COUNT.max((self.founders.len() - spare_count) / 2)
     }
 
     /// Checks that a job with `identity` computes the same results as the cluster's.

@@ -58,16 +58,22 @@ impl Scenario {
             _ if is_even => Profile::Overlapping,
             _ => Profile::Sequential,
         });
-        let node_count = match random.random_bool(0.03) {
+        let mut node_count = match random.random_bool(0.03) {
             true => choose(random, &[12, 17, 25]),
             false => choose(random, &[1, 2, 3, 3, 3, 4, 4, 4, 5, 5, 5, 6, 7, 9]),
         };
-        let spare_count = usize::from(node_count > 3 && random.random_bool(0.5));
+        let mut spare_count = usize::from(node_count > 3 && random.random_bool(0.5));
         let workers_per_node = if node_count < 5 {
             choose(random, &[1, 1, 2])
         } else {
             1
         };
+        // One seed in five has enough nodes without workers for dedicated roles.
+        if seed % 5 == 4 {
+            let compute_count = (node_count - spare_count).min(6);
+            spare_count = choose(random, &[4, 4, 6, compute_count + 6]);
+            node_count = compute_count + spare_count;
+        }
         let mut job = JobSettings::default();
         // With short epochs a run outlasts the recent history, and idle accounts' indexes are reused.
         job.epochs.interval_ms = match node_count <= 4 && random.random_bool(0.1) {

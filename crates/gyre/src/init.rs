@@ -126,7 +126,10 @@ impl InitCommand {
             write_text(&bundle.token_path(*scope), &format!("{token}\n"))?;
         }
         let scheme = if self.insecure { "http" } else { "https" };
-        let urls: Vec<_> = addresses
+        // Clients stay away from nodes that only compute.
+        let has_dedicated_roles = blueprint.cluster.has_dedicated_roles();
+        let first_client_index = if has_dedicated_roles { active_count } else { 0 };
+        let urls: Vec<_> = addresses[first_client_index..]
             .iter()
             .map(|address| format!("{scheme}://{address}"))
             .collect();

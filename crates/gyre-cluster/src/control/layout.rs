@@ -21,6 +21,8 @@ pub(super) struct Layout {
     home_nodes: Vec<NodeId>,
     /// The most workers that any node was first given.
     pub nominal_worker_count: usize,
+    /// See [`ClusterConfig::has_dedicated_roles`].
+    pub has_dedicated_roles: bool,
 }
 
 impl Layout {
@@ -48,6 +50,7 @@ impl Layout {
                 .map(|worker| active_nodes[worker * node_count / worker_count])
                 .collect(),
             nominal_worker_count: worker_count.div_ceil(node_count),
+            has_dedicated_roles: cluster.has_dedicated_roles(),
         }
     }
 
@@ -64,57 +67,34 @@ impl Layout {
 
 /// Returns version 0 of the view, which every founder computes on its own.
 ///
-/// A partition is led by the node of the worker that it feeds. Its other replicas and the worker's
-/// second checkpoint copy lie on the nodes of grid neighbors, where replication shares packets with
-/// the dataflow. The metadata group prefers nodes without workers.
-///
 /// Later views are stored as differences, so this function is part of the disk format.
 pub fn build_initial_view(cluster: &ClusterConfig) -> ClusterView {
     let layout = Layout::new(cluster);
     let node_ids: Vec<_> = cluster.founders.iter().map(|node| node.id).collect();
-    let mut replica_counts = vec![0; node_ids.len()];
-    let mut checkpoint_counts = vec![0; node_ids.len()];
-    let mut workers = Vec::new();
-    let mut partitions = Vec::new();
-    for worker in 0..cluster.worker_count() {
-        let primary = layout.home_node(worker);
-        let mut replicas = vec![primary];
-        let neighbors = layout.list_neighbors(worker);
-        let neighbor_nodes: Vec<_> = neighbors.iter().map(|&n| layout.home_node(n)).collect();
-        while replicas.len() < REPLICA_COUNT.min(node_ids.len()) {
-            let choose = |candidates: &[NodeId]| {
-                let distance = |node: NodeId| {
-                    (node.0 + node_ids.len() as u32 - primary.0) % node_ids.len() as u32
-                };
-                (candidates.iter().copied())
-                    .filter(|node| !replicas.contains(node))
-                    .min_by_key(|&node| (replica_counts[node.0 as usize], distance(node)))
-            };
-            let replica = choose(&neighbor_nodes).or_else(|| choose(&node_ids));
-            let replica = replica.expect("replicas are fewer than founders");
-            replica_counts[replica.0 as usize] += 1;
-            replicas.push(replica);
-        }
-        // Whichever node takes the worker over then has both its checkpoint and its input.
-        let backup = (replicas[1..].iter().copied())
-            .min_by_key(|node| checkpoint_counts[node.0 as usize])
-            .inspect(|node| checkpoint_counts[node.0 as usize] += 1);
-        let checkpoint_holders = std::iter::once(primary).chain(backup).collect();
-        workers.push(WorkerPlacement {
-            primary,
-            copy: None,
-            checkpoint_holders,
-        });
-        partitions.push(PartitionPlacement {
-            replicas,
-            preferred_leader: primary,
-        });
-    }
-
-    let mut metadata_replicas = node_ids.clone();
-    metadata_replicas.sort_by_key(|node| layout.home_nodes.binary_search(node).is_ok());
+    let (mut metadata_replicas, compute_nodes): (Vec<_>, Vec<_>) =
+        (node_ids.iter().copied()).partition(|node| layout.home_nodes.binary_search(node).is_err());
+    let storage = if layout.has_dedicated_roles {
+        place_on_storage_nodes(&layout, &metadata_replicas, &compute_nodes)
+    } else {
+        place_on_neighbors(&layout, &node_ids)
+    };
+    metadata_replicas.extend(compute_nodes);
     metadata_replicas.truncate(REPLICA_COUNT);
 
+    let (workers, partitions) = (layout.home_nodes.iter().zip(storage))
+        .map(|(&primary, WorkerStorage { replicas, backup })| {
+            let worker = WorkerPlacement {
+                primary,
+                copy: None,
+                checkpoint_holders: std::iter::once(primary).chain(backup).collect(),
+            };
+            let partition = PartitionPlacement {
+                preferred_leader: replicas[0],
+                replicas,
+            };
+            (worker, partition)
+        })
+        .unzip();
     let nodes: BTreeMap<_, _> = (cluster.founders.iter())
         .map(|node| {
             let info = NodeInfo::new(&node.peer_address, &node.http_address, node.is_spare);
@@ -129,6 +109,81 @@ pub fn build_initial_view(cluster: &ClusterConfig) -> ClusterView {
         partitions,
         ..ClusterView::default()
     }
+}
+
+/// The nodes that store one worker's input and second checkpoint copy.
+struct WorkerStorage {
+    /// The replicas of the worker's partition, leader first.
+    replicas: Vec<NodeId>,
+    backup: Option<NodeId>,
+}
+
+/// Lets each worker's node lead its partition. The other replicas and the second checkpoint copy
+/// lie on the nodes of grid neighbors, where replication shares packets with the dataflow.
+fn place_on_neighbors(layout: &Layout, node_ids: &[NodeId]) -> Vec<WorkerStorage> {
+    let node_count = node_ids.len() as u32;
+    let mut replica_counts = vec![0; node_ids.len()];
+    let mut checkpoint_counts = vec![0; node_ids.len()];
+    let mut storage = Vec::new();
+    for (worker, &primary) in layout.home_nodes.iter().enumerate() {
+        let mut replicas = vec![primary];
+        let neighbors = layout.list_neighbors(worker);
+        let neighbor_nodes: Vec<_> = neighbors.iter().map(|&n| layout.home_node(n)).collect();
+        while replicas.len() < REPLICA_COUNT.min(node_ids.len()) {
+            let choose = |candidates: &[NodeId]| {
+                let distance = |node: NodeId| (node.0 + node_count - primary.0) % node_count;
+                (candidates.iter().copied())
+                    .filter(|node| !replicas.contains(node))
+                    .min_by_key(|&node| (replica_counts[node.0 as usize], distance(node)))
+            };
+            let replica = choose(&neighbor_nodes).or_else(|| choose(node_ids));
+            let replica = replica.expect("replicas are fewer than founders");
+            replica_counts[replica.0 as usize] += 1;
+            replicas.push(replica);
+        }
+        // Whichever node takes the worker over then has both its checkpoint and its input.
+        let backup = (replicas[1..].iter().copied())
+            .min_by_key(|node| checkpoint_counts[node.0 as usize])
+            .inspect(|node| checkpoint_counts[node.0 as usize] += 1);
+        storage.push(WorkerStorage { replicas, backup });
+    }
+    storage
+}
+
+/// Spreads the partitions and the second checkpoint copies evenly over `storage_nodes`.
+///
+/// If there are enough of them, the first three hold only the metadata group, and the last ones
+/// only the checkpoints of one compute node each. A checkpoint then delays no seal, and a node that
+/// takes workers over has nothing else to give up. A partition's replicas are consecutive nodes,
+/// so each node replicates with at most four others.
+fn place_on_storage_nodes(
+    layout: &Layout,
+    storage_nodes: &[NodeId],
+    compute_nodes: &[NodeId],
+) -> Vec<WorkerStorage> {
+    let min_log_node_count = REPLICA_COUNT.max(compute_nodes.len() / 2);
+    let data_nodes = match storage_nodes.len() >= REPLICA_COUNT + min_log_node_count {
+        true => &storage_nodes[REPLICA_COUNT..],
+        false => storage_nodes,
+    };
+    let (log_nodes, backup_nodes) =
+        match data_nodes.len() >= compute_nodes.len() + min_log_node_count {
+            true => data_nodes.split_at(data_nodes.len() - compute_nodes.len()),
+            false => (data_nodes, data_nodes),
+        };
+    let place_worker = |(worker, home_node)| {
+        let first_index = worker * log_nodes.len() / layout.home_nodes.len();
+        let compute_index = compute_nodes.partition_point(|node| node < home_node);
+        WorkerStorage {
+            replicas: (first_index..first_index + REPLICA_COUNT)
+                .map(|index| log_nodes[index % log_nodes.len()])
+                .collect(),
+            backup: Some(backup_nodes[compute_index * backup_nodes.len() / compute_nodes.len()]),
+        }
+    };
+    (layout.home_nodes.iter().enumerate())
+        .map(place_worker)
+        .collect()
 }
 
 impl NodeInfo {

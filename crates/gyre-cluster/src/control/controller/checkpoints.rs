@@ -174,22 +174,27 @@ fn choose_backup(draft: &Draft, worker: usize) -> Option<NodeId> {
             let is_stored = draft.view.committed_holders(worker).contains(&node);
             (
                 placement.copy == Some(node),
+                draft.is_compute_only(node),
                 !is_stored,
                 !replicas.contains(&node),
             )
         });
-    if current_backup.is_some() && current_backup != placement.copy {
+    if current_backup
+        .is_some_and(|node| placement.copy != Some(node) && !draft.is_compute_only(node))
+    {
         return current_backup;
     }
     // If the primary's node is being vacated, the copy will need a backup of its own.
     let instances: Vec<_> = placement.instances().collect();
     if placement.copy.is_some() && draft.view.is_up(placement.primary) {
-        return None;
+        return current_backup;
     }
     let neighbor_nodes = draft.list_neighbor_nodes(worker);
     draft.choose_live_node(&instances, |node| {
         (
+            draft.is_compute_only(node),
             !placement.checkpoint_holders.contains(&node),
+            (draft.layout.has_dedicated_roles).then(|| draft.get_storage_cost(node)),
             draft.is_spare(node),
             draft.get_load(node).checkpoint_count,
             !replicas.contains(&node),

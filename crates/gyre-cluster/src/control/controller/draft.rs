@@ -5,13 +5,19 @@ use std::time::Duration;
 
 use super::LeaderState;
 use super::observations::Observations;
-use crate::control::layout::Layout;
+use crate::control::layout::{Layout, REPLICA_COUNT};
 use crate::control::node_report::InstanceReport;
 use crate::control::{ClusterView, NodeState};
 use crate::{Epoch, NodeId, Settings};
 
 /// A node that writes or copies a checkpoint at a lower rate is considered defective.
 const MIN_TRANSFER_BYTES_PER_SECOND: u64 = 5 << 20;
+
+/// A checkpoint copy costs its node about as much as this many log replicas.
+const REPLICAS_PER_CHECKPOINT: usize = 4;
+
+/// Dedicated roles are enforced while at least one live node in this many is up and runs no worker.
+const MAX_NODES_PER_STORAGE_NODE: usize = 6;
 
 /// How much is placed on one node.
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,6 +45,8 @@ pub(super) struct Draft<'a> {
     /// The number of sealed but incomplete epochs.
     pub backlog_epoch_count: u64,
     loads: BTreeMap<NodeId, NodeLoad>,
+    /// Whether the cluster has dedicated roles, and enough storage nodes are left to keep them.
+    enforces_roles: bool,
 }
 
 impl<'a> Draft<'a> {
@@ -57,6 +65,7 @@ impl<'a> Draft<'a> {
             observations,
             backlog_epoch_count: observations.get_median_backlog(state.now),
             loads: BTreeMap::new(),
+            enforces_roles: false,
         };
         for worker in &view.workers {
             draft.get_load_mut(worker.primary).primary_count += 1;
@@ -74,7 +83,35 @@ impl<'a> Draft<'a> {
         {
             draft.get_load_mut(replica).replica_count += 1;
         }
+        let live_nodes = view.nodes.keys().filter(|&&node| view.is_live(node));
+        let storage_count = (live_nodes.clone())
+            .filter(|&&node| view.is_up(node) && draft.get_load(node).primary_count == 0)
+            .count();
+        draft.enforces_roles = layout.has_dedicated_roles
+            && storage_count >= REPLICA_COUNT.max(live_nodes.count() / MAX_NODES_PER_STORAGE_NODE);
         draft
+    }
+
+    /// Returns whether `node` should hold nothing but its workers and their checkpoints.
+    pub fn is_compute_only(&self, node: NodeId) -> bool {
+        let load = self.get_load(node);
+        let is_move_target = load.copy_count > 0 && !self.settings.hot_standby;
+        self.enforces_roles && (load.primary_count > 0 || is_move_target)
+    }
+
+    /// Orders the nodes of a cluster with dedicated roles by how well they can take more data.
+    pub fn get_storage_cost(&self, node: NodeId) -> impl Ord + use<> {
+        let load = self.get_load(node);
+        (
+            self.is_compute_only(node),
+            self.view.metadata_replicas.contains(&node),
+            load.replica_count + load.checkpoint_count * REPLICAS_PER_CHECKPOINT,
+        )
+    }
+
+    /// Returns whether the job is far behind its input, so that optional copying should wait.
+    pub fn is_backlogged(&self) -> bool {
+        self.backlog_epoch_count * 4 >= self.settings.max_epochs_in_flight as u64 * 3
     }
 
     pub fn get_load(&self, node: NodeId) -> NodeLoad {
@@ -99,8 +136,11 @@ impl<'a> Draft<'a> {
             .state = state;
     }
 
+    /// Returns whether `node` gets workers only from a failed, slow or overloaded node. With
+    /// dedicated roles that holds for every founder, so no worker moves back to a node that returns.
     pub fn is_spare(&self, node: NodeId) -> bool {
-        self.view.nodes[&node].is_spare
+        let info = &self.view.nodes[&node];
+        info.is_spare || (self.layout.has_dedicated_roles && info.join_token.is_none())
     }
 
     /// Returns whether `node` cannot return, because it was removed or its machine rejoined.

@@ -32,6 +32,7 @@ pub(super) fn plan(draft: &mut Draft, liveness: &LivenessPlanner) {
     let choose_replica = |excluded: &[NodeId]| {
         draft.choose_live_node(excluded, |node| {
             (
+                (draft.layout.has_dedicated_roles).then(|| draft.get_storage_cost(node)),
                 draft.get_load(node).instance_count(),
                 draft.get_load(node).replica_count,
             )
@@ -58,11 +59,12 @@ pub(super) fn choose_metadata_leader(draft: &Draft) -> Option<NodeId> {
         .healthy_voters
         .iter()
         .copied()
-        .find(|&node| {
+        .filter(|&node| {
             node != draft.state.leader
                 && draft.view.is_up(node)
                 && draft.view.metadata_replicas.contains(&node)
         })
+        .min_by_key(|&node| draft.is_compute_only(node))
 }
 
 /// Returns whether the group consists of exactly `replicas`, and all of them are healthy.
@@ -81,9 +83,7 @@ fn repair_group(
     report: &PartitionReport,
     choose_replica: impl FnOnce(&[NodeId]) -> Option<NodeId>,
 ) -> Option<Vec<NodeId>> {
-    let is_backlogged =
-        draft.backlog_epoch_count * 4 >= draft.settings.max_epochs_in_flight as u64 * 3;
-    let timeout_count = if is_backlogged {
+    let timeout_count = if draft.is_backlogged() {
         BACKLOG_REPLACEMENT_DELAY_IN_TIMEOUTS
     } else {
         REPLACEMENT_DELAY_IN_TIMEOUTS
@@ -105,8 +105,11 @@ fn repair_group(
         .iter()
         .copied()
         .find(|&node| (has_failed(node) && are_others_healthy(node)) || is_draining(node));
-    if leaving.is_none() && (replicas.len() >= REPLICA_COUNT || !is_settled(replicas, report)) {
+    if leaving.is_none() && !is_settled(replicas, report) {
         return None;
+    }
+    if leaving.is_none() && replicas.len() >= REPLICA_COUNT {
+        return vacate_compute_node(draft, replicas, choose_replica);
     }
     // A slow node is a usable follower, because the other two replicas form a quorum.
     let joining =
@@ -125,6 +128,28 @@ fn repair_group(
     )
 }
 
+/// Returns the members of a healthy group with a storage node in place of one that has taken
+/// workers over. The log is copied only once those workers and the job have caught up.
+fn vacate_compute_node(
+    draft: &Draft,
+    replicas: &[NodeId],
+    choose_replica: impl FnOnce(&[NodeId]) -> Option<NodeId>,
+) -> Option<Vec<NodeId>> {
+    let index = replicas
+        .iter()
+        .position(|&node| draft.is_compute_only(node))?;
+    if draft.is_backlogged()
+        || !replicas.iter().all(|&node| draft.view.is_live(node))
+        || !draft.is_steady()
+    {
+        return None;
+    }
+    let mut next_replicas = replicas.to_vec();
+    next_replicas[index] = choose_replica(replicas)
+        .filter(|&node| draft.view.is_up(node) && !draft.is_compute_only(node))?;
+    Some(next_replicas)
+}
+
 fn place_partition(
     draft: &mut Draft,
     liveness: &LivenessPlanner,
@@ -140,6 +165,7 @@ fn place_partition(
             let replica_count = draft.get_load(node).replica_count;
             let is_convenient = neighbor_nodes.contains(&node) && replica_count < replica_limit;
             (
+                (draft.layout.has_dedicated_roles).then(|| draft.get_storage_cost(node)),
                 !worker.is_hosted_on(node),
                 !is_convenient,
                 draft.is_spare(node),
@@ -172,7 +198,8 @@ fn colocate_with_worker(
 ) -> Option<Vec<NodeId>> {
     let replicas = &draft.view.partitions[partition].replicas;
     let worker = &draft.view.workers[partition];
-    if replicas.contains(&worker.primary)
+    if draft.layout.has_dedicated_roles
+        || replicas.contains(&worker.primary)
         || !draft.view.is_up(worker.primary)
         || !draft.is_caught_up(worker.primary, partition)
         || !is_settled(replicas, report)
@@ -203,7 +230,8 @@ fn colocate_with_worker(
     )
 }
 
-/// Prefers the node of the partition's worker, then the current choice, then any healthy replica.
+/// Prefers the node of the partition's worker, or with dedicated roles any storage node, and then
+/// the current choice.
 fn choose_partition_leader(draft: &mut Draft, partition: usize) {
     let placement = &draft.view.partitions[partition];
     let primary = draft.view.workers[partition].primary;
@@ -211,7 +239,8 @@ fn choose_partition_leader(draft: &mut Draft, partition: usize) {
         let is_unfit = (!draft.view.is_live(node), !draft.view.is_up(node));
         (
             is_unfit,
-            node != primary,
+            draft.is_compute_only(node),
+            node != primary && !draft.layout.has_dedicated_roles,
             node != placement.preferred_leader,
         )
     });

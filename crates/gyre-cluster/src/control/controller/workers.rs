@@ -106,10 +106,17 @@ fn is_imbalanced(draft: &Draft, source: NodeId, target: NodeId) -> bool {
 }
 
 /// Orders the nodes that could run `worker`: by load, then by how much of its data they hold.
+///
+/// With dedicated roles, all nodes with room count as equally loaded, and the ones that would have
+/// the least to give up come first.
 fn get_hosting_cost(draft: &Draft, worker: usize, node: NodeId) -> impl Ord + use<> {
+    let instance_count = draft.get_load(node).instance_count();
+    let is_dedicated = draft.layout.has_dedicated_roles;
+    let has_room = instance_count < draft.layout.nominal_worker_count;
     (
-        draft.get_load(node).instance_count(),
+        (!(is_dedicated && has_room)).then_some(instance_count),
         !draft.view.committed_holders(worker).contains(&node),
+        is_dedicated.then(|| (Reverse(instance_count), draft.get_storage_cost(node))),
         !draft.view.partitions[worker].replicas.contains(&node),
         draft.view.metadata_replicas.contains(&node),
         draft.is_spare(node),
@@ -200,7 +207,9 @@ fn rebalance_workers(draft: &mut Draft, liveness: &LivenessPlanner) {
         let get_count = |node| counts.get(&node).copied().unwrap_or(0);
         let is_worth_moving = |worker: usize| {
             let source = get_source(worker);
-            let frees_spare = draft.is_spare(source) && draft.layout.home_node(worker) == target;
+            let frees_spare = draft.is_spare(source)
+                && !draft.is_spare(target)
+                && draft.layout.home_node(worker) == target;
             let may_use_target = !draft.is_spare(target) || get_count(source) > nominal_count;
             frees_spare || (may_use_target && get_count(source) >= get_count(target) + 2)
         };

@@ -21,24 +21,30 @@ const FAN_OUT: usize = 12;
 /// A tree neighbor is probed after this many halves of `heartbeat_interval` without a message.
 const SILENCE_IN_HALF_HEARTBEATS: u32 = 5;
 
-/// Returns the ancestors of `node` that are up, nearest first, without the root.
+/// Returns the ancestors of `node` that can relay, nearest first, without the root.
 ///
 /// Metadata replicas block on their disks, so they are leaves that attach to the leader. The other
-/// members form a complete tree in order of id. Those that are down keep their index, so a failure
-/// moves only their children. Worker 0, which offers the summaries, also attaches to the leader.
+/// members form a complete tree in order of id, spares first, so that workers are leaves if there
+/// are enough spares. A member that is down, or a spare that has taken a worker over, keeps its
+/// index, so a failure moves only its children. Worker 0, which offers the summaries, also attaches
+/// to the leader.
 fn list_ancestors(view: &ClusterView, node: NodeId) -> Vec<NodeId> {
     let mut ancestors = Vec::new();
     if view.metadata_replicas.contains(&node) || view.workers[0].is_hosted_on(node) {
         return ancestors;
     }
-    let members = view.nodes.range(..node).map(|(&member, _)| member);
-    let predecessors: Vec<_> = members
-        .filter(|member| !view.metadata_replicas.contains(member))
+    let mut members: Vec<_> = (view.nodes.iter())
+        .filter(|(member, _)| !view.metadata_replicas.contains(member))
         .collect();
-    let mut index = predecessors.len();
+    members.sort_by_key(|(_, info)| !info.is_spare);
+    let position = members.iter().position(|&(&member, _)| member == node);
+    let mut index = position.unwrap_or(members.len());
     while index >= FAN_OUT {
         index = index / FAN_OUT - 1;
-        ancestors.extend(Some(predecessors[index]).filter(|&ancestor| view.is_up(ancestor)));
+        let (&ancestor, info) = members[index];
+        let is_promoted =
+            info.is_spare && view.workers.iter().any(|worker| worker.primary == ancestor);
+        ancestors.extend((view.is_up(ancestor) && !is_promoted).then_some(ancestor));
     }
     ancestors
 }

@@ -4,4 +4,5 @@ mod failures;
 mod membership;
 mod memory;
 mod model;
+mod roles;
 mod stragglers;
