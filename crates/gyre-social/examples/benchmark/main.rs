@@ -4,6 +4,7 @@
 //! cargo run --release -p gyre-social --example benchmark -- --edges 40000000 --grid 8
 //! ```
 
+mod balance;
 mod input;
 mod restore;
 mod usage;
@@ -19,6 +20,8 @@ use gyre_model::{JobSettings, SummaryContent};
 use gyre_reference::Reference;
 use gyre_social::{SocialJob, graph, rank};
 use gyre_workload::{Mix, Scenario, Workload, WorkloadConfig};
+
+use self::balance::{ObservedJob, compute_imbalance, compute_mean, subtract_values};
 
 #[derive(Parser)]
 struct Arguments {
@@ -86,18 +89,24 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         );
         return Ok(());
     }
-    let mut cluster = ThreadedCluster::new(job, grid.clone(), 1);
+    let job = Arc::new(ObservedJob::new(job));
+    let mut cluster = ThreadedCluster::new(job.clone(), grid.clone(), 1);
 
     println!("{ROW_HEADER}");
     let initial_epoch = input::encode_initial_epoch(&workload, grid.worker_count());
-    let mut summary = run_epochs(&mut cluster, vec![initial_epoch], 0, &arguments)?;
+    let mut summary = run_epochs(&mut cluster, &job, vec![initial_epoch], 0, &arguments)?;
     let row_length = arguments.report_interval.unwrap_or(arguments.epochs).max(1);
     for first_epoch in (1..=arguments.epochs).step_by(row_length as usize) {
         let end_epoch = (first_epoch + row_length).min(arguments.epochs + 1);
         let epochs = input::encode_epochs(&workload, first_epoch..end_epoch, grid.worker_count());
-        summary = run_epochs(&mut cluster, epochs, first_epoch, &arguments)?;
+        summary = run_epochs(&mut cluster, &job, epochs, first_epoch, &arguments)?;
     }
-    drop(cluster);
+    let held_bytes = job.measure_held_bytes(cluster);
+    println!(
+        "a worker holds {:.1} MB; max/mean {:.2}",
+        compute_mean(&held_bytes) / 1e6,
+        compute_imbalance(&held_bytes),
+    );
 
     if arguments.verify {
         let mut reference = Reference::new(&JobSettings::default());
@@ -131,14 +140,15 @@ fn create_rank_job() -> Arc<dyn Job> {
 }
 
 const ROW_HEADER: &str = "     epochs  seconds  events/s/core  cpu ms/epoch  p50 ms  p99 ms  max ms  rounds  \
-    wire kB  checkpoint kB  bytes/edge";
+    wire kB  checkpoint kB  bytes/edge  cpu max/mean  wire max/mean";
 
 /// Runs `epochs` in a closed loop, prints one row, and returns the last summary.
 ///
 /// `cpu`, `rounds`, `wire` and `checkpoint` are means per worker and epoch. `bytes/edge` is the
-/// heap in use afterwards divided by the initial edge count.
+/// heap in use afterwards divided by the initial edge count. `max/mean` compares the workers.
 fn run_epochs(
     cluster: &mut ThreadedCluster,
+    job: &ObservedJob,
     epochs: Vec<Vec<Vec<InputBatch>>>,
     first_epoch: u64,
     arguments: &Arguments,
@@ -151,7 +161,7 @@ fn run_epochs(
         .map(|it| u64::from(it.event_count))
         .sum();
     let reports_before = cluster.collect_reports();
-    let (start, cpu_time_before) = (Instant::now(), usage::get_cpu_time());
+    let (start, cpu_seconds_before) = (Instant::now(), job.list_cpu_seconds());
 
     let mut inputs = (first_epoch..).zip(epochs);
     let (mut push_times, mut latencies, mut payload) = (VecDeque::new(), Vec::new(), Vec::new());
@@ -168,34 +178,37 @@ fn run_epochs(
         payload = cluster.wait_for_output();
         latencies.push(push_time.elapsed());
     }
-    let (seconds, cpu_time) = (
-        start.elapsed().as_secs_f64(),
-        usage::get_cpu_time() - cpu_time_before,
-    );
+    let seconds = start.elapsed().as_secs_f64();
+    let cpu_seconds = subtract_values(&job.list_cpu_seconds(), &cpu_seconds_before);
 
     // Lets the workers finish their checkpoints.
     std::thread::sleep(Duration::from_millis(500));
     let reports = cluster.collect_reports();
-    let worker_epochs = (reports.len() * epoch_count) as f64;
-    let average = |get: fn(&ThreadedReport) -> u64| {
-        let sum = |reports: &[ThreadedReport]| reports.iter().map(get).sum::<u64>();
-        (sum(&reports) - sum(&reports_before)) as f64 / worker_epochs
+    let list_increases = |get: fn(&ThreadedReport) -> u64| -> Vec<f64> {
+        let pairs = reports.iter().zip(&reports_before);
+        pairs
+            .map(|(after, before)| (get(after) - get(before)) as f64)
+            .collect()
     };
+    let average = |values: &[f64]| compute_mean(values) / epoch_count as f64;
+    let wire_bytes = list_increases(|report| report.statistics.data_bytes);
     latencies.sort_unstable();
     let get_latency =
         |percent: usize| latencies[(epoch_count - 1) * percent / 100].as_secs_f64() * 1e3;
     println!(
-        "{:>11} {seconds:8.2} {:14.0} {:13.3} {:7.1} {:7.1} {:7.1} {:7.1} {:8.1} {:14.1} {:11.1}",
+        "{:>11} {seconds:8.2} {:14.0} {:13.3} {:7.1} {:7.1} {:7.1} {:7.1} {:8.1} {:14.1} {:11.1} {:13.2} {:14.2}",
         format!("{first_epoch}-{}", first_epoch + epoch_count as u64 - 1),
         event_count as f64 / seconds / reports.len() as f64,
-        cpu_time.as_secs_f64() * 1e3 / worker_epochs,
+        average(&cpu_seconds) * 1e3,
         get_latency(50),
         get_latency(99),
         get_latency(100),
-        average(|report| report.statistics.round_count),
-        average(|report| report.statistics.data_bytes) / 1e3,
-        average(|report| report.checkpoint_bytes as u64) / 1e3,
+        average(&list_increases(|report| report.statistics.round_count)),
+        average(&wire_bytes) / 1e3,
+        average(&list_increases(|report| report.checkpoint_bytes as u64)) / 1e3,
         usage::count_heap_bytes() as f64 / arguments.edges as f64,
+        compute_imbalance(&cpu_seconds),
+        compute_imbalance(&wire_bytes),
     );
     Ok(SummaryContent::decode(&payload)?)
 }

@@ -11,8 +11,8 @@ use mimalloc::MiMalloc;
 #[repr(align(128))]
 struct Counter(AtomicIsize);
 
-/// Threads use different counters, so that counting does not slow allocation.
-static COUNTERS: [Counter; 64] = [const { Counter(AtomicIsize::new(0)) }; 64];
+/// Each thread has its own counter, which attributes memory and does not slow allocation.
+static COUNTERS: [Counter; 2048] = [const { Counter(AtomicIsize::new(0)) }; 2048];
 static THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
@@ -56,19 +56,37 @@ pub fn count_heap_bytes() -> isize {
     COUNTERS.iter().map(|counter| counter.0.load(Relaxed)).sum()
 }
 
-/// Returns the user and system time of all threads.
-pub fn get_cpu_time() -> Duration {
-    let mut time = libc::timespec {
-        tv_sec: 0,
-        tv_nsec: 0,
-    };
-    // SAFETY: `time` is a valid `timespec` for the duration of the call.
-    let result = unsafe { libc::clock_gettime(libc::CLOCK_PROCESS_CPUTIME_ID, &mut time) };
-    assert_eq!(
-        result,
-        0,
-        "clock_gettime failed: {}",
-        io::Error::last_os_error()
-    );
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+/// The usage of one thread, readable from any other.
+pub struct ThreadUsage {
+    counter: &'static Counter,
+    clock: libc::clockid_t,
+}
+
+impl ThreadUsage {
+    pub fn current() -> Self {
+        let mut clock = 0;
+        // SAFETY: The calling thread is alive, and `clock` is valid for the duration of the call.
+        let result = unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &mut clock) };
+        assert_eq!(result, 0, "pthread_getcpuclockid failed");
+        let counter = COUNTER.with(|counter| *counter);
+        Self { counter, clock }
+    }
+
+    /// Returns the bytes that the thread has allocated, less those that it has freed.
+    pub fn count_heap_bytes(&self) -> isize {
+        self.counter.0.load(Relaxed)
+    }
+
+    /// Returns the user and system time of the thread, which must not have ended.
+    pub fn get_cpu_time(&self) -> Duration {
+        let mut time = libc::timespec {
+            tv_sec: 0,
+            tv_nsec: 0,
+        };
+        // SAFETY: `time` is a valid `timespec` for the duration of the call.
+        let result = unsafe { libc::clock_gettime(self.clock, &mut time) };
+        let error = io::Error::last_os_error();
+        assert_eq!(result, 0, "clock_gettime failed: {error}");
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
 }
