@@ -199,6 +199,14 @@ impl Adjacency {
         self.slots.reserve(neighbor_count);
     }
 
+    /// Grows the array once if `addition_count` neighbors would make it grow several times.
+    pub fn prepare_additions(&mut self, addition_count: usize) {
+        if addition_count > self.slots.capacity() / 8 {
+            self.slots
+                .reserve_exact(addition_count + addition_count / 8);
+        }
+    }
+
     /// Edits the list at `index`. `added` must be absent from it and `removed` present, and both
     /// must be in ascending order.
     pub fn edit_list(&mut self, index: u32, added: &[Vertex], removed: &[Vertex]) {

@@ -82,6 +82,13 @@ pub struct EdgeChanges {
 }
 
 impl EdgeChanges {
+    pub(super) fn with_capacity(neighbor_count: usize) -> Self {
+        Self {
+            entries: Vec::new(),
+            neighbors: Vec::with_capacity(neighbor_count),
+        }
+    }
+
     /// Returns the number of lists that changed.
     pub fn len(&self) -> usize {
         self.entries.len()

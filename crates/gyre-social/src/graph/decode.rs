@@ -1,112 +1,77 @@
 //! Decoding of edge and seed events, and their delivery to the accounts that they concern.
+//!
+//! An event has one [`Endpoint`] per account. In a packet, an endpoint is a varint of its peer and
+//! its flags, and then its account's id in 8 bytes unless that repeats the previous endpoint's.
 
 use std::collections::VecDeque;
 
-use gyre_dataflow::{Context, Dataflow, DecodeError, InputBatch, Message, Stream, codec};
+use gyre_dataflow::{Context, Dataflow, DecodeError, InputBatch, Partitioner, Stream, codec};
 use gyre_model::{AccountId, Batch, GraphEvent};
 
-use super::{Direction, Vertex};
+use super::Direction;
+use super::packet::Packet;
 use crate::state::write_varint;
 
-/// A round takes no further batch once it has this many records, which bounds a load's memory.
-const MAX_RECORDS_PER_ROUND: usize = 1 << 17;
+/// A round takes no further batch once it has this many events, which bounds a load's memory.
+const MAX_EVENTS_PER_ROUND: usize = 1 << 16;
 
-/// What an event does to one account, and the partition that it came from.
-///
-/// The last event for an edge wins, in the order (partition, offset). A large epoch is sent over
-/// several rounds, which keeps each partition's order but interleaves the partitions.
+const ADDITION: u32 = 1;
+const INCOMING: u32 = 2;
+const SEED: u32 = 4;
+const REPEATED_ACCOUNT: u32 = 8;
+const PEER_SHIFT: u32 = 4;
+
+/// What an event does to one of its accounts.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Action(u32);
-
-impl Action {
-    const ADDITION: u32 = 1;
-    const INCOMING: u32 = 2;
-    const SEED: u32 = 4;
-    const PARTITION_SHIFT: u32 = 3;
-
-    pub fn partition(self) -> u32 {
-        self.0 >> Self::PARTITION_SHIFT
-    }
-
-    pub fn is_addition(self) -> bool {
-        self.0 & Self::ADDITION != 0
-    }
-
-    /// Returns the neighbor list that the event edits, or `None` for a seed event.
-    pub fn direction(self) -> Option<Direction> {
-        let direction = if self.0 & Self::INCOMING == 0 {
-            Direction::Out
-        } else {
-            Direction::In
-        };
-        (self.0 & Self::SEED == 0).then_some(direction)
-    }
-
-    /// Returns the same event's action on its other account.
-    pub fn reverse(self) -> Self {
-        Self(self.0 ^ Self::INCOMING)
-    }
-}
-
-/// An event as one of its accounts sees it. In a seed event, `neighbor` is the account itself.
-///
-/// `neighbor` holds the little-endian bytes of an id in the first round, and of a handle after it.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct AccountEvent<const NEIGHBOR_BYTES: usize> {
-    pub account: AccountId,
-    pub neighbor: [u8; NEIGHBOR_BYTES],
-    pub action: Action,
-}
-
-pub(super) type UnresolvedEvent = AccountEvent<{ size_of::<AccountId>() }>;
-pub(super) type ResolvedEvent = AccountEvent<{ size_of::<Vertex>() }>;
-
-impl<const NEIGHBOR_BYTES: usize> Message for AccountEvent<NEIGHBOR_BYTES> {
-    #[inline]
-    fn encode(&self, bytes: &mut Vec<u8>) {
-        bytes.extend_from_slice(&self.account.to_le_bytes());
-        bytes.extend_from_slice(&self.neighbor);
-        write_varint(bytes, self.action.0.into());
-    }
-
-    #[inline]
-    fn decode(bytes: &mut &[u8]) -> Result<Self, DecodeError> {
-        Ok(Self {
-            account: AccountId::from_le_bytes(codec::take_array(bytes)?),
-            neighbor: codec::take_array(bytes)?,
-            action: Action(codec::decode_next(bytes)?),
-        })
-    }
+pub(super) struct Endpoint {
+    /// The worker of the event's other account, or of the only account of a seed event.
+    pub peer: u16,
+    /// The log partition of the event.
+    ///
+    /// The last event for an edge wins, in the order (partition, offset). A large epoch is sent over
+    /// several rounds, which keeps each partition's order but interleaves the partitions.
+    pub partition: u16,
+    /// The neighbor list that the event edits, or `None` for a seed event.
+    pub direction: Option<Direction>,
+    pub is_addition: bool,
 }
 
 /// Returns each edge event of `input` on the workers of both its accounts, and each seed event on
-/// the worker of its account.
-pub(super) fn build(dataflow: &Dataflow, input: &Stream<InputBatch>) -> Stream<UnresolvedEvent> {
+/// the worker of its account. [`read_endpoints`] decodes the packets.
+pub(super) fn build(dataflow: &Dataflow, input: &Stream<InputBatch>) -> Stream<Packet> {
     let mut builder = dataflow.root().new_operator("graph.decode");
     let input = builder.new_input(input);
-    let (output, events) = builder.new_output();
-    let partition_bits = (dataflow.worker_index() as u32) << Action::PARTITION_SHIFT;
+    let (output, packets) = builder.new_output();
+    let (worker, partitioner) = (dataflow.worker_index(), dataflow.partitioner());
     let mut pending_batches = VecDeque::new();
     builder.build(move |context: &mut Context| {
         pending_batches.extend(input.take(context));
-        let mut records = output.buffer();
-        while records.len() < MAX_RECORDS_PER_ROUND
+        let mut writers = vec![EndpointWriter::default(); partitioner.worker_count()];
+        let mut event_count = 0;
+        while event_count < MAX_EVENTS_PER_ROUND
             && let Some(batch) = pending_batches.pop_front()
         {
-            decode_batch(&batch, partition_bits, &mut records);
+            event_count += write_batch(&batch, &partitioner, &mut writers);
         }
+        let buffers = writers.into_iter().map(|writer| writer.bytes);
+        output.send_all(Packet::from_buffers(worker, buffers));
         if !pending_batches.is_empty() {
             context.resume_next_round();
         }
     });
-    events.exchange(|event| event.account)
+    Packet::exchange(&packets)
 }
 
-fn decode_batch(batch: &InputBatch, partition_bits: u32, records: &mut Vec<UnresolvedEvent>) {
+/// Writes the endpoints of `batch` to the `writers` of their workers, and returns its event count.
+fn write_batch(
+    batch: &InputBatch,
+    partitioner: &Partitioner,
+    writers: &mut [EndpointWriter],
+) -> usize {
     let events = Batch::new(&batch.payload)
         .unwrap_or_else(|error| panic!("the batch at offset {} is invalid: {error}", batch.offset))
         .graph_events();
-    records.reserve(2 * events.len());
+    let event_count = events.len();
     for event in events {
         let (source, target, flags) = match event {
             GraphEvent::Follow { source, target } | GraphEvent::Unfollow { source, target }
@@ -114,24 +79,60 @@ fn decode_batch(batch: &InputBatch, partition_bits: u32, records: &mut Vec<Unres
             {
                 continue;
             }
-            GraphEvent::Follow { source, target } => (source, target, Action::ADDITION),
+            GraphEvent::Follow { source, target } => (source, target, ADDITION),
             GraphEvent::Unfollow { source, target } => (source, target, 0),
-            GraphEvent::AddSeed { source } => (source, source, Action::SEED | Action::ADDITION),
-            GraphEvent::RemoveSeed { source } => (source, source, Action::SEED),
+            GraphEvent::AddSeed { source } => (source, source, SEED | ADDITION),
+            GraphEvent::RemoveSeed { source } => (source, source, SEED),
         };
-        let action = Action(partition_bits | flags);
-        records.push(AccountEvent {
-            account: source,
-            neighbor: target.to_le_bytes(),
-            action,
-        });
+        let [source_worker, target_worker] = [source, target].map(|it| partitioner.worker_for(it));
+        writers[source_worker].write_endpoint(source, target_worker, flags);
         if source != target {
-            let action = action.reverse();
-            records.push(AccountEvent {
-                account: target,
-                neighbor: source.to_le_bytes(),
-                action,
-            });
+            writers[target_worker].write_endpoint(target, source_worker, flags | INCOMING);
         }
     }
+    event_count
+}
+
+/// The packet for one worker.
+#[derive(Clone, Default)]
+struct EndpointWriter {
+    bytes: Vec<u8>,
+    previous_account: AccountId,
+}
+
+impl EndpointWriter {
+    #[inline]
+    fn write_endpoint(&mut self, account: AccountId, peer: usize, flags: u32) {
+        let header = (peer as u32) << PEER_SHIFT | flags;
+        if std::mem::replace(&mut self.previous_account, account) == account {
+            write_varint(&mut self.bytes, (header | REPEATED_ACCOUNT).into());
+        } else {
+            write_varint(&mut self.bytes, header.into());
+            self.bytes.extend_from_slice(&account.to_le_bytes());
+        }
+    }
+}
+
+/// Passes each endpoint of `packet` to `visit` with its account, in the order of the log.
+#[inline]
+pub(super) fn read_endpoints(
+    packet: &Packet,
+    mut visit: impl FnMut(AccountId, Endpoint),
+) -> Result<(), DecodeError> {
+    let (mut bytes, mut account) = (&packet.bytes[..], AccountId::default());
+    while !bytes.is_empty() {
+        let header: u32 = codec::decode_next(&mut bytes)?;
+        if header & REPEATED_ACCOUNT == 0 {
+            account = AccountId::from_le_bytes(codec::take_array(&mut bytes)?);
+        }
+        let direction = Direction::BOTH[usize::from(header & INCOMING != 0)];
+        let endpoint = Endpoint {
+            peer: (header >> PEER_SHIFT) as u16,
+            partition: packet.sender as u16,
+            direction: (header & SEED == 0).then_some(direction),
+            is_addition: header & ADDITION != 0,
+        };
+        visit(account, endpoint);
+    }
+    Ok(())
 }

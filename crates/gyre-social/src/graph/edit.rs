@@ -1,5 +1,6 @@
 //! The operator that applies an epoch's events to the neighbor lists and the seed set.
 
+use std::collections::VecDeque;
 use std::rc::Rc;
 
 use gyre_dataflow::{
@@ -9,8 +10,11 @@ use gyre_dataflow::{
 
 use super::adjacency::{Adjacency, Assignment};
 use super::checkpoint::{ListSnapshot, decode_changes, encode_changes};
-use super::decode::{AccountEvent, Action, ResolvedEvent};
+use super::event_sorter::EventSorter;
+use super::packet::Packet;
+use super::resolve::{ResolvedEndpoint, ResolvedStreams};
 use super::{Direction, EdgeChanges, Graph, GraphChanges, SharedGraph, Vertex};
+use crate::state::Decoder;
 
 const OUT_LISTS_TABLE: u8 = Direction::Out as u8;
 const IN_LISTS_TABLE: u8 = Direction::In as u8;
@@ -18,105 +22,126 @@ const SEEDS_TABLE: u8 = 2;
 const IDLE_TABLE: u8 = 3;
 const HISTORY_TABLE: u8 = 4;
 
-/// Applies `events` to `graph`, and returns the changes of each epoch that has any.
+/// The capacity that each peer's queue keeps between epochs.
+const RETAINED_ENDPOINT_CAPACITY: usize = 256;
+
+/// Applies the `resolved` events to `graph`, and returns the changes of each epoch that has any.
 pub(super) fn build(
     dataflow: &Dataflow,
     graph: &SharedGraph,
-    events: &Stream<ResolvedEvent>,
+    resolved: &ResolvedStreams,
 ) -> Stream<Rc<GraphChanges>> {
     let mut builder = dataflow.root().new_operator("graph.edit");
-    let input = builder.new_input(events);
+    let endpoints = builder.new_input(&resolved.endpoints);
+    let neighbors = builder.new_input(&resolved.neighbors);
     let (output, changes) = builder.new_output();
     builder.run_eagerly();
     builder.build(Edit {
-        input,
+        endpoints,
+        neighbors,
         output,
         graph: graph.clone(),
+        unpaired_endpoints: vec![VecDeque::new(); dataflow.worker_count()],
         edge_events: Default::default(),
-        seed_events: Vec::new(),
+        seed_events: EventSorter::default(),
         idle_epochs: StateMap::default(),
         snapshots: Default::default(),
     });
     changes
 }
 
-/// An event whose account is a local index.
-#[derive(Clone, Copy)]
-struct LocalEvent {
-    index: u32,
-    neighbor: Vertex,
-    action: Action,
-}
-
 /// The only operator that modifies the neighbor lists and the seed set.
 struct Edit {
-    input: Input<ResolvedEvent>,
+    endpoints: Input<ResolvedEndpoint>,
+    neighbors: Input<Packet>,
     output: Output<Rc<GraphChanges>>,
     graph: SharedGraph,
+    /// The endpoints whose neighbors have not arrived, by peer.
+    unpaired_endpoints: Vec<VecDeque<ResolvedEndpoint>>,
     /// The events of the current epoch so far, by direction.
-    edge_events: [Vec<LocalEvent>; 2],
-    seed_events: Vec<LocalEvent>,
+    edge_events: [EventSorter; 2],
+    seed_events: EventSorter,
     /// The epoch of the last event of each account that has no edge and is no seed.
     idle_epochs: StateMap<u32, Epoch>,
     snapshots: [ListSnapshot; 2],
 }
 
-/// Returns the last of `events` for each account and neighbor, in that order.
-fn select_last_events(mut events: Vec<LocalEvent>) -> Vec<Assignment> {
-    // The sort is stable, so one partition's events stay in offset order.
-    events.sort_by_key(|event| (event.index, event.neighbor, event.action.partition()));
-    let assignments = events.into_iter().map(
-        |LocalEvent {
-             index,
-             neighbor,
-             action,
-         }| Assignment {
-            index,
-            neighbor,
-            is_present: action.is_addition(),
-        },
-    );
-    let mut assignments = assignments.collect();
-    Assignment::keep_last(&mut assignments);
-    assignments
-}
-
+/// Applies `events` to `adjacency`, and appends the indexes of their lists to `referenced_indexes`.
 fn apply_edge_events(
     adjacency: &mut Adjacency,
-    assignments: &[Assignment],
+    events: &mut EventSorter,
     epoch: Epoch,
+    referenced_indexes: &mut Vec<u32>,
 ) -> EdgeChanges {
-    let mut changes = EdgeChanges::default();
-    adjacency.apply_assignments(assignments, |adjacency, change| {
-        changes.push(change, epoch, adjacency);
+    let mut changes = EdgeChanges::with_capacity(events.event_count());
+    adjacency.prepare_additions(events.addition_count());
+    events.drain(|assignments| {
+        adjacency.apply_assignments(assignments, |adjacency, change| {
+            changes.push(change, epoch, adjacency);
+        });
+        let lists = assignments.chunk_by(|left, right| left.index == right.index);
+        referenced_indexes.extend(lists.map(|list| list[0].index));
     });
     changes.shrink_to_fit();
     changes
 }
 
 impl Edit {
+    /// Pairs the endpoints with the neighbors that have arrived.
+    fn receive_events(&mut self, context: &Context, graph: &Graph) {
+        for resolved in self.endpoints.take(context) {
+            match resolved.endpoint.direction {
+                Some(_) => {
+                    self.unpaired_endpoints[usize::from(resolved.endpoint.peer)].push_back(resolved)
+                }
+                None => self.seed_events.push(resolved, Vertex(0)),
+            }
+        }
+        for Packet { sender, bytes, .. } in self.neighbors.take(context) {
+            let (mut decoder, endpoints) =
+                (Decoder::new(&bytes), &mut self.unpaired_endpoints[sender]);
+            while !decoder.is_empty() {
+                let index = decoder
+                    .read_u32()
+                    .expect("graph.resolve writes valid packets");
+                let resolved = endpoints
+                    .pop_front()
+                    .expect("an endpoint precedes its neighbor");
+                let side = usize::from(resolved.endpoint.direction == Some(Direction::In));
+                self.edge_events[side].push(resolved, graph.space().vertex(sender, index));
+            }
+        }
+    }
+
     fn apply_epoch(&mut self, graph: &mut Graph, epoch: Epoch) -> GraphChanges {
+        for (peer, endpoints) in self.unpaired_endpoints.iter_mut().enumerate() {
+            assert!(
+                endpoints.is_empty(),
+                "peer {peer} sent too few neighbors in epoch {epoch}"
+            );
+            endpoints.shrink_to(RETAINED_ENDPOINT_CAPACITY);
+        }
         let mut changes = GraphChanges::default();
         let mut referenced_indexes = Vec::new();
         for side in Direction::BOTH.map(|direction| direction as usize) {
-            let assignments = select_last_events(std::mem::take(&mut self.edge_events[side]));
-            let adjacency = &mut graph.adjacency[side];
-            changes.edges[side] = apply_edge_events(adjacency, &assignments, epoch);
+            let (adjacency, events) = (&mut graph.adjacency[side], &mut self.edge_events[side]);
+            changes.edges[side] =
+                apply_edge_events(adjacency, events, epoch, &mut referenced_indexes);
             self.snapshots[side].record_changes(adjacency, &changes.edges[side]);
-            let lists = assignments.chunk_by(|left, right| left.index == right.index);
-            referenced_indexes.extend(lists.map(|list| list[0].index));
         }
-        for Assignment {
-            index, is_present, ..
-        } in select_last_events(std::mem::take(&mut self.seed_events))
-        {
-            if is_present && graph.seeds.insert(index, ()).is_none() {
-                changes.added_seeds.push(index);
-            } else if !is_present && graph.seeds.remove(&index).is_some() {
-                changes.removed_seeds.push(index);
+        self.seed_events.drain(|assignments| {
+            for &Assignment {
+                index, is_present, ..
+            } in assignments
+            {
+                if is_present && graph.seeds.insert(index, ()).is_none() {
+                    changes.added_seeds.push(index);
+                } else if !is_present && graph.seeds.remove(&index).is_some() {
+                    changes.removed_seeds.push(index);
+                }
+                referenced_indexes.push(index);
             }
-            referenced_indexes.push(index);
-        }
+        });
 
         graph.newest_epoch = epoch;
         for index in referenced_indexes {
@@ -134,25 +159,7 @@ impl Operator for Edit {
     fn run(&mut self, context: &mut Context) {
         let shared_graph = self.graph.clone();
         let graph = &mut *shared_graph.borrow_mut();
-        for AccountEvent {
-            account,
-            neighbor,
-            action,
-        } in self.input.take(context)
-        {
-            let index = graph.find_index(account);
-            let index = index.unwrap_or_else(|| panic!("account {account} was not resolved"));
-            let events = match action.direction() {
-                Some(direction) => &mut self.edge_events[direction as usize],
-                None => &mut self.seed_events,
-            };
-            let neighbor = Vertex(u32::from_le_bytes(neighbor));
-            events.push(LocalEvent {
-                index,
-                neighbor,
-                action,
-            });
-        }
+        self.receive_events(context, graph);
         if !context.is_complete() {
             return;
         }

@@ -11,6 +11,8 @@ mod changes;
 mod checkpoint;
 mod decode;
 mod edit;
+mod event_sorter;
+mod packet;
 mod resolve;
 mod sorted;
 mod store;
@@ -68,8 +70,8 @@ pub fn build(dataflow: &Dataflow, input: &Stream<InputBatch>) -> GraphOutput {
         dataflow.worker_index(),
         dataflow.worker_count(),
     )));
-    let events = decode::build(dataflow, input);
-    let resolved = resolve::build(dataflow, &graph, &events);
+    let packets = decode::build(dataflow, input);
+    let resolved = resolve::build(dataflow, &graph, &packets);
     let changes = edit::build(dataflow, &graph, &resolved);
     let totals = totals::build(&changes);
     GraphOutput {

@@ -7,7 +7,8 @@ use gyre_dataflow::{
 use gyre_model::AccountId;
 
 use super::accounts::AccountDirectory;
-use super::decode::{AccountEvent, ResolvedEvent, UnresolvedEvent};
+use super::decode::{Endpoint, read_endpoints};
+use super::packet::Packet;
 use super::{Graph, SharedGraph};
 use crate::state::{Decoder, RollingSnapshot, SnapshotRecord, grow_to, write_varint};
 
@@ -21,32 +22,58 @@ const _: () = assert!(IDLE_EPOCHS > HISTORY_EPOCHS + MAX_EPOCHS_IN_FLIGHT as Epo
 const ACCOUNTS_TABLE: u8 = 0;
 const BLOCK_LENGTH: usize = 1024;
 
-/// Returns each of `events` on its neighbor's worker, as that neighbor sees it, with the handle of
-/// its account in place of the id.
+/// An endpoint on the worker of its account, whose local index is `index`.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ResolvedEndpoint {
+    pub index: u32,
+    pub endpoint: Endpoint,
+}
+
+/// The streams from which each worker pairs its endpoints with their neighbors.
+///
+/// Two workers receive the events that they share in the same order, so a neighbor needs no key.
+pub(super) struct ResolvedStreams {
+    pub endpoints: Stream<ResolvedEndpoint>,
+    /// One round later, from each peer, one varint per edge endpoint with that peer and in their
+    /// order: the local index of the neighbor.
+    pub neighbors: Stream<Packet>,
+}
+
+/// Assigns a local index to each account in `packets`.
 pub(super) fn build(
     dataflow: &Dataflow,
     graph: &SharedGraph,
-    events: &Stream<UnresolvedEvent>,
-) -> Stream<ResolvedEvent> {
+    packets: &Stream<Packet>,
+) -> ResolvedStreams {
     let mut builder = dataflow.root().new_operator("graph.resolve");
-    let input = builder.new_input(events);
-    let (output, resolved) = builder.new_output();
+    let input = builder.new_input(packets);
+    let (endpoint_output, endpoints) = builder.new_output();
+    let (neighbor_output, neighbors) = builder.new_output();
     builder.run_eagerly();
     builder.build(Resolve {
         input,
-        output,
+        endpoint_output,
+        neighbor_output,
+        worker: dataflow.worker_index(),
+        worker_count: dataflow.worker_count(),
         graph: graph.clone(),
         referenced_epochs: Vec::new(),
         snapshot: RollingSnapshot::new(2),
         restored_ids: Vec::new(),
     });
-    resolved.exchange(|event| event.account)
+    ResolvedStreams {
+        endpoints,
+        neighbors: Packet::exchange(&neighbors),
+    }
 }
 
 /// The only operator that modifies the account directory.
 struct Resolve {
-    input: Input<UnresolvedEvent>,
-    output: Output<ResolvedEvent>,
+    input: Input<Packet>,
+    endpoint_output: Output<ResolvedEndpoint>,
+    neighbor_output: Output<Packet>,
+    worker: usize,
+    worker_count: usize,
     graph: SharedGraph,
     /// The newest epoch with an event for each account; 0 if that precedes the last restore.
     referenced_epochs: Vec<Epoch>,
@@ -81,6 +108,24 @@ impl Resolve {
         index
     }
 
+    /// Returns the packets that tell each peer the indexes of `endpoints`.
+    fn encode_neighbors(&self, endpoints: &[ResolvedEndpoint]) -> Vec<Packet> {
+        let mut buffers = vec![Vec::new(); self.worker_count];
+        let mut endpoints = endpoints
+            .iter()
+            .filter(|it| it.endpoint.direction.is_some());
+        while let Some(resolved) = endpoints.next() {
+            let peer = usize::from(resolved.endpoint.peer);
+            // Both endpoints of an edge within this worker are here, and each needs the other.
+            if peer == self.worker {
+                let target = endpoints.next().expect("a target follows its source");
+                write_varint(&mut buffers[peer], target.index.into());
+            }
+            write_varint(&mut buffers[peer], resolved.index.into());
+        }
+        Packet::from_buffers(self.worker, buffers)
+    }
+
     fn record_change(&mut self, accounts: &AccountDirectory, index: u32) {
         self.snapshot
             .record_changes(1, accounts.index_count(), |log| {
@@ -111,26 +156,24 @@ impl Operator for Resolve {
         let graph = &mut *shared_graph.borrow_mut();
         self.release_idle_accounts(graph, context.epoch());
 
-        let events = self.input.take(context).into_iter();
-        let resolved = events.map(
-            |AccountEvent {
-                 account,
-                 neighbor,
-                 action,
-             }| {
-                let index = graph.find_index(account);
-                let index = index.unwrap_or_else(|| self.assign_index(graph, account));
-                self.referenced_epochs[index as usize] = context.epoch();
-                let action = action.reverse();
-                AccountEvent {
-                    account: AccountId::from_le_bytes(neighbor),
-                    neighbor: graph.vertex(index).0.to_le_bytes(),
-                    action,
-                }
-            },
-        );
-        let resolved = resolved.collect();
-        self.output.send_all(resolved);
+        let (mut accounts, mut endpoints) = (Vec::new(), Vec::new());
+        for packet in self.input.take(context) {
+            let push_endpoint = |account, endpoint| {
+                accounts.push(account);
+                endpoints.push(ResolvedEndpoint { index: 0, endpoint });
+            };
+            read_endpoints(&packet, push_endpoint).expect("graph.decode writes valid packets");
+        }
+        // A loop that only looks up overlaps its cache misses.
+        let indexes: Vec<_> = accounts.iter().map(|&it| graph.find_index(it)).collect();
+        for ((resolved, account), index) in endpoints.iter_mut().zip(accounts).zip(indexes) {
+            let index = index.or_else(|| graph.find_index(account));
+            resolved.index = index.unwrap_or_else(|| self.assign_index(graph, account));
+            self.referenced_epochs[resolved.index as usize] = context.epoch();
+        }
+        self.neighbor_output
+            .send_all(self.encode_neighbors(&endpoints));
+        self.endpoint_output.send_all(endpoints);
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter) {

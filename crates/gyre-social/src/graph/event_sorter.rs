@@ -1,0 +1,83 @@
+//! The events of one epoch for one kind of list, sorted in ranges that fit in the cache.
+
+use super::Vertex;
+use super::adjacency::Assignment;
+use super::resolve::ResolvedEndpoint;
+
+/// The number of low bits in which the local indexes of one bucket differ.
+const BUCKET_BITS: u32 = 12;
+const INDEX_SHIFT: u32 = u64::BITS - BUCKET_BITS;
+const NEIGHBOR_SHIFT: u32 = INDEX_SHIFT - u32::BITS;
+
+/// Buckets are passed on together until they have this many assignments.
+const MIN_GROUP_LENGTH: usize = 1 << 14;
+/// The capacity that a bucket keeps between epochs.
+const RETAINED_CAPACITY: usize = 256;
+
+/// Collects events in 8 bytes each, and selects the last one for each account and neighbor.
+#[derive(Debug, Default)]
+pub(super) struct EventSorter {
+    /// From the high bits down, an element holds the low bits of the index, the neighbor, the
+    /// partition, and one bit that is set for an addition.
+    buckets: Vec<Vec<u64>>,
+    event_count: usize,
+    addition_count: usize,
+}
+
+impl EventSorter {
+    pub fn event_count(&self) -> usize {
+        self.event_count
+    }
+
+    pub fn addition_count(&self) -> usize {
+        self.addition_count
+    }
+
+    /// Adds an event. Those of one partition must be added in the order of the log.
+    #[inline]
+    pub fn push(
+        &mut self,
+        ResolvedEndpoint { index, endpoint }: ResolvedEndpoint,
+        neighbor: Vertex,
+    ) {
+        let bucket = (index >> BUCKET_BITS) as usize;
+        if bucket >= self.buckets.len() {
+            self.buckets.resize(bucket + 1, Vec::new());
+        }
+        self.buckets[bucket].push(
+            u64::from(index) << INDEX_SHIFT
+                | u64::from(neighbor.0) << NEIGHBOR_SHIFT
+                | u64::from(endpoint.partition) << 1
+                | u64::from(endpoint.is_addition),
+        );
+        self.event_count += 1;
+        self.addition_count += usize::from(endpoint.is_addition);
+    }
+
+    /// Removes all events, and passes the last one for each index and neighbor to `visit`, in that
+    /// order. Each call gets all assignments of its indexes.
+    pub fn drain(&mut self, mut visit: impl FnMut(&[Assignment])) {
+        let mut assignments = Vec::with_capacity(self.event_count.min(MIN_GROUP_LENGTH));
+        for (bucket, events) in (0..).zip(&mut self.buckets) {
+            // The sort is stable, so one partition's events stay in offset order.
+            events.sort_by_key(|event| event >> 1);
+            let edges = events.chunk_by(|left, right| (left ^ right) >> NEIGHBOR_SHIFT == 0);
+            assignments.extend(edges.map(|events| {
+                let event = events[events.len() - 1];
+                Assignment {
+                    index: bucket << BUCKET_BITS | (event >> INDEX_SHIFT) as u32,
+                    neighbor: Vertex((event >> NEIGHBOR_SHIFT) as u32),
+                    is_present: event & 1 == 1,
+                }
+            }));
+            events.clear();
+            events.shrink_to(RETAINED_CAPACITY);
+            if assignments.len() >= MIN_GROUP_LENGTH {
+                visit(&assignments);
+                assignments.clear();
+            }
+        }
+        visit(&assignments);
+        (self.event_count, self.addition_count) = (0, 0);
+    }
+}
