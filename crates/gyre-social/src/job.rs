@@ -56,6 +56,7 @@ impl Job for SocialJob {
             Box::new(AccountHandler {
                 graph: graph.graph,
                 ranks: rank.results,
+                communities: communities.index.clone(),
             }),
             Box::new(communities.index),
             Box::new(trending.handler),

@@ -70,11 +70,10 @@ impl<T: QueryTransport> Reader<T> {
         accounts: &[AccountId],
         total_rank_units: u64,
     ) -> Result<Vec<AccountRow>, QueryError> {
-        let (values, communities) = try_join(
-            accounts::get_values(&self.route(Part::Accounts), epoch, accounts),
-            communities::get_communities(&self.route(Part::Communities), epoch, accounts),
-        )
-        .await?;
+        let values = accounts::get_values(&self.route(Part::Accounts), epoch, accounts).await?;
+        let communities = values.iter().map(|values| values.community).collect();
+        let communities =
+            communities::add_sizes(&self.route(Part::Communities), epoch, communities).await?;
         let build_row =
             |((&account, values), community): ((_, AccountValues), CommunitySize)| AccountRow {
                 account,
@@ -224,22 +223,14 @@ impl<T: QueryTransport> Reader<T> {
     ) -> Result<Chunk<ExportLine, ResultCursor>, QueryError> {
         match cursor {
             ResultCursor::Accounts { start_index } => {
-                let (ranks, next_index) =
-                    accounts::export_ranks(&self.route(Part::Accounts), epoch, worker, start_index)
-                        .await?;
-                let ids: Vec<_> = ranks.iter().map(|&(account, _)| account).collect();
-                let communities =
-                    communities::get_communities(&self.route(Part::Communities), epoch, &ids)
-                        .await?;
-                let lines = ranks.into_iter().zip(communities).map(
-                    |((account, rank_units), CommunitySize { community, .. })| {
-                        ExportLine::Account {
-                            account,
-                            community,
-                            rank_units,
-                        }
-                    },
-                );
+                let transport = self.route(Part::Accounts);
+                let (rows, next_index) =
+                    accounts::export_accounts(&transport, epoch, worker, start_index).await?;
+                let lines = rows.into_iter().map(|row| ExportLine::Account {
+                    account: row.account,
+                    community: row.community,
+                    rank_units: row.rank_units,
+                });
                 let next_cursor = match next_index {
                     Some(start_index) => ResultCursor::Accounts { start_index },
                     None => ResultCursor::Topics { after: None },

@@ -65,9 +65,9 @@ impl SocialApi {
         let folding = SocialFolding(settings.clone());
         Self(Arc::new(Social {
             history: History::start(&context, folding, settings.retention.max_age),
+            provisional_feed: ProvisionalFeed::start(context.node.clone()),
             context,
             settings,
-            provisional_feed: ProvisionalFeed::start(reader.clone()),
             reader,
             download_limit: Arc::new(Semaphore::new(download::MAX_CONCURRENT_DOWNLOADS)),
         }))

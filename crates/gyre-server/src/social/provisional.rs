@@ -18,8 +18,11 @@ use crate::extract::Path;
 
 /// The pause between two samples, as a multiple of the time that the first took.
 const PAUSE_FACTOR: u32 = 3;
-const MIN_PAUSE: Duration = Duration::from_millis(5);
 const MAX_PAUSE: Duration = Duration::from_millis(250);
+
+/// The least pause per worker of the cluster. A sample costs each worker that it reads two packets,
+/// and every worker waits for the slowest, so a large cluster is sampled less often.
+const MIN_PAUSE_PER_WORKER: Duration = Duration::from_millis(1);
 
 /// Samples the workers once for all of a node's subscribers, and only while there are any.
 pub(super) struct ProvisionalFeed {
@@ -29,7 +32,9 @@ pub(super) struct ProvisionalFeed {
 
 impl ProvisionalFeed {
     /// Spawns the sampling task.
-    pub fn start(reader: Reader<NodeHandle>) -> Self {
+    pub fn start(node: NodeHandle) -> Self {
+        let min_pause = MAX_PAUSE.min(MIN_PAUSE_PER_WORKER * node.cluster().worker_count() as u32);
+        let reader = Reader::new(node);
         let feed = Self {
             samples: watch::Sender::default(),
             new_subscriber: Arc::default(),
@@ -45,7 +50,7 @@ impl ProvisionalFeed {
                     if *samples.borrow() != sample {
                         samples.send_replace(sample);
                     }
-                    sleep((start.elapsed() * PAUSE_FACTOR).clamp(MIN_PAUSE, MAX_PAUSE)).await;
+                    sleep((start.elapsed() * PAUSE_FACTOR).clamp(min_pause, MAX_PAUSE)).await;
                 }
                 samples.send_replace(ProvisionalReply::default());
             }

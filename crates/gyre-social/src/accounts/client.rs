@@ -6,7 +6,7 @@ use gyre_dataflow::{Epoch, QueryError, QueryTransport};
 use gyre_model::api::{Provisional, ProvisionalAccountValue, ProvisionalResult};
 use gyre_model::{AccountId, RankRow};
 
-use super::{AccountValues, Chunk, EdgeCursor, Request};
+use super::{AccountValues, Chunk, EdgeCursor, ExportedAccount, Request};
 use crate::graph::{Direction, Vertex, VertexSpace};
 use crate::rank::{Estimate, Estimates, RankSummary};
 use crate::remote::{query_keys, query_worker, query_workers};
@@ -90,18 +90,18 @@ pub async fn list_seeds(
     Ok(seeds)
 }
 
-/// Returns the id and `rank_units` of some accounts of `worker` that have an edge or a rank.
-pub async fn export_ranks(
+/// Returns some accounts of `worker` that have an edge or a rank.
+pub async fn export_accounts(
     transport: &impl QueryTransport,
     epoch: Epoch,
     worker: usize,
     start_index: u32,
-) -> Result<Chunk<(AccountId, u64), u32>, QueryError> {
+) -> Result<Chunk<ExportedAccount, u32>, QueryError> {
     query_worker(
         transport,
         worker,
         Some(epoch),
-        &Request::ExportRanks { start_index },
+        &Request::ExportAccounts { start_index },
     )
     .await
 }

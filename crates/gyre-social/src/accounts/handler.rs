@@ -7,19 +7,21 @@ use gyre_dataflow::codec::{decode, encode};
 use gyre_dataflow::{Epoch, QueryError, QueryHandler};
 use gyre_model::AccountId;
 
-use super::{AccountValues, Chunk, EdgeCursor, Request};
+use super::{AccountValues, Chunk, EdgeCursor, ExportedAccount, Request};
+use crate::communities::CommunityIndex;
 use crate::graph::{Direction, Graph, SharedGraph, Vertex};
 use crate::rank::RankResults;
 
 /// The number of local indexes that one export request visits at most.
-const EXPORT_INDEX_COUNT: usize = 8192;
+const EXPORT_INDEX_COUNT: usize = 4096;
 /// The number of edges in one export reply at most.
 const EXPORT_EDGE_COUNT: usize = 1 << 16;
 
-/// Answers queries from one worker's graph store and ranks.
+/// Answers queries from one worker's graph store, ranks and communities.
 pub struct AccountHandler {
     pub graph: SharedGraph,
     pub ranks: Rc<RefCell<RankResults>>,
+    pub communities: CommunityIndex,
 }
 
 impl QueryHandler for AccountHandler {
@@ -29,7 +31,7 @@ impl QueryHandler for AccountHandler {
         Ok(match decode(request)? {
             Request::GetValues(accounts) => {
                 let epoch = get_epoch()?;
-                let get = |account| get_values(graph, ranks, account, epoch);
+                let get = |account| get_values(graph, ranks, &self.communities, account, epoch);
                 encode(&accounts.into_iter().map(get).collect::<Vec<_>>())
             }
             Request::GetIds(vertices) => {
@@ -54,9 +56,13 @@ impl QueryHandler for AccountHandler {
                         .collect::<Vec<_>>(),
                 )
             }
-            Request::ExportRanks { start_index } => {
-                encode(&export_ranks(graph, ranks, get_epoch()?, start_index))
-            }
+            Request::ExportAccounts { start_index } => encode(&export_accounts(
+                graph,
+                ranks,
+                &self.communities,
+                get_epoch()?,
+                start_index,
+            )),
             Request::ExportEdges(cursor) => encode(&export_edges(graph, get_epoch()?, cursor)),
             Request::EstimateSummary => encode(&ranks.estimate_summary(graph)),
             Request::EstimateRank(account) => {
@@ -69,18 +75,21 @@ impl QueryHandler for AccountHandler {
 fn get_values(
     graph: &Graph,
     ranks: &RankResults,
+    communities: &CommunityIndex,
     account: AccountId,
     epoch: Epoch,
 ) -> AccountValues {
-    let Some(index) = graph.find_index(account) else {
-        return AccountValues::default();
-    };
+    let index = graph.find_index(account);
     let mut rank_units = 0;
-    ranks.read_ranks(epoch, index, std::slice::from_mut(&mut rank_units));
+    if let Some(index) = index {
+        ranks.read_ranks(epoch, index, std::slice::from_mut(&mut rank_units));
+    }
+    let get_degree = |direction| index.map_or(0, |index| graph.degree(direction, index, epoch));
     AccountValues {
+        community: communities.find_community(account, epoch),
         rank_units,
-        in_degree: graph.degree(Direction::In, index, epoch),
-        out_degree: graph.degree(Direction::Out, index, epoch),
+        in_degree: get_degree(Direction::In),
+        out_degree: get_degree(Direction::Out),
     }
 }
 
@@ -108,18 +117,27 @@ fn get_export_end(graph: &Graph, start_index: u32) -> (u32, bool) {
     (end_index as u32, end_index < graph.index_count())
 }
 
-fn export_ranks(
+fn export_accounts(
     graph: &Graph,
     ranks: &RankResults,
+    communities: &CommunityIndex,
     epoch: Epoch,
     start_index: u32,
-) -> Chunk<(AccountId, u64), u32> {
+) -> Chunk<ExportedAccount, u32> {
     let (end_index, has_more) = get_export_end(graph, start_index);
     let mut rank_units = vec![0; (start_index..end_index).len()];
     ranks.read_ranks(epoch, start_index, &mut rank_units);
     let rows = ((start_index..end_index).zip(rank_units))
         .filter(|&(index, rank_units)| rank_units > 0 || graph.has_edges(index, epoch))
-        .map(|(index, rank_units)| (graph.account_id(index), rank_units));
+        .map(|(index, rank_units)| {
+            let account = graph.account_id(index);
+            let community = communities.find_community(account, epoch).name;
+            ExportedAccount {
+                account,
+                community,
+                rank_units,
+            }
+        });
     (rows.collect(), has_more.then_some(end_index))
 }
 

@@ -9,14 +9,24 @@ use serde::{Deserialize, Serialize};
 pub use client::*;
 pub use handler::AccountHandler;
 
+use crate::communities::LocalCommunity;
 use crate::graph::{Direction, Vertex};
 
-/// What the graph and rank know about one account at one epoch.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+/// What the worker of an account knows about it at one epoch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct AccountValues {
+    pub community: LocalCommunity,
     pub rank_units: u64,
     pub in_degree: u32,
     pub out_degree: u32,
+}
+
+/// One account of an export.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ExportedAccount {
+    pub account: AccountId,
+    pub community: AccountId,
+    pub rank_units: u64,
 }
 
 /// The position of an edge among one worker's out-neighbor lists.
@@ -44,8 +54,8 @@ enum Request {
     },
     /// Replies with the ids of the local seeds.
     ListSeeds,
-    /// Replies with a [`Chunk`] of the id and rank of accounts that have an edge or a rank.
-    ExportRanks { start_index: u32 },
+    /// Replies with a [`Chunk`] of the accounts that have an edge or a rank.
+    ExportAccounts { start_index: u32 },
     /// Replies with a [`Chunk`] of the source id and some targets of accounts.
     ExportEdges(EdgeCursor),
     /// Replies with estimates of the local part of the rank summary.

@@ -32,7 +32,8 @@ use serde::{Deserialize, Serialize};
 use self::contraction::Bounded;
 pub use self::parameters::Parameters;
 pub use self::query::{
-    get_communities, get_provisional, get_provisional_account, list_communities, list_members,
+    LocalCommunity, add_sizes, get_communities, get_provisional, get_provisional_account,
+    list_communities, list_members,
 };
 pub use self::results::{CommunityIndex, CommunitySummary};
 use crate::graph::GraphOutput;

@@ -34,6 +34,25 @@ enum Request {
     EstimateCommunity(AccountId),
 }
 
+/// The community of an account, as the account's worker knows it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LocalCommunity {
+    /// The community's name.
+    pub name: AccountId,
+    /// `None` if only the worker of `name` knows the size.
+    size: Option<u64>,
+}
+
+impl CommunityIndex {
+    /// Returns the community of the local `account` at `epoch`.
+    pub fn find_community(&self, account: AccountId, epoch: Epoch) -> LocalCommunity {
+        let state = self.state.borrow();
+        let name = state.get_community(account, epoch);
+        let size = state.get_size(name, epoch);
+        LocalCommunity { name, size }
+    }
+}
+
 impl QueryHandler for CommunityIndex {
     fn answer(&mut self, epoch: Option<Epoch>, request: &[u8]) -> Result<Vec<u8>, QueryError> {
         let request = decode(request)
@@ -41,14 +60,8 @@ impl QueryHandler for CommunityIndex {
         let (state, progress) = (self.state.borrow(), self.progress.borrow());
         Ok(match (request, epoch) {
             (Request::GetCommunities(accounts), Some(epoch)) => {
-                let names = accounts
-                    .iter()
-                    .map(|&account| state.get_community(account, epoch));
-                encode(
-                    &names
-                        .map(|name| (name, state.get_size(name, epoch)))
-                        .collect::<Vec<_>>(),
-                )
+                let locate = |account| self.find_community(account, epoch);
+                encode(&accounts.into_iter().map(locate).collect::<Vec<_>>())
             }
             (Request::GetSizes(names), Some(epoch)) => {
                 let sizes = names.iter().filter_map(|&name| state.get_size(name, epoch));
@@ -105,17 +118,21 @@ pub async fn get_communities(
 ) -> Result<Vec<CommunitySize>, QueryError> {
     let partitioner = transport.partitioner();
     let get_worker = |account| partitioner.worker_for(account);
-    let answers: Vec<(AccountId, Option<u64>)> = query_keys(
-        transport,
-        epoch,
-        accounts,
-        get_worker,
-        Request::GetCommunities,
-    )
-    .await?;
-    let remote_names: Vec<AccountId> = answers
-        .iter()
-        .filter_map(|&(name, size)| size.is_none().then_some(name))
+    let request = Request::GetCommunities;
+    let communities = query_keys(transport, epoch, accounts, get_worker, request).await?;
+    add_sizes(transport, epoch, communities).await
+}
+
+/// Returns each of `communities` with its size. Only a small community costs a request.
+pub async fn add_sizes(
+    transport: &impl QueryTransport,
+    epoch: Epoch,
+    communities: Vec<LocalCommunity>,
+) -> Result<Vec<CommunitySize>, QueryError> {
+    let partitioner = transport.partitioner();
+    let get_worker = |name| partitioner.worker_for(name);
+    let remote_names: Vec<AccountId> = (communities.iter())
+        .filter_map(|community| community.size.is_none().then_some(community.name))
         .collect();
     let remote_sizes: Vec<u64> = query_keys(
         transport,
@@ -126,14 +143,14 @@ pub async fn get_communities(
     )
     .await?;
     let mut remote_sizes = remote_sizes.into_iter();
-    let add_size = |(community, size): (AccountId, Option<u64>)| {
+    let add_size = |LocalCommunity { name, size }| {
         let size = size.or_else(|| remote_sizes.next());
         CommunitySize {
-            community,
+            community: name,
             size: size.expect("query_keys returns one answer per key"),
         }
     };
-    Ok(answers.into_iter().map(add_size).collect())
+    Ok(communities.into_iter().map(add_size).collect())
 }
 
 /// Returns the first `limit` members after `after` of the community of `member` at `epoch`.

@@ -3,6 +3,7 @@
 //! All times are offsets from the start of the run on this machine's monotonic clock.
 
 mod closed_loop;
+mod failures;
 mod histogram;
 mod open_loop;
 mod readers;

@@ -12,7 +12,8 @@ use super::Target;
 use super::recorder::{OBSERVER_COUNT, Recorder};
 
 const QUERY_RETRY_TIMEOUT: Duration = Duration::from_secs(5);
-/// Further queries fail at once, so that a stalled cluster cannot exhaust the file descriptors.
+/// Further queries wait, so that a stalled cluster cannot exhaust the file descriptors. Their
+/// latency includes the wait.
 const MAX_QUERIES_IN_FLIGHT: usize = 256;
 
 /// Background tasks, which end when this is dropped.
@@ -130,23 +131,16 @@ impl<'a> Readers<'a> {
                 sleep_until(recorder.started_at + scheduled_at).await;
                 while queries.try_join_next().is_some() {}
                 if queries.len() >= MAX_QUERIES_IN_FLIGHT {
-                    recorder.lock().record_query(
-                        scheduled_at,
-                        scheduled_at + QUERY_RETRY_TIMEOUT,
-                        false,
-                    );
-                    continue;
+                    queries.join_next().await;
                 }
                 let (client, recorder) = (client.with_first_node(index as usize), recorder.clone());
                 let account = workload.get_queried_account(index);
                 queries.spawn(async move {
-                    let is_successful = client
+                    let error = client
                         .get_account(EpochSelector::Latest, account)
                         .await
-                        .is_ok();
-                    recorder
-                        .lock()
-                        .record_query(scheduled_at, recorder.elapsed(), is_successful);
+                        .err();
+                    (recorder.lock()).record_query(scheduled_at, recorder.elapsed(), error);
                 });
             }
             queries.join_all().await;

@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use gyre_client::ClientError;
 use gyre_model::{Epoch, Summary};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::Target;
+use super::failures::Failures;
 use super::histogram::Histogram;
 use super::report::{Counts, Histograms, Report, Second};
 
@@ -48,6 +50,7 @@ pub(super) struct Measurements {
     longest_gap: Duration,
     observers: [Observer; OBSERVER_COUNT],
     histograms: Histograms,
+    query_failures: Failures,
     seconds: Vec<SecondRecord>,
     /// The first epoch that received an event, and the first and last that received a measured one.
     first_epoch: Option<Epoch>,
@@ -183,10 +186,18 @@ impl Measurements {
         }
     }
 
-    pub fn record_query(&mut self, scheduled_at: Duration, now: Duration, is_successful: bool) {
+    pub fn record_query(
+        &mut self,
+        scheduled_at: Duration,
+        now: Duration,
+        error: Option<ClientError>,
+    ) {
         let counts = self.get_counts(scheduled_at);
         counts.queries += 1;
-        counts.failed_queries += u64::from(!is_successful);
+        counts.failed_queries += u64::from(error.is_some());
+        if let Some(error) = error {
+            self.query_failures.record_error(&error);
+        }
         if scheduled_at >= self.warmup {
             self.histograms
                 .query
@@ -296,6 +307,7 @@ impl Measurements {
                 .map(|second| self.summarize_second(second))
                 .collect(),
             histograms: self.histograms,
+            query_failures: self.query_failures,
             errors: self.errors,
             format_version: super::report::FORMAT_VERSION,
             totals: Default::default(),

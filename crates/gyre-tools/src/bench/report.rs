@@ -10,6 +10,7 @@ use gyre_workload::WorkloadConfig;
 use indicatif::HumanCount;
 use serde::{Deserialize, Serialize};
 
+use super::failures::Failures;
 use super::histogram::{Histogram, Quantiles};
 use crate::output::format_table;
 use crate::shard::Shard;
@@ -31,6 +32,7 @@ pub(super) struct Report {
     #[serde(flatten)]
     pub totals: Totals,
     pub errors: Vec<String>,
+    pub query_failures: Failures,
     pub series: Vec<Second>,
     pub histograms: Histograms,
 }
@@ -172,6 +174,7 @@ impl Report {
         );
         self.shards.extend(other.shards);
         self.errors.extend(other.errors);
+        self.query_failures.merge(other.query_failures);
         self.measured_seconds = self.measured_seconds.max(other.measured_seconds);
         let epoch_ranges = self
             .measured_epochs
@@ -268,6 +271,7 @@ impl fmt::Display for Report {
             formatter,
             "events: {acknowledged} acknowledged, {refused} refused, {unfinished} unfinished; queries: {queries} sent, {failed} failed"
         )?;
+        write!(formatter, "{}", self.query_failures)?;
         let [first_fill, last_fill] = self.window_fill.map(|share| 100.0 * share);
         write!(
             formatter,
