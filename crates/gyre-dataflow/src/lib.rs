@@ -38,6 +38,7 @@ mod grid;
 mod job;
 mod operator;
 mod partition;
+pub mod prefetch;
 mod progress;
 mod state;
 pub mod testing;
@@ -47,7 +48,8 @@ mod worker;
 pub use batch::Batch;
 pub use codec::DecodeError;
 pub use graph::{
-    Dataflow, Feedback, Increment, Input, Message, OperatorBuilder, Output, Record, Scope, Stream,
+    Dataflow, Feedback, Increment, Input, Message, OperatorBuilder, Output, Record, Scope,
+    SharedState, Stream,
 };
 pub use grid::Grid;
 pub use job::{EpochInput, InputBatch, Job, QueryError, QueryHandler, QueryTransport};

@@ -20,7 +20,8 @@ use crate::{DecodeError, Epoch, Iteration, StateWriter, Timestamp};
 /// # State
 ///
 /// State is partitioned by iteration: a run at (e, i) may read state of iterations up to i as of
-/// epoch e, but may modify only the state of iteration i.
+/// epoch e, but may modify only the state of iteration i. An operator that
+/// [runs serially](crate::OperatorBuilder::run_serially) is exempt.
 #[expect(
     unused_variables,
     reason = "the default methods document their parameters"

@@ -1,11 +1,17 @@
 //! Construction of one operator.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use super::port::{Consumer, RecordQueue};
 use super::{Input, InputPort, Output, OutputPort, Schedule, Scope, Stream, Vertex};
 use crate::Operator;
 use crate::progress::{Edge, Location};
+
+/// Identifies the state of an operator that [runs serially](OperatorBuilder::run_serially), for
+/// [`OperatorBuilder::read_state`].
+#[derive(Clone, Default)]
+pub struct SharedState(pub(crate) Rc<RefCell<Vec<Location>>>);
 
 /// Declares an operator's ports and schedule; [`Self::build`] adds it to the graph.
 #[must_use = "an operator must be built"]
@@ -17,6 +23,7 @@ pub struct OperatorBuilder {
     runs_every_epoch: bool,
     inputs: Vec<Rc<dyn InputPort>>,
     outputs: Vec<Box<dyn OutputPort>>,
+    state_readers: SharedState,
 }
 
 impl OperatorBuilder {
@@ -31,6 +38,7 @@ impl OperatorBuilder {
             runs_every_epoch: false,
             inputs: Vec::new(),
             outputs: Vec::new(),
+            state_readers: SharedState::default(),
         }
     }
 
@@ -85,6 +93,24 @@ impl OperatorBuilder {
         self.schedule = Schedule::Eager;
     }
 
+    /// Runs the operator in the lexicographic order of timestamps: it finishes all iterations of
+    /// an epoch before it starts the next epoch.
+    ///
+    /// Epochs no longer overlap in this operator. In exchange, a run may read and modify the state
+    /// of every iteration. That state is checkpointed as a whole, as that of the first iteration.
+    pub fn run_serially(&mut self) -> SharedState {
+        self.schedule = Schedule::Serial;
+        self.state_readers.clone()
+    }
+
+    /// Declares that this operator reads `state`, whose owner then never runs ahead of it.
+    ///
+    /// An input of this operator must be downstream of the owner, in the owner's scope or a loop
+    /// inside it. A run then sees `state` exactly as of its own timestamp.
+    pub fn read_state(&mut self, state: &SharedState) {
+        state.0.borrow_mut().push(self.location);
+    }
+
     /// Adds `operator` to the graph.
     pub fn build(self, operator: impl Operator) {
         let mut graph = self.scope.graph();
@@ -107,6 +133,7 @@ impl OperatorBuilder {
             inputs: self.inputs,
             outputs: self.outputs,
             operator: Box::new(operator),
+            state_readers: self.state_readers,
         });
     }
 

@@ -13,7 +13,7 @@ mod stream;
 use std::cell::{RefCell, RefMut};
 use std::rc::Rc;
 
-pub use builder::OperatorBuilder;
+pub use builder::{OperatorBuilder, SharedState};
 pub(crate) use channel::Channel;
 pub use increments::Increment;
 pub use message::{Message, Record};
@@ -23,7 +23,7 @@ pub use scope::{Feedback, Scope};
 pub use stream::Stream;
 
 use crate::progress::{Edge, Location};
-use crate::{Context, Grid, InputBatch, Operator, Partitioner};
+use crate::{Context, Grid, InputBatch, Iteration, Operator, Partitioner};
 
 /// When the worker runs a vertex that has input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +34,8 @@ pub(crate) enum Schedule {
     Eager,
     /// When the frontier has passed.
     Complete,
+    /// When no lexicographically earlier timestamp can reach it or a reader of its state.
+    Serial,
 }
 
 /// An operator with its ports.
@@ -45,6 +47,18 @@ pub(crate) struct Vertex {
     pub(crate) inputs: Vec<Rc<dyn InputPort>>,
     pub(crate) outputs: Vec<Box<dyn OutputPort>>,
     pub(crate) operator: Box<dyn Operator>,
+    /// The other operators that read the state of a [`Schedule::Serial`] vertex.
+    pub(crate) state_readers: SharedState,
+}
+
+impl Vertex {
+    /// Returns the iteration whose checkpointed state a run at `iteration` modifies.
+    pub(crate) fn select_stage(&self, iteration: Iteration) -> Iteration {
+        match self.schedule {
+            Schedule::Serial => Iteration::zero(self.scope.depth),
+            _ => iteration,
+        }
+    }
 }
 
 /// The operator of a vertex whose outputs the worker fills: the input and exchange receivers.

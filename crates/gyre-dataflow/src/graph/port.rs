@@ -93,6 +93,11 @@ impl<T> Output<T> {
         append_records(&mut self.buffer(), records);
     }
 
+    /// Returns whether any operator receives this output. It is final once the graph is built.
+    pub fn has_consumers(&self) -> bool {
+        !self.0.consumers.borrow().is_empty()
+    }
+
     /// Borrows the records sent so far in this run, to append many cheaply.
     #[inline]
     pub fn buffer(&self) -> RefMut<'_, Vec<T>> {

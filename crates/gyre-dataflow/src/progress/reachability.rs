@@ -4,6 +4,7 @@
 //! pointstamps can send along it. A *remote* path crosses at least one, so any worker's can.
 
 use super::{Location, PathSummary, Pointstamp};
+use crate::MAX_LOOP_DEPTH;
 
 /// An edge of the dataflow graph.
 pub(crate) struct Edge {
@@ -79,6 +80,21 @@ impl Reachability {
             source,
             target,
         )
+    }
+
+    /// Returns the lexicographically least counters at which `source` could reach `target`, along
+    /// a remote path if `is_remote` and a local one otherwise.
+    pub(crate) fn find_earliest_arrival(
+        &self,
+        source: &Pointstamp,
+        target: Location,
+        is_remote: bool,
+    ) -> Option<[u32; MAX_LOOP_DEPTH]> {
+        let Paths { local, remote } = &self.paths[source.location][target];
+        let summaries = if is_remote { remote } else { local };
+        (summaries.iter())
+            .map(|summary| summary.apply(&source.iteration).counters)
+            .min()
     }
 
     /// Returns whether any exchange lies downstream of `source`.

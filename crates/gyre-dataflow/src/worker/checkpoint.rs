@@ -1,7 +1,8 @@
 //! Selective checkpoints: each iteration's state is written as the checkpoint epoch passes it.
 //!
 //! A *stage* is one operator at one iteration. A stage runs its epochs in order, so between its
-//! last run at or before epoch C and its first run after C, its state is exactly as of C.
+//! last run at or before epoch C and its first run after C, its state is exactly as of C. All
+//! iterations of a serial operator form one stage.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -62,18 +63,19 @@ impl Stages {
         vertex: &mut Vertex,
         timestamp: Timestamp,
     ) {
-        let key = (location, timestamp.iteration);
+        let key = (location, vertex.select_stage(timestamp.iteration));
         if let Some(&last_epoch) = self.dirty_stages.get(&key)
             && let Some(delta) = (self.open_checkpoints.iter_mut())
                 .find(|delta| (last_epoch..timestamp.epoch).contains(&delta.epoch))
         {
-            write_stage(vertex, timestamp.iteration, delta);
+            write_stage(vertex, key.1, delta);
         }
     }
 
     pub(super) fn record_run(
         &mut self,
         location: Location,
+        vertex: &Vertex,
         timestamp: Timestamp,
         is_finished: bool,
     ) {
@@ -85,7 +87,8 @@ impl Stages {
                 is_finished,
             },
         );
-        self.dirty_stages.insert((location, iteration), epoch);
+        self.dirty_stages
+            .insert((location, vertex.select_stage(iteration)), epoch);
     }
 
     /// Asserts progress safety: no record arrives at or before a timestamp that has finished.

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use crate::Epoch;
 use crate::graph::{Schedule, Vertex};
-use crate::progress::{Pointstamp, Reachability};
+use crate::progress::{Location, Pointstamp, Reachability};
+use crate::{Epoch, MAX_LOOP_DEPTH};
 
 /// One run of an operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,14 +93,19 @@ impl EpochState {
             .iter()
             .filter(|(_, pending)| !pending.is_deferred)
         {
-            let schedule = vertices[pointstamp.location].schedule;
-            if schedule == Schedule::Stateless || self.has_frontier_passed(&pointstamp, paths) {
+            let vertex = &vertices[pointstamp.location];
+            let is_complete = match vertex.schedule {
+                Schedule::Stateless => true,
+                Schedule::Serial => self.is_next_in_series(&pointstamp, vertex, paths),
+                _ => self.has_frontier_passed(&pointstamp, paths),
+            };
+            if is_complete {
                 return Some(Task {
                     pointstamp,
                     is_complete: true,
                 });
             }
-            if schedule == Schedule::Eager && pending.has_input {
+            if vertex.schedule == Schedule::Eager && pending.has_input {
                 eager_task.get_or_insert(Task {
                     pointstamp,
                     is_complete: false,
@@ -150,10 +155,54 @@ impl EpochState {
                 .any(|source| paths.reaches_exchange(source))
     }
 
-    /// Returns whether this epoch can still run the vertex of `target` on this worker at or
-    /// before its iteration.
-    pub(super) fn could_result_in(&self, target: &Pointstamp, paths: &Reachability) -> bool {
-        self.pending.contains_key(target) || !self.has_frontier_passed(target, paths)
+    /// Returns whether this epoch has work that must precede a later epoch's run of `vertex` at
+    /// `target` on this worker.
+    pub(super) fn must_precede(
+        &self,
+        target: &Pointstamp,
+        vertex: &Vertex,
+        paths: &Reachability,
+    ) -> bool {
+        if vertex.schedule != Schedule::Serial {
+            return self.pending.contains_key(target) || !self.has_frontier_passed(target, paths);
+        }
+        let readers = vertex.state_readers.0.borrow();
+        (readers.iter().chain([&target.location]))
+            .any(|&location| self.iterate_arrivals(location, paths).next().is_some())
+    }
+
+    /// Returns whether nothing else could reach the serial `vertex` up to `target`, or a reader of
+    /// its state before `target`, in lexicographic order.
+    fn is_next_in_series(
+        &self,
+        target: &Pointstamp,
+        vertex: &Vertex,
+        paths: &Reachability,
+    ) -> bool {
+        let counters = target.iteration.counters;
+        let mut arrivals = self.iterate_arrivals(target.location, paths);
+        // `target` arrives at itself along the empty path.
+        arrivals.all(|(source, arrival)| arrival > counters || source == target)
+            && vertex.state_readers.0.borrow().iter().all(|&reader| {
+                (self.iterate_arrivals(reader, paths)).all(|(_, arrival)| arrival >= counters)
+            })
+    }
+
+    /// Returns each pointstamp that could reach `location` on this worker, with the earliest
+    /// counters at which it could.
+    fn iterate_arrivals(
+        &self,
+        location: Location,
+        paths: &Reachability,
+    ) -> impl Iterator<Item = (&Pointstamp, [u32; MAX_LOOP_DEPTH])> {
+        let remote_sources = self.frontier.iter().map(|source| (source, true));
+        let local_sources = self.pending.keys().map(|source| (source, false));
+        remote_sources
+            .chain(local_sources)
+            .filter_map(move |(source, is_remote)| {
+                let arrival = paths.find_earliest_arrival(source, location, is_remote)?;
+                Some((source, arrival))
+            })
     }
 
     /// Returns whether no pointstamp other than `target` itself could result in `target`.

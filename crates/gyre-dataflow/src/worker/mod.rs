@@ -330,13 +330,14 @@ impl Worker {
 
     /// Returns an epoch before `epochs[index]` that must advance before `pointstamp` can run.
     fn find_blocking_epoch(&self, index: usize, pointstamp: &Pointstamp) -> Option<Epoch> {
-        if self.vertices[pointstamp.location].schedule == Schedule::Stateless {
+        let vertex = &self.vertices[pointstamp.location];
+        if vertex.schedule == Schedule::Stateless {
             return None;
         }
         // State may move past an epoch only when it is known whether that epoch is checkpointed,
         // which every worker learns in round 0.
         let is_blocking = |earlier: &&EpochState| {
-            earlier.round == 0 || earlier.could_result_in(pointstamp, &self.reachability)
+            earlier.round == 0 || earlier.must_precede(pointstamp, vertex, &self.reachability)
         };
         self.epochs
             .range(..index)
@@ -371,8 +372,12 @@ impl Worker {
             vertex.name,
         );
         if is_stateful {
-            self.stages
-                .record_run(location, timestamp, task.is_complete && !context.resumes);
+            self.stages.record_run(
+                location,
+                vertex,
+                timestamp,
+                task.is_complete && !context.resumes,
+            );
         }
         let state = &mut self.epochs[index];
         state.finish_task(task, context.resumes);

@@ -13,6 +13,7 @@ mod scan;
 pub use bitmap::Bitmap;
 pub use codec::{Decoder, write_ascending, write_signed, write_varint};
 pub use epoch_log::EpochLog;
-pub use memory::{Lookahead, PREFETCH_DISTANCE, grow_to, prefetch};
+pub use gyre_dataflow::prefetch::{Lookahead, PREFETCH_DISTANCE, prefetch};
+pub use memory::grow_to;
 pub use rolling_snapshot::{RollingSnapshot, SnapshotRecord};
 pub use scan::scan;

@@ -1,0 +1,48 @@
+//! Cache prefetching for operators that visit large state in a random order.
+
+/// How many elements ahead a loop prefetches: about as many cache misses as a core can overlap.
+pub const PREFETCH_DISTANCE: usize = 24;
+
+/// A second iterator over the elements of a loop, which stays [`PREFETCH_DISTANCE`] ahead of it.
+pub struct Lookahead<I> {
+    elements: I,
+    /// Most lists of an epoch are short, so the first elements need prefetching too.
+    is_started: bool,
+}
+
+impl<I: Iterator> Lookahead<I> {
+    /// Creates the lookahead of a loop over `elements`.
+    pub fn new(elements: impl IntoIterator<IntoIter = I>) -> Self {
+        Self {
+            elements: elements.into_iter(),
+            is_started: false,
+        }
+    }
+
+    /// Passes the elements that come within range to `prefetch`. Call it once per element.
+    #[inline]
+    pub fn advance(&mut self, mut prefetch: impl FnMut(I::Item)) {
+        if !std::mem::replace(&mut self.is_started, true) {
+            self.elements
+                .by_ref()
+                .take(PREFETCH_DISTANCE)
+                .for_each(&mut prefetch);
+        }
+        if let Some(element) = self.elements.next() {
+            prefetch(element);
+        }
+    }
+}
+
+/// Starts loading `array[index]` into the cache. `index` may be out of bounds.
+#[inline]
+pub fn prefetch<T>(array: &[T], index: usize) {
+    let address = array.as_ptr().wrapping_add(index);
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: A prefetch never faults, whatever the address, and SSE is part of x86-64.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = address;
+}
