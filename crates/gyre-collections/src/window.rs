@@ -1,0 +1,82 @@
+//! Sliding windows over epochs.
+
+use std::collections::BTreeMap;
+
+use gyre_dataflow::codec::decode;
+use gyre_dataflow::{Context, DecodeError, Epoch, Input, Iteration, Operator, Output, StateWriter};
+
+use crate::{Collection, Data, Diff, consolidate};
+
+impl<T: Data> Collection<T> {
+    /// Returns the sum of the updates of the last `epoch_count` epochs, including the current one.
+    ///
+    /// It is meant for a collection of events, which only grows. A deletion is an update like any
+    /// other: it expires `epoch_count` epochs after its own epoch, not with its insertion.
+    ///
+    /// ```
+    /// # use gyre_collections::{Collection, testing::evaluate};
+    /// let program = |words: Collection<char>| words.window(2);
+    /// let results = evaluate(program, [vec![('a', 1)], vec![('b', 1)], vec![], vec![]]);
+    /// assert_eq!(results, [vec!['a'], vec!['a', 'b'], vec!['b'], vec![]]);
+    /// ```
+    pub fn window(&self, epoch_count: Epoch) -> Self {
+        let mut builder = self.updates.scope().new_operator("window");
+        let input = builder.new_input(&self.updates);
+        let (output, updates) = builder.new_output();
+        builder.run_every_epoch();
+        builder.build(Window {
+            epoch_count,
+            input,
+            output,
+            epochs: BTreeMap::new(),
+            dirty_epochs: Vec::new(),
+        });
+        self.derive(updates, self.partitioning)
+    }
+}
+
+/// Passes updates on, and negates them `epoch_count` epochs later on the same worker.
+struct Window<T> {
+    epoch_count: Epoch,
+    input: Input<(T, Diff)>,
+    output: Output<(T, Diff)>,
+    epochs: BTreeMap<Epoch, Box<[(T, Diff)]>>,
+    /// The epochs added or expired since the last checkpoint.
+    dirty_epochs: Vec<Epoch>,
+}
+
+impl<T: Data> Operator for Window<T> {
+    fn run(&mut self, context: &mut Context) {
+        let mut updates = self.input.take(context);
+        consolidate(&mut updates);
+        if !updates.is_empty() {
+            self.epochs.insert(context.epoch(), updates[..].into());
+            self.dirty_epochs.push(context.epoch());
+        }
+        if let Some(expired_epoch) = context.epoch().checked_sub(self.epoch_count)
+            && let Some(expired) = self.epochs.remove(&expired_epoch)
+        {
+            self.dirty_epochs.push(expired_epoch);
+            let negate = |(record, diff): (T, Diff)| (record, diff.wrapping_neg());
+            updates.extend(expired.into_iter().map(negate));
+        }
+        self.output.send_all(updates);
+    }
+
+    fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter<'_>) {
+        for epoch in self.dirty_epochs.drain(..) {
+            (writer.table(0)).set_encoded(&epoch.to_be_bytes(), self.epochs.get(&epoch));
+        }
+    }
+
+    fn restore(
+        &mut self,
+        _: Iteration,
+        _: u8,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<(), DecodeError> {
+        (self.epochs).insert(Epoch::from_be_bytes(decode(key)?), decode(value)?);
+        Ok(())
+    }
+}
