@@ -12,6 +12,7 @@ mod checkpoint;
 mod decode;
 mod edit;
 mod event_sorter;
+mod mirrors;
 mod packet;
 mod resolve;
 mod sorted;
@@ -25,6 +26,7 @@ use std::rc::Rc;
 use gyre_dataflow::{Dataflow, InputBatch, Stream};
 
 pub use changes::{EdgeChanges, GraphChanges, ListChange};
+pub use mirrors::{MIN_MIRRORED_DEGREE, MirrorChange, Mirrors};
 pub use store::Graph;
 pub use totals::GraphTotals;
 pub use vertex::{Vertex, VertexSpace};
@@ -60,7 +62,8 @@ pub struct GraphOutput {
     pub graph: SharedGraph,
     /// One record on each worker whose accounts changed, after the store has applied the epoch.
     pub changes: Stream<Rc<GraphChanges>>,
-    /// One record on every worker if any worker's accounts changed, one round after `changes`.
+    /// One record on every worker if any worker's accounts changed, one round after `changes`,
+    /// when the mirrors too reflect the epoch.
     pub totals: Stream<GraphTotals>,
 }
 
@@ -73,7 +76,7 @@ pub fn build(dataflow: &Dataflow, input: &Stream<InputBatch>) -> GraphOutput {
     let packets = decode::build(dataflow, input);
     let resolved = resolve::build(dataflow, &graph, &packets);
     let changes = edit::build(dataflow, &graph, &resolved);
-    let totals = totals::build(&changes);
+    let totals = mirrors::build(dataflow, &graph, &changes, &totals::build(&changes));
     GraphOutput {
         graph,
         changes,

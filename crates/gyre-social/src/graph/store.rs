@@ -9,7 +9,7 @@ use gyre_dataflow::{Epoch, StateMap};
 use super::accounts::AccountDirectory;
 use super::adjacency::Adjacency;
 use super::sorted::apply_toggles;
-use super::{Direction, GraphChanges, ListChange, Vertex, VertexSpace};
+use super::{Direction, GraphChanges, ListChange, Mirrors, Vertex, VertexSpace};
 use crate::state::{EpochLog, prefetch};
 
 /// The accounts of one worker, with their neighbors in both directions, and its seeds.
@@ -28,6 +28,7 @@ pub struct Graph {
     worker: usize,
     pub(super) accounts: AccountDirectory,
     pub(super) adjacency: [Adjacency; 2],
+    pub(super) mirrors: Mirrors,
     pub(super) seeds: StateMap<u32, ()>,
     pub(super) history: EpochLog<Rc<GraphChanges>>,
     /// Accounts that an epoch left without edges and outside the seed set, oldest epoch first.
@@ -43,6 +44,7 @@ impl Graph {
             worker,
             accounts: AccountDirectory::default(),
             adjacency: Default::default(),
+            mirrors: Mirrors::default(),
             seeds: StateMap::default(),
             history: EpochLog::default(),
             idle_accounts: VecDeque::new(),
@@ -140,6 +142,11 @@ impl Graph {
         }
         toggled.sort();
         apply_toggles(&slot[skip_to_start(slot)], &toggled, limit)
+    }
+
+    /// Returns the local accounts that each hub follows.
+    pub fn mirrors(&self) -> &Mirrors {
+        &self.mirrors
     }
 
     /// Returns the local indexes of the seeds at the end of `epoch`.

@@ -6,6 +6,7 @@
 
 mod changes;
 mod history;
+mod hubs;
 mod masses;
 mod propagate;
 mod provisional;

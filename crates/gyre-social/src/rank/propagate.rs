@@ -10,6 +10,7 @@ use gyre_dataflow::{
 use gyre_model::RankSettings;
 
 use super::changes::RankChange;
+use super::hubs::HubMessage;
 use super::masses::MassColumn;
 use super::results::PendingEpoch;
 use super::step::{Step, StepContext};
@@ -34,9 +35,12 @@ pub(super) fn build(
 ) -> Stream<RankSummary> {
     let scope = dataflow.root().new_loop("rank");
     let (feedback, received_messages) = scope.feedback();
+    let (hub_feedback, received_hub_messages) = scope.feedback();
     let mut builder = scope.new_operator("rank.propagate");
     let units = builder.new_input(&units.enter(&scope));
     let messages = builder.new_input(&received_messages);
+    let hub_messages = builder.new_input(&received_hub_messages);
+    let (hub_output, sent_hub_messages) = builder.new_output();
     let (message_output, sent_messages) = builder.new_output();
     let (summary_output, summaries) = builder.new_output();
     builder.run_eagerly();
@@ -46,7 +50,9 @@ pub(super) fn build(
         results: results.clone(),
         units,
         messages,
+        hub_messages,
         message_output,
+        hub_output,
         summary_output,
         stages: (0..=settings.iterations)
             .map(|_| Stage::default())
@@ -55,6 +61,7 @@ pub(super) fn build(
     });
 
     feedback.connect(&sent_messages.exchange_increments());
+    hub_feedback.connect(&sent_hub_messages.broadcast());
     summaries.leave()
 }
 
@@ -79,7 +86,9 @@ struct Propagate {
     results: Rc<RefCell<RankResults>>,
     units: Input<Units>,
     messages: Input<Increment>,
+    hub_messages: Input<HubMessage>,
     message_output: Output<Increment>,
+    hub_output: Output<HubMessage>,
     summary_output: Output<RankSummary>,
     /// Indexed by iteration. The last one also owns `results`.
     stages: Vec<Stage>,
@@ -140,6 +149,7 @@ impl Operator for Propagate {
             masses,
             rank_changes: &mut pending.changes,
             messages: &mut self.message_output.buffer(),
+            hub_messages: &mut self.hub_output.buffer(),
         };
 
         if let Phase::Idle = phase {
@@ -158,6 +168,9 @@ impl Operator for Propagate {
                 assign_seed_masses(step, step_context, units);
             }
             step.receive_messages(step_context, &self.messages.take(context));
+            for message in self.hub_messages.take(context) {
+                step.receive_messages(step_context, &message.expand(graph, epoch));
+            }
             if !context.is_complete() {
                 return;
             }

@@ -6,9 +6,10 @@ use gyre_dataflow::{Epoch, Increment};
 use gyre_model::AccountId;
 
 use super::changes::RankChanges;
+use super::hubs::{HubEdges, HubMessage, should_broadcast_change};
 use super::masses::MassColumn;
 use super::share::{ShareFunction, Slack};
-use crate::graph::{Direction, EdgeChanges, Graph, Vertex};
+use crate::graph::{Direction, EdgeChanges, Graph, MIN_MIRRORED_DEGREE, Vertex, VertexSpace};
 use crate::state::{Bitmap, Lookahead};
 
 /// A round starts no further fan-out once it has this many messages, which bounds a load's memory.
@@ -43,6 +44,7 @@ pub(super) struct StepContext<'a> {
     pub masses: &'a mut MassColumn,
     pub rank_changes: &'a mut RankChanges,
     pub messages: &'a mut Vec<Increment>,
+    pub hub_messages: &'a mut Vec<HubMessage>,
 }
 
 impl StepContext<'_> {
@@ -53,14 +55,32 @@ impl StepContext<'_> {
 
     #[inline]
     fn send_messages(&mut self, targets: &[Vertex], difference: i64) {
-        let space = self.graph.space();
-        self.messages
-            .extend(targets.iter().map(|&target| Increment {
-                worker: space.worker(target) as u32,
-                index: space.index(target),
-                difference,
-            }));
+        push_messages(self.messages, self.graph.space(), targets, difference);
     }
+
+    fn broadcast_message(&mut self, index: u32, edges: HubEdges, difference: i64) {
+        let hub = self.graph.vertex(index);
+        self.hub_messages.push(HubMessage {
+            hub,
+            edges,
+            difference,
+        });
+    }
+}
+
+/// Appends a message with `difference` for each of `targets`.
+#[inline]
+pub(super) fn push_messages(
+    messages: &mut Vec<Increment>,
+    space: VertexSpace,
+    targets: &[Vertex],
+    difference: i64,
+) {
+    messages.extend(targets.iter().map(|&target| Increment {
+        worker: space.worker(target) as u32,
+        index: space.index(target),
+        difference,
+    }));
 }
 
 /// The working memory of one iteration, which is empty before and after it.
@@ -134,7 +154,9 @@ impl Step {
         for ((change, &id), &account) in edge_changes.iter().zip(edited_ids).zip(edited_accounts) {
             let previous_function = context.create_share_function(id, change.previous_degree);
             let (previous_share, _) = previous_function.evaluate(account.previous_mass);
-            if previous_share != 0 {
+            if previous_share != 0 && should_broadcast_change(&change) {
+                context.broadcast_message(change.index, HubEdges::Changed, previous_share as i64);
+            } else if previous_share != 0 {
                 context.send_messages(change.added, previous_share as i64);
                 context.send_messages(change.removed, (previous_share as i64).wrapping_neg());
             }
@@ -162,6 +184,7 @@ impl Step {
         {
             self.fan_outs.sort_unstable_by_key(|fan_out| fan_out.index);
         }
+        context.hub_messages.sort_unstable();
         touched_accounts.clear();
         self.touched_accounts = touched_accounts;
     }
@@ -214,13 +237,13 @@ impl Step {
                 .rank_changes
                 .push(index, mass.wrapping_sub(previous_mass) as i64);
         }
-        if share != previous_share {
+        let difference = share.wrapping_sub(previous_share) as i64;
+        if difference != 0 && function.get_out_degree() >= MIN_MIRRORED_DEGREE as usize {
+            context.broadcast_message(index, HubEdges::All, difference);
+        } else if difference != 0 {
             context.graph.prefetch_degree(Direction::Out, index);
             self.message_count += function.get_out_degree();
-            self.fan_outs.push(FanOut {
-                index,
-                difference: share.wrapping_sub(previous_share) as i64,
-            });
+            self.fan_outs.push(FanOut { index, difference });
         }
     }
 }

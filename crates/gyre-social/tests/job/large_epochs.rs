@@ -1,5 +1,7 @@
 //! Epochs that exceed the limits on the output of one round, and very long neighbor lists.
 
+use std::ops::Range;
+
 use gyre_model::{Event, JobSettings};
 
 use crate::fixture::{Fixture, add_seed, follow, unfollow};
@@ -88,4 +90,43 @@ fn hub_with_deferred_changes_is_exact_at_every_epoch_and_after_restores() {
         fixture.assert_whole_results(epoch);
     }
     fixture.assert_account_queries(7, &[0]);
+}
+
+#[test]
+fn hubs_that_cross_the_mirror_threshold_are_exact_with_overlap_and_restores() {
+    let threshold = u64::from(gyre_social::graph::MIN_MIRRORED_DEGREE);
+    let follow_range = |hub, targets: Range<u64>| targets.map(move |it| follow(hub, 100 + it));
+    let unfollow_range = |hub, targets: Range<u64>| targets.map(move |it| unfollow(hub, 100 + it));
+    let replace_edges = |hub, removed, added| {
+        let events = unfollow_range(hub, removed).chain(follow_range(hub, added));
+        events.collect::<Vec<_>>()
+    };
+    let mut initial_events = vec![add_seed(1), follow(1, 2)];
+    initial_events.extend(follow_range(1, 0..threshold - 2).chain(follow_range(2, 0..threshold)));
+    let epochs = [
+        initial_events,
+        // Account 1 reaches the threshold, falls below it, and passes it with a large change.
+        vec![follow(1, 3)],
+        vec![unfollow(1, 3), add_seed(2)],
+        replace_edges(1, 0..200, threshold..threshold + 900),
+        // Both remain hubs, with a large change and a small one.
+        replace_edges(1, 200..500, 0..100),
+        replace_edges(2, 0..5, threshold..threshold + 6),
+        vec![Event::RemoveSeed { source: 2 }],
+        replace_edges(1, 0..2 * threshold, 0..0),
+        replace_edges(2, 100..200, 0..5),
+    ];
+    for failure_epoch in [2, 4] {
+        let mut settings = JobSettings::default();
+        settings.rank.iterations = 3;
+        let mut fixture = Fixture::new(&settings, &[2, 2], failure_epoch as u64);
+        for (epoch, events) in epochs.iter().enumerate() {
+            fixture.push_epoch(events);
+            if epoch == failure_epoch {
+                fixture.cluster.run_until_complete();
+                (0..4).for_each(|worker| fixture.cluster.fail_worker(worker));
+            }
+        }
+        fixture.complete_and_assert_summaries();
+    }
 }
