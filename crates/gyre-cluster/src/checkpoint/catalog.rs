@@ -10,14 +10,17 @@ use super::{CheckpointId, RunId, RunInfo};
 const MIN_EFFECTIVE_RUN_BYTES: u64 = 64 << 10;
 
 /// A delta is merged with the newer ones once they are this many times as long in total.
-const DELTA_MERGE_RATIO: u64 = 3;
+const DELTA_MERGE_RATIO: u64 = 15;
 
 /// All runs are merged once the deltas reach this percentage of the oldest run's length. That
 /// bounds the disk space and the restore time, and costs a constant amount per changed byte.
-const BASE_MERGE_PERCENT: u64 = 30;
+const BASE_MERGE_PERCENT: u64 = 50;
 
 /// The fewest runs that a compaction merges.
 const MIN_MERGED_RUN_COUNT: usize = 4;
+
+/// The number of runs from which merges are not paced. Merges that keep up leave fewer.
+const BACKLOG_RUN_COUNT: usize = 64;
 
 /// A directed acyclic graph with checkpoints as vertices and runs as edges.
 ///
@@ -55,6 +58,11 @@ impl Catalog {
     /// Returns whether the run `id` is present.
     pub fn contains(&self, id: RunId) -> bool {
         self.runs.contains_key(&id)
+    }
+
+    /// Returns whether some checkpoint has so many runs that a merge is overdue.
+    pub fn has_merge_backlog(&self) -> bool {
+        (self.path_ends.values()).any(|end| end.run_count >= BACKLOG_RUN_COUNT)
     }
 
     /// Returns all runs, oldest first.
@@ -269,12 +277,12 @@ mod tests {
                 for run in catalog.find_garbage(epoch, []) {
                     catalog.remove(run);
                 }
-                assert!(catalog.iterate_runs().count() <= 20);
+                assert!(!catalog.has_merge_backlog());
                 let stored_bytes: u64 = catalog.iterate_runs().map(|run| run.byte_count).sum();
-                assert!(stored_bytes <= state_bytes * 13 / 10 + 3 * delta_bytes);
+                assert!(stored_bytes <= state_bytes * 15 / 10 + 3 * delta_bytes);
             }
             assert!(
-                rewritten_bytes <= 7 * delta_count * delta_bytes,
+                rewritten_bytes <= 5 * delta_count * delta_bytes,
                 "{rewritten_bytes}"
             );
         }

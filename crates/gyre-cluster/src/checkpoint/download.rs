@@ -5,17 +5,15 @@ use std::io;
 use std::time::Duration;
 
 use super::directory::RunDirectory;
+use super::pacing::TransferPacer;
 use super::run::{PendingFile, RunError, RunReader, RunVerifier};
 use super::{CheckpointId, PeerMessage, RunId, RunInfo, SLICE_LENGTH};
 use crate::{Instant, NodeId};
 
-/// The greatest length of one read request.
-pub const CHUNK_LENGTH: u64 = 256 << 10;
-
 /// The silence after which a download is interrupted.
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A transfer of consecutive runs. The receiver paces it by limiting its outstanding reads.
+/// A transfer of consecutive runs. The receiver paces it by delaying its reads.
 pub struct Download {
     source: NodeId,
     /// The runs that are not stored yet, oldest first. The first one is in transfer.
@@ -23,6 +21,7 @@ pub struct Download {
     file: Option<PendingFile>,
     requested_length: u64,
     verifier: Option<RunVerifier>,
+    pacer: TransferPacer,
     deadline: Instant,
 }
 
@@ -31,7 +30,14 @@ impl Download {
     ///
     /// If `interrupted` stopped within the first of `runs`, the transfer continues from there. Its
     /// source may have been another node, because a run's id determines its bytes.
-    pub fn new(now: Instant, source: NodeId, runs: &[RunInfo], interrupted: Option<Self>) -> Self {
+    pub fn new(
+        now: Instant,
+        source: NodeId,
+        runs: &[RunInfo],
+        checkpoint_interval: Duration,
+        interrupted: Option<Self>,
+    ) -> Self {
+        let byte_count = runs.iter().map(|run| run.byte_count).sum();
         let resumed = interrupted.filter(|interrupted| interrupted.runs[0] == runs[0]);
         let file = resumed.and_then(|resumed| resumed.file);
         Self {
@@ -40,6 +46,7 @@ impl Download {
             requested_length: file.as_ref().map_or(0, PendingFile::length),
             file,
             verifier: None,
+            pacer: TransferPacer::new(now, byte_count, checkpoint_interval),
             deadline: now + TRANSFER_TIMEOUT,
         }
     }
@@ -51,11 +58,13 @@ impl Download {
 
     /// Returns when [`Self::advance`] has work, or else when the download times out.
     pub fn get_deadline(&self, now: Instant) -> Instant {
-        if self.is_waiting() {
-            self.deadline
-        } else {
-            now
-        }
+        let Some(file) = self.file.as_ref().filter(|_| self.is_waiting()) else {
+            return now;
+        };
+        let read_time = (self.pacer).get_read_time(now, self.requested_length - file.length());
+        read_time
+            .filter(|_| self.requested_length < self.runs[0].byte_count)
+            .map_or(self.deadline, |read_time| read_time.min(self.deadline))
     }
 
     /// Returns whether the source has been silent for [`TRANSFER_TIMEOUT`].
@@ -97,8 +106,8 @@ impl Download {
         Ok(())
     }
 
-    /// Passes reads to `send` until `window` bytes are outstanding, or verifies a slice of a run
-    /// that has arrived. Returns the run once it is stored durably.
+    /// Passes the reads that are due to `send`, or verifies a slice of a run that has arrived.
+    /// Returns the run once it is stored durably. A transfer that `is_urgent` is not paced.
     ///
     /// # Errors
     ///
@@ -107,10 +116,11 @@ impl Download {
         &mut self,
         now: Instant,
         directory: &RunDirectory,
-        window: u64,
+        is_urgent: bool,
         mut send: impl FnMut(PeerMessage),
     ) -> Result<Option<RunInfo>, RunError> {
         let run = self.runs[0];
+        self.pacer.is_urgent = is_urgent;
         let file = match &mut self.file {
             Some(file) => file,
             None => {
@@ -120,9 +130,13 @@ impl Download {
             }
         };
         if file.length() < run.byte_count {
-            while self.requested_length < run.byte_count.min(file.length() + window) {
+            while self.requested_length < run.byte_count
+                && let Some(max_length) = self
+                    .pacer
+                    .start_read(now, self.requested_length - file.length())
+            {
                 let offset = self.requested_length;
-                let length = CHUNK_LENGTH.min(window / 2).min(run.byte_count - offset);
+                let length = max_length.min(run.byte_count - offset);
                 send(PeerMessage::Read {
                     run: run.id,
                     offset,

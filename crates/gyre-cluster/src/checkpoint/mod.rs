@@ -14,6 +14,7 @@ mod download;
 mod id;
 mod message;
 mod metrics;
+mod pacing;
 mod replication;
 mod run;
 mod scrub;
@@ -28,5 +29,5 @@ pub use id::{CheckpointId, RunId, RunInfo};
 pub use message::{LocalRequest, PeerMessage, StoreBody, StoreEvent, StoreMessage};
 pub use service::StoreService;
 
-/// The bytes that one task processes in one poll, which takes a few milliseconds.
-const SLICE_LENGTH: usize = 1 << 20;
+/// The bytes that one task processes in one poll, which takes a fraction of a millisecond.
+const SLICE_LENGTH: usize = 128 << 10;

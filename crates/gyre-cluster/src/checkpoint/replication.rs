@@ -12,7 +12,7 @@ use gyre_dataflow::Epoch;
 
 use super::catalog::Catalog;
 use super::directory::RunDirectory;
-use super::download::{CHUNK_LENGTH, Download, TRANSFER_TIMEOUT};
+use super::download::{Download, TRANSFER_TIMEOUT};
 use super::run::RunError;
 use super::{CheckpointId, PeerMessage, RunInfo, StoreBody, StoreMessage};
 use crate::control::ClusterView;
@@ -20,24 +20,6 @@ use crate::{Address, Instant, NodeId, Outbox};
 
 /// The time after which an unanswered offer or request is repeated.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
-
-/// The outstanding bytes of a node's background transfers. They queue ahead of a round's batches,
-/// and delay each hop by up to 6 ms at 87 MB/s.
-const BACKGROUND_WINDOW: u64 = 2 * CHUNK_LENGTH;
-
-/// The outstanding bytes of a transfer that a worker instance is waiting for.
-const RESTORE_WINDOW: u64 = 16 * CHUNK_LENGTH;
-
-/// Returns the outstanding bytes of one transfer to a node that hosts `worker_count` workers.
-///
-/// Such a node receives about that many checkpoints at once, which share the background window.
-pub fn select_window(is_restoring: bool, worker_count: usize) -> u64 {
-    if is_restoring {
-        RESTORE_WINDOW
-    } else {
-        BACKGROUND_WINDOW / worker_count.clamp(1, 16) as u64
-    }
-}
 
 /// The state of the offers to one holder.
 #[derive(Default)]
@@ -75,6 +57,7 @@ impl Sender {
 pub struct Replicator {
     node: NodeId,
     sender: Sender,
+    checkpoint_interval: Duration,
     holders: BTreeMap<NodeId, Holder>,
     /// The nodes with a transfer from this node, and when it counts as abandoned.
     readers: BTreeMap<NodeId, Instant>,
@@ -90,9 +73,15 @@ pub struct Replicator {
 
 impl Replicator {
     /// Creates the replicator on `node` for `worker` in `generation`.
-    pub fn new(node: NodeId, worker: usize, generation: u64) -> Self {
+    pub fn new(
+        node: NodeId,
+        worker: usize,
+        generation: u64,
+        checkpoint_interval: Duration,
+    ) -> Self {
         Self {
             node,
+            checkpoint_interval,
             sender: Sender { worker, generation },
             holders: BTreeMap::new(),
             readers: BTreeMap::new(),
@@ -150,6 +139,9 @@ impl Replicator {
                 length,
             } if catalog.contains(run) => {
                 self.readers.insert(from, now + TRANSFER_TIMEOUT);
+                if let Some(holder) = self.holders.get_mut(&from) {
+                    holder.retry_time = now + RETRY_INTERVAL;
+                }
                 let data = directory.read_range(run, offset, length as usize)?.into();
                 self.sender
                     .send(from, PeerMessage::Chunk { run, offset, data }, outbox);
@@ -239,7 +231,7 @@ impl Replicator {
     pub fn advance_download(
         &mut self,
         now: Instant,
-        window: u64,
+        is_urgent: bool,
         catalog: &Catalog,
         directory: &RunDirectory,
         outbox: &mut Outbox,
@@ -252,7 +244,7 @@ impl Replicator {
         };
         let (sender, source) = (self.sender, download.source());
         let send = |message| sender.send(source, message, outbox);
-        let stored_run = match download.advance(now, directory, window, send) {
+        let stored_run = match download.advance(now, directory, is_urgent, send) {
             Err(RunError::Corrupt { run, source: error }) => {
                 tracing::warn!("the copy of a run from node {source} failed verification: {error}");
                 sender.send(source, PeerMessage::Verify { run }, outbox);
@@ -303,6 +295,7 @@ impl Replicator {
                 now,
                 source,
                 &runs[stored_count..],
+                self.checkpoint_interval,
                 interrupted,
             ));
         }

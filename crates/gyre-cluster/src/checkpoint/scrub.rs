@@ -8,8 +8,8 @@ use super::run::{RunError, RunVerifier};
 use super::{RunId, SLICE_LENGTH};
 use crate::Instant;
 
-/// The pause after each slice of a periodic pass, which limits it to about 20 MB/s.
-const SLICE_INTERVAL: Duration = Duration::from_millis(50);
+/// The pause after each slice of a periodic pass, which limits it to about 8 MB/s.
+const SLICE_INTERVAL: Duration = Duration::from_millis(16);
 
 /// Reads all runs of a worker at startup and then periodically.
 pub struct Scrubber {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use super::StoreEvent;
 use super::directory::open_generation;
 use super::metrics::StoreMetrics;
+use super::pacing::select_merge_pause;
 use super::worker_store::WorkerStore;
 use crate::control::{ClusterView, ControlMessage, StoreReport};
 use crate::execution::WorkerMessage;
@@ -20,6 +21,8 @@ pub struct StoreService {
     view: Option<Arc<ClusterView>>,
     stores: BTreeMap<usize, WorkerStore>,
     last_report: Option<StoreReport>,
+    /// When the next slice of a merge is due.
+    merge_time: Instant,
     metrics: StoreMetrics,
 }
 
@@ -32,6 +35,7 @@ impl StoreService {
             view: None,
             stores: BTreeMap::new(),
             last_report: None,
+            merge_time: Instant::ZERO,
             metrics,
         })
     }
@@ -78,6 +82,27 @@ impl StoreService {
         }
         self.view = Some(view);
         Ok(())
+    }
+
+    /// Merges a slice unless the pause after the previous one lasts, and returns when to continue.
+    fn advance_compaction(
+        &mut self,
+        now: Instant,
+        view: &ClusterView,
+    ) -> io::Result<Option<Instant>> {
+        if now >= self.merge_time {
+            let start_time = self.context.clock.now();
+            if !self.compact_slice(now, view)? {
+                return Ok(None);
+            }
+            let end_time = self.context.clock.now();
+            self.merge_time = if self.stores.values().any(WorkerStore::has_merge_backlog) {
+                now
+            } else {
+                end_time + select_merge_pause(end_time - start_time)
+            };
+        }
+        Ok(Some(self.merge_time))
     }
 
     /// Merges one slice, and returns whether it did.
@@ -181,9 +206,7 @@ impl Service for StoreService {
                 );
             }
         }
-        if self.compact_slice(now, &view)? {
-            deadlines.push(now);
-        }
+        deadlines.extend(self.advance_compaction(now, &view)?);
         self.send_report(&view, outbox);
         self.metrics.stored_bytes.set(
             self.stores

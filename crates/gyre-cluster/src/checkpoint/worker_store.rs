@@ -9,7 +9,7 @@ use super::catalog::Catalog;
 use super::compaction::Compaction;
 use super::directory::RunDirectory;
 use super::metrics::StoreMetrics;
-use super::replication::{Replicator, select_window};
+use super::replication::Replicator;
 use super::run::RunError;
 use super::scrub::Scrubber;
 use super::session::Session;
@@ -66,7 +66,12 @@ impl WorkerStore {
             catalog,
             pending_session: None,
             session: None,
-            replicator: Replicator::new(context.node_id, worker, generation),
+            replicator: Replicator::new(
+                context.node_id,
+                worker,
+                generation,
+                context.settings.checkpoint_interval,
+            ),
             compaction: None,
             scrubber: Scrubber::new(context.settings.checkpoint_scrub_interval),
             write_time: Instant::ZERO,
@@ -83,6 +88,11 @@ impl WorkerStore {
     /// Returns whether a compaction has started and not finished.
     pub fn is_compacting(&self) -> bool {
         self.compaction.is_some()
+    }
+
+    /// Returns whether runs arrive faster than paced merges remove them.
+    pub fn has_merge_backlog(&self) -> bool {
+        self.catalog.has_merge_backlog()
     }
 
     /// Returns whether writing is paused because the disk was full.
@@ -183,7 +193,7 @@ impl WorkerStore {
         outbox: &mut Outbox,
     ) -> io::Result<Instant> {
         if now >= self.write_time {
-            let result = self.write_slices(now, view, outbox);
+            let result = self.write_slices(now, outbox);
             self.recover_from_error(now, result)?;
         }
         let result = self
@@ -249,12 +259,7 @@ impl WorkerStore {
         Ok(true)
     }
 
-    fn write_slices(
-        &mut self,
-        now: Instant,
-        view: &ClusterView,
-        outbox: &mut Outbox,
-    ) -> Result<(), RunError> {
+    fn write_slices(&mut self, now: Instant, outbox: &mut Outbox) -> Result<(), RunError> {
         if let Some(session) = &mut self.session
             && let Some(run) = session.save_slice(&self.directory)?
         {
@@ -266,13 +271,10 @@ impl WorkerStore {
         }
         let is_restoring = self.is_restoring();
         let (catalog, directory) = (&self.catalog, &self.directory);
-        if let Some(run) = self.replicator.advance_download(
-            now,
-            select_window(is_restoring, view.hosted_workers(self.node).count()),
-            catalog,
-            directory,
-            outbox,
-        )? {
+        if let Some(run) =
+            self.replicator
+                .advance_download(now, is_restoring, catalog, directory, outbox)?
+        {
             self.metrics.downloaded_bytes.add(run.byte_count);
             self.catalog.insert(run);
         }

@@ -18,7 +18,7 @@ const BLOCK_LENGTH: usize = 64 << 10;
 
 /// The unsynced bytes at which a file is synced. One large sync would delay the input log's syncs
 /// on the same device.
-const SYNC_LENGTH: u64 = 8 << 20;
+const SYNC_LENGTH: u64 = 2 << 20;
 
 /// A file under a temporary name, which is removed unless the file is committed.
 pub struct PendingFile {
