@@ -70,6 +70,20 @@ impl Client {
         self.request(Method::GET, "/v1/status").await
     }
 
+    /// Returns the metrics of the node that answers, in the Prometheus text format.
+    pub async fn get_metrics(&self) -> Result<String, ClientError> {
+        let read_text = async |response: reqwest::Response| response.text().await.map(Ok);
+        let policy = OverloadPolicy::Wait;
+        self.execute(
+            Method::GET,
+            "/metrics",
+            policy,
+            |request| request,
+            read_text,
+        )
+        .await
+    }
+
     /// Returns the job's settings.
     pub async fn get_job_settings(&self) -> Result<JobSettings, ClientError> {
         self.request(Method::GET, "/v1/job").await

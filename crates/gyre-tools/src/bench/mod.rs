@@ -2,6 +2,7 @@
 //!
 //! All times are offsets from the start of the run on this machine's monotonic clock.
 
+mod balance;
 mod closed_loop;
 mod failures;
 mod histogram;
@@ -21,6 +22,7 @@ use futures::future::try_join_all;
 use gyre_model::{JobSettings, Summary};
 use gyre_workload::Workload;
 
+use self::balance::MetricsSample;
 use self::closed_loop::ClosedLoopArgs;
 use self::open_loop::OpenLoopArgs;
 pub(crate) use self::open_loop::send_stream_forever;
@@ -117,11 +119,19 @@ impl BenchArgs {
         )
         .await?;
 
+        // One shard measures the whole cluster.
+        let fetch_metrics = async || match self.shard.index {
+            0 => Some(MetricsSample::fetch(&target.cluster.client).await),
+            _ => None,
+        };
+        let start_metrics = fetch_metrics().await;
         let (senders, recorder) = match self.closed_loop.events_per_epoch {
             Some(_) => self.closed_loop.run(&target, senders).await?,
             None => self.open_loop.run(&target, senders).await?,
         };
-        let (report, summaries) = recorder.finish(&target);
+        let (mut report, summaries) = recorder.finish(&target);
+        let samples = start_metrics.zip(fetch_metrics().await);
+        report.balance = samples.and_then(|(start, end)| end.compute_balance(&start));
         if let Some(file) = receipts_file {
             let receipts = Receipts {
                 format_version: FORMAT_VERSION,

@@ -308,6 +308,7 @@ impl Measurements {
                 .collect(),
             histograms: self.histograms,
             query_failures: self.query_failures,
+            balance: None,
             errors: self.errors,
             format_version: super::report::FORMAT_VERSION,
             totals: Default::default(),

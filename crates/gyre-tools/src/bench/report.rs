@@ -10,6 +10,7 @@ use gyre_workload::WorkloadConfig;
 use indicatif::HumanCount;
 use serde::{Deserialize, Serialize};
 
+use super::balance::Balance;
 use super::failures::Failures;
 use super::histogram::{Histogram, Quantiles};
 use crate::output::format_table;
@@ -31,6 +32,7 @@ pub(super) struct Report {
     pub longest_completion_gap_ms: f64,
     #[serde(flatten)]
     pub totals: Totals,
+    pub balance: Option<Balance>,
     pub errors: Vec<String>,
     pub query_failures: Failures,
     pub series: Vec<Second>,
@@ -174,6 +176,7 @@ impl Report {
         );
         self.shards.extend(other.shards);
         self.errors.extend(other.errors);
+        self.balance = self.balance.or(other.balance);
         self.query_failures.merge(other.query_failures);
         self.measured_seconds = self.measured_seconds.max(other.measured_seconds);
         let epoch_ranges = self
@@ -272,6 +275,9 @@ impl fmt::Display for Report {
             "events: {acknowledged} acknowledged, {refused} refused, {unfinished} unfinished; queries: {queries} sent, {failed} failed"
         )?;
         write!(formatter, "{}", self.query_failures)?;
+        if let Some(balance) = &self.balance {
+            writeln!(formatter, "{balance}")?;
+        }
         let [first_fill, last_fill] = self.window_fill.map(|share| 100.0 * share);
         write!(
             formatter,
