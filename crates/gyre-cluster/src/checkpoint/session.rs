@@ -57,11 +57,12 @@ impl Session {
     ///
     /// After an error, the next call starts that delta again.
     pub fn save_slice(&mut self, directory: &RunDirectory) -> io::Result<Option<RunInfo>> {
-        let Some(delta) = self.deltas.front() else {
+        let Some(delta) = self.deltas.front_mut() else {
             return Ok(None);
         };
         let mut writer = match self.writer.take() {
             Some(writer) => writer,
+            None if !write_deferred_slice(delta) => return Ok(None),
             None => {
                 let byte_count: usize = delta.tables.iter().map(TableDelta::byte_count).sum();
                 DeltaWriter::new(
@@ -80,4 +81,19 @@ impl Session {
         self.deltas.pop_front();
         Ok(Some(run))
     }
+}
+
+/// Encodes a slice of the changes that the operators deferred, and returns whether none remain.
+fn write_deferred_slice(delta: &mut StateDelta) -> bool {
+    let mut slice_byte_count = 0;
+    for table in &mut delta.tables {
+        let start_length = table.byte_count();
+        while table.write_deferred() {
+            if slice_byte_count + table.byte_count() - start_length >= SLICE_LENGTH {
+                return false;
+            }
+        }
+        slice_byte_count += table.byte_count() - start_length;
+    }
+    true
 }

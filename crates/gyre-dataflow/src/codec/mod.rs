@@ -4,9 +4,11 @@
 //! `#[serde(with = "postcard::fixint::le")]`, which is shorter and faster for such values.
 
 mod bits;
+mod varint;
 
 pub use bits::{BitReader, BitWriter};
 use serde::{Deserialize, Serialize};
+pub use varint::{Decoder, write_ascending, write_signed, write_varint};
 
 /// Bytes that do not hold the expected value.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,6 +1,8 @@
 //! The form in which operator state leaves and enters a worker.
 
-use std::io;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::{fmt, io};
 
 use bytes::Buf;
 use serde::{Deserialize, Serialize};
@@ -19,6 +21,16 @@ pub struct TableId {
     pub table: u8,
 }
 
+/// Makes changes that [`TableDelta::defer`] has postponed.
+#[derive(Clone)]
+struct DeferredChanges(Arc<dyn Fn(&mut TableDelta) + Send + Sync>);
+
+impl fmt::Debug for DeferredChanges {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("DeferredChanges")
+    }
+}
+
 /// The changes to one table between two checkpoints.
 #[derive(Clone, Debug)]
 pub struct TableDelta {
@@ -28,6 +40,7 @@ pub struct TableDelta {
     /// and the value.
     bytes: Vec<u8>,
     entry_count: usize,
+    deferred_changes: VecDeque<DeferredChanges>,
     scratch: Vec<u8>,
 }
 
@@ -41,6 +54,7 @@ impl TableDelta {
             id,
             bytes: Vec::new(),
             entry_count: 0,
+            deferred_changes: VecDeque::new(),
             scratch: Vec::new(),
         }
     }
@@ -75,7 +89,33 @@ impl TableDelta {
         self.scratch = scratch;
     }
 
-    /// Returns the changes in the order they were made; the last one for a key wins.
+    /// Postpones the changes that `write` makes, which then follow all immediate ones.
+    ///
+    /// A cluster calls `write` on the store's thread. An operator can therefore hand over raw data
+    /// and leave its sorting and encoding to a time when the worker is idle.
+    pub fn defer(&mut self, write: impl Fn(&mut Self) + Send + Sync + 'static) {
+        self.deferred_changes
+            .push_back(DeferredChanges(Arc::new(write)));
+    }
+
+    /// Makes the oldest deferred changes, and returns whether there were any.
+    pub fn write_deferred(&mut self) -> bool {
+        let changes = self.deferred_changes.pop_front();
+        changes.map(|changes| changes.0(self)).is_some()
+    }
+
+    /// Makes all deferred changes.
+    pub fn write_all_deferred(&mut self) {
+        while self.write_deferred() {}
+    }
+
+    /// Returns whether there are no changes, deferred or not.
+    pub fn is_empty(&self) -> bool {
+        self.entry_count == 0 && self.deferred_changes.is_empty()
+    }
+
+    /// Returns the changes in the order they were made; the last one for a key wins. This and the
+    /// following methods omit changes that are still deferred.
     pub fn entries(&self) -> impl ExactSizeIterator<Item = (&[u8], Option<&[u8]>)> {
         let mut bytes = &self.bytes[..];
         (0..self.entry_count).map(move |_| split_entry(&mut bytes))

@@ -35,7 +35,8 @@ impl MemoryCheckpoint {
             delta.epoch
         );
         self.epoch = Some(delta.epoch);
-        for table in &delta.tables {
+        for mut table in delta.tables.iter().cloned() {
+            table.write_all_deferred();
             let records = self.tables.entry(table.id.clone()).or_default();
             for (key, value) in table.entries() {
                 match value {

@@ -193,11 +193,10 @@ impl Driver {
                     WorkerEvent::Output { payload, .. } => drop(self.outputs.send(Some(payload))),
                     WorkerEvent::Retired(_) => {}
                     WorkerEvent::Checkpoint(delta) => {
-                        checkpoint_bytes += delta
-                            .tables
-                            .iter()
-                            .map(|table| table.byte_count())
-                            .sum::<usize>();
+                        for mut table in delta.tables {
+                            table.write_all_deferred();
+                            checkpoint_bytes += table.byte_count();
+                        }
                     }
                 }
             }

@@ -166,10 +166,7 @@ fn write_stage(vertex: &mut Vertex, iteration: Iteration, delta: &mut StateDelta
         tables: Vec::new(),
     };
     vertex.operator.checkpoint(iteration, &mut writer);
-    delta.tables.extend(
-        writer
-            .tables
-            .into_iter()
-            .filter(|table| table.byte_count() > 0),
-    );
+    delta
+        .tables
+        .extend(writer.tables.into_iter().filter(|table| !table.is_empty()));
 }

@@ -193,10 +193,27 @@ impl Adjacency {
         self.compact_if_fragmented();
     }
 
-    /// Makes room for `neighbor_count` more neighbors by doubling, for a restore. The usual growth
-    /// by an eighth would copy the array nine times. Unused capacity is never touched.
-    pub fn reserve_neighbors(&mut self, neighbor_count: usize) {
-        self.slots.reserve(neighbor_count);
+    /// Makes room for about `list_count` lists with `neighbor_count` neighbors in all, for a restore.
+    /// The usual growth by an eighth would copy the arrays nine times.
+    pub fn reserve_totals(&mut self, list_count: usize, neighbor_count: usize) {
+        fn reserve<T>(array: &mut Vec<T>, length: usize) {
+            if array.capacity() < length + length / 16 {
+                array.reserve_exact(length + length / 4 - array.len());
+            }
+        }
+        reserve(&mut self.headers, list_count);
+        reserve(&mut self.slots, neighbor_count);
+    }
+
+    /// Gives the empty list at `index` a slot for `degree` neighbors, which the caller must fill.
+    #[inline]
+    pub fn allocate_list(&mut self, index: u32, degree: u32) -> &mut [Vertex] {
+        let offset = self.allocate_slot(get_capacity(degree as usize));
+        grow_to(&mut self.headers, index as usize + 1);
+        let header = &mut self.headers[index as usize];
+        (header.offset, header.degree) = (offset as u32, degree);
+        self.neighbor_count += degree as usize;
+        &mut self.slots[offset..][..degree as usize]
     }
 
     /// Grows the array once if `addition_count` neighbors would make it grow several times.

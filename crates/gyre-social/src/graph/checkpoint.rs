@@ -3,20 +3,23 @@
 use gyre_dataflow::{DecodeError, Epoch, TableDelta};
 
 use super::adjacency::{Adjacency, Assignment};
+use super::packed_list::{read_gaps, write_list};
 use super::{EdgeChanges, GraphChanges, ListChange, Vertex};
-use crate::state::{Decoder, RollingSnapshot, SnapshotRecord, write_ascending, write_varint};
+use crate::state::{
+    Decoder, LogScope, RollingSnapshot, SnapshotRecord, grow_to, write_ascending, write_varint,
+};
 
 /// The number of neighbor lists in one block.
 const BLOCK_LENGTH: usize = 256;
 
 /// Replaying a change costs far more than loading a neighbor, so the log is kept short.
-const REWRITE_RATIO: u32 = 8;
+const REWRITE_RATIO: u32 = 4;
 
 /// The checkpoint of the neighbor lists of one direction.
 pub(super) struct ListSnapshot {
     snapshot: RollingSnapshot,
-    /// The logs restored so far. They are applied together, so that a long list moves only once.
-    restored_assignments: Vec<Assignment>,
+    /// The logs restored so far, by block. They are applied together, so that a list moves once.
+    restored_assignments: Vec<Vec<Assignment>>,
 }
 
 impl Default for ListSnapshot {
@@ -43,8 +46,10 @@ impl ListSnapshot {
     pub fn write(&mut self, table: &mut TableDelta, adjacency: &Adjacency) {
         let block_count = adjacency.list_count().div_ceil(BLOCK_LENGTH);
         self.snapshot.write(table, block_count, |block, buffer| {
+            write_varint(buffer, adjacency.list_count() as u64);
+            write_varint(buffer, adjacency.neighbor_count() as u64);
             for index in (block * BLOCK_LENGTH..adjacency.list_count()).take(BLOCK_LENGTH) {
-                encode_vertices(&adjacency.neighbors(index as u32), buffer);
+                write_list(&adjacency.neighbors(index as u32), buffer);
             }
         });
     }
@@ -59,35 +64,18 @@ impl ListSnapshot {
         match self.snapshot.restore(key, value)? {
             SnapshotRecord::Progress => {}
             SnapshotRecord::Block(block) => {
-                let (mut index, mut neighbors) = ((block * BLOCK_LENGTH) as u32, Vec::new());
+                let (list_count, neighbor_count) = (decoder.read_u32()?, decoder.read_u32()?);
+                adjacency.reserve_totals(list_count as usize, neighbor_count as usize);
+                let mut index = (block * BLOCK_LENGTH) as u32;
                 while !decoder.is_empty() {
-                    decode_vertices(&mut decoder, &mut neighbors)?;
-                    adjacency.reserve_neighbors(2 * neighbors.len());
-                    adjacency.edit_list(index, &neighbors, &[]);
+                    let degree = decoder.read_u32()?;
+                    read_gaps(&mut decoder, adjacency.allocate_list(index, degree))?;
                     index += 1;
                 }
             }
-            SnapshotRecord::Log => {
+            SnapshotRecord::Log(scope) => {
                 while !decoder.is_empty() {
-                    decode_edge_changes(
-                        &mut decoder,
-                        |ListChange {
-                             index,
-                             added,
-                             removed,
-                             ..
-                         }| {
-                            for (neighbors, is_present) in [(added, true), (removed, false)] {
-                                let assign = |&neighbor| Assignment {
-                                    index,
-                                    neighbor,
-                                    is_present,
-                                };
-                                self.restored_assignments
-                                    .extend(neighbors.iter().map(assign));
-                            }
-                        },
-                    )?;
+                    decode_edge_changes(&mut decoder, |change| self.restore_change(scope, change))?;
                 }
             }
         }
@@ -95,10 +83,28 @@ impl ListSnapshot {
     }
 
     pub fn finish_restore(&mut self, adjacency: &mut Adjacency) {
-        let mut assignments = std::mem::take(&mut self.restored_assignments);
-        assignments.sort_by_key(|assignment| (assignment.index, assignment.neighbor));
-        Assignment::keep_last(&mut assignments);
-        adjacency.apply_assignments(&assignments, |_, _| {});
+        for mut assignments in std::mem::take(&mut self.restored_assignments) {
+            assignments.sort_by_key(|it| u64::from(it.index) << 32 | u64::from(it.neighbor.0));
+            Assignment::keep_last(&mut assignments);
+            adjacency.apply_assignments(&assignments, |_, _| {});
+        }
+    }
+
+    #[inline]
+    fn restore_change(&mut self, scope: LogScope, change: ListChange) {
+        let (index, block) = (change.index, change.index as usize / BLOCK_LENGTH);
+        if !scope.contains(block) {
+            return;
+        }
+        grow_to(&mut self.restored_assignments, block + 1);
+        for (neighbors, is_present) in [(change.added, true), (change.removed, false)] {
+            let assign = |&neighbor| Assignment {
+                index,
+                neighbor,
+                is_present,
+            };
+            self.restored_assignments[block].extend(neighbors.iter().map(assign));
+        }
     }
 }
 

@@ -13,6 +13,7 @@ mod decode;
 mod edit;
 mod event_sorter;
 mod mirrors;
+mod packed_list;
 mod packet;
 mod resolve;
 mod sorted;

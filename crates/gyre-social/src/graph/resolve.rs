@@ -207,7 +207,7 @@ impl Operator for Resolve {
                     index += 1;
                 }
             }
-            SnapshotRecord::Log => {
+            SnapshotRecord::Log(_) => {
                 while !decoder.is_empty() {
                     self.restore_id(decoder.read_u32()? as usize, &mut decoder)?;
                 }

@@ -3,24 +3,21 @@
 use gyre_dataflow::{DecodeError, TableDelta};
 use hashbrown::HashMap;
 
+use super::mass_records::{LARGE, MassBlock, MassLog};
 use super::share::Slack;
-use crate::state::{Decoder, RollingSnapshot, SnapshotRecord, grow_to, prefetch, write_varint};
+use crate::state::{RollingSnapshot, SnapshotRecord, grow_to, prefetch};
 
-/// The mass that means "look in `large_masses`", and the mask of the mass in a cell.
-const LARGE: u16 = 0x7fff;
-/// Marks a mass that was written since the last checkpoint.
-const DIRTY: u16 = 0x8000;
 const MAX_SLACK: u8 = 15;
 const BLOCK_LENGTH: usize = 4096;
 
 /// Everything that most messages need, so that they cost one cache miss.
 ///
-/// The total mass is 4 to 16 units per edge, so all but the most followed accounts fit in 15 bits.
+/// The total mass is 4 to 16 units per edge, so all but the most followed accounts fit in 16 bits.
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(C, packed)]
 struct Cell {
-    /// The mass or [`LARGE`], and the [`DIRTY`] bit.
-    bits: u16,
+    /// The mass, or [`LARGE`] if it is in `large_masses`.
+    mass: u16,
     /// Lower bounds of [`Slack::down`] in the low 4 bits and of [`Slack::up`] in the high 4 bits.
     /// Zero is always valid, so this is not checkpointed.
     slack: u8,
@@ -35,25 +32,21 @@ struct Cells {
 impl Cells {
     #[inline]
     fn get(&self, index: u32) -> u64 {
-        match self
-            .cells
-            .get(index as usize)
-            .map_or(0, |cell| cell.bits & LARGE)
-        {
+        match self.cells.get(index as usize).map_or(0, |cell| cell.mass) {
             LARGE => self.large_masses[&index],
             mass => mass.into(),
         }
     }
 
     #[inline]
-    fn set(&mut self, index: u32, mass: u64, dirty_bit: u16) {
+    fn set(&mut self, index: u32, mass: u64) {
         grow_to(&mut self.cells, index as usize + 1);
         let cell = Cell {
-            bits: mass.min(LARGE.into()) as u16 | dirty_bit,
+            mass: mass.min(LARGE.into()) as u16,
             slack: 0,
         };
         let previous_cell = std::mem::replace(&mut self.cells[index as usize], cell);
-        if mass >= LARGE.into() || previous_cell.bits & LARGE == LARGE {
+        if mass >= LARGE.into() || previous_cell.mass == LARGE {
             self.set_large(index, mass);
         }
     }
@@ -67,17 +60,35 @@ impl Cells {
         }
     }
 
-    /// Clears the dirty bits, and returns the indexes that had one.
-    fn take_dirty_indexes(&mut self) -> Vec<u32> {
-        // Writing every index and counting only the dirty ones avoids an unpredictable branch.
-        let (mut indexes, mut count) = (vec![0; self.cells.len()], 0);
-        for (index, cell) in (0..).zip(&mut self.cells) {
-            indexes[count] = index;
-            count += usize::from(cell.bits & DIRTY != 0);
-            cell.bits &= !DIRTY;
+    fn copy_block(&self, number: usize) -> MassBlock {
+        let start = number * BLOCK_LENGTH;
+        let cells = &self.cells[start..self.cells.len().min(start + BLOCK_LENGTH)];
+        let masses: Vec<_> = cells.iter().map(|cell| cell.mass).collect();
+        let mut large_masses = Vec::new();
+        if masses.contains(&LARGE) {
+            let indexes = (start as u32..)
+                .zip(&masses)
+                .filter(|&(_, &mass)| mass == LARGE);
+            large_masses.extend(indexes.map(|(index, _)| self.large_masses[&index]));
         }
-        indexes.truncate(count);
-        indexes
+        MassBlock {
+            masses,
+            large_masses,
+        }
+    }
+
+    fn load_block(&mut self, number: usize, block: &MassBlock) {
+        let start = number * BLOCK_LENGTH;
+        // A block that was never written holds only zeros.
+        self.cells.resize(start, Cell::default());
+        self.cells
+            .extend(block.masses.iter().map(|&mass| Cell { mass, slack: 0 }));
+        let indexes = (start as u32..)
+            .zip(&block.masses)
+            .filter(|&(_, &mass)| mass == LARGE);
+        let entries = block.large_masses.iter().zip(indexes);
+        self.large_masses
+            .extend(entries.map(|(&mass, (index, _))| (index, mass)));
     }
 }
 
@@ -85,6 +96,8 @@ impl Cells {
 #[derive(Debug)]
 pub(super) struct MassColumn {
     cells: Cells,
+    /// The changes since the last checkpoint, unless `snapshot` has abandoned its log.
+    log: MassLog,
     snapshot: RollingSnapshot,
 }
 
@@ -92,6 +105,7 @@ impl Default for MassColumn {
     fn default() -> Self {
         Self {
             cells: Cells::default(),
+            log: MassLog::default(),
             snapshot: RollingSnapshot::new(1),
         }
     }
@@ -106,7 +120,9 @@ impl MassColumn {
     /// Sets the mass at `index`, and forgets its slack.
     #[inline]
     pub fn set(&mut self, index: u32, mass: u64) {
-        self.cells.set(index, mass, DIRTY);
+        let difference = mass.wrapping_sub(self.get(index)) as i64;
+        self.cells.set(index, mass);
+        self.record_change(index, difference);
     }
 
     /// Adds `difference` to the mass at `index` if the recorded slack proves that the share stays
@@ -122,11 +138,11 @@ impl MassColumn {
         if down | up > 31 {
             return false;
         }
-        let bits = cell.bits.wrapping_add(difference as u16) | DIRTY;
         *cell = Cell {
-            bits,
+            mass: cell.mass.wrapping_add(difference as u16),
             slack: pack_slack(Slack { down, up }),
         };
+        self.record_change(index, difference);
         true
     }
 
@@ -134,7 +150,7 @@ impl MassColumn {
     #[inline]
     pub fn set_slack(&mut self, index: u32, slack: Slack) {
         if let Some(cell) = self.cells.cells.get_mut(index as usize) {
-            let mass = cell.bits & LARGE;
+            let mass = cell.mass;
             let down = if mass == LARGE {
                 0
             } else {
@@ -150,52 +166,61 @@ impl MassColumn {
         prefetch(&self.cells.cells, index as usize);
     }
 
-    /// Iterates over the masses from index 0. Those beyond its end are 0.
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = u64> {
-        (0..self.cells.cells.len() as u32).map(|index| self.get(index))
+    /// Adds each mass to the element of `ranks` with its index, and extends `ranks` if necessary.
+    pub fn add_to(&self, ranks: &mut Vec<u64>) {
+        grow_to(ranks, self.cells.cells.len());
+        for (rank, cell) in ranks.iter_mut().zip(&self.cells.cells) {
+            *rank = rank.wrapping_add(cell.mass.into());
+        }
+        for (&index, mass) in &self.cells.large_masses {
+            let rank = &mut ranks[index as usize];
+            *rank = rank.wrapping_add(mass - u64::from(LARGE));
+        }
     }
 
+    /// Hands the log and copies of the due blocks to `table`, which encodes them later.
     pub fn write(&mut self, table: &mut TableDelta) {
-        let Self { cells, snapshot } = self;
-        let (length, indexes) = (cells.cells.len(), cells.take_dirty_indexes());
-        snapshot.record_changes(indexes.len(), length, |log| {
-            let mut previous_index = 0;
-            for &index in &indexes {
-                write_varint(log, (index - previous_index).into());
-                write_varint(log, cells.get(index));
-                previous_index = index;
-            }
-        });
-        snapshot.write(table, length.div_ceil(BLOCK_LENGTH), |block, buffer| {
-            for index in (block * BLOCK_LENGTH..length).take(BLOCK_LENGTH) {
-                write_varint(buffer, cells.get(index as u32));
-            }
-        });
+        let (log, cells) = (self.log.take(), &self.cells);
+        let put_log = |table: &mut TableDelta, key: Vec<u8>| {
+            let change_count = log.len();
+            table.defer(move |table| table.put(&key, &log.encode()));
+            change_count
+        };
+        let put_block = |table: &mut TableDelta, key: [u8; 9], number| {
+            let block = cells.copy_block(number);
+            table.defer(move |table| table.put(&key, &block.encode()));
+            BLOCK_LENGTH
+        };
+        let block_count = cells.cells.len().div_ceil(BLOCK_LENGTH);
+        self.snapshot
+            .write_records(table, block_count, put_log, put_block);
     }
 
-    pub fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
-        let mut decoder = Decoder::new(value);
+    /// Loads one record. `index_count` is an upper bound of the indexes that have a mass.
+    pub fn restore(
+        &mut self,
+        key: &[u8],
+        value: &[u8],
+        index_count: usize,
+    ) -> Result<(), DecodeError> {
+        let cells = &mut self.cells;
         match self.snapshot.restore(key, value)? {
-            SnapshotRecord::Progress => {}
-            SnapshotRecord::Block(block) => {
-                let mut index = (block * BLOCK_LENGTH) as u32;
-                // The array grows once per block. Only a varint's last byte is below 0x80.
-                let mass_count = value.iter().filter(|&&byte| byte < 0x80).count();
-                grow_to(&mut self.cells.cells, index as usize + mass_count);
-                while !decoder.is_empty() {
-                    self.cells.set(index, decoder.read_varint()?, 0);
-                    index += 1;
+            SnapshotRecord::Progress => cells.cells.reserve_exact(index_count + index_count / 16),
+            SnapshotRecord::Block(number) => cells.load_block(number, &MassBlock::decode(value)?),
+            SnapshotRecord::Log(scope) => MassLog::decode(value, |index, difference| {
+                if scope.contains(index as usize / BLOCK_LENGTH) {
+                    cells.set(index, cells.get(index).wrapping_add_signed(difference));
                 }
-            }
-            SnapshotRecord::Log => {
-                let mut index = 0;
-                while !decoder.is_empty() {
-                    index = decoder.read_gap(index)?;
-                    self.cells.set(index, decoder.read_varint()?, 0);
-                }
-            }
+            })?,
         }
         Ok(())
+    }
+
+    #[inline]
+    fn record_change(&mut self, index: u32, difference: i64) {
+        if self.snapshot.count_changes(1, self.cells.cells.len()) {
+            self.log.push(index, difference);
+        }
     }
 }
 
@@ -207,7 +232,63 @@ fn pack_slack(slack: Slack) -> u8 {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
+    use gyre_dataflow::{Iteration, TableId};
+    use rand::prelude::*;
+
     use super::*;
+
+    /// Every checkpoint is restored, and the run continues from every seventh restored column.
+    #[test]
+    fn every_checkpoint_of_a_growing_column_restores_exactly() {
+        let mut random = StdRng::seed_from_u64(1);
+        let (mut masses, mut records) = (MassColumn::default(), BTreeMap::new());
+        let mut expected = Vec::new();
+        for step in 0..300 {
+            expected.resize(20_000 + 100 * step, 0_u64);
+            let change_count = if step % 100 == 0 {
+                15_000
+            } else {
+                random.random_range(0..4_000)
+            };
+            for _ in 0..change_count {
+                let index = random.random_range(0..expected.len());
+                let shift = [0, 47, 48, 62, 62, 63].choose(&mut random).unwrap();
+                expected[index] = random.random::<u64>() >> shift;
+                masses.set(index as u32, expected[index]);
+            }
+            let (operator, iteration) = (String::new(), Iteration::ROOT);
+            let mut table = TableDelta::new(TableId {
+                operator,
+                iteration,
+                table: 0,
+            });
+            masses.write(&mut table);
+            table.write_all_deferred();
+            for (key, value) in table.entries() {
+                match value {
+                    Some(value) => records.insert(key.to_vec(), value.to_vec()),
+                    None => records.remove(key),
+                };
+            }
+            assert!(
+                records.len() < 60,
+                "step {step} leaves {} records",
+                records.len()
+            );
+
+            let (mut restored, mut actual) = (MassColumn::default(), vec![0; expected.len()]);
+            for (key, value) in &records {
+                restored.restore(key, value, expected.len()).unwrap();
+            }
+            restored.add_to(&mut actual);
+            assert!(actual == expected, "step {step}");
+            if step % 7 == 0 {
+                masses = restored;
+            }
+        }
+    }
 
     #[test]
     fn slack_never_moves_a_mass_out_of_its_cell() {

@@ -7,6 +7,7 @@
 mod changes;
 mod history;
 mod hubs;
+mod mass_records;
 mod masses;
 mod propagate;
 mod provisional;

@@ -17,7 +17,6 @@ use super::step::{Step, StepContext};
 use super::units::Units;
 use super::{RankResults, RankSummary};
 use crate::graph::{Direction, EdgeChanges, SharedGraph};
-use crate::state::grow_to;
 
 const MASSES_TABLE: u8 = 0;
 const HISTORY_TABLE: u8 = 1;
@@ -209,7 +208,11 @@ impl Operator for Propagate {
         value: &[u8],
     ) -> Result<(), DecodeError> {
         match (table, self.stages.get_mut(iteration.counter() as usize)) {
-            (MASSES_TABLE, Some(stage)) => stage.masses.restore(key, value),
+            (MASSES_TABLE, Some(stage)) => {
+                stage
+                    .masses
+                    .restore(key, value, self.graph.borrow().index_count())
+            }
             (HISTORY_TABLE, _) => self
                 .results
                 .borrow_mut()
@@ -222,17 +225,14 @@ impl Operator for Propagate {
     }
 
     fn finish_restore(&mut self, _: Epoch) {
-        let mut ranks = Vec::<i64>::new();
-        for masses in self.stages.iter().map(|stage| stage.masses.iter()) {
-            grow_to(&mut ranks, masses.len());
-            ranks
-                .iter_mut()
-                .zip(masses)
-                .for_each(|(rank, mass)| *rank = rank.wrapping_add_unsigned(mass));
-        }
-        let changes = (0..)
-            .zip(ranks)
-            .map(|(index, difference)| RankChange { index, difference });
+        let mut ranks = Vec::new();
+        self.stages
+            .iter()
+            .for_each(|stage| stage.masses.add_to(&mut ranks));
+        let changes = (0..).zip(ranks).map(|(index, rank)| RankChange {
+            index,
+            difference: rank as i64,
+        });
         let changes: Vec<_> = changes.collect();
         self.results
             .borrow_mut()

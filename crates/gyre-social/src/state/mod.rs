@@ -4,16 +4,15 @@
 //! record per element.
 
 mod bitmap;
-mod codec;
 mod epoch_log;
 mod memory;
 mod rolling_snapshot;
 mod scan;
 
 pub use bitmap::Bitmap;
-pub use codec::{Decoder, write_ascending, write_signed, write_varint};
 pub use epoch_log::EpochLog;
+pub use gyre_dataflow::codec::{Decoder, write_ascending, write_signed, write_varint};
 pub use gyre_dataflow::prefetch::{Lookahead, PREFETCH_DISTANCE, prefetch};
 pub use memory::grow_to;
-pub use rolling_snapshot::{RollingSnapshot, SnapshotRecord};
+pub use rolling_snapshot::{LogScope, RollingSnapshot, SnapshotRecord};
 pub use scan::scan;

@@ -1,5 +1,7 @@
 //! Incremental checkpoints of a large array, as blocks and a change log.
 
+use std::collections::VecDeque;
+
 use gyre_dataflow::{DecodeError, TableDelta, codec};
 use serde::{Deserialize, Serialize};
 
@@ -16,34 +18,74 @@ pub enum SnapshotRecord {
     /// The block with this number, as of some checkpoint. Blocks come in ascending order.
     Block(usize),
     /// The concatenated changes between two checkpoints. Logs come oldest first.
-    Log,
+    Log(LogScope),
+}
+
+/// A position in the endless round-robin sequence of block rewrites.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Cursor {
+    cycle: u64,
+    next_block: usize,
+}
+
+/// The blocks that lack the changes of one log, because they were not rewritten since.
+#[derive(Clone, Copy, Debug)]
+pub struct LogScope {
+    /// The first rewrite that included the log's changes.
+    start: Cursor,
+    end: Cursor,
+}
+
+impl LogScope {
+    /// Returns whether the log's changes to `block` must be applied. A change that assigns a value
+    /// may be applied regardless.
+    #[inline]
+    pub fn contains(&self, block: usize) -> bool {
+        let (is_before, is_after) = (block < self.start.next_block, block >= self.end.next_block);
+        if self.start.cycle == self.end.cycle {
+            is_before | is_after
+        } else {
+            is_before & is_after
+        }
+    }
+}
+
+/// The identity of a stored log.
+#[derive(Clone, Copy, Debug)]
+struct LogId {
+    number: u64,
+    start: Cursor,
+}
+
+impl LogId {
+    fn encode_key(self) -> Vec<u8> {
+        let mut key = encode_key(LOG, self.number).to_vec();
+        codec::encode_into(&self.start, &mut key);
+        key
+    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Progress {
-    next_block: usize,
-    /// Bytes of blocks that may still be written; negative after a large block.
-    byte_credit: i64,
-    oldest_log: u64,
-    /// The oldest log that some block of the current cycle may lack.
-    cycle_start_log: u64,
+    cursor: Cursor,
+    /// The cost of the blocks that may still be written; negative after a large block.
+    credit: i64,
     next_log: u64,
 }
 
 /// Checkpoints an array in one table, at a cost proportional to its changes.
 ///
 /// Each checkpoint writes one log record with the changes since the previous one, and rewrites the
-/// next few blocks in round-robin order. Once every block has been rewritten, the logs from before
-/// that cycle are deleted. No checkpoint of a steady stream writes the whole array, and the table
-/// stays below `1 + 2 / rewrite_ratio` times the size of the blocks.
-///
-/// A change must assign a value rather than add to one, because a restore replays the logs over
-/// blocks that may already contain them.
+/// next few blocks in round-robin order. A log is deleted once every block has been rewritten after
+/// it. No checkpoint of a steady stream writes the whole array, and the logs cost about
+/// `1 / rewrite_ratio` times as much as the blocks.
 #[derive(Debug)]
 pub struct RollingSnapshot {
-    /// Bytes of blocks rewritten per byte of log. A higher ratio makes the log shorter.
+    /// The cost of blocks rewritten per cost of log. A higher ratio makes the log shorter.
     rewrite_ratio: i64,
     progress: Progress,
+    /// Oldest first.
+    stored_logs: VecDeque<LogId>,
     log: Vec<u8>,
     change_count: usize,
     is_log_abandoned: bool,
@@ -56,31 +98,34 @@ impl RollingSnapshot {
         Self {
             rewrite_ratio: rewrite_ratio.into(),
             progress: Progress::default(),
+            stored_logs: VecDeque::new(),
             log: Vec::new(),
             change_count: 0,
             is_log_abandoned: false,
         }
     }
 
-    /// Records `change_count` changes to an array that now has `element_count` elements.
+    /// Counts `change_count` changes to an array that now has `element_count` elements, and returns
+    /// whether they belong in the log.
     ///
-    /// `encode` appends them to the log. It is not called once a quarter as many changes as
-    /// elements have accumulated, and the next checkpoint then rewrites every block. From there on
-    /// the log and the blocks that it pays for would be larger.
+    /// They do not once a quarter as many changes as elements have accumulated, and the next
+    /// checkpoint then rewrites every block. From there on the log and the blocks that it pays for
+    /// would be larger.
+    #[inline]
+    pub fn count_changes(&mut self, change_count: usize, element_count: usize) -> bool {
+        self.change_count += change_count;
+        self.is_log_abandoned |= change_count > 0 && self.change_count > element_count / 4;
+        change_count > 0 && !self.is_log_abandoned
+    }
+
+    /// [Counts](Self::count_changes) changes, and lets `encode` append them to the log.
     pub fn record_changes(
         &mut self,
         change_count: usize,
         element_count: usize,
         encode: impl FnOnce(&mut Vec<u8>),
     ) {
-        if change_count == 0 || self.is_log_abandoned {
-            return;
-        }
-        self.change_count += change_count;
-        if self.change_count > element_count / 4 {
-            self.is_log_abandoned = true;
-            self.log = Vec::new();
-        } else {
+        if self.count_changes(change_count, element_count) {
             encode(&mut self.log);
         }
     }
@@ -94,38 +139,66 @@ impl RollingSnapshot {
         block_count: usize,
         mut encode_block: impl FnMut(usize, &mut Vec<u8>),
     ) {
+        let (log, mut buffer) = (std::mem::take(&mut self.log), Vec::new());
+        let put_log = |table: &mut TableDelta, key: Vec<u8>| {
+            table.put(&key, &log);
+            log.len()
+        };
+        self.write_records(table, block_count, put_log, |table, key, block| {
+            buffer.clear();
+            encode_block(block, &mut buffer);
+            table.put(&key, &buffer);
+            buffer.len()
+        });
+    }
+
+    /// Like [`Self::write`], for an owner that keeps the log itself and may defer the encoding.
+    ///
+    /// `put_log` and `put_block` set the record at the given key, and return its cost in any unit.
+    pub fn write_records(
+        &mut self,
+        table: &mut TableDelta,
+        block_count: usize,
+        put_log: impl FnOnce(&mut TableDelta, Vec<u8>) -> usize,
+        mut put_block: impl FnMut(&mut TableDelta, [u8; 9], usize) -> usize,
+    ) {
         if std::mem::take(&mut self.change_count) == 0 {
             return;
         }
-        let mut buffer = std::mem::take(&mut self.log);
-        let progress = &mut self.progress;
+        let Progress {
+            cursor,
+            credit,
+            next_log,
+        } = &mut self.progress;
         if std::mem::take(&mut self.is_log_abandoned) {
-            (progress.next_block, progress.byte_credit) = (0, i64::MAX);
+            (cursor.cycle, cursor.next_block, *credit) = (cursor.cycle + 1, 0, i64::MAX);
         } else {
-            table.put(&encode_key(LOG, progress.next_log), &buffer);
-            progress.next_log += 1;
-            progress.byte_credit += buffer.len() as i64 * self.rewrite_ratio;
+            let id = LogId {
+                number: *next_log,
+                start: *cursor,
+            };
+            *next_log += 1;
+            *credit += put_log(table, id.encode_key()) as i64 * self.rewrite_ratio;
+            self.stored_logs.push_back(id);
         }
 
-        while progress.byte_credit > 0 && progress.next_block < block_count {
-            if progress.next_block == 0 {
-                progress.cycle_start_log = progress.next_log;
-            }
-            buffer.clear();
-            encode_block(progress.next_block, &mut buffer);
-            table.put(&encode_key(BLOCK, progress.next_block as u64), &buffer);
-            progress.next_block += 1;
-            progress.byte_credit -= buffer.len() as i64;
+        while *credit > 0 && cursor.next_block < block_count {
+            let key = encode_key(BLOCK, cursor.next_block as u64);
+            *credit -= put_block(table, key, cursor.next_block) as i64;
+            cursor.next_block += 1;
         }
-        if progress.next_block == block_count {
-            for number in progress.oldest_log..progress.cycle_start_log {
-                table.delete(&encode_key(LOG, number));
-            }
-            progress.oldest_log = progress.cycle_start_log;
-            (progress.next_block, progress.byte_credit) = (0, progress.byte_credit.min(0));
+        if cursor.next_block >= block_count {
+            (cursor.cycle, cursor.next_block, *credit) = (cursor.cycle + 1, 0, (*credit).min(0));
         }
-        let value = codec::encode(progress);
-        table.put(&encode_key(PROGRESS, 0), &value);
+        // The deletions are deferred, so that they follow a deferred log of this very checkpoint.
+        let is_obsolete = |id: &mut LogId| {
+            (id.start.cycle + 1, id.start.next_block) <= (cursor.cycle, cursor.next_block)
+        };
+        while let Some(id) = self.stored_logs.pop_front_if(is_obsolete) {
+            let key = id.encode_key();
+            table.defer(move |table| table.delete(&key));
+        }
+        table.put(&encode_key(PROGRESS, 0), &codec::encode(&self.progress));
     }
 
     /// Returns the kind of a restored record, whose `value` the owner then decodes.
@@ -134,15 +207,20 @@ impl RollingSnapshot {
     ///
     /// Returns [`DecodeError`] if [`Self::write`] cannot have written the record.
     pub fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<SnapshotRecord, DecodeError> {
-        match key.split_last_chunk() {
-            Some(([PROGRESS], _)) => {
+        let mut suffix = key;
+        let [prefix] = codec::take_array(&mut suffix)?;
+        let number = u64::from_be_bytes(codec::take_array(&mut suffix)?);
+        match prefix {
+            PROGRESS => {
                 self.progress = codec::decode(value)?;
                 Ok(SnapshotRecord::Progress)
             }
-            Some(([BLOCK], &number)) => {
-                Ok(SnapshotRecord::Block(u64::from_be_bytes(number) as usize))
+            BLOCK => Ok(SnapshotRecord::Block(number as usize)),
+            LOG => {
+                let (start, end) = (codec::decode(suffix)?, self.progress.cursor);
+                self.stored_logs.push_back(LogId { number, start });
+                Ok(SnapshotRecord::Log(LogScope { start, end }))
             }
-            Some(([LOG], _)) => Ok(SnapshotRecord::Log),
             _ => Err(DecodeError::new(format!(
                 "key {key:?} is not a snapshot key"
             ))),

@@ -9,6 +9,8 @@
 //! | Value length plus 1, or 0 for a deletion | varint |
 //! | Rest of the key, then the value | bytes |
 
+use gyre_dataflow::codec::{Decoder, write_varint};
+
 /// The bytes of a key that are held in an integer.
 const HEAD_LENGTH: usize = 16;
 
@@ -110,9 +112,9 @@ impl Record<'_> {
 
         block.push((shared_length << 4 | suffix_length.min(NIBBLE_MAX)) as u8);
         if suffix_length >= NIBBLE_MAX {
-            encode_varint(suffix_length, block);
+            write_varint(block, suffix_length as u64);
         }
-        encode_varint(self.value.map_or(0, |value| value.len() + 1), block);
+        write_varint(block, self.value.map_or(0, |value| value.len() as u64 + 1));
         let head_end = block.len() + head_length - shared_length;
         block.extend_from_slice(&(head << (8 * shared_length)).to_be_bytes());
         block.truncate(head_end);
@@ -144,15 +146,15 @@ impl RecordLocation {
     /// `block` ends with [`BLOCK_PADDING`] bytes that belong to no record.
     #[inline]
     pub fn decode_next(&self, block: &[u8]) -> Option<Self> {
-        let mut offset = self.end_offset;
-        let lengths = usize::from(*block.get(offset)?);
-        offset += 1;
+        let (&lengths, remainder) = block.get(self.end_offset..)?.split_first()?;
+        let (lengths, mut decoder) = (usize::from(lengths), Decoder::new(remainder));
         let shared_length = lengths >> 4;
         let suffix_length = match lengths & NIBBLE_MAX {
-            NIBBLE_MAX => decode_varint(block, &mut offset)?,
+            NIBBLE_MAX => decoder.read_u32().ok()? as usize,
             length => length,
         };
-        let value_field = decode_varint(block, &mut offset)?;
+        let value_field = decoder.read_u32().ok()? as usize;
+        let offset = block.len() - decoder.remainder().len();
         let head_length = (shared_length + suffix_length).min(HEAD_LENGTH);
         let suffix = u128::from_be_bytes(*block.get(offset..)?.first_chunk()?);
         let head = self.head & PREFIX_MASKS[shared_length] | suffix >> (8 * shared_length);
@@ -181,29 +183,6 @@ impl RecordLocation {
             value: (!self.is_deletion).then(|| &block[self.value_offset..self.end_offset]),
         }
     }
-}
-
-#[inline]
-fn encode_varint(mut value: usize, block: &mut Vec<u8>) {
-    while value >= 0x80 {
-        block.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    block.push(value as u8);
-}
-
-#[inline]
-fn decode_varint(block: &[u8], offset: &mut usize) -> Option<usize> {
-    let mut value = 0;
-    for shift in [0, 7, 14, 21, 28] {
-        let byte = *block.get(*offset)?;
-        *offset += 1;
-        value |= usize::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Some(value);
-        }
-    }
-    None
 }
 
 #[cfg(test)]

@@ -137,7 +137,7 @@ impl Slots {
             SnapshotRecord::Progress => return Ok(()),
             // The snapshot's block count must not decrease, even if the last block is empty.
             SnapshotRecord::Block(number) => self.grow_to(number * BLOCK_LENGTH + 1),
-            SnapshotRecord::Log => {}
+            SnapshotRecord::Log(_) => {}
         }
         let mut decoder = Decoder::new(value);
         let mut index = 0;

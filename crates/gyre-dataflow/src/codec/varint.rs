@@ -1,6 +1,6 @@
 //! Variable-length integers (LEB128) for bulk state.
 
-use gyre_dataflow::DecodeError;
+use super::DecodeError;
 
 /// Appends `value` in 7-bit groups, least significant first.
 #[inline]
@@ -28,7 +28,7 @@ pub fn write_ascending(buffer: &mut Vec<u8>, values: impl ExactSizeIterator<Item
     }
 }
 
-/// Reads what the `write_*` functions of this module appended.
+/// Reads what the `write_*` functions for varints appended.
 ///
 /// Every method returns a [`DecodeError`] if the bytes end early or a value is out of range.
 #[derive(Clone, Debug)]
@@ -38,13 +38,27 @@ pub struct Decoder<'a> {
 
 impl<'a> Decoder<'a> {
     /// Creates a decoder at the start of `bytes`.
+    #[inline]
     pub fn new(bytes: &'a [u8]) -> Self {
         Self { bytes }
     }
 
     /// Returns whether all bytes have been read.
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.bytes.is_empty()
+    }
+
+    /// Returns the bytes that have not been read.
+    #[inline]
+    pub fn remainder(&self) -> &'a [u8] {
+        self.bytes
+    }
+
+    /// Reads `length` bytes as they are.
+    #[inline]
+    pub fn read_bytes(&mut self, length: usize) -> Result<&'a [u8], DecodeError> {
+        (self.bytes.split_off(..length)).ok_or_else(|| malformed("a byte string is truncated"))
     }
 
     /// Reads the result of [`write_varint`].
