@@ -208,7 +208,7 @@ fn assert_detected(
     scenario: fn(&mut LocalCluster),
 ) {
     let Some(binary) = std::env::var_os("GYRE_PLANTED_BINARY") else {
-        return eprintln!("skipped: GYRE_PLANTED_BINARY is not set");
+        return gyre_testing::report_skipped("GYRE_PLANTED_BINARY is not set");
     };
     let binary = std::fs::canonicalize(binary).unwrap();
     let report = LocalCluster::start(&binary, None, spare_count).check_scenario(scenario);

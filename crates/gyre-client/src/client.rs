@@ -290,6 +290,20 @@ pub(crate) async fn read_json<T: DeserializeOwned>(
     Ok(parse_json(if body.is_empty() { b"null" } else { &body }))
 }
 
+/// Returns `prefix` followed by the percent-encoded `segments` and query `parameters`.
+pub(crate) fn encode_path<'a>(
+    prefix: &str,
+    segments: &[&str],
+    parameters: impl IntoIterator<Item = (&'a str, String)>,
+) -> String {
+    let mut url = Url::parse(&format!("http://node{prefix}")).expect("prefix is a valid path");
+    (url.path_segments_mut().expect("an HTTP URL has a path")).extend(segments);
+    for (name, value) in parameters {
+        url.query_pairs_mut().append_pair(name, &value);
+    }
+    url.as_str()["http://node".len()..].to_owned()
+}
+
 pub(crate) fn parse_json<T: DeserializeOwned>(text: &[u8]) -> Result<T, ClientError> {
     serde_json::from_slice(text).map_err(|error| ClientError::InvalidReply(error.to_string()))
 }

@@ -23,6 +23,7 @@ mod client;
 mod error;
 mod producer;
 mod queries;
+mod results;
 mod saved_batches;
 mod subscription;
 

@@ -4,9 +4,9 @@ use bytes::Bytes;
 use gyre_model::api::{ErrorCode, ProducerReply, Receipt};
 use gyre_model::{BATCH_CONTENT_TYPE, BatchWriter, Event, JSON_LINES_CONTENT_TYPE, TopicError};
 use reqwest::header::CONTENT_TYPE;
-use reqwest::{Method, RequestBuilder, Url};
+use reqwest::{Method, RequestBuilder};
 
-use crate::client::{OverloadPolicy, read_json};
+use crate::client::{OverloadPolicy, encode_path, read_json};
 use crate::{Client, ClientError};
 
 /// Events that are saved atomically, in one epoch.
@@ -76,11 +76,8 @@ impl Client {
     ///
     /// Returns [`ClientError`] if the name is invalid or no node answers.
     pub async fn open_producer(&self, name: &str) -> Result<Producer, ClientError> {
-        let mut url = Url::parse("http://node/v1/producers").expect("the constant URL is valid");
-        url.path_segments_mut()
-            .expect("an HTTP URL has a path")
-            .push(name);
-        let position = self.request(Method::GET, url.path()).await?;
+        let path = encode_path("/v1/producers", &[name], []);
+        let position = self.request(Method::GET, &path).await?;
         Ok(Producer {
             client: self.clone(),
             name: name.to_owned(),

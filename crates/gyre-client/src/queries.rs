@@ -6,11 +6,12 @@ use std::str::FromStr;
 
 use futures::TryStreamExt;
 use gyre_model::api::{
-    AccountList, AccountRow, AccountsRequest, Complete, ErrorCode, ProvisionalAccountReply,
-    ProvisionalReply, SealReply, SeedList, Status,
+    AccountList, AccountRow, AccountsRequest, Complete, ErrorCode, JobSummary,
+    ProvisionalAccountReply, ProvisionalReply, SealReply, SeedList, Status,
 };
 use gyre_model::{AccountId, CommunityRow, Epoch, JobSettings, Summary};
 use reqwest::{Method, RequestBuilder};
+use serde::de::DeserializeOwned;
 use tokio::io::AsyncBufRead;
 use tokio_util::io::StreamReader;
 
@@ -103,6 +104,21 @@ impl Client {
 
     /// Waits until `epoch` is complete, however long that takes, and returns its summary.
     pub async fn wait_for_summary(&self, epoch: EpochSelector) -> Result<Summary, ClientError> {
+        self.wait_for_epoch(epoch).await
+    }
+
+    /// Like [`Self::wait_for_summary`], but returns the fields that the summary of every job has.
+    pub async fn wait_for_job_summary(
+        &self,
+        epoch: EpochSelector,
+    ) -> Result<JobSummary, ClientError> {
+        self.wait_for_epoch(epoch).await
+    }
+
+    async fn wait_for_epoch<T: DeserializeOwned>(
+        &self,
+        epoch: EpochSelector,
+    ) -> Result<T, ClientError> {
         let wait_ms = (self.attempt_timeout() / 2).as_millis().min(5000);
         loop {
             match self

@@ -5,11 +5,12 @@ use std::time::Duration;
 use eventsource_stream::{Event, Eventsource};
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use gyre_model::api::{CompleteEvent, Provisional, ProvisionalResult};
+use gyre_model::api::{CompleteEvent, EpochLabel, Provisional, ProvisionalResult};
 use gyre_model::{AccountId, Epoch};
+use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
-use crate::client::parse_json;
+use crate::client::{encode_path, parse_json};
 use crate::{Client, ClientError};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(10);
@@ -25,15 +26,17 @@ pub struct SubscriptionOptions {
     pub accounts: Vec<AccountId>,
     /// Members of the communities whose rows each complete event includes.
     pub communities: Vec<AccountId>,
+    /// Keys of named results, as `NAME/KEY`. Read their events with [`Subscription::read_next_as`].
+    pub keys: Vec<String>,
 }
 
 /// One event of a subscription.
 #[derive(Clone, Debug, PartialEq)]
-pub enum SubscriptionEvent {
+pub enum SubscriptionEvent<C = Box<CompleteEvent>, P = Provisional<ProvisionalResult>> {
     /// The next epoch is complete.
-    Complete(Box<CompleteEvent>),
+    Complete(C),
     /// An iteration of an epoch in flight has finished.
-    Provisional(Provisional<ProvisionalResult>),
+    Provisional(P),
 }
 
 /// Complete epochs in order, without gaps or duplicates.
@@ -66,6 +69,14 @@ impl Subscription {
     /// Returns [`ClientError`] if no node accepts the subscription within `retry_timeout`, or if a
     /// node skips or repeats an epoch.
     pub async fn read_next(&mut self) -> Result<SubscriptionEvent, ClientError> {
+        self.read_next_as().await
+    }
+
+    /// Like [`Self::read_next`], for a job whose complete events are `C`s and whose provisional
+    /// events are `P`s.
+    pub async fn read_next_as<C: DeserializeOwned, P: DeserializeOwned>(
+        &mut self,
+    ) -> Result<SubscriptionEvent<C, P>, ClientError> {
         loop {
             let Some(events) = &mut self.events else {
                 let response = self.client.open_stream(&self.format_path()).await?;
@@ -87,7 +98,9 @@ impl Subscription {
             };
             match event.event.as_str() {
                 "complete" => {
-                    return self.accept_complete_event(parse_json(event.data.as_bytes())?);
+                    let complete_event = parse_json(event.data.as_bytes())?;
+                    self.accept_complete_event(event.data.as_bytes())?;
+                    return Ok(SubscriptionEvent::Complete(complete_event));
                 }
                 "provisional" => {
                     return parse_json(event.data.as_bytes()).map(SubscriptionEvent::Provisional);
@@ -97,11 +110,9 @@ impl Subscription {
         }
     }
 
-    fn accept_complete_event(
-        &mut self,
-        event: Box<CompleteEvent>,
-    ) -> Result<SubscriptionEvent, ClientError> {
-        let epoch = event.summary.epoch;
+    /// Checks that `json` is the complete event of the next epoch, and advances to the one after.
+    fn accept_complete_event(&mut self, json: &[u8]) -> Result<(), ClientError> {
+        let EpochLabel { epoch } = parse_json(json)?;
         let expected_epoch = self.options.from_epoch.unwrap_or(epoch);
         if epoch != expected_epoch {
             return Err(ClientError::InvalidReply(format!(
@@ -109,26 +120,23 @@ impl Subscription {
             )));
         }
         self.options.from_epoch = Some(epoch + 1);
-        Ok(SubscriptionEvent::Complete(event))
+        Ok(())
     }
 
     fn format_path(&self) -> String {
-        let SubscriptionOptions {
-            from_epoch,
-            is_provisional,
-            accounts,
-            communities,
-        } = &self.options;
-        let mut path = format!("/v1/subscribe?provisional={is_provisional}");
-        if let Some(epoch) = from_epoch {
-            path += &format!("&from_epoch={epoch}");
-        }
-        for (name, ids) in [("accounts", accounts), ("communities", communities)] {
+        let options = &self.options;
+        let mut parameters = vec![("provisional", options.is_provisional.to_string())];
+        parameters.extend((options.from_epoch).map(|epoch| ("from_epoch", epoch.to_string())));
+        for (name, ids) in [
+            ("accounts", &options.accounts),
+            ("communities", &options.communities),
+        ] {
             if !ids.is_empty() {
                 let ids: Vec<_> = ids.iter().map(AccountId::to_string).collect();
-                path += &format!("&{name}={}", ids.join(","));
+                parameters.push((name, ids.join(",")));
             }
         }
-        path
+        parameters.extend(options.keys.iter().map(|key| ("key", key.clone())));
+        encode_path("/v1/subscribe", &[], parameters)
     }
 }

@@ -126,7 +126,7 @@ impl ClusterConfig {
 /// A setting that determines results and differs from the stored one.
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "{key} is {actual}, but the cluster was created with {expected}; restore the setting, or \
+    "{key} is {actual}, but the cluster was created with {expected}; restore the job or its setting, or \
      create a new cluster in another data directory"
 )]
 pub struct JobMismatch {

@@ -67,6 +67,7 @@ pub trait Operator: 'static {
 pub struct Context {
     timestamp: Timestamp,
     is_complete: bool,
+    pub(crate) upstream_iteration: Option<u32>,
     pub(crate) notifications: Vec<Iteration>,
     pub(crate) resumes: bool,
     pub(crate) explanation: Option<String>,
@@ -77,6 +78,7 @@ impl Context {
         Self {
             timestamp,
             is_complete,
+            upstream_iteration: None,
             notifications: Vec::new(),
             resumes: false,
             explanation: None,
@@ -104,6 +106,12 @@ impl Context {
     /// [runs eagerly](crate::OperatorBuilder::run_eagerly).
     pub fn is_complete(&self) -> bool {
         self.is_complete
+    }
+
+    /// In an early run, returns the least unfinished iteration of the outermost loop that can still
+    /// send input. It labels provisional results.
+    pub fn upstream_iteration(&self) -> Option<u32> {
+        self.upstream_iteration
     }
 
     /// Retains a capability for `iteration` of this epoch, so that the operator runs there on

@@ -29,7 +29,10 @@ pub use event::{
     AccountId, Epoch, Event, GraphEvent, MAX_BATCH_BYTES, MAX_TOPIC_BYTES, MAX_TOPICS_PER_MESSAGE,
     TopicError,
 };
-pub use json_lines::{JSON_LINES_CONTENT_TYPE, LineError, parse_json_line, parse_json_lines};
+pub use json_lines::{
+    EventFormat, JSON_LINES_CONTENT_TYPE, JsonEvents, LineError, parse_json_line, parse_json_lines,
+    parse_typed_lines,
+};
 pub use settings::{
     EpochSettings, JobSettings, RankSettings, RetentionSettings, SettingsError, TrendingSettings,
 };

@@ -1,5 +1,6 @@
 //! The job file.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -18,6 +19,9 @@ pub struct JobSettings {
     pub trending: TrendingSettings,
     /// Deletion of old history.
     pub retention: RetentionSettings,
+    /// The parameters of a user's job.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub parameters: BTreeMap<String, serde_json::Value>,
 }
 
 /// The `[epochs]` table.
@@ -141,7 +145,7 @@ impl JobSettings {
             epochs,
             rank,
             trending,
-            retention: _,
+            ..
         } = self;
         let units_per_seed = rank.units_per_seed.unwrap_or(1);
         let limits = [
@@ -162,6 +166,11 @@ impl JobSettings {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether a setting that only the social job reads differs from its default.
+    pub fn has_social_settings(&self) -> bool {
+        (self.rank, self.trending) != Default::default()
     }
 
     /// Returns the dotted key and the value of each setting that determines results.

@@ -1,10 +1,12 @@
 //! The summary of a complete epoch.
 
+use std::collections::BTreeMap;
+
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize, Serializer};
 use utoipa::ToSchema;
 
-use crate::api::ResultStatus;
+use crate::api::{ResultStatus, ResultSummary};
 use crate::text_format::{digest, id};
 use crate::{AccountId, Epoch};
 
@@ -28,10 +30,13 @@ pub struct Summary {
     /// The results.
     #[serde(flatten)]
     pub content: SummaryContent,
+    /// The named results that a user's binary adds to the job.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub results: BTreeMap<String, ResultSummary>,
 }
 
 /// Always writes three decimals, so that the order of the strings is the order of the times.
-fn serialize_time<S: Serializer>(
+pub(crate) fn serialize_time<S: Serializer>(
     time: &Option<Timestamp>,
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
@@ -46,6 +51,7 @@ impl Summary {
             epoch,
             sealed_at: None,
             content,
+            results: BTreeMap::new(),
         }
     }
 }

@@ -1,10 +1,10 @@
 //! Checks the reference against known answers and against naive definitions.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::path::PathBuf;
 
 use gyre_model::{Digests, Event, JobSettings, TopicCount};
 use gyre_reference::Reference;
+use gyre_testing::read_rows;
 use gyre_workload::{Workload, WorkloadConfig};
 use proptest::prelude::*;
 
@@ -24,21 +24,6 @@ fn list_topics(counts: &[TopicCount]) -> Vec<(&str, u64)> {
         .iter()
         .map(|row| (row.topic.as_str(), row.count))
         .collect()
-}
-
-/// Reads a file of rows of numbers from the directory that `GYRE_TEST_DATA` names.
-fn read_test_rows(name: &str) -> Option<Vec<Vec<u64>>> {
-    let Some(directory) = std::env::var_os("GYRE_TEST_DATA") else {
-        eprintln!("skipped: GYRE_TEST_DATA is not set");
-        return None;
-    };
-    let text = std::fs::read_to_string(PathBuf::from(directory).join(name)).unwrap();
-    let parse_row = |line: &str| {
-        line.split_whitespace()
-            .map(|field| field.parse().unwrap())
-            .collect()
-    };
-    Some(text.lines().map(parse_row).collect())
 }
 
 #[test]
@@ -188,7 +173,7 @@ fn communities_match_graphalytics() {
             "example/example-undirected-WCC",
         ),
     ] {
-        let Some(rows) = read_test_rows(&format!("graphalytics/{input}")) else {
+        let Some(rows) = read_rows::<u64>(&format!("graphalytics/{input}")) else {
             return;
         };
         let mut reference = Reference::new(&JobSettings::default());
@@ -197,7 +182,7 @@ fn communities_match_graphalytics() {
                 .flat_map(|row| row[1..].iter().map(|&target| follow(row[0], target))),
         );
         let results = reference.compute_results();
-        for row in read_test_rows(&format!("graphalytics/{output}")).unwrap() {
+        for row in read_rows::<u64>(&format!("graphalytics/{output}")).unwrap() {
             assert_eq!(results.get_account(row[0]).community, row[1], "{input}");
         }
     }
@@ -205,7 +190,7 @@ fn communities_match_graphalytics() {
 
 #[test]
 fn college_msg_has_the_published_counts() {
-    let Some(rows) = read_test_rows("college-msg/CollegeMsg.txt") else {
+    let Some(rows) = read_rows::<u64>("college-msg/CollegeMsg.txt") else {
         return;
     };
     let mut reference = Reference::new(&JobSettings::default());

@@ -1,5 +1,7 @@
 //! The interface between the job-independent routes and one job.
 
+use std::time::Duration;
+
 use axum::http::Uri;
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -7,13 +9,25 @@ use futures::stream::BoxStream;
 use gyre_cluster::NodeHandle;
 use gyre_cluster::control::Summary;
 use gyre_model::Epoch;
+use gyre_model::api::ErrorCode;
+use jiff::Timestamp;
 use serde_json::value::RawValue;
+use tokio::time::{Instant, sleep};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::body::BodyBudget;
 use crate::{ApiError, EpochTracker, Scope};
 
+/// The pause between two provisional samples, as a multiple of the time that the first took.
+const SAMPLE_PAUSE_FACTOR: u32 = 3;
+const MAX_SAMPLE_PAUSE: Duration = Duration::from_millis(250);
+
+/// The least pause per worker of the cluster. A sample costs each worker that it reads two packets,
+/// and every worker waits for the slowest, so a large cluster is sampled less often.
+const MIN_PAUSE_PER_WORKER: Duration = Duration::from_millis(1);
+
 /// What a [`JobApi`] is built from.
+#[derive(Clone)]
 pub struct JobContext {
     /// The local node.
     pub node: NodeHandle,
@@ -60,4 +74,24 @@ pub trait Subscription: Send + Sync {
 
     /// Returns the epoch and the data of each `provisional` event. It may skip iterations.
     fn stream_provisional(&self) -> BoxStream<'static, (Epoch, String)>;
+}
+
+/// Returns the reply to a batch with an invalid event.
+pub(crate) fn reject_event(error: impl std::error::Error) -> ApiError {
+    ApiError::new(
+        ErrorCode::InvalidEvent,
+        format!("{error}; nothing was saved"),
+    )
+}
+
+/// Returns the time at which the epoch of `summary` was sealed.
+pub(crate) fn convert_seal_time(summary: &Summary) -> Timestamp {
+    Timestamp::from_millisecond(summary.sealed_at as i64).unwrap_or(Timestamp::MAX)
+}
+
+/// Sleeps between two provisional samples, the first of which began at `started_at`.
+pub(crate) async fn pause_after_sample(started_at: Instant, worker_count: usize) {
+    let pause = started_at.elapsed() * SAMPLE_PAUSE_FACTOR;
+    let min_pause = MIN_PAUSE_PER_WORKER * worker_count as u32;
+    sleep(pause.max(min_pause).min(MAX_SAMPLE_PAUSE)).await;
 }

@@ -2,7 +2,8 @@
 //!
 //! [`create_router`] combines the routes that every job has (ingest, sealing, summaries,
 //! subscriptions, status, probes, metrics and membership) with those of a [`JobApi`].
-//! [`SocialApi`] is the implementation for the built-in job. [`serve`] runs the router on a socket.
+//! [`SocialApi`] is the implementation for the built-in job, and `results` has that of a user's job.
+//! [`serve`] runs the router on a socket.
 
 mod access;
 mod body;
@@ -16,6 +17,7 @@ mod job;
 mod log_scan;
 mod metrics;
 mod openapi;
+mod results;
 mod routes;
 mod social;
 

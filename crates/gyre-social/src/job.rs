@@ -1,6 +1,8 @@
 //! The assembly of the three results into one job.
 
-use gyre_dataflow::{Dataflow, Epoch, Job, Partitioner, QueryError, QueryHandler, QueryTransport};
+use gyre_dataflow::{
+    Dataflow, Epoch, Job, Partitioner, QueryError, QueryHandler, QueryTransport, Stream,
+};
 use gyre_model::JobSettings;
 
 use crate::accounts::AccountHandler;
@@ -24,6 +26,32 @@ impl SocialJob {
     pub fn new(settings: JobSettings) -> Self {
         Self { settings }
     }
+
+    /// Builds the job without an output, and returns its summaries and its query handler.
+    pub fn build_operators(&self, dataflow: &Dataflow) -> (Stream<Vec<u8>>, Box<dyn QueryHandler>) {
+        let top_k = self.settings.trending.top_k;
+        let graph = graph::build(dataflow, &dataflow.input());
+        let rank = rank::build(dataflow, &graph, self.settings.rank, top_k);
+        let communities = communities::build(dataflow, &graph, top_k);
+        let trending = trending::build(dataflow, &communities, &self.settings.trending);
+        let summaries = summary::build(
+            dataflow,
+            &graph.totals,
+            &rank,
+            &communities.summary,
+            &trending.summary,
+        );
+        let handler = Dispatcher([
+            Box::new(AccountHandler {
+                graph: graph.graph,
+                ranks: rank.results,
+                communities: communities.index.clone(),
+            }),
+            Box::new(communities.index),
+            Box::new(trending.handler),
+        ]);
+        (summaries, Box::new(handler))
+    }
 }
 
 impl Job for SocialJob {
@@ -40,27 +68,9 @@ impl Job for SocialJob {
     }
 
     fn build(&self, dataflow: &Dataflow) -> Box<dyn QueryHandler> {
-        let top_k = self.settings.trending.top_k;
-        let graph = graph::build(dataflow, &dataflow.input());
-        let rank = rank::build(dataflow, &graph, self.settings.rank, top_k);
-        let communities = communities::build(dataflow, &graph, top_k);
-        let trending = trending::build(dataflow, &communities, &self.settings.trending);
-        summary::build(
-            dataflow,
-            &graph.totals,
-            &rank,
-            &communities.summary,
-            &trending.summary,
-        );
-        Box::new(Dispatcher([
-            Box::new(AccountHandler {
-                graph: graph.graph,
-                ranks: rank.results,
-                communities: communities.index.clone(),
-            }),
-            Box::new(communities.index),
-            Box::new(trending.handler),
-        ]))
+        let (summaries, handler) = self.build_operators(dataflow);
+        dataflow.output(&summaries);
+        handler
     }
 }
 

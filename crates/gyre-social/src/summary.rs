@@ -10,7 +10,7 @@ use crate::graph::GraphTotals;
 use crate::rank::{RankOutput, RankSummary};
 use crate::trending::TrendingSummary;
 
-/// Emits one encoded [`SummaryContent`] per epoch as the output of `dataflow`.
+/// Returns one encoded [`SummaryContent`] per epoch, on worker 0.
 ///
 /// A part that has no record in an epoch keeps its value, so an idle epoch needs no exchange here.
 pub fn build(
@@ -19,7 +19,7 @@ pub fn build(
     rank: &RankOutput,
     communities: &Stream<CommunitySummary>,
     trending: &Stream<TrendingSummary>,
-) {
+) -> Stream<Vec<u8>> {
     let event_counts = dataflow.input().map(|batch| u64::from(batch.event_count));
     let event_count = event_counts.gather(|sum, count| *sum += count);
     let mut builder = dataflow.root().new_operator("summary");
@@ -37,7 +37,7 @@ pub fn build(
     };
     builder.run_every_epoch();
     builder.build(operator);
-    dataflow.output(&payloads);
+    payloads
 }
 
 struct Summarize {

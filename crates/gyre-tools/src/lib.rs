@@ -12,7 +12,7 @@ mod shard;
 mod upload;
 mod workload_args;
 
-pub use commands::Command;
 pub use commands::load::load_initial;
+pub use commands::{JobCommand, SocialCommand};
 pub use connection::ConnectionArgs;
 pub use demo::{load_demo_graph, run_demo_load};

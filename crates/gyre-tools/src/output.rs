@@ -1,11 +1,14 @@
 //! Formatting for terminals and programs.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io::{self, Write};
 
 use comfy_table::{Table, presets};
+use gyre_model::api::ResultSummary;
 use gyre_model::{Summary, TopicCount};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+use serde_json::value::RawValue;
 
 /// Writes `text` and a newline to standard output. Unlike `println!`, it survives a closed pipe.
 pub(crate) fn print_line(text: impl Display) -> io::Result<()> {
@@ -19,6 +22,31 @@ pub(crate) fn print_json(value: &impl serde::Serialize) -> io::Result<()> {
 /// Escapes control characters, so that untrusted `text` cannot drive the terminal.
 pub(crate) fn escape_text(text: &str) -> String {
     text.escape_debug().to_string()
+}
+
+/// Returns equivalent JSON without the control characters that JSON allows in a string.
+pub(crate) fn escape_json(json: &RawValue) -> String {
+    let mut text = String::new();
+    for character in json.get().chars() {
+        if character.is_control() {
+            text += &format!("\\u{:04x}", u32::from(character));
+        } else {
+            text.push(character);
+        }
+    }
+    text
+}
+
+pub(crate) fn format_result_summaries(results: &BTreeMap<String, ResultSummary>) -> String {
+    let rows = results.iter().map(|(name, result)| {
+        let row_count = HumanCount(result.row_count).to_string();
+        [
+            escape_text(name),
+            row_count,
+            format!("{:016x}", result.digest),
+        ]
+    });
+    format_table(["RESULT", "ROWS", "DIGEST"], rows)
 }
 
 pub(crate) fn format_table<const N: usize>(

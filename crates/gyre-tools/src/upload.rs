@@ -55,6 +55,21 @@ impl std::fmt::Display for UploadTotals {
     }
 }
 
+/// A batch with the number of its events.
+pub(crate) struct CountedBatch {
+    pub batch: EventBatch,
+    pub event_count: u32,
+}
+
+impl From<BatchWriter> for CountedBatch {
+    fn from(writer: BatchWriter) -> Self {
+        Self {
+            event_count: writer.event_count(),
+            batch: writer.into(),
+        }
+    }
+}
+
 pub(crate) struct Upload {
     /// The producers, by the index that batches name.
     pub producers: BTreeMap<u64, Producer>,
@@ -67,7 +82,7 @@ impl Upload {
     /// Sends each batch through the producer with its index. `batches` may block.
     pub async fn run(
         self,
-        batches: impl Iterator<Item = Result<(u64, BatchWriter)>> + Send + 'static,
+        batches: impl Iterator<Item = Result<(u64, impl Into<CountedBatch>)>> + Send + 'static,
     ) -> Result<UploadTotals> {
         let progress_bar = create_progress_bar(self.event_count);
         let mut tasks = JoinSet::new();
@@ -84,8 +99,9 @@ impl Upload {
         }
         let reader = tokio::spawn(run_blocking(move || -> Result<()> {
             for batch in batches {
-                let (index, writer) = batch?;
-                if writer.event_count() > 0 && queues[&index].blocking_send(writer).is_err() {
+                let (index, batch) = batch?;
+                let batch: CountedBatch = batch.into();
+                if batch.event_count > 0 && queues[&index].blocking_send(batch).is_err() {
                     break;
                 }
             }
@@ -109,7 +125,7 @@ impl Upload {
 
 async fn send_batches(
     mut producer: Producer,
-    mut batches: mpsc::Receiver<BatchWriter>,
+    mut batches: mpsc::Receiver<CountedBatch>,
     is_initial: bool,
     progress_bar: ProgressBar,
 ) -> Result<UploadTotals> {
@@ -120,9 +136,12 @@ async fn send_batches(
         "producer {:?} has saved {saved_batch_count} batches of different input; pass another --producer to send this input from its start",
         producer.name(),
     );
-    while let Some(writer) = batches.recv().await {
-        let event_count = u64::from(writer.event_count());
-        let mut batch = EventBatch::from(writer);
+    while let Some(CountedBatch {
+        mut batch,
+        event_count,
+    }) = batches.recv().await
+    {
+        let event_count = u64::from(event_count);
         hash = xxh3_64_with_seed(batch.body(), hash);
         (batch.cursor, batch.is_initial) = (Some(format!("{hash:016x}")), is_initial);
         batch_count += 1;

@@ -3,8 +3,12 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use gyre_cluster::ClusterConfig;
+use gyre_dataflow::Job;
+use gyre_job::{Application, ConfiguredJob};
 use gyre_model::JobSettings;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -71,11 +75,34 @@ pub fn write_json(path: &Path, content: &impl Serialize) -> Result<()> {
     write_text(path, &(serde_json::to_string_pretty(&document)? + "\n"))
 }
 
-/// Reads the job file at `path`, or returns the default settings.
-pub fn read_job_settings(path: Option<&Path>) -> Result<JobSettings> {
+/// Configures `application` with the job file at `path`, or with the default settings.
+pub fn configure_job(application: &Application, path: Option<&Path>) -> Result<Arc<ConfiguredJob>> {
     let Some(path) = path else {
-        return Ok(JobSettings::default());
+        return Ok(application.configure(JobSettings::default())?);
     };
-    JobSettings::from_toml(&read_text(path)?)
-        .with_context(|| format!("job file {} is invalid", path.display()))
+    let text = read_text(path)?;
+    let configure = || anyhow::Ok(application.configure(JobSettings::from_toml(&text)?)?);
+    configure().with_context(|| format!("job file {} is invalid", path.display()))
+}
+
+/// Configures `application` with the stored `job_file` of `cluster`, and checks that it is the
+/// cluster's job.
+pub fn configure_stored_job(
+    application: &Application,
+    cluster: &ClusterConfig,
+    job_file: &str,
+) -> Result<Arc<ConfiguredJob>> {
+    // Another job's file would be rejected with a less helpful error.
+    let name = cluster.job_identity.iter().find(|(key, _)| key == "name");
+    if let Some((_, name)) = name {
+        ensure!(
+            name == application.name(),
+            "this binary runs the job {}, but the cluster runs the job {name}; use that job's binary",
+            application.name()
+        );
+    }
+    let settings = JobSettings::from_toml(job_file).context("the stored job file is invalid")?;
+    let job = application.configure(settings)?;
+    cluster.check_job_identity(&job.identity())?;
+    Ok(job)
 }

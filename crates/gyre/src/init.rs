@@ -5,13 +5,14 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use gyre_cluster::{CertificateAuthority, ClusterConfig, NodeId};
 use gyre_dataflow::{Grid, Job};
+use gyre_job::Application;
 use gyre_server::{AccessConfig, Scope, Tokens};
-use gyre_social::SocialJob;
 
 use crate::bundle::{Blueprint, Bundle};
-use crate::files::{read_job_settings, read_text, write_text};
+use crate::files::{configure_job, read_text, write_text};
 use crate::hosts::{NodeAddress, parse_hosts};
-use crate::node::{ServerFile, choose_workers_per_node};
+use crate::node::{ServerFile, check_load_options, choose_workers_per_node};
+use crate::process::get_program_name;
 
 /// Create the configuration and credentials of a cluster of several machines
 #[derive(clap::Args)]
@@ -52,7 +53,7 @@ pub struct InitCommand {
 }
 
 impl InitCommand {
-    pub fn run(self) -> Result<()> {
+    pub fn run(self, application: &Application) -> Result<()> {
         let bundle = Bundle(&self.output);
         ensure!(
             !bundle.blueprint_path().exists(),
@@ -66,7 +67,8 @@ impl InitCommand {
             spare_count < node_count,
             "--spares must be less than the {node_count} hosts, got {spare_count}"
         );
-        let settings = read_job_settings(self.job.as_deref())?;
+        check_load_options(application, self.await_load)?;
+        let job = configure_job(application, self.job.as_deref())?;
 
         let active_count = node_count - spare_count;
         let workers_per_node = self.workers_per_node.map_or_else(
@@ -93,12 +95,8 @@ impl InitCommand {
             .map(|(index, address)| address.describe_founder(index, index >= active_count));
         let tokens = Tokens::generate();
         let mut blueprint = Blueprint {
-            job_file: settings.to_toml(),
-            cluster: ClusterConfig::generate(
-                founders.collect(),
-                worker_count,
-                SocialJob::new(settings).identity(),
-            ),
+            job_file: job.settings().to_toml(),
+            cluster: ClusterConfig::generate(founders.collect(), worker_count, job.identity()),
             server: ServerFile {
                 access: AccessConfig::with_tokens(&tokens),
                 awaits_load: self.await_load,
@@ -142,7 +140,8 @@ impl InitCommand {
             "Created {output}: nodes {node_count}, spares {spare_count}, workers {worker_count}. It holds secrets.\n"
         );
         println!(
-            "Copy it to each host, and run there:\n  gyre node --bundle {output} --data-dir DIR\n"
+            "Copy it to each host, and run there:\n  {} node --bundle {output} --data-dir DIR\n",
+            get_program_name()
         );
         println!("Set up a client with:");
         println!("  export GYRE_URL=$(cat {})", bundle.urls_path().display());

@@ -1,9 +1,39 @@
-//! The `gyre` command line.
+//! A distributed stream processor that keeps iterative results exact while their input changes.
 //!
-//! This crate has the commands that create, run and change a cluster. Those that only use a cluster
-//! as a client are in `gyre-tools`.
+//! Define an [`Application`] and pass it to [`run`]. The binary then has Gyre's command line: it
+//! starts clusters, accepts events, and serves every result at every epoch, with provisional values
+//! and recovery from failed nodes.
+//!
+//! ```no_run
+//! use gyre::{Application, JobBuilder, Stream, upsert};
+//!
+//! #[derive(Clone, serde::Deserialize)]
+//! struct Reading {
+//!     sensor: u32,
+//!     celsius: i32,
+//! }
+//!
+//! fn build(readings: Stream<Reading>, job: &mut JobBuilder) {
+//!     let latest = upsert(&readings.map(|reading| (reading.sensor, Some(reading.celsius))));
+//!     job.publish("temperature", latest);
+//! }
+//!
+//! fn main() -> std::process::ExitCode {
+//!     gyre::run(Application::new("sensors", build))
+//! }
+//! ```
+//!
+//! ```text
+//! $ sensors up &
+//! $ echo '{"sensor": 7, "celsius": 21}' | sensors send - --wait
+//! $ curl localhost:7400/v1/epochs/latest/results/temperature/7
+//! ```
+//!
+//! [`testing::TestJob`] runs an application inside a test, and [`dataflow`] has the low-level
+//! operators. The default feature `global-allocator` makes mimalloc the binary's allocator.
 
 mod bundle;
+mod command_line;
 mod files;
 mod hosts;
 mod init;
@@ -14,92 +44,11 @@ mod prune;
 mod tuning;
 mod up;
 
-use std::process::ExitCode;
+pub use command_line::run;
+pub use gyre_dataflow::{self as dataflow, Epoch, Stream};
+pub use gyre_job::{Application, Data, JobBuilder, Social, testing, upsert};
+pub use gyre_model::AccountId;
 
-use clap::{CommandFactory, Parser, Subcommand};
-
-#[derive(Parser)]
-#[command(
-    name = "gyre",
-    version,
-    about = "Keeps communities, rank and trending topics of a changing graph exact, on a cluster",
-    after_help = "Examples:
-  gyre up --demo                  Start three nodes with a synthetic graph and live load
-  gyre watch                      Follow the epochs and their iterations
-  gyre send events.jsonl          Send events
-  gyre status                     Show the nodes and what completion waits for"
-)]
-struct CommandLine {
-    #[command(subcommand)]
-    command: Command,
-}
-
-#[derive(Subcommand)]
-enum Command {
-    Up(up::UpCommand),
-    Init(init::InitCommand),
-    Node(node::NodeCommand),
-    Drain(membership::DrainCommand),
-    Remove(membership::RemoveCommand),
-    Prune(prune::PruneCommand),
-    #[command(flatten)]
-    Tool(gyre_tools::Command),
-    /// Print a shell completion script
-    #[command(after_help = "Example:\n  gyre completions bash > /etc/bash_completion.d/gyre")]
-    Completions {
-        /// The shell
-        shell: clap_complete::Shell,
-    },
-}
-
-impl Command {
-    fn run(self) -> anyhow::Result<()> {
-        match self {
-            Self::Up(command) => process::run_async(None, command.run()),
-            Self::Init(command) => command.run(),
-            Self::Node(command) => {
-                process::run_async(Some(node::MAX_SERVER_THREADS), command.run())
-            }
-            Self::Drain(command) => process::run_async(Some(1), command.run()),
-            Self::Remove(command) => process::run_async(Some(1), command.run()),
-            Self::Prune(command) => process::run_async(Some(1), command.run()),
-            Self::Tool(command) => process::run_async(None, command.run()),
-            Self::Completions { shell } => {
-                let mut script = Vec::new();
-                clap_complete::generate(shell, &mut CommandLine::command(), "gyre", &mut script);
-                Ok(std::io::Write::write_all(&mut std::io::stdout(), &script)?)
-            }
-        }
-    }
-}
-
-/// Runs the command in the process's arguments, and prints its error, if any.
-pub fn run_command_line() -> ExitCode {
-    let command = CommandLine::parse().command;
-    process::raise_open_file_limit();
-    match command.run() {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn every_command_is_consistent_and_has_an_example() {
-        CommandLine::command().debug_assert();
-        for command in CommandLine::command().get_subcommands() {
-            let help = command.clone().render_long_help().to_string();
-            assert!(
-                help.contains("Example"),
-                "gyre {} has no example",
-                command.get_name()
-            );
-        }
-    }
-}
+#[cfg(feature = "global-allocator")]
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

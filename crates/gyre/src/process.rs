@@ -10,6 +10,14 @@ use tracing_subscriber::EnvFilter;
 /// The environment variable that holds the log filter.
 pub const LOG_FILTER_VARIABLE: &str = "GYRE_LOG";
 
+/// Returns the file name under which this process was started, for commands that it suggests.
+pub fn get_program_name() -> String {
+    let path = std::path::PathBuf::from(std::env::args_os().next().unwrap_or_default());
+    (path.file_name()).map_or("gyre".to_owned(), |name| {
+        name.to_string_lossy().into_owned()
+    })
+}
+
 /// Returns the number of cores that this process may use.
 pub fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)

@@ -110,6 +110,20 @@ impl Dataflow {
         Self { root, input }
     }
 
+    /// Creates a graph for one worker that never runs, to inspect what a job builds.
+    pub fn new_detached() -> Self {
+        Self::new(0, Grid::for_worker_count(1), Partitioner::new(0, 1))
+    }
+
+    /// Returns a hash of the names, loop depths and edges of the operators built so far.
+    pub fn hash_graph(&self) -> u64 {
+        let graph = self.root.graph();
+        let vertices = graph.vertices.iter().flatten();
+        let vertices = Vec::from_iter(vertices.map(|vertex| (&vertex.name, vertex.scope.depth)));
+        let edges = Vec::from_iter(graph.edges.iter().map(|edge| (edge.source, edge.target)));
+        xxhash_rust::xxh3::xxh3_64(&crate::codec::encode(&(vertices, edges)))
+    }
+
     /// Returns the scope outside all loops.
     pub fn root(&self) -> Scope {
         self.root.clone()

@@ -8,8 +8,8 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 use super::MemoryCheckpoint;
 use crate::{
-    Batch, Epoch, EpochInput, Grid, InputBatch, Job, Partitioner, QueryError, QueryTransport,
-    StateDelta, Worker, WorkerConfig, WorkerEvent, WorkerStatistics,
+    Batch, Epoch, EpochInput, EpochProgress, Grid, InputBatch, Job, Partitioner, QueryError,
+    QueryTransport, StateDelta, Worker, WorkerConfig, WorkerEvent, WorkerStatistics,
 };
 
 /// The seed of the partitioner. It is fixed, so that all schedules must give the same batches.
@@ -134,6 +134,20 @@ impl TestCluster {
             .collect();
         slot.uncommitted.clear();
         slot.worker.replace(worker);
+    }
+
+    /// Replaces every worker by an empty one, so that all epochs run again and every batch is
+    /// compared with its original.
+    pub fn restart_without_checkpoints(&mut self) {
+        for index in 0..self.slots.len() {
+            self.slots[index].committed = MemoryCheckpoint::default();
+            self.fail_worker(index);
+        }
+    }
+
+    /// Describes the epochs in flight on worker `index`.
+    pub fn get_progress(&self, index: usize) -> Vec<EpochProgress> {
+        self.slots[index].worker.borrow().progress()
     }
 
     /// Returns the output of each complete epoch, from epoch 0.

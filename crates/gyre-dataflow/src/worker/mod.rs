@@ -361,6 +361,12 @@ impl Worker {
             self.stages.prepare_run(location, vertex, timestamp);
         }
         let mut context = Context::new(timestamp, task.is_complete);
+        if !task.is_complete {
+            context.upstream_iteration = (self.epochs[index].frontier.iter())
+                .filter(|source| self.reachability.reaches_remotely(source, &task.pointstamp))
+                .filter_map(|source| source.iteration.counters().first().copied())
+                .min();
+        }
         vertex.operator.run(&mut context);
         assert!(
             context.resumes

@@ -3,6 +3,7 @@
 mod error;
 mod history;
 mod input;
+mod named_results;
 mod provisional;
 mod results;
 mod status;
@@ -10,6 +11,7 @@ mod status;
 pub use error::*;
 pub use history::*;
 pub use input::*;
+pub use named_results::*;
 pub use provisional::*;
 pub use results::*;
 pub use status::*;

@@ -16,6 +16,13 @@ pub enum ResultStatus {
     Provisional,
 }
 
+/// The epoch of a reply or event of any job, without its other fields.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct EpochLabel {
+    /// The epoch.
+    pub epoch: Epoch,
+}
+
 /// A result labeled with its complete epoch.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Complete<T> {

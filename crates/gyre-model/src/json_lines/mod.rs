@@ -1,6 +1,7 @@
 //! Parsing of the JSON Lines input format.
 
 mod fast_path;
+mod typed;
 
 use std::borrow::Cow;
 use std::fmt;
@@ -9,6 +10,7 @@ use serde::Deserialize;
 use serde::de::{Deserializer, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
+pub use self::typed::{EventFormat, JsonEvents, parse_typed_lines};
 use crate::text_format::parse_account_id;
 use crate::{AccountId, BatchWriter, GraphEvent};
 
@@ -68,6 +70,15 @@ pub fn parse_json_line(
     })
 }
 
+/// Returns the [`LineError::reason`] for the `error` of parsing one line.
+fn describe_json_error(error: &serde_json::Error) -> String {
+    const MAX_CHARACTERS: usize = 400;
+    // serde_json sees one line, so its own line number is always 1.
+    let cause = error.to_string().replace(" at line 1 column", " at column");
+    let subject = if error.is_data() { "event" } else { "JSON" };
+    format!("invalid {subject}: {:.MAX_CHARACTERS$}", Excerpt(&cause))
+}
+
 /// The known fields of a line. They stay unparsed until the type says which of them apply.
 #[derive(Deserialize)]
 struct Fields<'a> {
@@ -92,11 +103,7 @@ fn append_event(line: &str, writer: &mut BatchWriter) -> Result<(), String> {
             return Err(format!("expected one JSON object per line, got {excerpt}"));
         }
     }
-    let fields: Fields = serde_json::from_str(line).map_err(|error| {
-        // serde_json sees one line, so its own line number is always 1.
-        let cause = error.to_string().replace(" at line 1 column", " at column");
-        format!("invalid JSON: {cause}")
-    })?;
+    let fields: Fields = serde_json::from_str(line).map_err(|error| describe_json_error(&error))?;
 
     let event_type = require_field("type", fields.r#type)?;
     let source = || parse_id_field("source", fields.source);
@@ -191,14 +198,15 @@ impl<'a> Visitor<'a> for TopicListVisitor {
     }
 }
 
-/// Displays the start of untrusted text, with control characters escaped.
+/// Displays the start of untrusted text, with control characters escaped. The precision is the
+/// number of characters.
 struct Excerpt<'a>(&'a str);
 
 impl fmt::Display for Excerpt<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        const MAX_CHARACTERS: usize = 48;
+        let max_count = formatter.precision().unwrap_or(48);
         let mut characters = self.0.chars();
-        for character in characters.by_ref().take(MAX_CHARACTERS) {
+        for character in characters.by_ref().take(max_count) {
             if character.is_control() {
                 write!(formatter, "{}", character.escape_default())?;
             } else {

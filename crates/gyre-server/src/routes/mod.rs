@@ -17,6 +17,7 @@ use axum::response::Response;
 use axum::routing::get;
 use bytes::Bytes;
 use gyre_cluster::NodeHandle;
+use gyre_job::ConfiguredJob;
 use gyre_model::api::ErrorCode;
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
@@ -25,7 +26,8 @@ use utoipa_axum::routes;
 pub use self::membership::ClusterDescription;
 use crate::body::BodyBudget;
 use crate::metrics::{self, ServerMetrics};
-use crate::{AccessConfig, ApiError, EpochTracker, JobApi, JobContext, access, openapi};
+use crate::results::ResultsApi;
+use crate::{AccessConfig, ApiError, EpochTracker, JobApi, JobContext, SocialApi, access, openapi};
 
 /// The configuration of a node's HTTP server.
 #[derive(Clone, Debug)]
@@ -51,25 +53,26 @@ impl FromRef<Arc<Server>> for EpochTracker {
     }
 }
 
-/// Creates the whole API of `node`, with the job's part that `create_job_api` returns.
+/// Creates the whole API of `node`, which runs `job`.
 ///
 /// # Panics
 ///
 /// Panics outside a Tokio runtime.
-pub fn create_router<J: JobApi>(
-    node: NodeHandle,
-    config: ServerConfig,
-    create_job_api: impl FnOnce(JobContext) -> J,
-) -> Router {
+pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<ConfiguredJob>) -> Router {
     let access = Arc::new(config.access.clone());
     let metrics = Arc::<ServerMetrics>::default();
     let epochs = EpochTracker::start(node.clone(), Arc::clone(&metrics));
     let body_budget = BodyBudget::default();
-    let job = Arc::new(create_job_api(JobContext {
+    let context = JobContext {
         node: node.clone(),
         epochs: epochs.clone(),
         body_budget: body_budget.clone(),
-    }));
+    };
+    let job: Arc<dyn JobApi> = if job.application().is_built_in() {
+        Arc::new(SocialApi::new(context, job.settings().clone()))
+    } else {
+        Arc::new(ResultsApi::new(context, job))
+    };
     let job_routes = job.create_routes();
     let server = Arc::new(Server {
         node,

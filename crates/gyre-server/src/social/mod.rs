@@ -18,7 +18,6 @@ use gyre_model::{
     BATCH_CONTENT_TYPE, Batch, GraphEvent, JobSettings, Summary, SummaryContent, parse_json_lines,
 };
 use gyre_social::Reader;
-use jiff::Timestamp;
 use serde_json::value::RawValue;
 use tokio::sync::Semaphore;
 use utoipa_axum::router::OpenApiRouter;
@@ -27,6 +26,7 @@ use utoipa_axum::routes;
 use self::folding::SocialFolding;
 use self::provisional::ProvisionalFeed;
 use self::subscription::SocialSubscription;
+use crate::job::{convert_seal_time, reject_event};
 use crate::{
     ApiError, EncodedBatch, EpochSource, EpochTracker, History, JobApi, JobContext, Scope,
     Subscription,
@@ -76,37 +76,7 @@ impl SocialApi {
 
 impl JobApi for SocialApi {
     fn encode_batch(&self, media_type: &str, body: Bytes) -> Result<EncodedBatch, ApiError> {
-        let reject = |error: &dyn std::error::Error| {
-            ApiError::new(
-                ErrorCode::InvalidEvent,
-                format!("{error}; nothing was saved"),
-            )
-        };
-        let (event_count, has_seed_events, payload) = if media_type == BATCH_CONTENT_TYPE {
-            let batch = Batch::validate(&body).map_err(|error| reject(&error))?;
-            (
-                batch.event_count() as u32,
-                batch.graph_events().any(GraphEvent::is_seed_event),
-                body,
-            )
-        } else {
-            let writer = parse_json_lines(&body).map_err(|error| reject(&error))?;
-            (
-                writer.event_count(),
-                writer.has_seed_events(),
-                writer.finish().into(),
-            )
-        };
-        let required_scope = if has_seed_events {
-            Scope::Admin
-        } else {
-            Scope::Write
-        };
-        Ok(EncodedBatch {
-            payload,
-            event_count,
-            required_scope,
-        })
+        encode_batch(media_type, body)
     }
 
     fn render_summary(&self, summary: &control::Summary) -> Result<Box<RawValue>, ApiError> {
@@ -140,12 +110,40 @@ impl JobApi for SocialApi {
     }
 }
 
+/// Implements [`JobApi::encode_batch`] for the social job's events.
+pub(crate) fn encode_batch(media_type: &str, body: Bytes) -> Result<EncodedBatch, ApiError> {
+    let (event_count, has_seed_events, payload) = if media_type == BATCH_CONTENT_TYPE {
+        let batch = Batch::validate(&body).map_err(reject_event)?;
+        (
+            batch.event_count() as u32,
+            batch.graph_events().any(GraphEvent::is_seed_event),
+            body,
+        )
+    } else {
+        let writer = parse_json_lines(&body).map_err(reject_event)?;
+        (
+            writer.event_count(),
+            writer.has_seed_events(),
+            writer.finish().into(),
+        )
+    };
+    let required_scope = if has_seed_events {
+        Scope::Admin
+    } else {
+        Scope::Write
+    };
+    Ok(EncodedBatch {
+        payload,
+        event_count,
+        required_scope,
+    })
+}
+
 fn decode_summary(summary: &control::Summary) -> Result<Summary, ApiError> {
     let content = SummaryContent::decode(&summary.payload)
         .map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
-    let sealed_at = Timestamp::from_millisecond(summary.sealed_at as i64).unwrap_or(Timestamp::MAX);
     Ok(Summary {
-        sealed_at: Some(sealed_at),
+        sealed_at: Some(convert_seal_time(summary)),
         ..Summary::new(summary.epoch, content)
     })
 }

@@ -1,7 +1,6 @@
 //! Estimates of the epochs in flight.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
@@ -9,20 +8,13 @@ use gyre_cluster::NodeHandle;
 use gyre_model::api::{ProvisionalAccountReply, ProvisionalReply};
 use gyre_social::Reader;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::Social;
 use super::queries::AccountPath;
 use crate::ApiError;
 use crate::extract::Path;
-
-/// The pause between two samples, as a multiple of the time that the first took.
-const PAUSE_FACTOR: u32 = 3;
-const MAX_PAUSE: Duration = Duration::from_millis(250);
-
-/// The least pause per worker of the cluster. A sample costs each worker that it reads two packets,
-/// and every worker waits for the slowest, so a large cluster is sampled less often.
-const MIN_PAUSE_PER_WORKER: Duration = Duration::from_millis(1);
+use crate::job::pause_after_sample;
 
 /// Samples the workers once for all of a node's subscribers, and only while there are any.
 pub(super) struct ProvisionalFeed {
@@ -33,7 +25,7 @@ pub(super) struct ProvisionalFeed {
 impl ProvisionalFeed {
     /// Spawns the sampling task.
     pub fn start(node: NodeHandle) -> Self {
-        let min_pause = MAX_PAUSE.min(MIN_PAUSE_PER_WORKER * node.cluster().worker_count() as u32);
+        let worker_count = node.cluster().worker_count();
         let reader = Reader::new(node);
         let feed = Self {
             samples: watch::Sender::default(),
@@ -50,7 +42,7 @@ impl ProvisionalFeed {
                     if *samples.borrow() != sample {
                         samples.send_replace(sample);
                     }
-                    sleep((start.elapsed() * PAUSE_FACTOR).clamp(min_pause, MAX_PAUSE)).await;
+                    pause_after_sample(start, worker_count).await;
                 }
                 samples.send_replace(ProvisionalReply::default());
             }

@@ -1,27 +1,12 @@
 //! Public data sets, and the accuracy of rank against floating-point iteration.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
 
 use gyre_model::{AccountId, JobSettings};
+use gyre_testing::read_rows;
 use gyre_workload::{Workload, WorkloadConfig};
 
 use crate::fixture::{Fixture, add_seed, follow, unfollow};
-
-/// Returns the numbers on each line of the data file at `path`, or `None` to skip the test.
-fn read_rows(path: &str) -> Option<Vec<Vec<u64>>> {
-    let Some(directory) = std::env::var_os("GYRE_TEST_DATA") else {
-        println!("skipped: set GYRE_TEST_DATA to the directory that holds {path}");
-        return None;
-    };
-    let text = std::fs::read_to_string(PathBuf::from(directory).join(path)).unwrap();
-    let parse_line = |line: &str| {
-        line.split_whitespace()
-            .map(|it| it.parse().unwrap())
-            .collect()
-    };
-    Some(text.lines().map(parse_line).collect())
-}
 
 /// Returns the L1 distance of the ranks of `epoch` from float64 iteration with default settings.
 fn measure_rank_error(
@@ -81,7 +66,7 @@ fn communities_equal_the_graphalytics_components() {
         ),
     ] {
         let [Some(lists), Some(labels)] =
-            [input, output].map(|name| read_rows(&format!("graphalytics/{name}")))
+            [input, output].map(|name| read_rows::<u64>(&format!("graphalytics/{name}")))
         else {
             return;
         };
@@ -105,7 +90,7 @@ fn communities_equal_the_graphalytics_components() {
 
 #[test]
 fn college_messages_stream_in_and_out_exactly() {
-    let Some(rows) = read_rows("college-msg/CollegeMsg.txt") else {
+    let Some(rows) = read_rows::<u64>("college-msg/CollegeMsg.txt") else {
         return;
     };
     let seeds = [1, 9, 103];

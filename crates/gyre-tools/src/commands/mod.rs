@@ -5,6 +5,7 @@ mod generate;
 pub(crate) mod load;
 mod query;
 mod reference;
+mod results;
 mod send;
 mod status;
 mod verify;
@@ -13,13 +14,14 @@ mod watch;
 use std::io;
 
 use anyhow::Result;
+use gyre_model::{EventFormat, JsonEvents};
 
 use crate::bench::BenchArgs;
 use crate::parallel::run_blocking;
 
-/// A command that uses a cluster as a client or needs no cluster.
+/// A command of the social job that uses a cluster as a client or needs no cluster.
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub enum SocialCommand {
     /// Send a file of events, in order and exactly once
     Send(send::SendArgs),
     /// Load an edge list, seeds or a synthetic graph
@@ -42,7 +44,7 @@ pub enum Command {
     Verify(verify::VerifyArgs),
 }
 
-impl Command {
+impl SocialCommand {
     /// Runs the command on the current Tokio runtime.
     ///
     /// # Errors
@@ -50,7 +52,7 @@ impl Command {
     /// Returns an error for the user. A closed standard output, as under `head`, is not one.
     pub async fn run(self) -> Result<()> {
         let result = match self {
-            Self::Send(args) => args.run().await,
+            Self::Send(args) => args.run(EventFormat::Social).await,
             Self::Load(args) => args.run().await,
             Self::Status(args) => args.run().await,
             Self::Watch(args) => args.run().await,
@@ -61,9 +63,39 @@ impl Command {
             Self::Reference(args) => run_blocking(move || args.run()).await,
             Self::Verify(args) => args.run().await,
         };
-        result.or_else(|error| match error.downcast_ref::<io::Error>() {
-            Some(cause) if cause.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-            _ => Err(error),
-        })
+        result.or_else(ignore_closed_output)
+    }
+}
+
+/// A client command of a job with its own events.
+#[derive(clap::Subcommand)]
+pub enum JobCommand {
+    /// Send a file of events, in order and exactly once
+    Send(send::SendArgs),
+    /// Show the epochs, the nodes and what completion waits for
+    Status(status::StatusArgs),
+    /// Follow epochs as they complete, and keys as they converge
+    Watch(results::JobWatchArgs),
+    /// Print the summary, a whole result, or the values of one key
+    Query(results::JobQueryArgs),
+}
+
+impl JobCommand {
+    /// Runs the command as [`SocialCommand::run`] does, for a job that accepts `events`.
+    pub async fn run(self, events: JsonEvents) -> Result<()> {
+        let result = match self {
+            Self::Send(args) => args.run(EventFormat::Json(events)).await,
+            Self::Status(args) => args.run().await,
+            Self::Watch(args) => args.run().await,
+            Self::Query(args) => args.run().await,
+        };
+        result.or_else(ignore_closed_output)
+    }
+}
+
+fn ignore_closed_output(error: anyhow::Error) -> Result<()> {
+    match error.downcast_ref::<io::Error>() {
+        Some(cause) if cause.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        _ => Err(error),
     }
 }

@@ -9,9 +9,12 @@ use gyre_model::{AccountId, CommunityRow, Summary};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::results::KeySelection;
 use super::watch::format_provisional_result;
 use crate::connection::ConnectionArgs;
-use crate::output::{format_counts, format_table, format_topics, print_json, print_line};
+use crate::output::{
+    format_counts, format_result_summaries, format_table, format_topics, print_json, print_line,
+};
 
 /// The arguments of `gyre query`.
 #[derive(clap::Args)]
@@ -57,6 +60,13 @@ enum Subject {
     Seeds,
     /// The estimates of the epochs in flight, overall or for one account
     Provisional { id: Option<AccountId> },
+    /// A named result that a user's binary adds to the job
+    Result {
+        /// The result
+        name: String,
+        #[command(flatten)]
+        selection: KeySelection,
+    },
 }
 
 impl QueryArgs {
@@ -105,6 +115,11 @@ impl QueryArgs {
                     (&page.following, page.next_after)
                 })
                 .await
+            }
+            Subject::Result { name, selection } => {
+                selection
+                    .print_result(&client, name, self.epoch, self.json)
+                    .await
             }
             Subject::Seeds => self.print_reply(&client.get_seeds(self.epoch).await?, |reply| {
                 format_ids(&reply.value.seeds)
@@ -179,7 +194,7 @@ fn format_summary(summary: &Summary) -> String {
             row.rank_units.to_string(),
         ]
     });
-    format!(
+    let text = format!(
         "epoch {}: {}\ndigests: communities {:016x}, rank {:016x}, trending {:016x}\n\n{}\n\n{}",
         summary.epoch,
         format_counts(summary),
@@ -188,7 +203,11 @@ fn format_summary(summary: &Summary) -> String {
         content.digests.trending,
         format_table(["ACCOUNT", "RANK", "RANK UNITS"], ranks),
         format_communities(&content.top_communities),
-    )
+    );
+    if summary.results.is_empty() {
+        return text;
+    }
+    text + "\n\n" + &format_result_summaries(&summary.results)
 }
 
 fn format_accounts(rows: &[AccountRow]) -> String {

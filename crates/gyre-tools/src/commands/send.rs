@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use gyre_model::EventFormat;
 
 use crate::connection::ConnectionArgs;
-use crate::input::{can_read_twice, read_event_batches};
+use crate::input::{can_read_twice, read_batches_to_send};
 use crate::output::{print_json, print_line};
 use crate::parallel::run_blocking;
 use crate::upload::{Upload, generate_producer_name};
@@ -33,12 +34,12 @@ pub struct SendArgs {
 }
 
 impl SendArgs {
-    pub(super) async fn run(self) -> Result<()> {
+    pub(super) async fn run(self, format: EventFormat) -> Result<()> {
         // A first pass finds invalid lines before anything is saved.
         let mut event_count = None;
         if can_read_twice(&self.file) {
-            let counts =
-                read_event_batches(&self.file)?.map(|batch| Ok(u64::from(batch?.event_count())));
+            let counts = read_batches_to_send(&self.file, format)?
+                .map(|batch| Ok(u64::from(batch?.event_count)));
             event_count = Some(run_blocking(|| counts.sum::<Result<u64>>()).await?);
         }
         let client = self.connection.discover_cluster().await?.client;
@@ -46,7 +47,7 @@ impl SendArgs {
             .producer
             .unwrap_or_else(|| generate_producer_name("send"));
         let producers = [(0, client.open_producer(&name).await?)].into();
-        let batches = run_blocking(move || read_event_batches(&self.file)).await?;
+        let batches = run_blocking(move || read_batches_to_send(&self.file, format)).await?;
         let upload = Upload {
             producers,
             is_initial: false,
@@ -58,7 +59,7 @@ impl SendArgs {
             if client.get_job_settings().await?.epochs.interval().is_none() {
                 client.seal_epoch(epoch).await?;
             }
-            client.wait_for_summary(epoch.into()).await?;
+            client.wait_for_job_summary(epoch.into()).await?;
         }
         Ok(if self.json {
             print_json(&totals)

@@ -52,6 +52,7 @@ impl WatchArgs {
                     is_provisional: !self.complete_only,
                     accounts: self.accounts,
                     communities: self.communities,
+                    keys: Vec::new(),
                 });
         let mut complete_count = 0;
         while self.count != Some(complete_count) {

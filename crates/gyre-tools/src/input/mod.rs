@@ -10,5 +10,5 @@ mod table;
 mod tests;
 
 pub(crate) use blocks::{can_read_twice, is_standard_input};
-pub(crate) use events::read_event_batches;
+pub(crate) use events::{read_batches_to_send, read_event_batches};
 pub(crate) use table::{EdgeListArgs, Table};

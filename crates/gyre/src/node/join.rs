@@ -6,13 +6,14 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use gyre_client::{Client, ClientConfig, Method};
 use gyre_cluster::{ClusterConfig, NodeConfig};
+use gyre_job::Application;
 use gyre_model::api::MembershipReply;
 use gyre_server::{ClusterDescription, Scope};
 
 use super::directory::{ServerFile, check_no_leftover_data, create_data_directory};
 use super::{bind_listener, parse_directory_index};
 use crate::bundle::Bundle;
-use crate::files::read_text;
+use crate::files::{configure_stored_job, read_text};
 use crate::hosts::{NodeAddress, PEER_PORT_OFFSET};
 
 #[derive(clap::Args)]
@@ -34,6 +35,7 @@ impl JoinOptions {
     /// Becomes a member and creates the new node's data directory at `path`.
     pub async fn join_cluster(
         &self,
+        application: &Application,
         path: &Path,
         bundle: Option<&Bundle<'_>>,
         listen_ip: Option<IpAddr>,
@@ -63,6 +65,8 @@ impl JoinOptions {
                 Some(_) => "cannot join",
                 None => "cannot join (a cluster from `gyre init` needs --bundle)",
             })?;
+        configure_stored_job(application, &description.cluster, &description.job_file)
+            .context("cannot join")?;
 
         let address = match &self.address {
             Some(address) => address.clone(),

@@ -12,9 +12,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use gyre_cluster::{DataDirectory, Node, NodeHandle, Settings};
 use gyre_dataflow::Job;
-use gyre_model::JobSettings;
-use gyre_server::{ServerConfig, SocialApi, create_router, create_tls_acceptor, serve};
-use gyre_social::SocialJob;
+use gyre_job::{Application, ConfiguredJob};
+use gyre_model::EventFormat;
+use gyre_server::{ServerConfig, create_router, create_tls_acceptor, serve};
 use tokio::net::{TcpListener, TcpSocket};
 
 pub use self::directory::{
@@ -22,7 +22,7 @@ pub use self::directory::{
     parse_directory_index,
 };
 use crate::bundle::Bundle;
-use crate::files::read_job_settings;
+use crate::files::{configure_job, configure_stored_job};
 use crate::process::{self, LogFormat};
 use crate::tuning::{Override, apply_overrides};
 
@@ -42,6 +42,16 @@ const LISTEN_BACKLOG: u32 = 4096;
 /// Returns the default number of workers of each of `node_count` nodes on this machine.
 pub fn choose_workers_per_node(node_count: usize) -> usize {
     (process::count_cores().min(MAX_DEFAULT_WORKERS_PER_MACHINE) / node_count).max(1)
+}
+
+/// Refuses a command that `loads_graph` into epoch 0 if `application` has its own events.
+pub fn check_load_options(application: &Application, loads_graph: bool) -> Result<()> {
+    ensure!(
+        !loads_graph || matches!(application.event_format(), EventFormat::Social),
+        "job {} has its own events, so it cannot load a follow graph; use the send command",
+        application.name()
+    );
+    Ok(())
 }
 
 /// The options that `gyre up` passes on to its nodes. They are not stored.
@@ -104,13 +114,13 @@ pub struct NodeCommand {
 }
 
 impl NodeCommand {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run(self, application: &Application) -> Result<()> {
         process::start_logging(self.log_format);
         let stop_signal = process::listen_for_stop_signal()?;
         let end_of_stdin =
             async { tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await };
         tokio::select! {
-            result = self.run_node() => return result,
+            result = self.run_node(application) => return result,
             () = stop_signal => {}
             _ = end_of_stdin, if self.stop_with_stdin => {}
         }
@@ -118,21 +128,21 @@ impl NodeCommand {
         Ok(())
     }
 
-    async fn run_node(&self) -> Result<()> {
+    async fn run_node(&self, application: &Application) -> Result<()> {
         if !DataDirectory::is_initialized(&self.data_dir) {
             let bundle = self.bundle.as_deref().map(Bundle);
             if !self.join.members.is_empty() {
                 self.join
-                    .join_cluster(&self.data_dir, bundle.as_ref(), self.listen)
+                    .join_cluster(application, &self.data_dir, bundle.as_ref(), self.listen)
                     .await?;
             } else if let Some(bundle) = bundle {
                 directory::create_from_bundle(&self.data_dir, &bundle, self.id)?;
             }
         }
         let (mut directory, server) = open_data_directory(&self.data_dir).await?;
-        let job_settings = self.update_job_settings(&mut directory)?;
+        let job = self.update_job(application, &mut directory)?;
         let settings = Settings {
-            epoch_interval: job_settings.epochs.interval().unwrap_or_default(),
+            epoch_interval: job.settings().epochs.interval().unwrap_or_default(),
             allow_plaintext_peers: server.is_insecure,
             ..apply_overrides(&self.runtime.overrides)?
         };
@@ -162,10 +172,9 @@ impl NodeCommand {
 
         // Every acknowledged write is already synced, so the process exits without joining the
         // node's threads, one of which may be inside a long computation.
-        let job = Arc::new(SocialJob::new(job_settings.clone()));
         let node = ManuallyDrop::new(Node::start_with_listener(
             directory,
-            job,
+            job.clone(),
             settings,
             peer_listener,
         )?);
@@ -185,27 +194,27 @@ impl NodeCommand {
         if !server.awaits_load && descriptor.id.0 < SEALING_FOUNDER_COUNT {
             tokio::spawn(seal_initial_epoch(node.handle()));
         }
-        let router = create_router(node.handle(), config, |context| {
-            SocialApi::new(context, job_settings)
-        });
+        let router = create_router(node.handle(), config, job);
         tokio::spawn(serve(http_listener, tls, router));
         tokio::spawn(crate::process::purge_free_memory());
         Err(node.wait_for_failure().await.into())
     }
 
-    /// Returns the stored job settings, after replacing them with those of `--job` if it is given.
-    fn update_job_settings(&self, directory: &mut DataDirectory) -> Result<JobSettings> {
+    /// Returns the job with the stored job file, after replacing it with `--job` if that is given.
+    fn update_job(
+        &self,
+        application: &Application,
+        directory: &mut DataDirectory,
+    ) -> Result<Arc<ConfiguredJob>> {
+        let cluster = &directory.config().cluster;
+        let stored_job = configure_stored_job(application, cluster, directory.job_file())?;
         let Some(path) = &self.runtime.job else {
-            return JobSettings::from_toml(directory.job_file())
-                .context("the stored job file is invalid");
+            return Ok(stored_job);
         };
-        let settings = read_job_settings(Some(path))?;
-        directory
-            .config()
-            .cluster
-            .check_job_identity(&SocialJob::new(settings.clone()).identity())?;
-        directory.replace_job_file(&settings.to_toml())?;
-        Ok(settings)
+        let job = configure_job(application, Some(path))?;
+        cluster.check_job_identity(&job.identity())?;
+        directory.replace_job_file(&job.settings().to_toml())?;
+        Ok(job)
     }
 }
 

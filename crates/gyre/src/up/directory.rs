@@ -6,8 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use gyre_cluster::{ClusterConfig, DataDirectory};
 use gyre_dataflow::Job;
-use gyre_model::JobSettings;
-use gyre_social::SocialJob;
+use gyre_job::ConfiguredJob;
 use serde::{Deserialize, Serialize};
 
 use crate::bundle::Blueprint;
@@ -113,7 +112,7 @@ impl ClusterDirectory {
     }
 
     /// Creates the data directories of a new cluster.
-    pub fn create_cluster(&self, layout: Layout, settings: JobSettings) -> Result<()> {
+    pub fn create_cluster(&self, layout: Layout, job: &ConfiguredJob) -> Result<()> {
         let describe_founder =
             |index| Ok(layout.get_address(index)?.describe_founder(index, false));
         let founders = (0..layout.node_count)
@@ -121,12 +120,8 @@ impl ClusterDirectory {
             .collect::<Result<_>>()?;
         let worker_count = layout.node_count * layout.workers_per_node;
         let blueprint = Blueprint {
-            job_file: settings.to_toml(),
-            cluster: ClusterConfig::generate(
-                founders,
-                worker_count,
-                SocialJob::new(settings).identity(),
-            ),
+            job_file: job.settings().to_toml(),
+            cluster: ClusterConfig::generate(founders, worker_count, job.identity()),
             server: ServerFile {
                 access: Default::default(),
                 awaits_load: true,

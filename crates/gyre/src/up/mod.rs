@@ -11,13 +11,17 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use futures::FutureExt;
 use gyre_client::{Client, ClientConfig, EpochSelector};
+use gyre_job::Application;
+use gyre_model::EventFormat;
 
 use self::directory::{ClusterDirectory, Layout};
 use self::processes::{Exit, NodeProcesses};
-use crate::files::read_job_settings;
+use crate::files::configure_job;
 use crate::hosts::DEFAULT_PORT;
-use crate::node::{RuntimeOptions, bind_listener, choose_workers_per_node, is_in_use};
-use crate::process::listen_for_stop_signal;
+use crate::node::{
+    RuntimeOptions, bind_listener, check_load_options, choose_workers_per_node, is_in_use,
+};
+use crate::process::{get_program_name, listen_for_stop_signal};
 
 const DEFAULT_NODE_COUNT: usize = 3;
 const DEMO_REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -65,22 +69,25 @@ pub struct UpCommand {
 }
 
 impl UpCommand {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run(self, application: &Application) -> Result<()> {
         let stop_signal = listen_for_stop_signal()?;
-        let settings = read_job_settings(self.runtime.job.as_deref())?;
+        let loads_graph =
+            self.demo || self.await_load || self.edges.is_some() || self.seeds.is_some();
+        check_load_options(application, loads_graph)?;
+        let job = configure_job(application, self.runtime.job.as_deref())?;
         let directory = ClusterDirectory::lock(&self.data_dir)?;
         let stored_layout = directory.recover_layout().await?;
         let layout = self.choose_layout(stored_layout)?;
         let is_new = stored_layout.is_none();
         if is_new {
-            directory.create_cluster(layout, settings)?;
+            directory.create_cluster(layout, &job)?;
         }
 
         let mut processes = NodeProcesses::default();
         let result = tokio::select! {
             biased;
             () = stop_signal => Ok(()),
-            result = self.run_cluster(&directory, layout, is_new, &mut processes) => result,
+            result = self.run_cluster(application, &directory, layout, is_new, &mut processes) => result,
         };
         processes.stop().await;
         result
@@ -121,6 +128,7 @@ impl UpCommand {
     /// Starts the nodes and reports their exits. It returns only with an error.
     async fn run_cluster(
         &self,
+        application: &Application,
         directory: &ClusterDirectory,
         layout: Layout,
         is_new: bool,
@@ -171,11 +179,11 @@ impl UpCommand {
                     urls[0]
                 );
             }
-            anyhow::Ok(client.wait_for_summary(EpochSelector::Latest).await?)
+            describe_latest_epoch(&client, application).await
         });
-        let summary = loop {
+        let latest_epoch = loop {
             tokio::select! {
-                summary = &mut startup => break summary?,
+                latest_epoch = &mut startup => break latest_epoch?,
                 exit = processes.wait_for_exit() => {
                     let exit = exit?;
                     if is_new && !layout.awaits_load || processes.count_running() == 0 {
@@ -185,13 +193,9 @@ impl UpCommand {
                 }
             }
         };
-        report!(
-            "Ready at epoch {}, with {} edges: {}",
-            summary.epoch,
-            summary.content.edge_count,
-            urls[0]
-        );
-        report!("Try `gyre status` or `gyre watch`. Ctrl-C stops the cluster.");
+        report!("Ready at {latest_epoch}: {}", urls[0]);
+        let program = get_program_name();
+        report!("Try `{program} status` or `{program} watch`. Ctrl-C stops the cluster.");
 
         let mut demo = pin!(run_demo(&client, &urls).fuse());
         loop {
@@ -213,10 +217,24 @@ impl UpCommand {
     fn report_exit(&self, Exit { name, status }: &Exit) {
         let path = self.data_dir.join(name);
         report!(
-            "{name} ended with {status}. Restart it with: gyre node --data-dir {}",
+            "{name} ended with {status}. Restart it with: {} node --data-dir {}",
+            get_program_name(),
             path.display()
         );
     }
+}
+
+/// Waits until an epoch is complete, and describes the latest.
+async fn describe_latest_epoch(client: &Client, application: &Application) -> Result<String> {
+    let epoch = client
+        .wait_for_job_summary(EpochSelector::Latest)
+        .await?
+        .epoch;
+    if let EventFormat::Json(_) = application.event_format() {
+        return Ok(format!("epoch {epoch}"));
+    }
+    let edge_count = client.get_summary(epoch.into()).await?.content.edge_count;
+    Ok(format!("epoch {epoch}, with {edge_count} edges"))
 }
 
 /// Sends the demo load and prints the latest epoch periodically.

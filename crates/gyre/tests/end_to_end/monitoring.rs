@@ -16,7 +16,7 @@ fn run_promtool(arguments: &str, stdin: Stdio) {
         .output()
     {
         Ok(output) => assert!(output.status.success(), "promtool {arguments}: {output:?}"),
-        Err(error) => println!("skipped promtool {arguments}: {error}"),
+        Err(error) => gyre_testing::report_skipped(format!("promtool {arguments}: {error}")),
     }
 }
 

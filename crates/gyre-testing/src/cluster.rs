@@ -1,11 +1,12 @@
 //! A cluster under `gyre up`, in a temporary directory and on free ports.
 
 use std::net::TcpListener;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
 
-use super::{Api, Process, run_gyre, wait_for};
+use crate::process::find_gyre;
+use crate::{Api, Process, run_program, send_signal, wait_for};
 
 /// A job file with which the test decides where epochs end.
 pub const MANUAL_SEAL_JOB: &str = "[epochs]\ninterval_ms = 0\n";
@@ -14,12 +15,14 @@ const PORTS_PER_RANGE: u16 = 10;
 
 /// Free HTTP ports from `first_port` on, with free peer ports.
 pub struct PortRange {
+    /// The HTTP port of node 0.
     pub first_port: u16,
     /// Occupies the last port, which keeps concurrent tests out of the range.
     _lock: TcpListener,
 }
 
 impl PortRange {
+    /// Finds a free range, and holds it until it is dropped.
     pub fn reserve() -> Self {
         wait_for("free ports", || {
             // These ports lie below the ephemeral range, from which outgoing connections take theirs.
@@ -36,15 +39,21 @@ impl PortRange {
         })
     }
 
+    /// Returns the HTTP address of node `index`.
     pub fn get_address(&self, index: usize) -> String {
         format!("127.0.0.1:{}", usize::from(self.first_port) + index)
     }
 }
 
+/// A running cluster. Dropping it stops the nodes and deletes their data.
 pub struct Cluster {
+    /// The process of the `up` command.
     pub up: Process,
+    /// The nodes' ports.
     pub ports: PortRange,
+    /// The command line that started `up`.
     pub up_arguments: String,
+    program: PathBuf,
     directory: TempDir,
 }
 
@@ -66,20 +75,39 @@ impl Cluster {
 
     /// Writes `files`, runs `gyre up` with `options`, and waits until all nodes are ready.
     pub fn start_with_files(node_count: usize, files: &[(&str, &str)], options: &str) -> Self {
-        let mut cluster = Self::spawn(node_count, files, options);
-        cluster.up.wait_for_output("Ready");
-        (0..node_count).for_each(|index| cluster.get_api(index).wait_until_ready());
-        cluster
+        Self::spawn(find_gyre(), node_count, files, options).wait_until_ready(node_count)
+    }
+
+    /// Starts `node_count` nodes of `program` with the job file `job`, and waits until all are ready.
+    pub fn start_program(program: impl Into<PathBuf>, node_count: usize, job: &str) -> Self {
+        Self::spawn(
+            program.into(),
+            node_count,
+            &[("job.toml", job)],
+            "--job job.toml",
+        )
+        .wait_until_ready(node_count)
+    }
+
+    fn wait_until_ready(mut self, node_count: usize) -> Self {
+        self.up.wait_for_output("Ready");
+        (0..node_count).for_each(|index| self.get_api(index).wait_until_ready());
+        self
     }
 
     /// Starts three nodes with the job file `job`, and waits until epoch 0 accepts input.
     pub fn start_awaiting_load(job: &str) -> Self {
-        let mut cluster = Self::spawn(3, &[("job.toml", job)], "--job job.toml --await-load");
+        let mut cluster = Self::spawn(
+            find_gyre(),
+            3,
+            &[("job.toml", job)],
+            "--job job.toml --await-load",
+        );
         cluster.up.wait_for_output("Awaiting");
         cluster
     }
 
-    fn spawn(node_count: usize, files: &[(&str, &str)], options: &str) -> Self {
+    fn spawn(program: PathBuf, node_count: usize, files: &[(&str, &str)], options: &str) -> Self {
         let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
         for (name, content) in files {
             std::fs::write(directory.path().join(name), content).unwrap();
@@ -89,27 +117,31 @@ impl Cluster {
             "up --nodes {node_count} --workers-per-node 2 --data-dir data --port {port} {options}"
         );
         Self {
-            up: Process::spawn(directory.path(), &up_arguments),
+            up: Process::spawn_program(&program, directory.path(), &up_arguments),
             ports,
             up_arguments,
+            program,
             directory,
         }
     }
 
     /// Runs the same `gyre up` again, after the previous one has exited.
     pub fn restart(&mut self) {
-        self.up = Process::spawn(self.path(), &self.up_arguments);
+        self.up = Process::spawn_program(&self.program, self.path(), &self.up_arguments);
         self.up.wait_for_output("Ready");
     }
 
+    /// Returns the working directory of all commands.
     pub fn path(&self) -> &Path {
         self.directory.path()
     }
 
+    /// Returns a client of node `index`.
     pub fn get_api(&self, index: usize) -> Api {
         Api::new(format!("http://{}", self.ports.get_address(index)), None)
     }
 
+    /// Returns a client of each of the first `node_count` nodes.
     pub fn list_apis(&self, node_count: usize) -> Vec<Api> {
         (0..node_count).map(|index| self.get_api(index)).collect()
     }
@@ -121,9 +153,15 @@ impl Cluster {
         }) as u32
     }
 
+    /// Kills the process of founder `index` with SIGKILL.
+    pub fn kill_node(&self, index: usize) {
+        send_signal(self.get_pid(index), libc::SIGKILL);
+    }
+
     /// Runs `gyre node` on the directory `node-{index}`.
     pub fn spawn_node(&self, index: usize, options: &str) -> Process {
-        Process::spawn(
+        Process::spawn_program(
+            &self.program,
             self.path(),
             &format!("node --data-dir data/node-{index} {options}"),
         )
@@ -132,7 +170,8 @@ impl Cluster {
     /// Runs a client command against node `index`, and returns its output.
     #[track_caller]
     pub fn run_client(&self, index: usize, arguments: &str) -> String {
-        run_gyre(
+        run_program(
+            &self.program,
             self.path(),
             &format!("{arguments} --url {}", self.ports.get_address(index)),
         )

@@ -5,14 +5,17 @@ use std::io::{BufRead, BufReader};
 use reqwest::Method;
 use reqwest::blocking::{Client, RequestBuilder};
 use reqwest::header::HeaderMap;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 
-use super::{TIMEOUT, wait_for, wait_until};
+use crate::{TIMEOUT, wait_for, wait_until};
 
 /// The API of one node.
 #[derive(Clone)]
 pub struct Api {
     client: Client,
+    /// The node's base URL.
     pub url: String,
     token: Option<String>,
 }
@@ -20,8 +23,11 @@ pub struct Api {
 /// A whole reply.
 #[derive(Debug)]
 pub struct Reply {
+    /// The status code.
     pub status: u16,
+    /// The headers.
     pub headers: HeaderMap,
+    /// The body.
     pub text: String,
 }
 
@@ -37,22 +43,26 @@ impl Reply {
         })
     }
 
+    /// Sends `request`.
     #[track_caller]
     pub fn receive(request: RequestBuilder) -> Self {
         Self::try_receive(request).expect("the connection failed")
     }
 
+    /// Asserts status 200, and returns the body.
     #[track_caller]
     pub fn expect_text(self) -> String {
         assert_eq!(self.status, 200, "{}", self.text);
         self.text
     }
 
+    /// Asserts status 200, and parses the body.
     #[track_caller]
     pub fn expect_json(self) -> Value {
         serde_json::from_str(&self.expect_text()).unwrap()
     }
 
+    /// Asserts status 200, and parses each line of the body.
     #[track_caller]
     pub fn expect_json_lines(self) -> Vec<Value> {
         self.expect_text()
@@ -74,8 +84,11 @@ impl Reply {
 /// One server-sent event.
 #[derive(Debug, Default)]
 pub struct ServerEvent {
+    /// The event type.
     pub name: String,
+    /// The `id` field.
     pub id: Option<u64>,
+    /// The parsed `data` field.
     pub data: Value,
 }
 
@@ -96,6 +109,7 @@ impl Api {
         }
     }
 
+    /// Returns a client that sends the bearer `token`.
     pub fn with_token(&self, token: &str) -> Self {
         Self {
             token: Some(token.trim().to_owned()),
@@ -103,16 +117,19 @@ impl Api {
         }
     }
 
+    /// Starts a request for `path`.
     pub fn create_request(&self, method: Method, path: &str) -> RequestBuilder {
         let request = self.client.request(method, format!("{}{path}", self.url));
         self.token.iter().fold(request, RequestBuilder::bearer_auth)
     }
 
+    /// Sends a GET request once.
     #[track_caller]
     pub fn get(&self, path: &str) -> Reply {
         Reply::receive(self.create_request(Method::GET, path))
     }
 
+    /// Sends a POST request once.
     #[track_caller]
     pub fn post(&self, path: &str, body: &str) -> Reply {
         Reply::receive(
@@ -147,6 +164,51 @@ impl Api {
         )
     }
 
+    /// Sends `events` as one batch, seals its epoch and returns it. The epoch may be incomplete.
+    ///
+    /// The batch is saved exactly once, even while another node fails.
+    #[track_caller]
+    pub fn send_epoch(&self, events: impl IntoIterator<Item: Serialize>) -> u64 {
+        let format_line = |event| serde_json::to_string(&event).unwrap() + "\n";
+        let body: String = events.into_iter().map(format_line).collect();
+        let post_with_retries = |path: &str, body: &str| {
+            let reply = wait_for(path, || {
+                Some(self.post(path, body)).filter(|reply| ![429, 503].contains(&reply.status))
+            });
+            reply.expect_json()["epoch"].as_u64().unwrap()
+        };
+        let producer: u64 = rand::random();
+        let epoch = post_with_retries(&format!("/v1/events?producer={producer}&sequence=0"), &body);
+        post_with_retries(&format!("/v1/epochs/seal?epoch={epoch}"), "")
+    }
+
+    /// Waits until `epoch` is complete and can be read, and returns all rows of the result `name`.
+    #[track_caller]
+    pub fn get_rows<K: DeserializeOwned, V: DeserializeOwned>(
+        &self,
+        name: &str,
+        epoch: u64,
+    ) -> Vec<(K, V)> {
+        let first_path = format!("/v1/epochs/{epoch}/results/{name}?wait_ms=100000");
+        let (mut rows, mut path) = (Vec::new(), first_path.clone());
+        loop {
+            let is_final = |reply: &Reply| reply.status != 202;
+            let page = wait_for(&path, || {
+                Some(self.get_with_retries(&path)).filter(is_final)
+            });
+            let page = page.expect_json();
+            for row in page["rows"].as_array().unwrap() {
+                let key = K::deserialize(&row["key"]).unwrap();
+                rows.push((key, V::deserialize(&row["value"]).unwrap()));
+            }
+            match page["next_after"].as_str() {
+                Some(after) => path = format!("{first_path}&after={after}"),
+                None => return rows,
+            }
+        }
+    }
+
+    /// Waits until `/readyz` succeeds.
     #[track_caller]
     pub fn wait_until_ready(&self) {
         self.get_with_retries("/readyz").expect_text();

@@ -1,12 +1,12 @@
-//! Processes of the `gyre` binary.
+//! Processes of a Gyre binary.
 
 use std::io::{BufRead, BufReader};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 
-use super::{wait_for, wait_until};
+use crate::{wait_for, wait_until};
 
 /// A running command. Dropping it kills the process.
 pub struct Process {
@@ -18,8 +18,13 @@ pub struct Process {
 impl Process {
     /// Runs `gyre` in `directory` with the space-separated `arguments`.
     pub fn spawn(directory: &Path, arguments: &str) -> Self {
+        Self::spawn_program(&find_gyre(), directory, arguments)
+    }
+
+    /// Runs `program` in `directory` with the space-separated `arguments` and no environment.
+    pub fn spawn_program(program: &Path, directory: &Path, arguments: &str) -> Self {
         let (reader, writer) = std::io::pipe().unwrap();
-        let child = Command::new(env!("CARGO_BIN_EXE_gyre"))
+        let child = Command::new(program)
             .args(arguments.split_whitespace())
             .current_dir(directory)
             .env_clear()
@@ -29,7 +34,7 @@ impl Process {
             .spawn()
             .unwrap();
         let (output, pid) = (Arc::<Mutex<String>>::default(), child.id());
-        println!("[{pid}] $ gyre {arguments}");
+        println!("[{pid}] $ {} {arguments}", program.display());
         let shared_output = Arc::clone(&output);
         let output_reader = std::thread::spawn(move || {
             for line in BufReader::new(reader).lines().map_while(Result::ok) {
@@ -86,10 +91,23 @@ impl Drop for Process {
     }
 }
 
-/// Runs a command to its end. Returns its output, as an error if it failed.
+/// Returns the `gyre` binary, which Cargo names only to the integration tests of the `gyre` crate.
+pub(crate) fn find_gyre() -> PathBuf {
+    let path = std::env::var_os("CARGO_BIN_EXE_gyre");
+    path.expect("CARGO_BIN_EXE_gyre must be the path of the gyre binary")
+        .into()
+}
+
+/// Runs a command of `gyre` as [`run_program`] does.
 #[track_caller]
 pub fn run_gyre(directory: &Path, arguments: &str) -> Result<String, String> {
-    let (status, output) = Process::spawn(directory, arguments).wait_for_exit();
+    run_program(&find_gyre(), directory, arguments)
+}
+
+/// Runs a command to its end. Returns its output, as an error if it failed.
+#[track_caller]
+pub fn run_program(program: &Path, directory: &Path, arguments: &str) -> Result<String, String> {
+    let (status, output) = Process::spawn_program(program, directory, arguments).wait_for_exit();
     if status.success() {
         Ok(output)
     } else {

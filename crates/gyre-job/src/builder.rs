@@ -1,0 +1,109 @@
+//! What an application's `build` function declares.
+
+use std::collections::BTreeMap;
+
+use gyre_dataflow::{Dataflow, Stream};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+
+use crate::results::PublishedResult;
+use crate::{ConfigurationError, Data};
+
+const MAX_NAME_BYTES: usize = 64;
+
+/// Declares a job's parameters and results while one worker's dataflow is being built.
+pub struct JobBuilder<'a> {
+    dataflow: &'a Dataflow,
+    given_parameters: &'a BTreeMap<String, Value>,
+    /// The parameters that the job has read, with their effective values.
+    pub(crate) parameters: BTreeMap<String, Value>,
+    pub(crate) results: Vec<PublishedResult>,
+    /// The first invalid declaration.
+    pub(crate) error: Option<ConfigurationError>,
+}
+
+impl<'a> JobBuilder<'a> {
+    pub(crate) fn new(dataflow: &'a Dataflow, parameters: &'a BTreeMap<String, Value>) -> Self {
+        Self {
+            dataflow,
+            given_parameters: parameters,
+            parameters: BTreeMap::new(),
+            results: Vec::new(),
+            error: None,
+        }
+    }
+
+    /// Serves the `(key, value)` rows of `updates` at `/v1/epochs/{epoch}/results/{name}/{key}`.
+    ///
+    /// `updates` is a collection, or a stream of rows with the change of their multiplicity. The
+    /// result of an epoch has each row whose changes up to that epoch have a positive sum, so a key
+    /// can have several values. Changes that leave a loop before it ends are served as provisional.
+    ///
+    /// `name` must be unique, and consist of ASCII letters, digits, `_` and `-`; otherwise the job
+    /// refuses to start.
+    pub fn publish<K: Data, V: Data>(
+        &mut self,
+        name: &str,
+        updates: impl Into<Stream<((K, V), i64)>>,
+    ) {
+        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"_-".contains(&byte);
+        if !(1..=MAX_NAME_BYTES).contains(&name.len()) || !name.bytes().all(is_allowed) {
+            self.report_error(ConfigurationError::InvalidResultName(name.to_owned()));
+        } else if (self.results.iter()).any(|result| result.reader.name() == name) {
+            self.report_error(ConfigurationError::DuplicateResult(name.to_owned()));
+        } else {
+            let result = PublishedResult::build(self.results.len(), name, &updates.into());
+            self.results.push(result);
+        }
+    }
+
+    /// Returns the value of `key` in the job file's `[parameters]` table, or else `default`.
+    ///
+    /// Parameters determine results, so they are fixed when a cluster is created. A value that is
+    /// not a `T`, or a key that the job does not read, makes the job file invalid.
+    ///
+    /// ```
+    /// use gyre_job::Application;
+    /// use gyre_job::testing::{TestJob, TestOptions};
+    ///
+    /// let application = Application::new("large-numbers", |numbers, job| {
+    ///     let minimum: u64 = job.get_parameter("minimum", 10);
+    ///     let large = numbers.filter(move |&number: &u64| number >= minimum);
+    ///     job.publish("large", large.map(|number| ((number, true), 1)));
+    /// });
+    ///
+    /// let options = TestOptions { job_file: "parameters.minimum = 100", ..Default::default() };
+    /// let mut job = TestJob::with_options(application, options);
+    /// let epoch = job.push_epoch([50, 500]);
+    /// assert_eq!(job.get_rows("large", epoch), [(500, true)]);
+    /// ```
+    pub fn get_parameter<T: Serialize + DeserializeOwned>(&mut self, key: &str, default: T) -> T {
+        let create_error = |cause| ConfigurationError::InvalidParameter {
+            key: key.to_owned(),
+            cause,
+        };
+        let value = match self.given_parameters.get(key).map(T::deserialize) {
+            Some(Ok(value)) => value,
+            Some(Err(cause)) => {
+                self.report_error(create_error(cause));
+                default
+            }
+            None => default,
+        };
+        match serde_json::to_value(&value) {
+            Ok(json) => drop(self.parameters.insert(key.to_owned(), json)),
+            Err(cause) => self.report_error(create_error(cause)),
+        }
+        value
+    }
+
+    /// Returns the worker's graph, for low-level operators and loops.
+    pub fn dataflow(&self) -> &'a Dataflow {
+        self.dataflow
+    }
+
+    fn report_error(&mut self, error: ConfigurationError) {
+        self.error.get_or_insert(error);
+    }
+}

@@ -1,0 +1,170 @@
+//! An application with its job file, as the job that a cluster runs.
+
+use std::sync::Arc;
+
+use gyre_dataflow::{Dataflow, DecodeError, Job, QueryHandler};
+use gyre_model::api::ResultTotals;
+use gyre_model::{EventFormat, JobSettings};
+use gyre_social::SocialJob;
+
+use crate::results::{self, ResultHandler};
+use crate::{Application, JobBuilder, ResultReader};
+
+/// The version of this crate's checkpoint tables, exchanged records and summary payload.
+const RESULT_FORMAT_VERSION: u32 = 1;
+
+/// An application or its job file is invalid.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigurationError {
+    /// A result's name cannot be part of a URL.
+    #[error("a result name must be 1 to 64 ASCII letters, digits, `_` or `-`, got {0:?}")]
+    InvalidResultName(String),
+    /// Two results have the same name.
+    #[error("result {0} is published twice")]
+    DuplicateResult(String),
+    /// A parameter has the wrong type.
+    #[error("parameters.{key} is invalid: {cause}")]
+    InvalidParameter {
+        /// The key in `[parameters]`.
+        key: String,
+        /// What is wrong with its value.
+        cause: serde_json::Error,
+    },
+    /// The job file has a parameter that the job does not read.
+    #[error("parameters.{key} is unknown; the job's parameters are {known_keys:?}")]
+    UnknownParameter {
+        /// The key in `[parameters]`.
+        key: String,
+        /// The keys that the job reads.
+        known_keys: Vec<String>,
+    },
+    /// The job file configures the social job, which the application does not include.
+    #[error("[rank] and [trending] apply only to the social job; remove them")]
+    UnusedSocialSettings,
+}
+
+/// An [`Application`] with its settings.
+pub struct ConfiguredJob {
+    application: Application,
+    settings: JobSettings,
+    identity: Vec<(String, String)>,
+    results: Vec<ResultReader>,
+}
+
+impl Application {
+    /// Checks `settings` and the application's declarations, by building its graph once.
+    ///
+    /// # Errors
+    ///
+    /// Returns the first invalid parameter or result name.
+    pub fn configure(
+        &self,
+        settings: JobSettings,
+    ) -> Result<Arc<ConfiguredJob>, ConfigurationError> {
+        let dataflow = Dataflow::new_detached();
+        let mut builder = JobBuilder::new(&dataflow, &settings.parameters);
+        if let Some(build) = &self.build {
+            build(&mut builder);
+        }
+        if let Some(error) = builder.error {
+            return Err(error);
+        }
+        let mut given_keys = settings.parameters.keys();
+        if let Some(key) = given_keys.find(|&key| !builder.parameters.contains_key(key)) {
+            return Err(ConfigurationError::UnknownParameter {
+                key: key.clone(),
+                known_keys: builder.parameters.into_keys().collect(),
+            });
+        }
+
+        let mut identity = match self.event_format {
+            EventFormat::Social => SocialJob::new(settings.clone()).identity(),
+            EventFormat::Json(_) if settings.has_social_settings() => {
+                return Err(ConfigurationError::UnusedSocialSettings);
+            }
+            EventFormat::Json(_) => Vec::new(),
+        };
+        let results: Vec<_> = (builder.results.into_iter())
+            .map(|result| result.reader)
+            .collect();
+        if !self.is_built_in() {
+            let names: Vec<_> = results.iter().map(ResultReader::name).collect();
+            let declarations = [
+                ("name", self.name.clone()),
+                ("version", self.version.to_string()),
+                ("results", names.join(",")),
+                ("result_format_version", RESULT_FORMAT_VERSION.to_string()),
+            ];
+            identity.retain(|(key, _)| key != "name");
+            identity.splice(
+                ..0,
+                declarations.map(|(key, value)| (key.to_owned(), value)),
+            );
+            for (key, value) in builder.parameters {
+                identity.push((format!("parameters.{key}"), value.to_string()));
+            }
+            // It comes last, because every other difference makes a clearer error.
+            let graph_hash = format!("{:016x}", dataflow.hash_graph());
+            identity.push(("operator_graph".to_owned(), graph_hash));
+        }
+        Ok(Arc::new(ConfiguredJob {
+            application: self.clone(),
+            settings,
+            identity,
+            results,
+        }))
+    }
+}
+
+impl ConfiguredJob {
+    /// Returns the job's definition.
+    pub fn application(&self) -> &Application {
+        &self.application
+    }
+
+    /// Returns the content of the job file.
+    pub fn settings(&self) -> &JobSettings {
+        &self.settings
+    }
+
+    /// Returns the named results, in the order they were published.
+    pub fn results(&self) -> &[ResultReader] {
+        &self.results
+    }
+
+    /// Returns the result that is called `name`.
+    pub fn find_result(&self, name: &str) -> Option<&ResultReader> {
+        self.results.iter().find(|result| result.name() == name)
+    }
+
+    /// Decodes the event count and the named results' summaries from an epoch's `output`.
+    ///
+    /// # Errors
+    ///
+    /// Fails if `output` is not from this job, or the job [is built in](Application::is_built_in).
+    pub fn decode_totals(&self, output: &[u8]) -> Result<ResultTotals, DecodeError> {
+        results::decode_totals(output, &self.results)
+    }
+}
+
+impl Job for ConfiguredJob {
+    fn identity(&self) -> Vec<(String, String)> {
+        self.identity.clone()
+    }
+
+    fn build(&self, dataflow: &Dataflow) -> Box<dyn QueryHandler> {
+        let social_job = SocialJob::new(self.settings.clone());
+        let Some(build) = &self.application.build else {
+            return social_job.build(dataflow);
+        };
+        let (social_summaries, social_handler) = match self.application.event_format {
+            EventFormat::Social => Some(social_job.build_operators(dataflow)),
+            EventFormat::Json(_) => None,
+        }
+        .unzip();
+        let mut builder = JobBuilder::new(dataflow, &self.settings.parameters);
+        build(&mut builder);
+        results::build_summary(dataflow, &builder.results, social_summaries.as_ref());
+        Box::new(ResultHandler::new(builder.results, social_handler))
+    }
+}

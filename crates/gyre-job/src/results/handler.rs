@@ -1,0 +1,65 @@
+//! The requests that workers answer about named results, and their dispatch.
+
+use gyre_dataflow::{Epoch, QueryError, QueryHandler, codec};
+use serde::{Deserialize, Serialize};
+
+use super::PublishedResult;
+
+/// The last byte of a request for a named result. No request of the social job ends with it.
+const RESULT_REQUEST_TAG: u8 = u8::MAX;
+
+/// A request for rows of one result. The reply is a `Vec<(K, V)>`, or an [`Estimate`] if the
+/// request is provisional.
+#[derive(Serialize, Deserialize)]
+pub(super) struct TableRequest {
+    /// The encoded key that the rows must have.
+    pub key: Option<Vec<u8>>,
+    /// The encoded row that the rows must follow.
+    pub after: Option<Vec<u8>>,
+    pub limit: usize,
+}
+
+impl TableRequest {
+    /// Returns the request as [`ResultHandler`] expects it for result number `index`.
+    pub fn encode_for_result(&self, index: usize) -> Vec<u8> {
+        codec::encode(&(index, self, RESULT_REQUEST_TAG))
+    }
+}
+
+/// The provisional values of one key.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Estimate<V> {
+    pub epoch: Epoch,
+    pub iteration: Option<u32>,
+    pub values: Vec<V>,
+}
+
+/// Passes each request to its result, or to the social job.
+pub(crate) struct ResultHandler {
+    results: Vec<Box<dyn QueryHandler>>,
+    social: Box<dyn QueryHandler>,
+}
+
+impl ResultHandler {
+    pub fn new(results: Vec<PublishedResult>, social: Option<Box<dyn QueryHandler>>) -> Self {
+        Self {
+            results: results.into_iter().map(|result| result.handler).collect(),
+            social: social.unwrap_or_else(|| Box::new(())),
+        }
+    }
+}
+
+impl QueryHandler for ResultHandler {
+    fn answer(&mut self, epoch: Option<Epoch>, request: &[u8]) -> Result<Vec<u8>, QueryError> {
+        let Some(mut request) = request.strip_suffix(&[RESULT_REQUEST_TAG]) else {
+            return self.social.answer(epoch, request);
+        };
+        let index: usize = codec::decode_next(&mut request)?;
+        match self.results.get_mut(index) {
+            Some(result) => result.answer(epoch, request),
+            None => Err(QueryError::Invalid(format!(
+                "the job has no result number {index}"
+            ))),
+        }
+    }
+}

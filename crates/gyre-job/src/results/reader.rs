@@ -1,0 +1,215 @@
+//! Queries of a named result from outside the workers.
+
+use futures::future::try_join_all;
+use gyre_dataflow::{DecodeError, Epoch, Partitioner, QueryError, QueryTransport, codec};
+use gyre_model::api::{ProvisionalValues, ResultPage, ResultRow, ResultStatus, ResultValues};
+use serde::Serialize;
+use serde_json::value::RawValue;
+
+use super::Data;
+use super::handler::{Estimate, TableRequest};
+
+/// Each worker is asked for this many rows beyond twice its even share of a page.
+const EXTRA_ROWS_PER_WORKER: usize = 16;
+
+/// The part of a list that a reply should hold.
+#[derive(Clone, Copy, Debug)]
+pub struct PageRequest<'a> {
+    /// The `next_after` of the previous page.
+    pub after: Option<&'a str>,
+    /// The most entries. It must be positive.
+    pub limit: usize,
+}
+
+/// Reads one named result as JSON, through any [`QueryTransport`] of its job.
+#[derive(Clone)]
+pub struct ResultReader {
+    index: usize,
+    name: String,
+    parse_key: fn(&str) -> Result<Key, QueryError>,
+    merge_pages: MergePages,
+    decode_estimate: fn(&[u8]) -> Result<Estimate<Json>, QueryError>,
+}
+
+type Json = Box<RawValue>;
+type MergePages = fn(&[Vec<u8>], usize, usize) -> Result<ResultPage, QueryError>;
+
+struct Key {
+    encoded: Vec<u8>,
+    json: Json,
+}
+
+impl Key {
+    fn find_worker(&self, partitioner: Partitioner) -> usize {
+        partitioner.worker_for(partitioner.hash_bytes(&self.encoded))
+    }
+}
+
+impl ResultReader {
+    pub(super) fn new<K: Data, V: Data>(index: usize, name: &str) -> Self {
+        Self {
+            index,
+            name: name.to_owned(),
+            parse_key: parse_key::<K>,
+            merge_pages: merge_pages::<K, V>,
+            decode_estimate: decode_estimate::<V>,
+        }
+    }
+
+    /// Returns the result's name.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// Checks that `key` is a key of this result: the text of a string, or else JSON.
+    pub fn validate_key(&self, key: &str) -> Result<(), QueryError> {
+        (self.parse_key)(key).map(drop)
+    }
+
+    /// Returns the values of `key` in `epoch`, in ascending order.
+    pub async fn get_values(
+        &self,
+        transport: &impl QueryTransport,
+        epoch: Epoch,
+        key: &str,
+        page: PageRequest<'_>,
+    ) -> Result<ResultValues, QueryError> {
+        let key = (self.parse_key)(key)?;
+        // The surplus row shows whether another page follows.
+        let request = self.encode_request(Some(&key), page.after, page.limit + 1)?;
+        let worker = key.find_worker(transport.partitioner());
+        let reply = transport.query(worker, Some(epoch), request).await?;
+        let ResultPage { rows, next_after } =
+            (self.merge_pages)(&[reply], page.limit + 1, page.limit)?;
+        Ok(ResultValues {
+            result: self.name.clone(),
+            key: key.json,
+            values: rows.into_iter().map(|row| row.value).collect(),
+            next_after,
+        })
+    }
+
+    /// Returns rows of `epoch`, in ascending order of key and value. A page that is not the last
+    /// can have fewer than `page.limit` rows.
+    pub async fn list_rows(
+        &self,
+        transport: &impl QueryTransport,
+        epoch: Epoch,
+        page: PageRequest<'_>,
+    ) -> Result<ResultPage, QueryError> {
+        let worker_count = transport.partitioner().worker_count();
+        let worker_limit =
+            (2 * page.limit / worker_count + EXTRA_ROWS_PER_WORKER).min(page.limit + 1);
+        let request = self.encode_request(None, page.after, worker_limit)?;
+        let query_worker = |worker| transport.query(worker, Some(epoch), request.clone());
+        let replies = try_join_all((0..worker_count).map(query_worker)).await?;
+        (self.merge_pages)(&replies, worker_limit, page.limit)
+    }
+
+    /// Returns up to `limit` values of `key`, as far as the epochs in flight have computed them.
+    pub async fn get_provisional(
+        &self,
+        transport: &impl QueryTransport,
+        key: &str,
+        limit: usize,
+    ) -> Result<ProvisionalValues, QueryError> {
+        let key = (self.parse_key)(key)?;
+        let request = self.encode_request(Some(&key), None, limit)?;
+        let worker = key.find_worker(transport.partitioner());
+        let estimate = (self.decode_estimate)(&transport.query(worker, None, request).await?)?;
+        Ok(ProvisionalValues {
+            status: ResultStatus::Provisional,
+            epoch: estimate.epoch,
+            iteration: estimate.iteration,
+            result: self.name.clone(),
+            key: key.json,
+            values: estimate.values,
+        })
+    }
+
+    fn encode_request(
+        &self,
+        key: Option<&Key>,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<u8>, QueryError> {
+        let after = after.map(hex::decode).transpose().map_err(|error| {
+            QueryError::Invalid(format!("after must be the next_after of a page: {error}"))
+        })?;
+        let key = key.map(|key| key.encoded.clone());
+        Ok(TableRequest { key, after, limit }.encode_for_result(self.index))
+    }
+}
+
+fn parse_key<K: Data>(text: &str) -> Result<Key, QueryError> {
+    let key: K = serde_json::from_value(text.into())
+        .or_else(|_| serde_json::from_str(text))
+        .map_err(|error| {
+            let type_name = std::any::type_name::<K>();
+            QueryError::Invalid(format!(
+                "key must be the JSON of a {type_name}, got {text:?}: {error}"
+            ))
+        })?;
+    Ok(Key {
+        encoded: codec::encode(&key),
+        json: convert_to_json(&key)?,
+    })
+}
+
+/// Merges the sorted rows of `replies` into a page of up to `limit` rows.
+///
+/// A reply with `worker_limit` rows may be truncated, so the page ends at or before its last row.
+fn merge_pages<K: Data, V: Data>(
+    replies: &[Vec<u8>],
+    worker_limit: usize,
+    limit: usize,
+) -> Result<ResultPage, QueryError> {
+    let (mut rows, mut last_known_row) = (Vec::new(), None);
+    for reply in replies {
+        let worker_rows: Vec<(K, V)> = codec::decode(reply).map_err(describe_bad_reply)?;
+        let last_row = worker_rows.get(worker_limit - 1).cloned();
+        last_known_row = last_known_row.into_iter().chain(last_row).min();
+        rows.extend(worker_rows);
+    }
+    rows.sort();
+    let has_more = last_known_row.is_some() || rows.len() > limit;
+    rows.retain(|row| {
+        last_known_row
+            .as_ref()
+            .is_none_or(|last_row| row <= last_row)
+    });
+    rows.truncate(limit);
+    let convert_row = |(key, value): &(K, V)| {
+        Ok(ResultRow {
+            key: convert_to_json(key)?,
+            value: convert_to_json(value)?,
+        })
+    };
+    Ok(ResultPage {
+        rows: rows
+            .iter()
+            .map(convert_row)
+            .collect::<Result<_, QueryError>>()?,
+        next_after: (rows.last().filter(|_| has_more)).map(|row| hex::encode(codec::encode(row))),
+    })
+}
+
+fn decode_estimate<V: Data>(reply: &[u8]) -> Result<Estimate<Json>, QueryError> {
+    let estimate: Estimate<V> = codec::decode(reply).map_err(describe_bad_reply)?;
+    Ok(Estimate {
+        epoch: estimate.epoch,
+        iteration: estimate.iteration,
+        values: (estimate.values.iter().map(convert_to_json)).collect::<Result<_, _>>()?,
+    })
+}
+
+fn convert_to_json<T: Serialize>(value: &T) -> Result<Json, QueryError> {
+    serde_json::value::to_raw_value(value).map_err(|error| {
+        let type_name = std::any::type_name::<T>();
+        QueryError::Invalid(format!("{type_name} has no JSON form: {error}"))
+    })
+}
+
+fn describe_bad_reply(error: DecodeError) -> QueryError {
+    QueryError::Unavailable(format!("a worker sent a malformed reply: {error}"))
+}

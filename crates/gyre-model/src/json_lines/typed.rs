@@ -1,0 +1,57 @@
+//! JSON Lines whose events are a user's own type.
+
+use serde::de::DeserializeOwned;
+
+use super::{LineError, describe_json_error};
+
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+/// The events that a job accepts.
+#[derive(Clone, Copy, Debug)]
+pub enum EventFormat {
+    /// The events of the social job.
+    Social,
+    /// An application's own event type.
+    Json(JsonEvents),
+}
+
+/// Validates JSON Lines against an application's event type.
+#[derive(Clone, Copy, Debug)]
+pub struct JsonEvents {
+    count_events: fn(&[u8]) -> Result<u32, LineError>,
+}
+
+impl JsonEvents {
+    /// Creates the validator of the event type `E`.
+    pub fn new<E: DeserializeOwned>() -> Self {
+        Self {
+            count_events: |body| {
+                parse_typed_lines::<E>(body).try_fold(0, |count, event| event.map(|_| count + 1))
+            },
+        }
+    }
+
+    /// Returns the number of events in `body`.
+    ///
+    /// # Errors
+    ///
+    /// Returns the first line that is not an event.
+    pub fn count_events(&self, body: &[u8]) -> Result<u32, LineError> {
+        (self.count_events)(body)
+    }
+}
+
+/// Parses each line of `body` as an `E`. Blank lines, CRLF and a byte order mark are ignored.
+pub fn parse_typed_lines<E: DeserializeOwned>(
+    body: &[u8],
+) -> impl Iterator<Item = Result<E, LineError>> {
+    (body.split(|&byte| byte == b'\n').zip(1..))
+        .map(|(line, number)| (line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line), number))
+        .filter(|(line, _)| !line.trim_ascii().is_empty())
+        .map(|(line, line_number)| {
+            serde_json::from_slice(line).map_err(|error| LineError {
+                line_number,
+                reason: describe_json_error(&error),
+            })
+        })
+}

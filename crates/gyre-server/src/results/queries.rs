@@ -1,0 +1,130 @@
+//! The routes of named results.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use gyre_cluster::control::Summary;
+use gyre_job::PageRequest;
+use gyre_model::api::{Complete, ProvisionalValues, ResultPage, ResultValues};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::Results;
+use crate::epochs::{EpochPath, WaitParameters};
+use crate::extract::{Path, Query};
+use crate::{ApiError, CompleteEpoch};
+
+const DEFAULT_LIMIT: usize = 1000;
+const MAX_LIMIT: usize = 10_000;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub(super) struct ResultPath {
+    /// The result's name.
+    name: String,
+}
+
+/// One key of one result.
+#[derive(Clone, Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub(super) struct KeyPath {
+    /// The result's name.
+    pub name: String,
+    /// The key, percent-encoded: the text of a string, or else JSON.
+    pub key: String,
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct PageParameters {
+    /// The `next_after` of the previous page.
+    after: Option<String>,
+    /// The most entries in the reply: 1 to 10,000, and 1,000 by default.
+    limit: Option<usize>,
+}
+
+impl PageParameters {
+    fn create_request(&self) -> Result<PageRequest<'_>, ApiError> {
+        match self.limit.unwrap_or(DEFAULT_LIMIT) {
+            limit @ 1..=MAX_LIMIT => Ok(PageRequest {
+                after: self.after.as_deref(),
+                limit,
+            }),
+            limit => Err(ApiError::invalid_request(format!(
+                "limit must be between 1 and {MAX_LIMIT}, got {limit}"
+            ))),
+        }
+    }
+}
+
+impl Results {
+    pub(super) async fn get_values(
+        &self,
+        summary: &Summary,
+        KeyPath { name, key }: &KeyPath,
+        page: &PageParameters,
+    ) -> Result<ResultValues, ApiError> {
+        let (result, page) = (self.find_result(name)?, page.create_request()?);
+        // An invalid key must not start the rebuild of an old epoch.
+        result.validate_key(key)?;
+        let source = self.select_source(summary).await?;
+        Ok(result.get_values(&source, summary.epoch, key, page).await?)
+    }
+
+    pub(super) async fn get_provisional_values(
+        &self,
+        KeyPath { name, key }: &KeyPath,
+    ) -> Result<ProvisionalValues, ApiError> {
+        let (result, node) = (self.find_result(name)?, &self.context.node);
+        Ok(result.get_provisional(node, key, DEFAULT_LIMIT).await?)
+    }
+}
+
+/// List the rows of a result.
+///
+/// A page that is not the last can have fewer than `limit` rows.
+#[utoipa::path(
+    get, path = "/v1/epochs/{epoch}/results/{name}", tag = "results",
+    params(EpochPath, ResultPath, PageParameters, WaitParameters),
+    responses((status = 200, description = "One page of rows.", body = Complete<ResultPage>)),
+)]
+pub(super) async fn list_rows(
+    State(results): State<Arc<Results>>,
+    Path(ResultPath { name }): Path<ResultPath>,
+    Query(page): Query<PageParameters>,
+    CompleteEpoch(summary): CompleteEpoch,
+) -> Result<Json<Complete<ResultPage>>, ApiError> {
+    let (result, page) = (results.find_result(&name)?, page.create_request()?);
+    let source = results.select_source(&summary).await?;
+    let rows = result.list_rows(&source, summary.epoch, page).await?;
+    Ok(Json(Complete::new(summary.epoch, rows)))
+}
+
+/// Get the values of one key of a result.
+#[utoipa::path(
+    get, path = "/v1/epochs/{epoch}/results/{name}/{key}", tag = "results",
+    params(EpochPath, KeyPath, PageParameters, WaitParameters),
+    responses((status = 200, description = "One page of values.", body = Complete<ResultValues>)),
+)]
+pub(super) async fn get_values(
+    State(results): State<Arc<Results>>,
+    Path(path): Path<KeyPath>,
+    Query(page): Query<PageParameters>,
+    CompleteEpoch(summary): CompleteEpoch,
+) -> Result<Json<Complete<ResultValues>>, ApiError> {
+    let values = results.get_values(&summary, &path, &page).await?;
+    Ok(Json(Complete::new(summary.epoch, values)))
+}
+
+/// Get the estimate for one key of a result.
+#[utoipa::path(
+    get, path = "/v1/provisional/results/{name}/{key}", tag = "results", params(KeyPath),
+    responses((status = 200, description = "An estimate, which may change.", body = ProvisionalValues)),
+)]
+pub(super) async fn get_provisional_values(
+    State(results): State<Arc<Results>>,
+    Path(path): Path<KeyPath>,
+) -> Result<Json<ProvisionalValues>, ApiError> {
+    Ok(Json(results.get_provisional_values(&path).await?))
+}

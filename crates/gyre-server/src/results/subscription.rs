@@ -1,0 +1,109 @@
+//! The data of a subscriber's events: the summary, and the values of the keys that it names.
+
+use std::sync::Arc;
+
+use axum::extract::Query;
+use axum::http::Uri;
+use futures::future::{BoxFuture, OptionFuture, join_all, try_join_all};
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
+use gyre_cluster::control::Summary;
+use gyre_model::Epoch;
+use tokio::time::Instant;
+
+use super::queries::{KeyPath, PageParameters};
+use super::{Results, append_field, format_json};
+use crate::job::pause_after_sample;
+use crate::{ApiError, Subscription};
+
+const MAX_KEYS: usize = 100;
+
+pub(super) struct ResultSubscription {
+    results: Arc<Results>,
+    social: Option<Box<dyn Subscription>>,
+    keys: Vec<KeyPath>,
+}
+
+impl ResultSubscription {
+    /// Reads the repeatable parameter `key=NAME/KEY` of `uri`.
+    pub fn parse(
+        results: Arc<Results>,
+        social: Option<Box<dyn Subscription>>,
+        uri: &Uri,
+    ) -> Result<Self, ApiError> {
+        let Query(parameters) = Query::<Vec<(String, String)>>::try_from_uri(uri)?;
+        let mut keys = Vec::new();
+        for (_, text) in parameters.iter().filter(|(name, _)| name == "key") {
+            let (name, key) = text.split_once('/').ok_or_else(|| {
+                ApiError::invalid_request(format!("key must be RESULT/KEY, got {text:?}"))
+            })?;
+            results.find_result(name)?.validate_key(key)?;
+            keys.push(KeyPath {
+                name: name.to_owned(),
+                key: key.to_owned(),
+            });
+        }
+        if keys.len() > MAX_KEYS {
+            return Err(ApiError::invalid_request(format!(
+                "key can be given at most {MAX_KEYS} times, got {}",
+                keys.len()
+            )));
+        }
+        Ok(Self {
+            results,
+            social,
+            keys,
+        })
+    }
+
+    async fn render_event(&self, summary: &Summary) -> Result<String, ApiError> {
+        let social = (self.social.as_ref()).map(|social| social.render_complete(summary));
+        let social_json = OptionFuture::from(social).await.transpose()?;
+        let json = self
+            .results
+            .render_summary(summary, social_json.as_deref())?;
+        if self.keys.is_empty() {
+            return Ok(json);
+        }
+        let page = PageParameters::default();
+        let lookups = (self.keys.iter()).map(|key| self.results.get_values(summary, key, &page));
+        Ok(append_field(&json, "keys", &try_join_all(lookups).await?))
+    }
+}
+
+impl Subscription for ResultSubscription {
+    fn render_complete<'a>(
+        &'a self,
+        summary: &'a Summary,
+    ) -> BoxFuture<'a, Result<String, ApiError>> {
+        self.render_event(summary).boxed()
+    }
+
+    fn stream_provisional(&self) -> BoxStream<'static, (Epoch, String)> {
+        let (results, keys) = (Arc::clone(&self.results), self.keys.clone());
+        let worker_count = results.context.node.cluster().worker_count();
+        let estimates = async_stream::stream! {
+            let mut previous_events = vec![String::new(); keys.len()];
+            while !keys.is_empty() {
+                let started_at = Instant::now();
+                let lookups = keys.iter().map(|key| results.get_provisional_values(key));
+                for (lookup, previous_event) in join_all(lookups).await.into_iter().zip(&mut previous_events) {
+                    // An estimate may be skipped, so a failed look-up sends nothing.
+                    let Some(estimate) = lookup.ok().filter(|estimate| estimate.iteration.is_some()) else {
+                        continue;
+                    };
+                    let event = format_json(&estimate);
+                    if event != *previous_event {
+                        previous_event.clone_from(&event);
+                        yield (estimate.epoch, event);
+                    }
+                }
+                pause_after_sample(started_at, worker_count).await;
+            }
+        };
+        let social = self.social.iter().map(|social| social.stream_provisional());
+        futures::stream::select_all(social.chain([estimates.boxed()]))
+            .chain(futures::stream::pending())
+            .boxed()
+    }
+}

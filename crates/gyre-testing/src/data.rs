@@ -1,0 +1,40 @@
+//! Tests that depend on something outside the repository.
+
+use std::fmt::{Debug, Display};
+use std::io::Write;
+use std::path::PathBuf;
+use std::str::FromStr;
+
+const DATA_VARIABLE: &str = "GYRE_TEST_DATA";
+
+/// Prints that the current test is skipped because of `reason`, even without `--nocapture`.
+pub fn report_skipped(reason: impl Display) {
+    let thread = std::thread::current();
+    let line = format!("skipped {}: {reason}\n", thread.name().unwrap_or("a test"));
+    // The test harness captures only the printing macros.
+    std::io::stderr().write_all(line.as_bytes()).unwrap();
+}
+
+/// Returns `relative_path` below the directory that `GYRE_TEST_DATA` names. If the variable is not
+/// set, reports the test as skipped and returns `None`.
+pub fn find_test_data(relative_path: &str) -> Option<PathBuf> {
+    let directory = std::env::var_os(DATA_VARIABLE);
+    if directory.is_none() {
+        report_skipped(format!(
+            "set {DATA_VARIABLE} to the directory that holds {relative_path}"
+        ));
+    }
+    Some(PathBuf::from(directory?).join(relative_path))
+}
+
+/// Returns the whitespace-separated fields of each line of a file that [`find_test_data`] finds.
+pub fn read_rows<T: FromStr<Err: Debug>>(relative_path: &str) -> Option<Vec<Vec<T>>> {
+    let path = find_test_data(relative_path)?;
+    let text = std::fs::read_to_string(&path)
+        .unwrap_or_else(|error| panic!("cannot read {}: {error}", path.display()));
+    let parse_row = |line: &str| {
+        let fields = line.split_whitespace();
+        fields.map(|field| field.parse().unwrap()).collect()
+    };
+    Some(text.lines().map(parse_row).collect())
+}

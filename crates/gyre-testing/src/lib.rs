@@ -1,0 +1,54 @@
+//! Support for tests that run a Gyre binary as a cluster of real processes.
+//!
+//! Every function panics on a failure or after [`TIMEOUT`], as a test should. Clusters use free
+//! loopback ports and a temporary directory, and stop when they are dropped.
+//!
+//! ```no_run
+//! use gyre_testing::{Cluster, MANUAL_SEAL_JOB};
+//! use serde_json::json;
+//!
+//! # let program = "";
+//! // In an integration test, `program` is `env!("CARGO_BIN_EXE_sensors")`.
+//! let cluster = Cluster::start_program(program, 4, MANUAL_SEAL_JOB);
+//! let api = cluster.get_api(0);
+//! let epoch = api.send_epoch([json!({"sensor": 7, "celsius": 21})]);
+//! cluster.kill_node(2);
+//! assert_eq!(api.get_rows("temperature", epoch), [(7, 21)]);
+//! ```
+
+mod cluster;
+mod data;
+mod http;
+mod process;
+
+use std::time::{Duration, Instant};
+
+pub use cluster::{Cluster, MANUAL_SEAL_JOB, PortRange};
+pub use data::{find_test_data, read_rows, report_skipped};
+pub use http::{Api, Reply, ServerEvent};
+pub use process::{Process, pause_process, run_gyre, run_program, send_signal};
+
+/// The time after which a test gives up on anything. It is not a performance assertion.
+pub const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Calls `check` until it returns a value.
+#[track_caller]
+pub fn wait_for<T>(description: &str, mut check: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        if let Some(value) = check() {
+            return value;
+        }
+        assert!(
+            Instant::now() < deadline,
+            "timed out waiting for {description}"
+        );
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Calls `condition` until it holds.
+#[track_caller]
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    wait_for(description, || condition().then_some(()));
+}
