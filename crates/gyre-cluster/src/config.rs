@@ -178,8 +178,9 @@ pub struct Settings {
     /// The bytes of retained batches from which a worker discards them when its disk is short.
     /// A failure then restarts that worker too, until the next checkpoint is committed.
     pub min_discarded_batch_bytes: u64,
-    /// The estimated memory that a node may use to rebuild and hold old epochs. With 0, it is a
-    /// quarter of the node's memory limit.
+    /// The most that the rebuild of one old epoch may add to the node's resident memory. Three
+    /// quarters of the memory left before input is refused is a limit too, and the only one if this
+    /// is 0.
     pub max_rebuild_bytes: u64,
     /// The pause between background verifications of the stored checkpoints.
     pub checkpoint_scrub_interval: Duration,

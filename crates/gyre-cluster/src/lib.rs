@@ -28,7 +28,7 @@ pub use directory::{DataDirectory, DirectoryError, NodeConfig};
 pub use factory::{PERMANENT_SERVICES, create_service};
 pub use memory::MemoryReading;
 pub use message::{Message, Notice, Reply, RequestId};
-pub use runtime::{JoinRequest, Node, NodeHandle, StartError};
+pub use runtime::{IncomingCall, JoinRequest, Node, NodeHandle, StartError};
 pub use service::{Delivery, Envelope, Fatal, Lane, Outbox, Output, Service, ServiceContext};
 pub use time::{Clock, Instant};
 pub use transport::{Packet, Priority};

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::StoreMessage;
@@ -34,6 +35,13 @@ pub enum Message {
         /// The answer.
         reply: Reply,
     },
+    /// A request to a gateway; see [`NodeHandle::call`](crate::NodeHandle::call).
+    Call {
+        /// Identifies the reply.
+        request_id: RequestId,
+        /// The request, which the services do not interpret.
+        request: Bytes,
+    },
 }
 
 /// The answer to a request. The replying service defines each variant's content.
@@ -45,6 +53,8 @@ pub enum Reply {
     Control(ControlResult),
     /// An answer from a worker service.
     Worker(WorkerReply),
+    /// An answer from a gateway.
+    Call(Bytes),
 }
 
 macro_rules! impl_from {

@@ -7,11 +7,12 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use gyre_cluster::control::ControlError;
 use gyre_cluster::input::LogError;
-use gyre_dataflow::QueryError;
+use gyre_dataflow::{DecodeError, QueryError};
 use gyre_model::api::{ErrorCode, ErrorDetail, ErrorReply, RebuildProgress};
+use serde::{Deserialize, Serialize};
 
 /// A request without a result. Its code determines the HTTP status, except during a rebuild.
-#[derive(Clone, Debug, thiserror::Error)]
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
 pub struct ApiError {
     code: ErrorCode,
@@ -128,6 +129,13 @@ impl From<ControlError> for ApiError {
             ControlError::Invalid(_) => ErrorCode::InvalidRequest,
         };
         Self::new(code, error)
+    }
+}
+
+/// Converts an error in data that the nodes themselves have encoded.
+impl From<DecodeError> for ApiError {
+    fn from(error: DecodeError) -> Self {
+        Self::new(ErrorCode::Internal, error)
     }
 }
 

@@ -25,7 +25,7 @@ pub use access::{AccessConfig, Scope, Tokens};
 pub use connection::{TlsError, create_tls_acceptor, serve};
 pub use epochs::{CompleteEpoch, EpochTracker};
 pub use error::ApiError;
-pub use history::{EpochSource, History, InputCompactor, InputFolding, Replica};
+pub use history::{EpochSource, History, InputCompactor, InputFolding, RebuildMethod, Replica};
 pub use job::{EncodedBatch, JobApi, JobContext, Subscription};
 pub use routes::{ClusterDescription, ServerConfig, create_router};
 pub use social::SocialApi;

@@ -1,8 +1,8 @@
-//! Reading a range of epochs from all partitions of the input log.
+//! Reading a range of epochs from several partitions of the input log.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use gyre_cluster::NodeHandle;
@@ -16,17 +16,23 @@ const MAX_CONCURRENT_READS: usize = 16;
 /// Yields saved batches in the order (epoch, partition, offset), holding one page per partition.
 pub(crate) struct LogScan {
     node: NodeHandle,
-    first_partition: usize,
     partitions: Vec<PartitionScan>,
-    /// The epoch and the partition of each partition's next batch.
+    /// The epoch and the index in `partitions` of each partition's next batch.
     next_batches: BinaryHeap<Reverse<(Epoch, usize)>>,
 }
 
+/// The batches that a scan yields.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum BatchKind {
+    Events,
+    SnapshotParts,
+}
+
 struct PartitionScan {
+    partition: usize,
     batches: std::vec::IntoIter<SavedBatch>,
     next_request: Option<ReadRequest>,
-    /// Whether the scan yields the parts of snapshots instead of the batches of events.
-    reads_snapshot_parts: bool,
+    kind: BatchKind,
 }
 
 impl PartitionScan {
@@ -39,8 +45,9 @@ impl PartitionScan {
                 .read_epochs(request)
                 .await
                 .map_err(ApiError::from_log_read)?;
-            page.batches
-                .retain(|batch| batch.is_snapshot_part() == self.reads_snapshot_parts);
+            page.batches.retain(|batch| {
+                batch.is_snapshot_part() == (self.kind == BatchKind::SnapshotParts)
+            });
             self.batches = page.batches.into_iter();
             self.next_request = page.next_cursor.map(|cursor| ReadRequest {
                 cursor: Some(cursor),
@@ -52,30 +59,15 @@ impl PartitionScan {
 }
 
 impl LogScan {
-    /// Reads the first page of `epochs` from every partition.
-    pub async fn open(node: NodeHandle, epochs: RangeInclusive<Epoch>) -> Result<Self, ApiError> {
-        let partitions = 0..node.cluster().worker_count();
-        Self::open_partitions(node, partitions, epochs, false).await
-    }
-
-    /// Opens a scan of the snapshot parts in `epochs` of `partition`.
-    pub async fn open_snapshot_parts(
+    /// Reads the first page of `epochs` from each of `partitions`, which must ascend.
+    pub async fn open(
         node: NodeHandle,
-        partition: usize,
+        partitions: Vec<usize>,
         epochs: RangeInclusive<Epoch>,
+        kind: BatchKind,
     ) -> Result<Self, ApiError> {
-        Self::open_partitions(node, partition..partition + 1, epochs, true).await
-    }
-
-    async fn open_partitions(
-        node: NodeHandle,
-        partitions: Range<usize>,
-        epochs: RangeInclusive<Epoch>,
-        reads_snapshot_parts: bool,
-    ) -> Result<Self, ApiError> {
-        let first_partition = partitions.start;
         let (from_epoch, to_epoch) = epochs.into_inner();
-        let open_partition = |partition| {
+        let open_partition = |(index, partition)| {
             let node = node.clone();
             async move {
                 let request = ReadRequest {
@@ -85,40 +77,46 @@ impl LogScan {
                     cursor: None,
                 };
                 let mut scan = PartitionScan {
+                    partition,
                     batches: Default::default(),
                     next_request: Some(request),
-                    reads_snapshot_parts,
+                    kind,
                 };
                 let epoch = scan.peek_epoch(&node).await?;
-                Ok::<_, ApiError>((scan, epoch.map(|epoch| Reverse((epoch, partition)))))
+                Ok::<_, ApiError>((scan, epoch.map(|epoch| Reverse((epoch, index)))))
             }
         };
         let (partitions, next_batches): (Vec<_>, Vec<_>) = stream::iter(partitions)
+            .enumerate()
             .map(open_partition)
             .buffered(MAX_CONCURRENT_READS)
             .try_collect()
             .await?;
         Ok(Self {
             node,
-            first_partition,
             partitions,
             next_batches: next_batches.into_iter().flatten().collect(),
         })
     }
 
+    /// Returns the epoch of the next batch, or `None` after the last.
+    pub fn peek_epoch(&self) -> Option<Epoch> {
+        self.next_batches.peek().map(|&Reverse((epoch, _))| epoch)
+    }
+
     /// Returns the next batch and its partition, or `None` after the last.
     pub async fn read_batch(&mut self) -> Result<Option<(usize, SavedBatch)>, ApiError> {
-        let Some(Reverse((_, partition))) = self.next_batches.pop() else {
+        let Some(Reverse((_, index))) = self.next_batches.pop() else {
             return Ok(None);
         };
-        let scan = &mut self.partitions[partition - self.first_partition];
+        let scan = &mut self.partitions[index];
         let batch = scan
             .batches
             .next()
             .expect("a partition in next_batches has a batch");
         if let Some(epoch) = scan.peek_epoch(&self.node).await? {
-            self.next_batches.push(Reverse((epoch, partition)));
+            self.next_batches.push(Reverse((epoch, index)));
         }
-        Ok(Some((partition, batch)))
+        Ok(Some((scan.partition, batch)))
     }
 }

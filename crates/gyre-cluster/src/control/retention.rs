@@ -10,7 +10,7 @@ pub const MAX_PIN_COUNT: usize = 16;
 
 /// The location of a compacted copy of the input before `next_epoch`.
 ///
-/// Its parts are batches in the input log; see
+/// Its parts are batches in any partitions of the input log; see
 /// [`SavedBatch::is_snapshot_part`](crate::input::SavedBatch::is_snapshot_part).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InputSnapshot {
@@ -18,8 +18,6 @@ pub struct InputSnapshot {
     pub next_epoch: Epoch,
     /// A random number that distinguishes the parts from those of other snapshots.
     pub id: u64,
-    /// The partition that holds the parts.
-    pub partition: usize,
     /// The epoch that holds the first part.
     pub first_part_epoch: Epoch,
     /// The epoch that holds the last part.

@@ -1,17 +1,20 @@
 //! The requests that a node's clients are waiting for.
 
 use std::collections::HashMap;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
+use super::IncomingCall;
 use crate::{Address, Reply, RequestId};
 
 /// Matches replies to pending requests. It has no thread: whoever delivers a reply completes it.
 pub struct Gateway {
     next_request_id: AtomicU64,
     pending: Mutex<HashMap<RequestId, (Address, oneshot::Sender<Reply>)>>,
+    calls: OnceLock<mpsc::UnboundedSender<IncomingCall>>,
 }
 
 /// A request that has not been answered. Dropping it discards the reply.
@@ -28,6 +31,7 @@ impl Gateway {
         Self {
             next_request_id: AtomicU64::new(rand::random()),
             pending: Mutex::default(),
+            calls: OnceLock::new(),
         }
     }
 
@@ -49,6 +53,18 @@ impl Gateway {
         if let Some((_, sender)) = request {
             _ = sender.send(reply);
         }
+    }
+
+    /// Creates the queue of incoming calls. Every caller limits its own outstanding calls.
+    pub fn accept_calls(&self) -> mpsc::UnboundedReceiver<IncomingCall> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (self.calls.set(sender)).expect("a node has one receiver of calls");
+        receiver
+    }
+
+    /// Queues `call`, and returns whether anything receives it.
+    pub fn deliver_call(&self, call: IncomingCall) -> bool {
+        (self.calls.get()).is_some_and(|calls| calls.send(call).is_ok())
     }
 
     /// Fails the requests whose target satisfies `is_lost`.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::router::Dispatcher;
+use super::router::{Dispatcher, Router};
 use super::supervisor::Supervisor;
 use crate::control::{
     AdminCommand, ClusterStatus, ClusterView, ControlError, ControlMessage, ControlReply,
@@ -21,12 +21,13 @@ use crate::input::{
 };
 use crate::metrics::Registry;
 use crate::{
-    Address, ClusterConfig, Envelope, Lane, Message, NodeConfig, NodeDescriptor, NodeId, Reply,
-    RequestId, ServiceId, Settings,
+    Address, ClusterConfig, Envelope, Fatal, Lane, Message, NodeConfig, NodeDescriptor, NodeId,
+    Reply, RequestId, ServiceId, Settings,
 };
 
 /// The time that any request may take. The local services time out earlier, with a precise error.
-const REQUEST_TIMEOUT: Duration = input::REQUEST_TIMEOUT.saturating_add(Duration::from_secs(2));
+pub(super) const REQUEST_TIMEOUT: Duration =
+    input::REQUEST_TIMEOUT.saturating_add(Duration::from_secs(2));
 
 /// The time between attempts to reach a worker.
 const QUERY_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -224,7 +225,7 @@ impl NodeHandle {
 
     async fn request_log(&self, request: LogRequest) -> LogReply {
         let target = Address::log(self.node_id());
-        let reply = self.send_request(target, |request_id| LogMessage::Request {
+        let reply = self.send_request(target, Lane::Normal, |request_id| LogMessage::Request {
             request_id,
             request,
         });
@@ -236,7 +237,7 @@ impl NodeHandle {
 
     async fn request_control(&self, request: ControlRequest) -> ControlResult {
         let target = Address::control(self.node_id());
-        let reply = self.send_request(target, |request_id| ControlMessage::Request {
+        let reply = self.send_request(target, Lane::Normal, |request_id| ControlMessage::Request {
             request_id,
             request,
         });
@@ -249,23 +250,31 @@ impl NodeHandle {
     }
 
     /// Sends a request and waits for its reply. Returns `None` if either may have been lost.
-    async fn send_request<M: Into<Message>>(
+    pub(super) async fn send_request<M: Into<Message>>(
         &self,
         target: Address,
+        lane: Lane,
         create_message: impl FnOnce(RequestId) -> M,
     ) -> Option<Reply> {
-        let router = &self.supervisor.router;
-        let mut request = router.gateway.register_request(target);
-        let message = create_message(request.id).into();
-        let mut dispatcher = Dispatcher::new(Arc::clone(router));
+        let mut request = self.get_router().gateway.register_request(target);
         let envelope = Envelope {
             to: target,
-            lane: Lane::Normal,
-            message,
+            lane,
+            message: create_message(request.id).into(),
         };
-        dispatcher.send(ServiceId::Gateway, envelope).ok()?;
-        dispatcher.flush();
+        self.send_envelope(envelope).ok()?;
         (&mut request.receiver).await.ok()
+    }
+
+    pub(super) fn send_envelope(&self, envelope: Envelope) -> Result<(), Fatal> {
+        let mut dispatcher = Dispatcher::new(Arc::clone(self.get_router()));
+        dispatcher.send(ServiceId::Gateway, envelope)?;
+        dispatcher.flush();
+        Ok(())
+    }
+
+    pub(super) fn get_router(&self) -> &Arc<Router> {
+        &self.supervisor.router
     }
 
     /// Asks the primary instance of `worker`, again whenever it moves or the request is lost.
@@ -281,13 +290,14 @@ impl NodeHandle {
         loop {
             let primary = get_primary(&views.borrow_and_update());
             if let Some(node) = primary {
-                let reply = self.send_request(Address::worker(node, worker), |request_id| {
-                    WorkerMessage::Query {
-                        request_id,
-                        epoch,
-                        request: request.to_vec(),
-                    }
-                });
+                let reply =
+                    self.send_request(Address::worker(node, worker), Lane::Normal, |request_id| {
+                        WorkerMessage::Query {
+                            request_id,
+                            epoch,
+                            request: request.to_vec(),
+                        }
+                    });
                 tokio::select! {
                     biased;
                     reply = reply => if let Some(Reply::Worker(reply)) = reply {

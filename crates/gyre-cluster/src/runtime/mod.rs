@@ -1,5 +1,6 @@
 //! The production runtime: a thread per service, a network thread, and a handle for clients.
 
+mod calls;
 mod deferred_writes;
 mod gateway;
 mod handle;
@@ -16,6 +17,7 @@ use std::time::SystemTime;
 use gyre_dataflow::Job;
 use gyre_storage::OsFileSystem;
 
+pub use self::calls::IncomingCall;
 pub use self::handle::{JoinRequest, NodeHandle};
 use self::router::{Dispatcher, Router};
 use self::supervisor::Supervisor;

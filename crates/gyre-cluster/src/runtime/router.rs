@@ -7,6 +7,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use tokio::sync::watch;
 
+use super::IncomingCall;
 use super::deferred_writes::DeferredWrites;
 use super::gateway::Gateway;
 use super::mailbox::{Closure, MAX_REMOTE_BYTES, Mailbox, Wakeups};
@@ -180,8 +181,23 @@ impl Dispatcher {
         remote_bytes: usize,
     ) -> Result<(), Fatal> {
         if to == ServiceId::Gateway {
-            if let Message::Reply { request_id, reply } = message {
-                self.router.gateway.complete_request(request_id, reply);
+            let gateway = &self.router.gateway;
+            match message {
+                Message::Reply { request_id, reply } => gateway.complete_request(request_id, reply),
+                Message::Call {
+                    request_id,
+                    request,
+                } => {
+                    let call = IncomingCall {
+                        request,
+                        caller: from,
+                        request_id,
+                    };
+                    if !gateway.deliver_call(call) {
+                        return self.report_undeliverable(from, to);
+                    }
+                }
+                _ => {}
             }
             return Ok(());
         }

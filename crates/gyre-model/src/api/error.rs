@@ -61,7 +61,7 @@ pub enum ErrorCode {
     OutcomeUnknown,
     /// 503: the node cannot answer the query now.
     Unavailable,
-    /// 507: the epoch does not fit in the memory that this node has for rebuilds.
+    /// 507: the epoch does not fit in the memory that the cluster has for rebuilds.
     InsufficientMemory,
     /// A code that a newer server sent and this build does not know.
     #[serde(other)]

@@ -12,9 +12,9 @@ pub struct RebuildProgress {
     pub status: RebuildStatus,
     /// The requested epoch.
     pub epoch: Epoch,
-    /// What the node is doing.
+    /// The step that the slowest node has reached.
     pub phase: RebuildPhase,
-    /// The last epoch whose input has been read.
+    /// The last epoch whose input has been read, or replayed if the job is replayed epoch by epoch.
     pub replayed_epoch: Option<Epoch>,
     /// The bytes of input read so far.
     pub replayed_bytes: u64,
@@ -31,18 +31,29 @@ impl RebuildProgress {
             replayed_bytes: 0,
         }
     }
+
+    /// Combines the progress of two nodes that share one rebuild.
+    #[must_use]
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            phase: self.phase.min(other.phase),
+            replayed_epoch: self.replayed_epoch.min(other.replayed_epoch),
+            replayed_bytes: self.replayed_bytes + other.replayed_bytes,
+            ..self
+        }
+    }
 }
 
 /// The `status` of a [`RebuildProgress`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum RebuildStatus {
-    /// The epoch is complete, but not ready for queries on this node.
+    /// The epoch is complete, but not ready for queries.
     Rebuilding,
 }
 
 /// The steps of a rebuild, in order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum RebuildPhase {
     /// Another rebuild is running.

@@ -1,13 +1,14 @@
-//! The rebuilt epochs of one node, and those that are queued or have failed.
+//! The coordinator's record of the rebuilt epochs, and of those that are queued or have failed.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use gyre_cluster::control::ClusterView;
 use gyre_model::Epoch;
 use gyre_model::api::{ErrorCode, RebuildProgress};
 
-use super::Replica;
+use super::protocol::Plan;
 use crate::ApiError;
 
 const MAX_PENDING_REBUILDS: usize = 16;
@@ -16,13 +17,11 @@ const MAX_UNPINNED_REPLICAS: usize = 16;
 /// An unpinned replica is dropped after this time without a query.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// How long a new replica that nobody has queried is exempt from eviction. Without this, two
-/// clients could evict each other's epochs between their retries forever.
-const FIRST_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
-
 /// How long the error of a rebuild is repeated before another attempt is made.
-const TRANSIENT_ERROR_TIMEOUT: Duration = Duration::from_secs(2);
-const PERMANENT_ERROR_TIMEOUT: Duration = Duration::from_secs(60);
+const ERROR_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The same for a pin, whose attempts need no query and would otherwise occupy the cluster.
+const PIN_ERROR_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub(super) struct Cache {
@@ -31,34 +30,38 @@ pub(super) struct Cache {
 
 enum Entry {
     Pending(RebuildProgress),
-    Ready {
-        replica: Replica,
-        used_at: Instant,
-        evictable_at: Instant,
-    },
-    Failed {
-        error: ApiError,
-        expires_at: Instant,
-    },
+    Ready { plan: Arc<Plan>, used_at: Instant },
+    Failed { error: ApiError, failed_at: Instant },
 }
 
 impl Cache {
-    pub fn contains_epoch(&self, epoch: Epoch) -> bool {
-        self.entries.contains_key(&epoch)
+    /// Returns the replica that covers `epoch`, or the reply to send instead, or `None` if `epoch`
+    /// needs a rebuild.
+    pub fn find_replica(&mut self, epoch: Epoch) -> Option<Result<Arc<Plan>, ApiError>> {
+        for entry in self.entries.values_mut() {
+            if let Entry::Ready { plan, used_at } = entry
+                && plan.covers(epoch)
+            {
+                *used_at = Instant::now();
+                return Some(Ok(Arc::clone(plan)));
+            }
+        }
+        match self.entries.get(&epoch)? {
+            Entry::Pending(progress) => Some(Err(ApiError::from_progress(*progress))),
+            Entry::Failed { error, .. } => Some(Err(error.clone())),
+            Entry::Ready { .. } => unreachable!("the replica of epoch {epoch} covers it"),
+        }
     }
 
-    /// Adds a pending entry for `epoch` unless it has an entry, and returns whether it did.
-    pub fn enqueue_rebuild(&mut self, epoch: Epoch) -> Result<bool, ApiError> {
-        if self.contains_epoch(epoch) {
-            return Ok(false);
-        }
+    /// Adds a pending entry for `epoch`, or returns a 429 error if there are too many.
+    pub fn enqueue_rebuild(&mut self, epoch: Epoch) -> Result<(), ApiError> {
         let is_pending = |entry: &&Entry| matches!(entry, Entry::Pending(_));
         if self.entries.values().filter(is_pending).count() >= MAX_PENDING_REBUILDS {
-            let message = format!("this node already has {MAX_PENDING_REBUILDS} epochs to rebuild");
+            let message = format!("{MAX_PENDING_REBUILDS} epochs already wait for a rebuild");
             return Err(ApiError::new(ErrorCode::Overloaded, message));
         }
         self.record_progress(RebuildProgress::new(epoch));
-        Ok(true)
+        Ok(())
     }
 
     pub fn record_progress(&mut self, progress: RebuildProgress) {
@@ -66,85 +69,67 @@ impl Cache {
             .insert(progress.epoch, Entry::Pending(progress));
     }
 
-    pub fn record_outcome(&mut self, epoch: Epoch, outcome: Result<Replica, ApiError>) {
+    pub fn record_outcome(&mut self, epoch: Epoch, outcome: Result<Arc<Plan>, ApiError>) {
         let now = Instant::now();
         let entry = match outcome {
-            Ok(replica) => Entry::Ready {
-                replica,
-                used_at: now,
-                evictable_at: now + FIRST_QUERY_TIMEOUT,
-            },
-            Err(error) if error.is_transient() => Entry::Failed {
-                error,
-                expires_at: now + TRANSIENT_ERROR_TIMEOUT,
-            },
+            Ok(plan) => Entry::Ready { plan, used_at: now },
             Err(error) => Entry::Failed {
                 error,
-                expires_at: now + PERMANENT_ERROR_TIMEOUT,
+                failed_at: now,
             },
         };
         self.entries.insert(epoch, entry);
     }
 
-    /// Returns the replica of `epoch`, which must have an entry, or the reply to send instead.
-    pub fn get_replica(&mut self, epoch: Epoch) -> Result<Replica, ApiError> {
-        match self.entries.get_mut(&epoch).expect("epoch has an entry") {
-            Entry::Pending(progress) => Err(ApiError::from_progress(*progress)),
-            Entry::Failed { error, .. } => Err(error.clone()),
-            Entry::Ready {
-                replica,
-                used_at,
-                evictable_at,
-            } => {
-                *used_at = Instant::now();
-                *evictable_at = *used_at;
-                Ok(replica.clone())
-            }
+    /// Records that the shards of the replica of `epoch` answered a query `idle_time` ago.
+    pub fn record_use(&mut self, epoch: Epoch, idle_time: Duration) {
+        if let Some(Entry::Ready { used_at, .. }) = self.entries.get_mut(&epoch) {
+            *used_at += used_at.elapsed().saturating_sub(idle_time);
         }
     }
 
-    /// Removes old errors, and the replicas that are idle, pruned, stopped or too many.
+    /// Forgets `epoch`, so that its next query starts a rebuild.
+    pub fn remove_epoch(&mut self, epoch: Epoch) {
+        self.entries.remove(&epoch);
+    }
+
+    pub fn list_replicas(&self) -> Vec<Arc<Plan>> {
+        let get_plan = |entry: &Entry| match entry {
+            Entry::Ready { plan, .. } => Some(Arc::clone(plan)),
+            _ => None,
+        };
+        self.entries.values().filter_map(get_plan).collect()
+    }
+
+    /// Returns the last use and the epoch of each replica that covers no pin, oldest use first.
+    pub fn list_evictable(&self, view: &ClusterView) -> Vec<(Instant, Epoch)> {
+        let describe_entry = |(&epoch, entry): (&Epoch, &Entry)| match entry {
+            Entry::Ready { plan, used_at } if !view.pins.iter().any(|&pin| plan.covers(pin)) => {
+                Some((*used_at, epoch))
+            }
+            _ => None,
+        };
+        let mut replicas: Vec<_> = self.entries.iter().filter_map(describe_entry).collect();
+        replicas.sort_unstable();
+        replicas
+    }
+
+    /// Removes old errors, and the unpinned replicas that are idle, pruned or too many.
     pub fn expire_entries(&mut self, view: &ClusterView) {
         self.entries.retain(|epoch, entry| match entry {
-            Entry::Pending(_) => true,
-            Entry::Failed { expires_at, .. } => Instant::now() < *expires_at,
-            Entry::Ready {
-                replica, used_at, ..
-            } => {
-                let is_in_use = *epoch >= view.oldest_epoch && used_at.elapsed() < IDLE_TIMEOUT;
-                replica.is_running() && (is_in_use || view.pins.contains(epoch))
+            Entry::Failed { failed_at, .. } if view.pins.contains(epoch) => {
+                failed_at.elapsed() < PIN_ERROR_TIMEOUT
             }
+            Entry::Failed { failed_at, .. } => failed_at.elapsed() < ERROR_TIMEOUT,
+            Entry::Pending(_) | Entry::Ready { .. } => true,
         });
-        while self.list_evictable(view).count() > MAX_UNPINNED_REPLICAS {
-            self.evict_replica(view);
+        for (rank, (used_at, epoch)) in self.list_evictable(view).into_iter().rev().enumerate() {
+            if rank >= MAX_UNPINNED_REPLICAS
+                || used_at.elapsed() >= IDLE_TIMEOUT
+                || epoch < view.oldest_epoch
+            {
+                self.remove_epoch(epoch);
+            }
         }
-    }
-
-    /// Drops the least recently used replica among those that may be evicted, if there is one.
-    pub fn evict_replica(&mut self, view: &ClusterView) {
-        if let Some((_, epoch)) = self.list_evictable(view).min() {
-            self.entries.remove(&epoch);
-        }
-    }
-
-    /// Returns the memory reserved by the replicas of pinned epochs.
-    pub fn count_pinned_bytes(&self, view: &ClusterView) -> u64 {
-        let get_bytes = |epoch| match self.entries.get(epoch) {
-            Some(Entry::Ready { replica, .. }) => replica.reserved_bytes,
-            _ => 0,
-        };
-        view.pins.iter().map(get_bytes).sum()
-    }
-
-    fn list_evictable(&self, view: &ClusterView) -> impl Iterator<Item = (Instant, Epoch)> {
-        let now = Instant::now();
-        (self.entries.iter()).filter_map(move |(epoch, entry)| match *entry {
-            Entry::Ready {
-                used_at,
-                evictable_at,
-                ..
-            } if evictable_at <= now && !view.pins.contains(epoch) => Some((used_at, *epoch)),
-            _ => None,
-        })
     }
 }

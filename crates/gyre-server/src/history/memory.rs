@@ -1,100 +1,76 @@
-//! The memory that rebuilds and replicas share.
+//! The memory that rebuilds may use. It is measured, because only a job could estimate it.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use gyre_cluster::NodeHandle;
 use gyre_cluster::control::MemoryUsage;
 use gyre_model::api::ErrorCode;
 
-use super::History;
 use crate::ApiError;
 
-/// How long a rebuild waits for evicted replicas, which live until their downloads end.
-const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
-const EVICTION_INTERVAL: Duration = Duration::from_millis(200);
+/// A measurement reads several files.
+const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
-/// The default `max_rebuild_bytes` on a system that does not report its memory.
-const FALLBACK_MAX_BYTES: u64 = 1 << 30;
-
-/// One rebuild's share of the reserved memory, which is released on drop.
-pub(super) struct Reservation {
-    byte_count: u64,
-    total_bytes: Arc<AtomicU64>,
+/// Returns the bytes by which a new rebuild may raise the resident memory of `node`.
+pub(super) fn measure_budget(node: &NodeHandle) -> u64 {
+    compute_budget(node, node.measure_memory())
 }
 
-impl Reservation {
-    pub fn byte_count(&self) -> u64 {
-        self.byte_count
+/// A quarter of the spare memory is left for what a shard allocates between two checks.
+fn compute_budget(node: &NodeHandle, usage: Option<MemoryUsage>) -> u64 {
+    let spare_bytes = usage.map_or(u64::MAX, |usage| {
+        usage.threshold_bytes().saturating_sub(usage.resident_bytes)
+    });
+    match node.settings().max_rebuild_bytes {
+        0 => spare_bytes / 4 * 3,
+        max_bytes => max_bytes.min(spare_bytes / 4 * 3),
     }
 }
 
-impl Drop for Reservation {
-    fn drop(&mut self) {
-        self.total_bytes.fetch_sub(self.byte_count, Relaxed);
-    }
+/// Returns whether `node` is so close to refusing input that it must drop its shards.
+pub(super) fn is_memory_short(node: &NodeHandle) -> bool {
+    (node.measure_memory())
+        .is_some_and(|usage| usage.resident_bytes > usage.threshold_bytes() / 20 * 19)
 }
 
-impl History {
-    pub(super) fn create_reservation(&self) -> Reservation {
-        Reservation {
-            byte_count: 0,
-            total_bytes: Arc::clone(&self.reserved_bytes),
+/// Fails a rebuild once the node's resident memory has grown by more than its budget.
+#[derive(Clone)]
+pub(super) struct MemoryGuard {
+    node: NodeHandle,
+    initial_bytes: u64,
+    budget_bytes: u64,
+    next_check_at: Instant,
+}
+
+impl MemoryGuard {
+    pub fn new(node: &NodeHandle) -> Self {
+        let usage = node.measure_memory();
+        Self {
+            node: node.clone(),
+            initial_bytes: usage.map_or(0, |usage| usage.resident_bytes),
+            budget_bytes: compute_budget(node, usage),
+            next_check_at: Instant::now(),
         }
     }
 
-    /// Grows `reservation` to at least `byte_count`, evicting unpinned replicas if necessary.
-    ///
-    /// The caller must hold `rebuild_lock`, so that no other reservation grows.
-    pub(super) async fn reserve_memory(
-        &self,
-        reservation: &mut Reservation,
-        byte_count: u64,
-    ) -> Result<(), ApiError> {
-        let started_at = Instant::now();
-        while reservation.byte_count < byte_count {
-            let (max_bytes, spare_bytes) = self.measure_limits();
-            let other_bytes = self.reserved_bytes.load(Relaxed) - reservation.byte_count;
-            if byte_count + other_bytes <= max_bytes && byte_count <= spare_bytes {
-                let added_bytes = byte_count - reservation.byte_count;
-                self.reserved_bytes.fetch_add(added_bytes, Relaxed);
-                reservation.byte_count = byte_count;
-                break;
-            }
-            let view = self.node.get_view().unwrap_or_default();
-            let pinned_bytes = self.cache.lock().count_pinned_bytes(&view);
-            let evictable_bytes = other_bytes.saturating_sub(pinned_bytes);
-            if byte_count + pinned_bytes > max_bytes
-                || byte_count > spare_bytes.saturating_add(evictable_bytes)
-            {
-                let message = format!(
-                    "the rebuild needs at least {byte_count} bytes of memory, but on node {} \
-                     max_rebuild_bytes is {max_bytes}, pins use {pinned_bytes}, and {spare_bytes} \
-                     bytes are spare; delete pins, raise max_rebuild_bytes, or query a node with \
-                     more memory",
-                    self.node.node_id(),
-                );
-                return Err(ApiError::new(ErrorCode::InsufficientMemory, message));
-            }
-            if started_at.elapsed() > RELEASE_TIMEOUT {
-                let message = "downloads of other old epochs hold the memory for rebuilds";
-                return Err(ApiError::new(ErrorCode::Overloaded, message));
-            }
-            self.cache.lock().evict_replica(&view);
-            tokio::time::sleep(EVICTION_INTERVAL).await;
+    /// Returns a 507 error if a measurement is due and exceeds the budget.
+    pub fn check_usage(&mut self) -> Result<(), ApiError> {
+        let now = Instant::now();
+        if now < self.next_check_at {
+            return Ok(());
         }
-        Ok(())
-    }
-
-    /// Returns the limit on all reservations, and the memory left before the node refuses input.
-    fn measure_limits(&self) -> (u64, u64) {
-        let usage = self.node.measure_memory();
-        let max_bytes = match self.node.settings().max_rebuild_bytes {
-            0 => usage.map_or(FALLBACK_MAX_BYTES, |usage| usage.limit_bytes / 4),
-            max_bytes => max_bytes,
-        };
-        let get_spare_bytes =
-            |usage: MemoryUsage| usage.threshold_bytes().saturating_sub(usage.resident_bytes);
-        (max_bytes, usage.map_or(u64::MAX, get_spare_bytes))
+        self.next_check_at = now + CHECK_INTERVAL;
+        let resident_bytes = (self.node.measure_memory()).map_or(0, |usage| usage.resident_bytes);
+        if resident_bytes.saturating_sub(self.initial_bytes) <= self.budget_bytes {
+            return Ok(());
+        }
+        let message = format!(
+            "the rebuild needs more than the {} bytes that node {} has for it, where \
+             max_rebuild_bytes is {}; delete pins, raise the memory limits, or add spare nodes",
+            self.budget_bytes,
+            self.node.node_id(),
+            self.node.settings().max_rebuild_bytes,
+        );
+        Err(ApiError::new(ErrorCode::InsufficientMemory, message))
     }
 }

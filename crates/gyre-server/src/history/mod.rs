@@ -1,30 +1,40 @@
 //! Queries of epochs that the workers no longer keep, and the deletion of pruned input.
 //!
-//! The node that receives a query compacts the input up to that epoch, and runs the job on it with
-//! one local worker, which then answers through the job's own query handler.
+//! An old epoch is rebuilt by a second instance of the job, whose workers are called shards. Every
+//! node has three roles: it serves clients through [`History`], it may [host](host) shards, and
+//! one node [coordinates](coordinator) the rebuilds.
 
 mod cache;
-mod folding;
+mod coordinator;
+mod host;
 mod memory;
-mod rebuild;
+mod method;
+mod placement;
+mod protocol;
 mod replica;
 mod retention;
+mod runner;
+mod shard;
 mod snapshot;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use gyre_cluster::NodeHandle;
 use gyre_cluster::control::Summary;
+use gyre_cluster::{IncomingCall, NodeHandle};
+use gyre_dataflow::codec::{decode, encode};
 use gyre_dataflow::{
     HISTORY_EPOCHS, MAX_EPOCHS_IN_FLIGHT, Partitioner, QueryError, QueryTransport,
 };
 use gyre_model::Epoch;
+use gyre_model::api::ErrorCode;
 use parking_lot::Mutex;
 
-use self::cache::Cache;
-pub use self::folding::{InputCompactor, InputFolding};
+use self::coordinator::Coordinator;
+use self::host::Host;
+pub use self::method::{InputCompactor, InputFolding, RebuildMethod};
+use self::placement::find_coordinator;
+use self::protocol::{Plan, Request, call_node};
 pub use self::replica::Replica;
 use crate::{ApiError, EpochTracker, JobContext};
 
@@ -33,42 +43,60 @@ const RECENT_EPOCH_COUNT: Epoch = HISTORY_EPOCHS - MAX_EPOCHS_IN_FLIGHT as Epoch
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// How long a node uses the location of a replica without asking the coordinator again.
+const LOCATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What all roles of one node share.
+struct Environment {
+    node: NodeHandle,
+    epochs: EpochTracker,
+    method: RebuildMethod,
+}
+
 /// One node's access to all retained epochs.
 pub struct History {
     node: NodeHandle,
-    epochs: EpochTracker,
-    folding: Box<dyn InputFolding>,
-    cache: Mutex<Cache>,
-    /// The estimated memory of all rebuilds and replicas.
-    reserved_bytes: Arc<AtomicU64>,
-    /// Held by the one rebuild or snapshot that is running. Waiters get it in order.
-    rebuild_lock: tokio::sync::Mutex<()>,
+    coordinator: Arc<Coordinator>,
+    host: Arc<Host>,
+    /// The replicas that this node has located recently, and when.
+    locations: Mutex<Vec<(Instant, Arc<Plan>)>>,
 }
 
 impl History {
-    /// Spawns the tasks that keep pins ready, prune epochs older than `max_age`, and write snapshots.
+    /// Spawns the tasks that rebuild epochs by `method`, keep pins ready, prune epochs older than
+    /// `max_age`, and write snapshots.
     ///
     /// # Panics
     ///
-    /// Panics outside a Tokio runtime.
+    /// Panics outside a Tokio runtime, and if it is called twice for one node.
     pub fn start(
         context: &JobContext,
-        folding: impl InputFolding,
+        method: RebuildMethod,
         max_age: Option<Duration>,
     ) -> Arc<Self> {
-        let history = Arc::new(Self {
-            node: context.node.clone(),
+        let node = context.node.clone();
+        let environment = Arc::new(Environment {
+            node: node.clone(),
             epochs: context.epochs.clone(),
-            folding: Box::new(folding),
-            cache: Mutex::default(),
-            reserved_bytes: Arc::default(),
-            rebuild_lock: Default::default(),
+            method,
         });
-        tokio::spawn(Arc::clone(&history).maintain_cache());
-        tokio::spawn(retention::replace_pruned_input(Arc::clone(&history)));
+        let history = Arc::new(Self {
+            node: node.clone(),
+            coordinator: Coordinator::start(Arc::clone(&environment)),
+            host: Host::start(environment),
+            locations: Mutex::default(),
+        });
+        let coordinator = Arc::clone(&history.coordinator);
+        tokio::spawn(retention::replace_pruned_input(coordinator));
         if let Some(max_age) = max_age {
-            tokio::spawn(retention::enforce_max_age(context.node.clone(), max_age));
+            tokio::spawn(retention::enforce_max_age(node.clone(), max_age));
         }
+        let (mut calls, server) = (node.accept_calls(), Arc::clone(&history));
+        tokio::spawn(async move {
+            while let Some(call) = calls.recv().await {
+                tokio::spawn(Arc::clone(&server).answer_call(call));
+            }
+        });
         history
     }
 
@@ -77,12 +105,12 @@ impl History {
     /// # Errors
     ///
     /// Fails as [`Self::get_replica`] does.
-    pub fn select_source(self: &Arc<Self>, summary: &Summary) -> Result<EpochSource, ApiError> {
+    pub async fn select_source(&self, summary: &Summary) -> Result<EpochSource, ApiError> {
         let last_epoch = self.node.watch_complete().borrow().unwrap_or(0);
         if last_epoch.saturating_sub(summary.epoch) <= RECENT_EPOCH_COUNT {
             return Ok(EpochSource::Workers(self.node.clone()));
         }
-        self.get_replica(summary).map(EpochSource::Replica)
+        self.get_replica(summary).await.map(EpochSource::Replica)
     }
 
     /// Returns the replica of the epoch of `summary`, and starts a rebuild if there is none.
@@ -90,32 +118,48 @@ impl History {
     /// # Errors
     ///
     /// Returns a 202 reply until the replica is ready, and the rebuild's error if it failed.
-    pub fn get_replica(self: &Arc<Self>, summary: &Summary) -> Result<Replica, ApiError> {
-        let mut cache = self.cache.lock();
-        if cache.enqueue_rebuild(summary.epoch)? {
-            self.spawn_rebuild(summary.clone());
-        }
-        cache.get_replica(summary.epoch)
+    pub async fn get_replica(&self, summary: &Summary) -> Result<Replica, ApiError> {
+        let plan = match self.find_location(summary.epoch) {
+            Some(plan) => plan,
+            None => {
+                let view = self.node.get_view().unwrap_or_default();
+                let coordinator = find_coordinator(&view).ok_or_else(|| {
+                    ApiError::new(ErrorCode::Unavailable, "no metadata replica is reachable")
+                })?;
+                let request = Request::Locate(summary.clone());
+                let plan: Arc<Plan> = call_node(&self.node, coordinator, &request).await?;
+                (self.locations.lock()).push((Instant::now(), Arc::clone(&plan)));
+                plan
+            }
+        };
+        Ok(Replica::new(self.node.clone(), plan))
     }
 
-    /// Drops unused replicas, and rebuilds the pinned epochs that have none.
-    async fn maintain_cache(self: Arc<Self>) {
-        loop {
-            tokio::time::sleep(MAINTENANCE_INTERVAL).await;
-            let Some(view) = self.node.get_view() else {
-                continue;
-            };
-            self.cache.lock().expire_entries(&view);
-            for &epoch in &view.pins {
-                if !self.cache.lock().contains_epoch(epoch)
-                    && let Ok(summary) = self.epochs.get_summary(epoch).await
-                {
-                    // The cache keeps the outcome for the next query.
-                    _ = self.get_replica(&summary);
-                }
-            }
-        }
+    fn find_location(&self, epoch: Epoch) -> Option<Arc<Plan>> {
+        let mut locations = self.locations.lock();
+        locations.retain(|(located_at, _)| located_at.elapsed() < LOCATION_TIMEOUT);
+        let location = locations.iter().find(|(_, plan)| plan.covers(epoch));
+        location.map(|(_, plan)| Arc::clone(plan))
     }
+
+    async fn answer_call(self: Arc<Self>, call: IncomingCall) {
+        let host = &self.host;
+        let reply = match decode(&call.request) {
+            Ok(Request::Locate(summary)) => encode(&self.coordinator.locate_replica(summary)),
+            Ok(Request::MeasureBudget) => encode_success(memory::measure_budget(&self.node)),
+            Ok(Request::Prepare(plan)) => encode_success(host.prepare_shards(plan)),
+            Ok(Request::Renew(ids)) => encode_success(host.renew_shards(&ids)),
+            Ok(Request::Deliver(shard, delivery)) => encode(&host.deliver(shard, delivery)),
+            Ok(Request::Query(shard, query)) => encode(&host.answer_query(shard, query).await),
+            Ok(Request::CountInput(read)) => encode(&retention::count_page(&self.node, read).await),
+            Err(error) => encode(&Err::<(), _>(ApiError::new(ErrorCode::Internal, error))),
+        };
+        self.node.reply_to_call(&call, reply.into());
+    }
+}
+
+fn encode_success(value: impl serde::Serialize) -> Vec<u8> {
+    encode(&Ok::<_, ApiError>(value))
 }
 
 /// What answers the queries of one epoch.
@@ -131,7 +175,7 @@ impl QueryTransport for EpochSource {
     fn partitioner(&self) -> Partitioner {
         match self {
             Self::Workers(node) => node.partitioner(),
-            Self::Replica(replica) => replica.partitioner,
+            Self::Replica(replica) => replica.partitioner(),
         }
     }
 
@@ -143,7 +187,7 @@ impl QueryTransport for EpochSource {
     ) -> Result<Vec<u8>, QueryError> {
         match self {
             Self::Workers(node) => node.query(worker, epoch, request).await,
-            Self::Replica(replica) => replica.query(epoch, request).await,
+            Self::Replica(replica) => replica.query(worker, epoch, request).await,
         }
     }
 }

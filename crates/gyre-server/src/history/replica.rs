@@ -1,102 +1,56 @@
-//! One local worker that holds the results of one old epoch.
+//! A client's handle to a rebuilt epoch.
 
-use gyre_dataflow::{
-    EpochInput, Grid, InputBatch, Job, Partitioner, QueryError, Worker, WorkerConfig, WorkerEvent,
-};
+use std::sync::Arc;
+
+use gyre_cluster::NodeHandle;
+use gyre_dataflow::{Partitioner, QueryError, QueryTransport};
 use gyre_model::Epoch;
-use tokio::sync::{mpsc, oneshot};
 
-use super::memory::Reservation;
+use super::protocol::{Plan, Query, Request, ShardId, call_node};
 
-type Query = (Vec<u8>, oneshot::Sender<Result<Vec<u8>, QueryError>>);
-
-/// A handle to a rebuilt epoch. The worker stops when the last handle is dropped.
+/// Carries queries to the shards of a rebuilt epoch.
 #[derive(Clone)]
 pub struct Replica {
-    epoch: Epoch,
-    queries: mpsc::UnboundedSender<Query>,
-    pub(super) partitioner: Partitioner,
-    pub(super) reserved_bytes: u64,
+    node: NodeHandle,
+    plan: Arc<Plan>,
 }
 
 impl Replica {
-    pub(super) fn is_running(&self) -> bool {
-        !self.queries.is_closed()
+    pub(super) fn new(node: NodeHandle, plan: Arc<Plan>) -> Self {
+        Self { node, plan }
     }
 
-    pub(super) async fn query(
+    /// Returns a random number that differs for each rebuild of the same epoch.
+    pub fn id(&self) -> u64 {
+        self.plan.id
+    }
+}
+
+impl QueryTransport for Replica {
+    fn partitioner(&self) -> Partitioner {
+        Partitioner::new(self.node.cluster().seed, self.plan.hosts.len())
+    }
+
+    async fn query(
         &self,
+        worker: usize,
         epoch: Option<Epoch>,
         request: Vec<u8>,
     ) -> Result<Vec<u8>, QueryError> {
-        assert_eq!(epoch, Some(self.epoch), "a replica has only one epoch");
-        let (sender, reply) = oneshot::channel();
-        // A failed send drops `sender`, which the receiver reports.
-        _ = self.queries.send((request, sender));
-        reply.await.unwrap_or_else(|_| {
-            let message = format!("the replica of epoch {} has stopped", self.epoch);
-            Err(QueryError::Unavailable(message))
-        })
-    }
-}
-
-/// A worker that has finished its only epoch.
-pub(super) struct ReplicaWorker {
-    worker: Worker,
-    seed: u64,
-    /// Declared after `worker`, so that it is released after the memory is.
-    reservation: Reservation,
-}
-
-impl ReplicaWorker {
-    /// Runs `job` with `batches` as epoch 0, and returns the worker and the job's output.
-    pub fn run_job(
-        job: &dyn Job,
-        seed: u64,
-        batches: Vec<InputBatch>,
-        reservation: Reservation,
-    ) -> (Self, Vec<u8>) {
-        let config = WorkerConfig {
-            index: 0,
-            grid: Grid::for_worker_count(1),
-            seed,
-            max_epochs_in_flight: 1,
+        let (Some(&host), Some(epoch)) = (
+            self.plan.hosts.get(worker),
+            epoch.filter(|&epoch| self.plan.covers(epoch)),
+        ) else {
+            let message = format!("the replica has no worker {worker} at epoch {epoch:?}");
+            return Err(QueryError::Invalid(message));
         };
-        let mut worker = Worker::new(config, job);
-        worker.push_input(EpochInput {
-            epoch: 0,
-            batches,
-            checkpoint: false,
-        });
-        while worker.step().expect("a single worker receives no batch") {}
-        let output = std::iter::from_fn(|| worker.poll_event()).find_map(|event| match event {
-            WorkerEvent::Output { payload, .. } => Some(payload),
-            _ => None,
-        });
-        let worker = Self {
-            worker,
-            seed,
-            reservation,
+        let shard = ShardId {
+            rebuild: self.plan.id,
+            index: worker,
         };
-        (worker, output.expect("a job has an output in every epoch"))
-    }
-
-    /// Returns a handle for `epoch`, and the future that answers its queries.
-    pub fn serve_queries(self, epoch: Epoch) -> (Replica, impl Future<Output = ()>) {
-        let (sender, mut queries) = mpsc::unbounded_channel::<Query>();
-        let replica = Replica {
-            epoch,
-            queries: sender,
-            partitioner: Partitioner::new(self.seed, 1),
-            reserved_bytes: self.reservation.byte_count(),
-        };
-        let answer_queries = async move {
-            // Moves the whole struct, and so the reservation, into the future.
-            let mut this = self;
-            while let Some((request, reply)) = queries.recv().await {
-                _ = reply.send(this.worker.answer_query(Some(0), &request));
-            }
-        };
-        (replica, answer_queries)
+        let request = request.into();
+        let request = Request::Query(shard, Query { epoch, request });
+        let reply = call_node(&self.node, host, &request).await;
+        reply.unwrap_or_else(|error| Err(QueryError::Unavailable(error.to_string())))
     }
 }

@@ -1,46 +1,37 @@
 //! Pruning by age, and replacing the input of pruned epochs with a snapshot.
 //!
-//! The live node with the lowest id does both. Two nodes that disagree about that only repeat work.
+//! The coordinator does both.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_cluster::NodeHandle;
 use gyre_cluster::control::{AdminCommand, ClusterView, InputSnapshot, Summary};
+use gyre_cluster::input::ReadRequest;
 use gyre_model::Epoch;
-use gyre_model::api::ErrorCode;
 use jiff::Timestamp;
-use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use super::rebuild::spawn_background_thread;
-use super::snapshot::write_snapshot;
-use super::{History, MAINTENANCE_INTERVAL};
+use super::coordinator::{Coordinator, is_retryable};
+use super::placement::find_coordinator;
+use super::protocol::{Goal, Request, ShardStatus, Task, call_node};
+use super::snapshot::merge_parts;
+use super::{MAINTENANCE_INTERVAL, RebuildMethod};
 use crate::ApiError;
-use crate::log_scan::LogScan;
 
 const MAX_PRUNE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// The pause after a snapshot has failed for a reason that a retry is unlikely to remove.
 const FAILED_SNAPSHOT_DELAY: Duration = Duration::from_secs(600);
 
-fn get_view_if_responsible(node: &NodeHandle) -> Option<Arc<ClusterView>> {
-    let view = node.get_view()?;
-    let first_live_node = view.nodes.keys().copied().find(|&id| view.is_live(id));
-    (first_live_node == Some(node.node_id())).then_some(view)
-}
-
-/// Returns whether `error` comes from an outage or from a concurrent prune.
-fn is_retryable(error: &ApiError) -> bool {
-    error.is_transient() || error.code() == ErrorCode::EpochPruned
-}
-
 /// Periodically prunes the epochs before the last one that was sealed `max_age` ago.
 pub(super) async fn enforce_max_age(node: NodeHandle, max_age: Duration) {
     loop {
         sleep((max_age / 10).clamp(MAINTENANCE_INTERVAL, MAX_PRUNE_INTERVAL)).await;
         let now = Timestamp::now().as_millisecond().max(0) as u128;
-        if let Some(view) = get_view_if_responsible(&node)
+        if let Some(view) = node.get_view()
+            && find_coordinator(&view) == Some(node.node_id())
             && let Some(time) = now.checked_sub(max_age.as_millis())
             && let Ok(Some(Summary { epoch, .. })) = node.get_summary_at(time as u64).await
             && epoch > view.oldest_epoch
@@ -51,22 +42,24 @@ pub(super) async fn enforce_max_age(node: NodeHandle, max_age: Duration) {
     }
 }
 
-/// The size of the input in a range of epochs that only a snapshot still needs.
-#[derive(Default)]
-struct ExpiredInput {
-    first_epoch: Epoch,
-    next_epoch: Epoch,
-    byte_count: u64,
-}
-
 /// Commits a new snapshot whenever enough input has been pruned, which lets the log delete it.
-pub(super) async fn replace_pruned_input(history: Arc<History>) {
-    let mut expired_input = ExpiredInput::default();
+pub(super) async fn replace_pruned_input(coordinator: Arc<Coordinator>) {
+    let RebuildMethod::Fold(folding) = &coordinator.environment.method else {
+        return;
+    };
+    let mut snapshotter = Snapshotter {
+        coordinator: &coordinator,
+        expired_epochs: 0..0,
+        expired_bytes: 0,
+        uncommitted_snapshot: None,
+    };
     loop {
         sleep(MAINTENANCE_INTERVAL).await;
-        if let Some(view) = get_view_if_responsible(&history.node)
-            && let Err(error) = update_snapshot(&history, view, &mut expired_input).await
-        {
+        let Ok(view) = coordinator.get_view() else {
+            continue;
+        };
+        let next_epoch = folding.get_window_start(view.get_first_stored_epoch());
+        if let Err(error) = snapshotter.update_snapshot(&view, next_epoch).await {
             tracing::warn!(%error, "cannot write a snapshot, so the log keeps the pruned input");
             if !is_retryable(&error) {
                 sleep(FAILED_SNAPSHOT_DELAY).await;
@@ -75,93 +68,115 @@ pub(super) async fn replace_pruned_input(history: Arc<History>) {
     }
 }
 
-async fn update_snapshot(
-    history: &Arc<History>,
-    view: Arc<ClusterView>,
-    expired_input: &mut ExpiredInput,
-) -> Result<(), ApiError> {
-    let first_epoch = view.get_first_log_epoch();
-    let next_epoch = (history.folding).get_window_start(view.get_first_stored_epoch());
-    if next_epoch <= first_epoch {
-        return Ok(());
-    }
-    if expired_input.first_epoch != first_epoch {
-        *expired_input = ExpiredInput {
-            first_epoch,
-            next_epoch: first_epoch,
-            byte_count: 0,
-        };
-    }
-    // This keeps the bytes written for snapshots proportional to the input.
-    let required_bytes = view.input_snapshot.unwrap_or_default().byte_count / 2;
-    if expired_input.byte_count < required_bytes && expired_input.next_epoch < next_epoch {
-        let epochs = expired_input.next_epoch..=next_epoch - 1;
-        let mut scan = LogScan::open(history.node.clone(), epochs).await?;
-        let mut byte_count = expired_input.byte_count;
-        while byte_count < required_bytes
-            && let Some((_, batch)) = scan.read_batch().await?
-        {
-            byte_count += batch.payload.len() as u64;
-        }
-        (expired_input.next_epoch, expired_input.byte_count) = (next_epoch, byte_count);
-    }
-    if expired_input.byte_count < required_bytes {
-        return Ok(());
-    }
-
-    let (sender, outcome) = oneshot::channel();
-    let history = Arc::clone(history);
-    spawn_background_thread(move || async move {
-        _ = sender.send(history.create_snapshot(&view, next_epoch).await);
-    });
-    (outcome.await).map_err(|_| ApiError::new(ErrorCode::Internal, "the snapshot panicked"))?
+struct Snapshotter<'a> {
+    coordinator: &'a Coordinator,
+    /// The epochs whose input only a snapshot still needs, as far as they have been measured.
+    expired_epochs: Range<Epoch>,
+    expired_bytes: u64,
+    /// Kept after a failed verification, so that retries do not fill the disks with copies.
+    uncommitted_snapshot: Option<InputSnapshot>,
 }
 
-impl History {
-    /// Writes, verifies and commits a snapshot of the epochs before `next_epoch`.
-    async fn create_snapshot(&self, view: &ClusterView, next_epoch: Epoch) -> Result<(), ApiError> {
-        let guard = self.rebuild_lock.lock().await;
-        let summary = self.get_first_stored_summary().await?;
-        // A snapshot that is too large to verify must not be written.
-        let mut reservation = self.reserve_minimum(&summary).await?;
-        let (base, last_epoch) = (view.input_snapshot, next_epoch - 1);
-        let batches = self
-            .compact_input(summary.epoch, base, last_epoch, &mut reservation, |_, _| {})
+impl Snapshotter<'_> {
+    /// Replaces the input before `next_epoch` with a snapshot, if there is enough of it.
+    async fn update_snapshot(
+        &mut self,
+        view: &ClusterView,
+        next_epoch: Epoch,
+    ) -> Result<(), ApiError> {
+        let environment = &self.coordinator.environment;
+        let first_epoch = view.get_first_log_epoch();
+        let is_newer = |snapshot: &InputSnapshot| snapshot.next_epoch > first_epoch;
+        let snapshot = match self.uncommitted_snapshot.filter(is_newer) {
+            Some(snapshot) => snapshot,
+            None if next_epoch > first_epoch && self.is_snapshot_due(view, next_epoch).await? => {
+                let goal = Goal::Snapshot { next_epoch };
+                let statuses = self.run_task(view.input_snapshot, goal).await?;
+                let parts = statuses.into_iter().filter_map(|status| match status {
+                    ShardStatus::Written(parts) => Some(parts),
+                    _ => None,
+                });
+                let snapshot = parts.reduce(merge_parts).expect("a plan has a shard");
+                *self.uncommitted_snapshot.insert(snapshot)
+            }
+            None => return Ok(()),
+        };
+        (environment.epochs)
+            .wait_until_announced(snapshot.last_part_epoch)
+            .await;
+        let last_epoch = self.coordinator.get_view()?.get_first_stored_epoch();
+        self.run_task(Some(snapshot), Goal::Replica { last_epoch })
             .await?;
-        drop(guard);
-        let snapshot = write_snapshot(&self.node, next_epoch, batches).await?;
-        drop(reservation);
-
-        let last_part_epoch = snapshot.last_part_epoch;
-        self.epochs.wait_until_announced(last_part_epoch).await;
-        // Retrying from the start would append the whole snapshot again.
-        while let Err(error) = self.verify_and_commit(snapshot).await {
-            if !is_retryable(&error) {
-                return Err(error);
-            }
-            let view = self.node.get_view().unwrap_or_default();
-            if view.get_first_log_epoch() >= next_epoch {
-                return Ok(());
-            }
-            sleep(MAINTENANCE_INTERVAL).await;
-        }
-        let byte_count = snapshot.byte_count;
+        let command = AdminCommand::CommitSnapshot(snapshot);
+        environment.node.administer(command).await?;
+        let (next_epoch, byte_count) = (snapshot.next_epoch, snapshot.byte_count);
         tracing::info!(next_epoch, byte_count, "committed a snapshot of the input");
         Ok(())
     }
 
-    /// Commits `snapshot` if the first retained epoch can be rebuilt from its stored parts.
-    async fn verify_and_commit(&self, snapshot: InputSnapshot) -> Result<(), ApiError> {
-        let _guard = self.rebuild_lock.lock().await;
-        let summary = self.get_first_stored_summary().await?;
-        self.rebuild_epoch(&summary, Some(snapshot), drop).await?;
-        let command = AdminCommand::CommitSnapshot(snapshot);
-        self.node.administer(command).await?;
-        Ok(())
+    /// Runs a task for the first stored epoch.
+    async fn run_task(
+        &self,
+        base: Option<InputSnapshot>,
+        goal: Goal,
+    ) -> Result<Vec<ShardStatus>, ApiError> {
+        let coordinator = self.coordinator;
+        let mut runner = coordinator.runner.lock().await;
+        let epoch = coordinator.get_view()?.get_first_stored_epoch();
+        let summary = coordinator.environment.epochs.get_summary(epoch).await?;
+        let task = Task {
+            summary,
+            base,
+            goal,
+        };
+        Ok(coordinator.run_task(&mut runner, task, drop).await?.1)
     }
 
-    async fn get_first_stored_summary(&self) -> Result<Summary, ApiError> {
-        let view = self.node.get_view().unwrap_or_default();
-        self.epochs.get_summary(view.get_first_stored_epoch()).await
+    /// Returns whether the input before `next_epoch` amounts to half of the current snapshot, which
+    /// keeps the bytes written for snapshots proportional to the input.
+    async fn is_snapshot_due(
+        &mut self,
+        view: &ClusterView,
+        next_epoch: Epoch,
+    ) -> Result<bool, ApiError> {
+        let first_epoch = view.get_first_log_epoch();
+        if self.expired_epochs.start != first_epoch {
+            (self.expired_epochs, self.expired_bytes) = (first_epoch..first_epoch, 0);
+        }
+        let required_bytes = view.input_snapshot.unwrap_or_default().byte_count / 2;
+        if self.expired_epochs.end < next_epoch {
+            let mut byte_count = self.expired_bytes;
+            for (partition, placement) in view.partitions.iter().enumerate() {
+                // The leader counts, so that the input does not pass through the coordinator.
+                let node = &self.coordinator.environment.node;
+                let leader = Some(placement.preferred_leader).filter(|&id| view.is_live(id));
+                let mut request = Some(ReadRequest {
+                    partition,
+                    from_epoch: self.expired_epochs.end,
+                    to_epoch: next_epoch - 1,
+                    cursor: None,
+                });
+                while let Some(read) = request.filter(|_| byte_count < required_bytes) {
+                    let target = leader.unwrap_or(node.node_id());
+                    let (page_bytes, cursor): (u64, Option<u64>) =
+                        call_node(node, target, &Request::CountInput(read)).await?;
+                    byte_count += page_bytes;
+                    request = cursor.map(|_| ReadRequest { cursor, ..read });
+                }
+            }
+            (self.expired_epochs.end, self.expired_bytes) = (next_epoch, byte_count);
+        }
+        Ok(self.expired_bytes >= required_bytes)
     }
+}
+
+/// Returns the bytes of events in one page of the log, and the cursor of the next page.
+pub(super) async fn count_page(
+    node: &NodeHandle,
+    request: ReadRequest,
+) -> Result<(u64, Option<u64>), ApiError> {
+    let page = (node.read_epochs(request).await).map_err(ApiError::from_log_read)?;
+    let batches = (page.batches.iter()).filter(|batch| !batch.is_snapshot_part());
+    let byte_count = batches.map(|batch| batch.payload.len() as u64).sum();
+    Ok((byte_count, page.next_cursor))
 }

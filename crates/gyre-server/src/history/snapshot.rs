@@ -1,9 +1,10 @@
 //! Snapshots of the input, stored in the input log, which replicates, repairs and moves them.
 //!
-//! A part is a batch with `event_count` 0. Its integers are big-endian:
+//! Each shard appends its parts to the partition of its node's anonymous batches. A part is a batch
+//! with `event_count` 0. Its integers are big-endian:
 //!
 //! ```text
-//! SNAPSHOT_PART_PREFIX, version: u8 = 1, snapshot id: u64, part index: u32, the job's payload
+//! SNAPSHOT_PART_PREFIX, version: u8 = 2, snapshot id: u64, shard: u32, index: u32, the job's payload
 //! ```
 
 use std::time::Duration;
@@ -14,50 +15,72 @@ use gyre_cluster::control::InputSnapshot;
 use gyre_cluster::input::{AppendRequest, Receipt, SNAPSHOT_PART_PREFIX};
 use gyre_dataflow::InputBatch;
 use gyre_model::Epoch;
-use gyre_model::api::ErrorCode;
+use hashbrown::HashSet;
 use tokio::time::sleep;
 
+use super::protocol::ShardId;
 use crate::ApiError;
-use crate::log_scan::LogScan;
+use crate::log_scan::{BatchKind, LogScan};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
-/// Limits a snapshot to about 20 MiB/s, which leaves most of `max_pending_bytes` to clients.
-const PART_INTERVAL: Duration = Duration::from_millis(50);
+/// The bytes of a part's shard and index.
+const PART_NUMBER_BYTES: usize = 8;
+
+/// Limits a shard to about 5 MiB/s, which leaves the log and the network to the live job.
+const PART_INTERVAL: Duration = Duration::from_millis(200);
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-fn encode_header(snapshot_id: u64, part_index: u32) -> Vec<u8> {
-    let (id, index) = (snapshot_id.to_be_bytes(), part_index.to_be_bytes());
-    [SNAPSHOT_PART_PREFIX, &[FORMAT_VERSION], &id, &index].concat()
+fn encode_prefix(snapshot_id: u64) -> Vec<u8> {
+    let id = snapshot_id.to_be_bytes();
+    [SNAPSHOT_PART_PREFIX, &[FORMAT_VERSION], &id].concat()
 }
 
-/// Appends `batches` as the snapshot of the epochs before `next_epoch`. It is not yet committed.
-pub(super) async fn write_snapshot(
+/// Appends `batches` as the parts of `shard` in the snapshot of the epochs before `next_epoch`.
+pub(super) async fn write_parts(
     node: &NodeHandle,
+    shard: ShardId,
     next_epoch: Epoch,
     batches: Vec<InputBatch>,
 ) -> Result<InputSnapshot, ApiError> {
     let mut snapshot = InputSnapshot {
         next_epoch,
-        id: rand::random(),
+        id: shard.rebuild,
         ..InputSnapshot::default()
     };
+    let prefix = encode_prefix(snapshot.id);
     for batch in batches {
-        let mut payload = encode_header(snapshot.id, snapshot.part_count);
-        payload.extend_from_slice(&batch.payload);
-        snapshot.byte_count += payload.len() as u64;
-        let receipt = append_part(node, payload.into()).await?;
-        if snapshot.part_count == 0 {
-            // All anonymous batches of a node go to one partition.
-            snapshot.partition = receipt.partition;
-            snapshot.first_part_epoch = receipt.epoch;
-        }
-        snapshot.last_part_epoch = receipt.epoch;
-        snapshot.part_count += 1;
+        let number = [shard.index as u32, snapshot.part_count].map(u32::to_be_bytes);
+        let payload = [&prefix, number.as_flattened(), &batch.payload].concat();
+        let byte_count = payload.len() as u64;
+        let Receipt { epoch, .. } = append_part(node, payload.into()).await?;
+        let part = InputSnapshot {
+            first_part_epoch: epoch,
+            last_part_epoch: epoch,
+            part_count: 1,
+            byte_count,
+            ..snapshot
+        };
+        snapshot = merge_parts(snapshot, part);
         sleep(PART_INTERVAL).await;
     }
     Ok(snapshot)
+}
+
+/// Combines two disjoint sets of parts of one snapshot.
+pub(super) fn merge_parts(left: InputSnapshot, right: InputSnapshot) -> InputSnapshot {
+    match (left.part_count, right.part_count) {
+        (0, _) => right,
+        (_, 0) => left,
+        _ => InputSnapshot {
+            first_part_epoch: left.first_part_epoch.min(right.first_part_epoch),
+            last_part_epoch: left.last_part_epoch.max(right.last_part_epoch),
+            part_count: left.part_count + right.part_count,
+            byte_count: left.byte_count + right.byte_count,
+            ..left
+        },
+    }
 }
 
 /// Retries until `payload` is saved. The reader skips the duplicates that this can create.
@@ -74,41 +97,39 @@ async fn append_part(node: &NodeHandle, payload: Bytes) -> Result<Receipt, ApiEr
     }
 }
 
-/// Yields the payloads of one snapshot's parts, in order.
+/// Yields the payloads of one snapshot's parts in some partitions, each once.
 pub(super) struct SnapshotReader {
-    snapshot: InputSnapshot,
-    /// `None` if the snapshot has no parts.
-    scan: Option<LogScan>,
-    next_index: u32,
+    prefix: Vec<u8>,
+    scan: LogScan,
+    part_numbers: HashSet<[u8; PART_NUMBER_BYTES]>,
 }
 
 impl SnapshotReader {
-    pub async fn open(node: NodeHandle, snapshot: InputSnapshot) -> Result<Self, ApiError> {
+    pub async fn open(
+        node: NodeHandle,
+        snapshot: InputSnapshot,
+        mut partitions: Vec<usize>,
+    ) -> Result<Self, ApiError> {
+        if snapshot.part_count == 0 {
+            partitions.clear();
+        }
         let epochs = snapshot.first_part_epoch..=snapshot.last_part_epoch;
-        let scan = match snapshot.part_count {
-            0 => None,
-            _ => Some(LogScan::open_snapshot_parts(node, snapshot.partition, epochs).await?),
-        };
         Ok(Self {
-            snapshot,
-            scan,
-            next_index: 0,
+            prefix: encode_prefix(snapshot.id),
+            scan: LogScan::open(node, partitions, epochs, BatchKind::SnapshotParts).await?,
+            part_numbers: HashSet::new(),
         })
     }
 
     pub async fn read_part(&mut self) -> Result<Option<Bytes>, ApiError> {
-        let (snapshot, index) = (self.snapshot, self.next_index);
-        let Some(scan) = self.scan.as_mut().filter(|_| index < snapshot.part_count) else {
-            return Ok(None);
-        };
-        let header = encode_header(snapshot.id, index);
-        while let Some((_, batch)) = scan.read_batch().await? {
-            if batch.payload.starts_with(&header) {
-                self.next_index += 1;
-                return Ok(Some(batch.payload.slice(header.len()..)));
+        while let Some((_, batch)) = self.scan.read_batch().await? {
+            if let Some(rest) = batch.payload.strip_prefix(&*self.prefix)
+                && let Some((&number, payload)) = rest.split_first_chunk()
+                && self.part_numbers.insert(number)
+            {
+                return Ok(Some(batch.payload.slice_ref(payload)));
             }
         }
-        let message = format!("the input log lacks part {index} of {snapshot:?}");
-        Err(ApiError::new(ErrorCode::Internal, message))
+        Ok(None)
     }
 }

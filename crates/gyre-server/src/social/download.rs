@@ -18,7 +18,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::Social;
 use crate::epochs::{EpochPath, WaitParameters};
 use crate::extract::Query;
-use crate::log_scan::LogScan;
+use crate::log_scan::{BatchKind, LogScan};
 use crate::{ApiError, CompleteEpoch};
 
 /// Each download buffers a page per worker, so their number bounds the memory.
@@ -113,7 +113,7 @@ pub(super) async fn export_epoch(
     CompleteEpoch(summary): CompleteEpoch,
 ) -> Result<impl IntoResponse, ApiError> {
     let permit = social.reserve_download()?;
-    let reader = social.get_reader(&summary)?;
+    let reader = social.get_reader(&summary).await?;
     let (content_type, chunks) = match parameters.format {
         ExportFormat::Results => {
             let end = stream::iter([Ok(vec![ExportLine::End { end: true }])]);
@@ -193,7 +193,14 @@ pub(super) async fn read_events(
         Some(epoch) => epoch,
         None => epochs.get_latest(false).await?.epoch,
     };
-    let scan = LogScan::open(node.clone(), from_epoch..=to_epoch).await?;
+    let partitions = (0..node.cluster().worker_count()).collect();
+    let scan = LogScan::open(
+        node.clone(),
+        partitions,
+        from_epoch..=to_epoch,
+        BatchKind::Events,
+    )
+    .await?;
     let batches = stream::try_unfold(scan, |mut scan| async {
         Ok::<_, ApiError>(scan.read_batch().await?.map(|batch| (batch, scan)))
     });

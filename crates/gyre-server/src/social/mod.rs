@@ -28,8 +28,8 @@ use self::provisional::ProvisionalFeed;
 use self::subscription::SocialSubscription;
 use crate::job::{convert_seal_time, reject_event};
 use crate::{
-    ApiError, EncodedBatch, EpochSource, EpochTracker, History, JobApi, JobContext, Scope,
-    Subscription,
+    ApiError, EncodedBatch, EpochSource, EpochTracker, History, JobApi, JobContext, RebuildMethod,
+    Scope, Subscription,
 };
 
 /// The [`JobApi`] of the built-in job.
@@ -47,8 +47,11 @@ struct Social {
 
 impl Social {
     /// Returns a reader of the epoch of `summary`, or a 202 reply while it is being rebuilt.
-    fn get_reader(&self, summary: &control::Summary) -> Result<Reader<EpochSource>, ApiError> {
-        self.history.select_source(summary).map(Reader::new)
+    async fn get_reader(
+        &self,
+        summary: &control::Summary,
+    ) -> Result<Reader<EpochSource>, ApiError> {
+        self.history.select_source(summary).await.map(Reader::new)
     }
 }
 
@@ -62,9 +65,9 @@ impl SocialApi {
     /// Creates the API of a node that runs the job with `settings`.
     pub fn new(context: JobContext, settings: JobSettings) -> Self {
         let reader = Reader::new(context.node.clone());
-        let folding = SocialFolding(settings.clone());
+        let method = RebuildMethod::Fold(Box::new(SocialFolding(settings.clone())));
         Self(Arc::new(Social {
-            history: History::start(&context, folding, settings.retention.max_age),
+            history: History::start(&context, method, settings.retention.max_age),
             provisional_feed: ProvisionalFeed::start(context.node.clone()),
             context,
             settings,

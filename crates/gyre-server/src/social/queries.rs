@@ -27,8 +27,17 @@ const MAX_ROW_COUNT: usize = 10_000;
 
 const DEFAULT_PAGE_LENGTH: usize = 1000;
 
-/// Added to the 32-bit neighbor cursors of a replica, whose order differs from the workers'.
-const REPLICA_CURSOR_TAG: u64 = 1 << u32::BITS;
+/// The low bits of a neighbor cursor. The high bits identify the source, because the workers and
+/// each replica list neighbors in their own order.
+const CURSOR_POSITION_MASK: u64 = u32::MAX as u64;
+
+/// Returns the high bits of the cursors of `source`, which are 0 for the workers.
+fn get_cursor_tag(source: &EpochSource) -> u64 {
+    match source {
+        EpochSource::Workers(_) => 0,
+        EpochSource::Replica(replica) => (replica.id() | 1) << u32::BITS,
+    }
+}
 
 type CompleteReply<T> = Result<Json<Complete<T>>, ApiError>;
 
@@ -75,12 +84,13 @@ impl Social {
     ) -> Result<Vec<AccountRow>, ApiError> {
         let total_rank_units = decode_summary(summary)?.content.total_rank_units;
         Ok(self
-            .get_reader(summary)?
+            .get_reader(summary)
+            .await?
             .get_accounts(summary.epoch, accounts, total_rank_units)
             .await?)
     }
 
-    /// Returns one page of neighbors, from the same kind of source as the previous page.
+    /// Returns one page of neighbors, from the same source as the previous page.
     async fn list_neighbors(
         &self,
         summary: &Summary,
@@ -90,16 +100,25 @@ impl Social {
     ) -> Result<Page<AccountId>, ApiError> {
         let limit = page.get_limit()?;
         let source = match page.after {
-            None => self.history.select_source(summary)?,
-            Some(after) if after >> u32::BITS == REPLICA_CURSOR_TAG >> u32::BITS => {
-                EpochSource::Replica(self.history.get_replica(summary)?)
-            }
-            Some(_) => EpochSource::Workers(self.context.node.clone()),
+            None => self.history.select_source(summary).await?,
+            Some(0..=CURSOR_POSITION_MASK) => EpochSource::Workers(self.context.node.clone()),
+            Some(_) => EpochSource::Replica(self.history.get_replica(summary).await?),
         };
-        let tag = match source {
-            EpochSource::Workers(_) => 0,
-            EpochSource::Replica(_) => REPLICA_CURSOR_TAG,
+        let create_expiry_error = || {
+            let message = format!(
+                "after has expired, because another copy of epoch {} now answers; start again \
+                 from the first page",
+                summary.epoch
+            );
+            ApiError::new(ErrorCode::Conflict, message)
         };
+        let tag = get_cursor_tag(&source);
+        if page
+            .after
+            .is_some_and(|after| after & !CURSOR_POSITION_MASK != tag)
+        {
+            return Err(create_expiry_error());
+        }
         let (reader, after) = (Reader::new(source), page.after.map(|after| after - tag));
         match reader
             .list_neighbors(summary.epoch, account, direction, after, limit)
@@ -110,12 +129,7 @@ impl Social {
                 next_after: next_after.map(|after| after + tag),
             }),
             Err(QueryError::EpochNotRetained { .. }) if after.is_some() => {
-                let message = format!(
-                    "after has expired, because the workers no longer keep epoch {}; start again \
-                     from the first page",
-                    summary.epoch
-                );
-                Err(ApiError::new(ErrorCode::Conflict, message))
+                Err(create_expiry_error())
             }
             Err(error) => Err(error.into()),
         }
@@ -227,7 +241,8 @@ pub(super) async fn list_seeds(
         &summary,
         SeedList {
             seeds: social
-                .get_reader(&summary)?
+                .get_reader(&summary)
+                .await?
                 .list_seeds(summary.epoch)
                 .await?,
         },
@@ -247,7 +262,8 @@ pub(super) async fn get_community(
     label_complete(
         &summary,
         social
-            .get_reader(&summary)?
+            .get_reader(&summary)
+            .await?
             .get_community(summary.epoch, id)
             .await?,
     )
@@ -268,7 +284,8 @@ pub(super) async fn list_members(
     label_complete(
         &summary,
         social
-            .get_reader(&summary)?
+            .get_reader(&summary)
+            .await?
             .list_members(summary.epoch, id, page.after, page.get_limit()?)
             .await?,
     )
@@ -299,7 +316,8 @@ pub(super) async fn list_communities(
     label_complete(
         &summary,
         social
-            .get_reader(&summary)?
+            .get_reader(&summary)
+            .await?
             .list_communities(summary.epoch, sizes, page.after, page.get_limit()?)
             .await?,
     )

@@ -47,7 +47,7 @@ impl SocialSubscription {
             if self.communities.is_empty() {
                 return Ok(Vec::new());
             }
-            let reader = self.social.get_reader(summary)?;
+            let reader = self.social.get_reader(summary).await?;
             let get_community = |&member| reader.get_community(summary.epoch, member);
             Ok(try_join_all(self.communities.iter().map(get_community)).await?)
         };

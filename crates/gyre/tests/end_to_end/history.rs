@@ -162,29 +162,67 @@ fn old_epochs_give_their_original_answers_after_a_restart() {
     assert_eq!(&followers, expected_followers);
 }
 
-#[test]
-fn rebuild_beyond_the_memory_limit_is_refused() {
-    let cluster = start_cluster("--set max_rebuild_bytes=1000");
-    let api = cluster.get_api(0);
-    complete_idle_epochs(&api, 1, EXPIRY_EPOCH_COUNT);
-    let message =
-        get_after_rebuild(&api, "/v1/epochs/0/seeds").expect_error(507, "insufficient_memory");
-    assert!(message.contains("max_rebuild_bytes is 1000"), "{message}");
-    api.get_with_retries("/v1/epochs/0").expect_json();
-    api.get_with_retries("/v1/epochs/latest/seeds")
-        .expect_json();
+/// Returns a hash of the export of `epoch` that ignores the order of its lines.
+fn hash_export(api: &Api, epoch: u64, format: &str) -> u64 {
+    let path = format!("/v1/epochs/{epoch}/export?format={format}");
+    let text = get_after_rebuild(api, &path).expect_text();
+    let hash_line = |line: &str| {
+        line.bytes()
+            .fold(0, |hash, byte| mix(hash ^ u64::from(byte)))
+    };
+    text.lines().map(hash_line).fold(0, u64::wrapping_add)
 }
 
 #[test]
-fn rebuild_that_would_stop_the_input_is_refused() {
-    let cluster = start_cluster("");
-    complete_idle_epochs(&cluster.get_api(0), 1, EXPIRY_EPOCH_COUNT);
-    let address = cluster.ports.get_address(0);
-    let limits = "--set memory_limit_bytes=16000000 --set max_rebuild_bytes=1000000000";
-    let _spare = cluster.spawn_node(3, &format!("--join {address} --spare {limits}"));
-    let message = get_after_rebuild(&cluster.get_api(3), "/v1/epochs/0/seeds")
-        .expect_error(507, "insufficient_memory");
-    assert!(message.contains("bytes are spare"), "{message}");
+fn graph_that_fits_no_single_node_is_rebuilt_pruned_and_survives_a_failure() {
+    let edges: String = (0..1_000_000)
+        .map(|index| format!("{} {}\n", mix(index / 16), mix(mix(index) % 62_500)))
+        .collect();
+    let seeds = mix(0).to_string();
+    let files = [("job.toml", JOB), ("edges", &edges), ("seeds", &seeds)];
+    // The founders have no memory for rebuilds, and each spare has too little for the whole graph.
+    let options = "--job job.toml --edges edges --seeds seeds --set max_rebuild_bytes=1";
+    let cluster = Cluster::start_with_files(3, &files, options);
+    let spawn_spare = |index| {
+        let address = cluster.ports.get_address(0);
+        let options = format!("--join {address} --spare --set max_rebuild_bytes=70000000");
+        let spare = cluster.spawn_node(index, &options);
+        cluster.get_api(index).wait_until_ready();
+        spare
+    };
+    let api = cluster.get_api(1);
+    let hash_exports =
+        |api: &Api, epoch| ["results", "edges"].map(|it| hash_export(api, epoch, it));
+    (1..=6).for_each(|epoch| complete_busy_epoch(&api, epoch));
+    let expected = hash_exports(&api, 6);
+    complete_idle_epochs(&api, 7, EXPIRY_EPOCH_COUNT);
+
+    let mut spares = vec![spawn_spare(3)];
+    let message =
+        get_after_rebuild(&api, "/v1/epochs/0/seeds").expect_error(507, "insufficient_memory");
+    assert!(
+        message.contains("max_rebuild_bytes is 70000000"),
+        "{message}"
+    );
+    api.get_with_retries("/v1/epochs/0").expect_json();
+
+    spares.extend((4..9).map(spawn_spare));
+    wait_until("progress on another node", || {
+        api.get_with_retries("/v1/epochs/6/seeds");
+        let reply = cluster.get_api(2).get_with_retries("/v1/epochs/6/seeds");
+        reply.status != 202 || !reply.text.contains("queued")
+    });
+    spares[5].stop(libc::SIGKILL);
+    assert_eq!(hash_exports(&api, 6), expected);
+
+    // The replica loses a shard, so the next one comes from the snapshot.
+    cluster.run_client(1, "prune --before-epoch 6");
+    wait_for_snapshot(&api, 4);
+    spares[1].stop(libc::SIGKILL);
+    wait_until("a lost replica", || {
+        api.get_with_retries("/v1/epochs/6/seeds").status == 202
+    });
+    assert_eq!(hash_exports(&cluster.get_api(3), 6), expected);
 }
 
 #[test]
@@ -242,27 +280,6 @@ fn pruning_keeps_pinned_and_later_epochs_answerable() {
 }
 
 #[test]
-fn snapshot_of_several_parts_restores_every_edge() {
-    // Ids of eight bytes make these edges larger than two parts.
-    let mut expected: Vec<_> = (0..300_000)
-        .map(|index| format!("{} {}", mix(index / 500), mix(1000 + index % 500)))
-        .collect();
-    let edges = expected.join("\n");
-    let files = [("job.toml", JOB), ("edges", &edges)];
-    let cluster = Cluster::start_with_files(3, &files, "--job job.toml --edges edges");
-    let api = cluster.get_api(1);
-    complete_idle_epochs(&api, 1, EXPIRY_EPOCH_COUNT);
-    cluster.run_client(1, "prune --before-epoch 10");
-    wait_for_snapshot(&api, 8);
-
-    let text = get_after_rebuild(&api, "/v1/epochs/10/export?format=edges").expect_text();
-    let mut actual: Vec<_> = text.lines().collect();
-    actual.sort_unstable();
-    expected.sort_unstable();
-    assert!(actual == expected, "the exported edges differ");
-}
-
-#[test]
 fn max_age_frees_log_segments_and_keeps_the_graph() {
     let job = "[trending]\nwindow_epochs = 3\n[retention]\nmax_age = \"5s\"\n";
     let cluster = Cluster::start(job);
@@ -298,14 +315,10 @@ fn max_age_frees_log_segments_and_keeps_the_graph() {
     api.get_with_retries("/v1/epochs/0")
         .expect_error(410, "epoch_pruned");
 
-    // A cursor with the replica's tag selects a rebuild, which starts from the snapshot.
+    // A replica's cursor starts a rebuild from the snapshot. It is found to be another replica's
+    // only once the rebuild has reproduced the summary.
     let epoch = send_request(&api, Method::PUT, "/v1/pins/latest").expect_json()["pins"][0].take();
-    let path = format!(
-        "/v1/epochs/{epoch}/accounts/2/followers?after={}",
-        1_u64 << 32
-    );
-    assert_eq!(
-        get_after_rebuild(&api, &path).expect_json()["followers"],
-        json!(["1"])
-    );
+    let path = format!("/v1/epochs/{epoch}/accounts/2/followers");
+    assert_eq!(api.get(&path).expect_json()["followers"], json!(["1"]));
+    get_after_rebuild(&api, &format!("{path}?after={}", 2_u64 << 32)).expect_error(409, "conflict");
 }

@@ -1,0 +1,246 @@
+//! Runs the cluster's rebuilds one at a time, and decides which replicas are kept.
+//!
+//! The coordinator stores nothing. Its successor starts without replicas, and rebuilds the pins.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use gyre_cluster::control::{ClusterView, Summary};
+use gyre_model::api::{ErrorCode, RebuildProgress};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::cache::Cache;
+use super::placement::find_coordinator;
+use super::protocol::{Goal, Plan, ShardStatus, Task};
+use super::runner::{Runner, Statuses};
+use super::{Environment, MAINTENANCE_INTERVAL, RECENT_EPOCH_COUNT, RebuildMethod};
+use crate::ApiError;
+
+/// A replica is evicted for its memory once it has been idle this long, so that two clients cannot
+/// evict each other's epochs between their retries. After the timeout, it is evicted in any case.
+const MIN_EVICTION_IDLE_TIME: Duration = Duration::from_secs(5);
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The time that hosts take to return the memory of stopped shards to the operating system.
+const MEMORY_RELEASE_DELAY: Duration = Duration::from_secs(3);
+
+pub(super) struct Coordinator {
+    pub environment: Arc<Environment>,
+    cache: Mutex<Cache>,
+    /// Held by the one task that is running. Waiters get it in order.
+    pub runner: tokio::sync::Mutex<Runner>,
+}
+
+/// Returns whether `error` comes from an outage or from a concurrent prune.
+pub(super) fn is_retryable(error: &ApiError) -> bool {
+    error.is_transient() || error.code() == ErrorCode::EpochPruned
+}
+
+impl Coordinator {
+    /// Spawns the task that keeps the replicas alive and the pins ready while this node coordinates.
+    pub fn start(environment: Arc<Environment>) -> Arc<Self> {
+        let coordinator = Arc::new(Self {
+            runner: Runner::new(Arc::clone(&environment)).into(),
+            environment,
+            cache: Mutex::default(),
+        });
+        tokio::spawn(Arc::clone(&coordinator).maintain_replicas());
+        coordinator
+    }
+
+    /// Returns the current view, or a 503 error if another node coordinates according to it.
+    pub fn get_view(&self) -> Result<Arc<ClusterView>, ApiError> {
+        let node = &self.environment.node;
+        let view = (node.get_view()).filter(|view| find_coordinator(view) == Some(node.node_id()));
+        view.ok_or_else(|| {
+            let message = format!("node {} does not coordinate rebuilds", node.node_id());
+            ApiError::new(ErrorCode::Unavailable, message)
+        })
+    }
+
+    /// Returns the replica of the epoch of `summary`, and queues a rebuild if there is none.
+    pub fn locate_replica(self: &Arc<Self>, summary: Summary) -> Result<Arc<Plan>, ApiError> {
+        let epoch = summary.epoch;
+        self.get_view()?.check_retained(epoch)?;
+        let mut cache = self.cache.lock();
+        cache.find_replica(epoch).unwrap_or_else(|| {
+            cache.enqueue_rebuild(epoch)?;
+            tokio::spawn(Arc::clone(self).rebuild_epoch(summary));
+            Err(ApiError::from_progress(RebuildProgress::new(epoch)))
+        })
+    }
+
+    async fn rebuild_epoch(self: Arc<Self>, summary: Summary) {
+        let epoch = summary.epoch;
+        let mut runner = self.runner.lock().await;
+        if let Some(Ok(_)) = { self.cache.lock().find_replica(epoch) } {
+            return self.cache.lock().remove_epoch(epoch);
+        }
+        let started_at = Instant::now();
+        let report_progress = |progress| self.cache.lock().record_progress(progress);
+        let task = self.create_replica_task(summary);
+        match self.run_task(&mut runner, task, report_progress).await {
+            Ok((plan, _)) => {
+                let (duration, shard_count) = (started_at.elapsed(), plan.hosts.len());
+                tracing::info!(epoch, ?duration, shard_count, "rebuilt an epoch");
+                self.cache.lock().record_outcome(epoch, Ok(plan));
+            }
+            Err(error) if is_retryable(&error) => {
+                tracing::info!(epoch, %error, "a rebuild was interrupted");
+                sleep(MAINTENANCE_INTERVAL).await;
+                // The client's next attempt starts it again.
+                self.cache.lock().remove_epoch(epoch);
+            }
+            Err(error) => {
+                tracing::warn!(epoch, %error, "cannot rebuild an epoch");
+                self.cache.lock().record_outcome(epoch, Err(error));
+            }
+        }
+    }
+
+    fn create_replica_task(&self, summary: Summary) -> Task {
+        let Environment { node, method, .. } = &*self.environment;
+        let last_epoch = match method {
+            RebuildMethod::Fold(_) => summary.epoch,
+            // The following epochs cost little more, and a subscriber asks for them next.
+            RebuildMethod::Replay(_) => (node.watch_complete().borrow().unwrap_or(0))
+                .clamp(summary.epoch, summary.epoch + RECENT_EPOCH_COUNT),
+        };
+        Task {
+            summary,
+            base: node.get_view().and_then(|view| view.input_snapshot),
+            goal: Goal::Replica { last_epoch },
+        }
+    }
+
+    /// Runs `task` to its end, and returns its plan and the final status of each shard. The shards
+    /// stop at the next renewal unless the plan is in the cache by then.
+    ///
+    /// If the memory is insufficient, it tries again without the unpinned replicas and on all nodes.
+    pub async fn run_task(
+        &self,
+        runner: &mut Runner,
+        task: Task,
+        report_progress: impl Fn(RebuildProgress),
+    ) -> Result<(Arc<Plan>, Vec<ShardStatus>), ApiError> {
+        let mut spares_workers = true;
+        loop {
+            let view = self.get_view()?;
+            let plan = Arc::new(runner.create_plan(task.clone(), spares_workers).await?);
+            let error = match self.run_plan(runner, &plan, &report_progress).await {
+                Ok(statuses) => return Ok((plan, statuses)),
+                Err(error) => error,
+            };
+            self.renew_replicas(runner, None).await;
+            if error.code() != ErrorCode::InsufficientMemory {
+                return Err(error);
+            }
+            report_progress(RebuildProgress::new(task.summary.epoch));
+            if !self.evict_replicas(runner).await? {
+                let mut primaries = view.workers.iter().map(|worker| worker.primary);
+                if !spares_workers || primaries.any(|node| plan.hosts.contains(&node)) {
+                    return Err(error);
+                }
+                spares_workers = false;
+            }
+            sleep(MEMORY_RELEASE_DELAY).await;
+        }
+    }
+
+    async fn run_plan(
+        &self,
+        runner: &mut Runner,
+        plan: &Arc<Plan>,
+        report_progress: impl Fn(RebuildProgress),
+    ) -> Result<Vec<ShardStatus>, ApiError> {
+        runner.prepare_shards(plan).await?;
+        loop {
+            self.get_view()?;
+            let statuses = self.renew_replicas(runner, Some(plan)).await;
+            let statuses = statuses.list_shards(plan)?;
+            let progress = statuses.iter().filter_map(|status| match status {
+                ShardStatus::Running(progress) => Some(*progress),
+                _ => None,
+            });
+            match progress.reduce(RebuildProgress::merge) {
+                Some(progress) => report_progress(progress),
+                None => return Ok(statuses),
+            }
+            sleep(runner.get_poll_interval()).await;
+        }
+    }
+
+    /// Stops all unpinned replicas, and returns whether there were any.
+    async fn evict_replicas(&self, runner: &mut Runner) -> Result<bool, ApiError> {
+        let (started_at, mut has_evicted) = (Instant::now(), false);
+        loop {
+            let replicas = self.cache.lock().list_evictable(&*self.get_view()?);
+            if replicas.is_empty() {
+                return Ok(has_evicted);
+            }
+            has_evicted = true;
+            for (used_at, epoch) in replicas {
+                if used_at.elapsed() >= MIN_EVICTION_IDLE_TIME
+                    || started_at.elapsed() >= EVICTION_TIMEOUT
+                {
+                    self.cache.lock().remove_epoch(epoch);
+                }
+            }
+            self.renew_replicas(runner, None).await;
+            sleep(MAINTENANCE_INTERVAL).await;
+        }
+    }
+
+    /// Renews the replicas and the `running` plan, and forgets the replicas that have lost a shard.
+    async fn renew_replicas(&self, runner: &mut Runner, running: Option<&Arc<Plan>>) -> Statuses {
+        let replicas = self.cache.lock().list_replicas();
+        let plans: Vec<_> = replicas.iter().chain(running).cloned().collect();
+        let statuses = runner.renew_shards(&plans).await;
+        let mut cache = self.cache.lock();
+        for plan in replicas {
+            let epoch = plan.task.summary.epoch;
+            match statuses.list_shards(&plan) {
+                Ok(shards) => shards.into_iter().for_each(|status| {
+                    if let ShardStatus::Ready { idle_time } = status {
+                        cache.record_use(epoch, idle_time);
+                    }
+                }),
+                Err(error) => {
+                    tracing::info!(epoch, %error, "lost a rebuilt epoch");
+                    cache.remove_epoch(epoch);
+                }
+            }
+        }
+        statuses
+    }
+
+    async fn maintain_replicas(self: Arc<Self>) {
+        loop {
+            sleep(MAINTENANCE_INTERVAL).await;
+            // A former coordinator's renewal would stop its successor's shards.
+            let Ok(view) = self.get_view() else {
+                let mut cache = self.cache.lock();
+                for plan in cache.list_replicas() {
+                    cache.remove_epoch(plan.task.summary.epoch);
+                }
+                continue;
+            };
+            self.cache.lock().expire_entries(&view);
+            // A running task renews the replicas itself.
+            if let Ok(mut runner) = self.runner.try_lock()
+                && runner.is_renewal_due()
+            {
+                self.renew_replicas(&mut runner, None).await;
+            }
+            for &epoch in &view.pins {
+                if self.cache.lock().find_replica(epoch).is_none()
+                    && let Ok(summary) = self.environment.epochs.get_summary(epoch).await
+                {
+                    // The cache keeps the outcome for the next query.
+                    _ = self.locate_replica(summary);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Which node coordinates the rebuilds, and which nodes host the shards of one.
+
+use std::cmp::Reverse;
+
+use gyre_cluster::NodeId;
+use gyre_cluster::control::ClusterView;
+
+/// Returns the first live metadata replica. Two nodes that disagree about it only repeat work.
+pub(super) fn find_coordinator(view: &ClusterView) -> Option<NodeId> {
+    (view.metadata_replicas.iter().copied()).find(|&node| view.is_live(node))
+}
+
+/// A node that could host shards.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Candidate {
+    pub node: NodeId,
+    pub budget_bytes: u64,
+    pub has_workers: bool,
+}
+
+/// Returns at most `max_count` of `candidates`, so that equal shares of a rebuild fit best.
+///
+/// With `spares_workers`, nodes with workers are omitted if that leaves half of the capacity.
+pub(super) fn choose_hosts(
+    mut candidates: Vec<Candidate>,
+    max_count: usize,
+    spares_workers: bool,
+) -> Vec<NodeId> {
+    candidates.sort_by_key(|candidate| (Reverse(candidate.budget_bytes), candidate.node));
+    let (total_capacity, all_hosts) = select_prefix(&candidates, max_count);
+    candidates.retain(|candidate| !candidate.has_workers);
+    match select_prefix(&candidates, max_count) {
+        (capacity, hosts) if spares_workers && 2 * capacity >= total_capacity => hosts,
+        _ => all_hosts,
+    }
+}
+
+/// Returns the prefix of `candidates` in which equal shares add up to the most, and that sum.
+fn select_prefix(candidates: &[Candidate], max_count: usize) -> (u128, Vec<NodeId>) {
+    let (capacity, count) = (candidates.iter().zip(1..=max_count))
+        .map(|(candidate, count)| (u128::from(candidate.budget_bytes) * count as u128, count))
+        .max()
+        .unwrap_or_default();
+    let mut hosts: Vec<_> = candidates[..count].iter().map(|it| it.node).collect();
+    hosts.sort_unstable();
+    (capacity, hosts)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Chooses among nodes with `budgets`, of which the first `worker_node_count` have workers.
+    fn choose(budgets: &[u64], worker_node_count: u32, spares_workers: bool) -> Vec<u32> {
+        let create_candidate = |(id, &budget_bytes)| Candidate {
+            node: NodeId(id),
+            budget_bytes,
+            has_workers: id < worker_node_count,
+        };
+        let candidates = (0..).zip(budgets).map(create_candidate).collect();
+        let hosts = choose_hosts(candidates, usize::MAX, spares_workers);
+        hosts.into_iter().map(|node| node.0).collect()
+    }
+
+    #[test]
+    fn nodes_without_workers_are_preferred_if_they_have_half_of_the_capacity() {
+        assert_eq!(choose(&[8, 8, 10, 10], 2, true), [2, 3]);
+        assert_eq!(choose(&[8, 8, 10, 10], 2, false), [0, 1, 2, 3]);
+        assert_eq!(choose(&[8, 8, 8, 10], 3, true), [0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn nodes_with_little_memory_are_omitted() {
+        assert_eq!(choose(&[10, 1, 9], 3, true), [0, 2]);
+        assert_eq!(choose(&[4, 4, 60], 2, false), [2]);
+    }
+}

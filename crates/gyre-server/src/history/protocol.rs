@@ -1,0 +1,135 @@
+//! The calls between the nodes that take part in a rebuild.
+//!
+//! Nothing here is stored or repeated: a lost call or node fails the rebuild, which starts again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use gyre_cluster::control::{InputSnapshot, Summary};
+use gyre_cluster::input::ReadRequest;
+use gyre_cluster::{Lane, NodeHandle, NodeId};
+use gyre_dataflow::Grid;
+use gyre_dataflow::codec::{decode, encode};
+use gyre_model::Epoch;
+use gyre_model::api::{ErrorCode, RebuildProgress};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::ApiError;
+
+/// A random number that identifies one attempt at a rebuild.
+pub(super) type RebuildId = u64;
+
+/// One attempt at a rebuild: what it computes, and where.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Plan {
+    pub id: RebuildId,
+    pub coordinator: NodeId,
+    pub task: Task,
+    pub grid: Grid,
+    /// The node of each shard.
+    pub hosts: Vec<NodeId>,
+}
+
+/// What a rebuild computes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Task {
+    /// The epoch whose results the input must give.
+    pub summary: Summary,
+    /// The snapshot that replaces the start of the log.
+    pub base: Option<InputSnapshot>,
+    pub goal: Goal,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum Goal {
+    /// Answers the queries of the epochs from the summary's through `last_epoch`.
+    Replica { last_epoch: Epoch },
+    /// Appends a snapshot of the epochs before `next_epoch` to the log.
+    Snapshot { next_epoch: Epoch },
+}
+
+impl Plan {
+    /// Returns whether the shards answer the queries of `epoch` once they are ready.
+    pub fn covers(&self, epoch: Epoch) -> bool {
+        let first_epoch = self.task.summary.epoch;
+        matches!(self.task.goal, Goal::Replica { last_epoch } if (first_epoch..=last_epoch).contains(&epoch))
+    }
+}
+
+/// One worker of one rebuild.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct ShardId {
+    pub rebuild: RebuildId,
+    pub index: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum ShardStatus {
+    Running(RebuildProgress),
+    /// The shard answers queries, and has had none for `idle_time`.
+    Ready {
+        idle_time: Duration,
+    },
+    /// The shard has appended these parts of a snapshot.
+    Written(InputSnapshot),
+    Failed(ApiError),
+}
+
+/// A piece of a message between shards.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Fragment {
+    pub data: Bytes,
+    pub is_last: bool,
+}
+
+/// The next fragments of the messages from the shard `sender`.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Delivery {
+    pub sender: usize,
+    pub fragments: Vec<Fragment>,
+}
+
+/// A request to the job's query handler.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Query {
+    pub epoch: Epoch,
+    pub request: Bytes,
+}
+
+/// A call. Its reply is a `Result` of the stated value and an [`ApiError`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Request {
+    /// Returns the [`Plan`] of the replica of an epoch, or starts one. It goes to the coordinator.
+    Locate(Summary),
+    /// Returns the bytes that a new rebuild may use on the node.
+    MeasureBudget,
+    /// Makes the node accept deliveries for its shards. They start at the next `Renew`.
+    Prepare(Arc<Plan>),
+    /// Stops the shards of all other rebuilds, and returns the id and status of each of the rest.
+    Renew(Vec<RebuildId>),
+    Deliver(ShardId, Delivery),
+    /// Returns the result of the job's query handler.
+    Query(ShardId, Query),
+    /// Returns the payload bytes of one page of the log, and the cursor of the next page.
+    CountInput(ReadRequest),
+}
+
+/// Sends `request` from `node` to `target`, and decodes the reply.
+pub(super) async fn call_node<Reply: DeserializeOwned>(
+    node: &NodeHandle,
+    target: NodeId,
+    request: &Request,
+) -> Result<Reply, ApiError> {
+    let lane = match request {
+        Request::Deliver(..) => Lane::Bulk,
+        _ => Lane::Normal,
+    };
+    let reply = node.call(target, lane, encode(request).into()).await;
+    let reply = reply.ok_or_else(|| {
+        let message = format!("node {target} did not answer a request about an old epoch");
+        ApiError::new(ErrorCode::Unavailable, message)
+    })?;
+    decode(&reply)?
+}

@@ -1,0 +1,147 @@
+//! Runs one worker of the job, and checks the output against the stored summaries.
+
+use std::collections::BTreeMap;
+
+use gyre_dataflow::codec::{decode, encode};
+use gyre_dataflow::{EpochInput, InputBatch, Job, Worker, WorkerConfig, WorkerError, WorkerEvent};
+use gyre_model::Epoch;
+use gyre_model::api::{ErrorCode, RebuildPhase};
+
+use super::Shard;
+use crate::log_scan::{BatchKind, LogScan};
+use crate::{ApiError, InputFolding};
+
+/// A replay takes and discards a checkpoint this often, because operators remember their changes
+/// until the next one.
+const CHECKPOINT_INTERVAL_EPOCHS: Epoch = 1024;
+
+fn describe_mismatch(epoch: Epoch) -> ApiError {
+    let message = format!("the rebuild of epoch {epoch} differs from its stored summary");
+    ApiError::new(ErrorCode::Internal, message)
+}
+
+fn convert_error(error: WorkerError) -> ApiError {
+    ApiError::new(ErrorCode::Internal, error)
+}
+
+impl Shard {
+    /// Runs the folded job with this shard's `batches` as its only epoch.
+    pub(super) async fn compute_folded_epoch(
+        &mut self,
+        folding: &dyn InputFolding,
+        batches: Vec<InputBatch>,
+    ) -> Result<Worker, ApiError> {
+        let summary = self.plan.task.summary.clone();
+        let mut worker = self.create_worker(&*folding.create_job(&summary)?);
+        worker.push_input(EpochInput {
+            epoch: 0,
+            batches,
+            checkpoint: false,
+        });
+        let output = self.retire_epoch(&mut worker, 0).await?.remove(&0);
+        let is_expected = |output: Vec<u8>| folding.is_output_expected(&summary, &output);
+        if self.index == 0 && !output.is_some_and(is_expected) {
+            return Err(describe_mismatch(summary.epoch));
+        }
+        Ok(worker)
+    }
+
+    /// Runs `job` on this shard's partition, from epoch 0 through `last_epoch`.
+    pub(super) async fn replay_epochs(
+        &mut self,
+        job: &dyn Job,
+        last_epoch: Epoch,
+    ) -> Result<Worker, ApiError> {
+        let node = self.environment.node.clone();
+        let max_epochs_in_flight = node.settings().max_epochs_in_flight as Epoch;
+        let mut scan =
+            LogScan::open(node, vec![self.index], 0..=last_epoch, BatchKind::Events).await?;
+        let mut worker = self.create_worker(job);
+        while let epoch = worker.oldest_unretired_epoch()
+            && epoch <= last_epoch
+        {
+            for epoch in worker.next_input_epoch()..=last_epoch.min(epoch + max_epochs_in_flight) {
+                worker.push_input(self.read_epoch(&mut scan, epoch).await?);
+            }
+            for (epoch, output) in self.retire_epoch(&mut worker, epoch).await? {
+                self.verify_output(epoch, &output).await?;
+            }
+            self.update_progress(|progress| progress.replayed_epoch = Some(epoch));
+        }
+        Ok(worker)
+    }
+
+    async fn read_epoch(&self, scan: &mut LogScan, epoch: Epoch) -> Result<EpochInput, ApiError> {
+        let mut batches = Vec::new();
+        while scan.peek_epoch() == Some(epoch)
+            && let Some((_, batch)) = scan.read_batch().await?
+        {
+            self.update_progress(|progress| progress.replayed_bytes += batch.payload.len() as u64);
+            batches.push(InputBatch::new(
+                batch.offset,
+                batch.event_count,
+                batch.payload,
+            ));
+        }
+        Ok(EpochInput {
+            epoch,
+            batches,
+            checkpoint: (epoch + 1).is_multiple_of(CHECKPOINT_INTERVAL_EPOCHS),
+        })
+    }
+
+    /// Compares a replay's `output` with the summary of `epoch`, if clients can query that here.
+    async fn verify_output(&self, epoch: Epoch, output: &[u8]) -> Result<(), ApiError> {
+        let epochs = &self.environment.epochs;
+        if self.plan.covers(epoch)
+            && epochs.check_retained(epoch).is_ok()
+            && epochs.get_summary(epoch).await?.payload != output
+        {
+            return Err(describe_mismatch(epoch));
+        }
+        Ok(())
+    }
+
+    fn create_worker(&self, job: &dyn Job) -> Worker {
+        self.update_progress(|progress| progress.phase = RebuildPhase::Computing);
+        let node = &self.environment.node;
+        let config = WorkerConfig {
+            index: self.index,
+            grid: self.plan.grid.clone(),
+            seed: node.cluster().seed,
+            max_epochs_in_flight: node.settings().max_epochs_in_flight,
+        };
+        Worker::new(config, job)
+    }
+
+    /// Runs `worker` until it has retired `epoch`, and returns its outputs in that time.
+    async fn retire_epoch(
+        &mut self,
+        worker: &mut Worker,
+        epoch: Epoch,
+    ) -> Result<BTreeMap<Epoch, Vec<u8>>, ApiError> {
+        let mut outputs = BTreeMap::new();
+        while worker.oldest_unretired_epoch() <= epoch {
+            for message in self.exchange.take_messages()? {
+                worker
+                    .handle_batch(decode(&message)?)
+                    .map_err(convert_error)?;
+            }
+            let has_work = worker.step().map_err(convert_error)?;
+            while let Some(event) = worker.poll_event() {
+                match event {
+                    WorkerEvent::Send(batch) => {
+                        self.exchange.send_message(batch.receiver, encode(&batch))
+                    }
+                    WorkerEvent::Output { epoch, payload } => drop(outputs.insert(epoch, payload)),
+                    WorkerEvent::Retired(_) | WorkerEvent::Checkpoint(_) => {}
+                }
+            }
+            self.check_limits()?;
+            if !has_work {
+                self.exchange.wait_for_delivery().await?;
+            }
+        }
+        Ok(outputs)
+    }
+}

@@ -1,0 +1,200 @@
+//! One worker of a rebuild, on a thread below the priority of the live job.
+
+mod compute;
+mod exchange;
+mod fold;
+
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+use gyre_dataflow::{QueryError, Worker};
+use gyre_model::api::{ErrorCode, RebuildPhase, RebuildProgress};
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use self::exchange::{Exchange, InboxSender};
+use super::memory::MemoryGuard;
+use super::protocol::{Delivery, Goal, Plan, Query, ShardId, ShardStatus};
+use super::snapshot::write_parts;
+use super::{Environment, RebuildMethod};
+use crate::ApiError;
+
+/// Gives a shard a tenth of a core that a worker also needs, so that it cannot starve.
+const NICENESS: i32 = 10;
+
+type QueryResult = Result<Vec<u8>, QueryError>;
+type PendingQuery = (Query, oneshot::Sender<QueryResult>);
+
+/// The host's side of a shard. The shard stops when this is dropped.
+pub(super) struct ShardHandle {
+    /// The shard and its queries, until it is started.
+    unstarted: Option<(Shard, mpsc::UnboundedReceiver<PendingQuery>)>,
+    inbox: InboxSender,
+    queries: mpsc::UnboundedSender<PendingQuery>,
+    status: watch::Receiver<ShardStatus>,
+    queried_at: Instant,
+}
+
+impl ShardHandle {
+    /// Creates shard `index` of `plan`, which accepts deliveries but does not run yet.
+    pub fn new(environment: Arc<Environment>, plan: Arc<Plan>, index: usize) -> Self {
+        let (exchange, inbox) = Exchange::new(environment.node.clone(), Arc::clone(&plan), index);
+        let progress = RebuildProgress {
+            phase: RebuildPhase::Reading,
+            ..RebuildProgress::new(plan.task.summary.epoch)
+        };
+        let (status_sender, status) = watch::channel(ShardStatus::Running(progress));
+        let (queries, query_receiver) = mpsc::unbounded_channel();
+        let shard = Shard {
+            memory: MemoryGuard::new(&environment.node),
+            environment,
+            plan,
+            index,
+            exchange,
+            status: status_sender,
+        };
+        Self {
+            unstarted: Some((shard, query_receiver)),
+            inbox,
+            queries,
+            status,
+            queried_at: Instant::now(),
+        }
+    }
+
+    /// Spawns the shard's thread, unless it has been spawned.
+    pub fn start(&mut self) {
+        let Some((shard, queries)) = self.unstarted.take() else {
+            return;
+        };
+        let (runtime, status) = (Handle::current(), shard.status.clone());
+        let run = move || {
+            // Elsewhere, the call would lower the priority of the whole process.
+            if cfg!(target_os = "linux") {
+                // It fails only if the priority is lower already.
+                _ = rustix::process::setpriority_process(None, NICENESS);
+            }
+            runtime.block_on(shard.run_until_stopped(queries));
+        };
+        let builder = std::thread::Builder::new().name("history".to_owned());
+        if let Err(error) = builder.spawn(run) {
+            let error = ApiError::new(ErrorCode::Unavailable, error);
+            status.send_replace(ShardStatus::Failed(error));
+        }
+    }
+
+    pub fn get_status(&self) -> ShardStatus {
+        match &*self.status.borrow() {
+            ShardStatus::Ready { .. } => ShardStatus::Ready {
+                idle_time: self.queried_at.elapsed(),
+            },
+            status => status.clone(),
+        }
+    }
+
+    pub fn deliver(&self, delivery: Delivery) {
+        // A shard that has ended reports why in its status.
+        _ = self.inbox.send(Ok(delivery));
+    }
+
+    /// Returns the receiver of the answer, which fails if the shard has ended.
+    pub fn submit_query(&mut self, query: Query) -> oneshot::Receiver<QueryResult> {
+        self.queried_at = Instant::now();
+        let (sender, reply) = oneshot::channel();
+        _ = self.queries.send((query, sender));
+        reply
+    }
+}
+
+/// The state of a shard's thread.
+struct Shard {
+    environment: Arc<Environment>,
+    plan: Arc<Plan>,
+    index: usize,
+    exchange: Exchange,
+    memory: MemoryGuard,
+    status: watch::Sender<ShardStatus>,
+}
+
+impl Shard {
+    async fn run_until_stopped(mut self, queries: mpsc::UnboundedReceiver<PendingQuery>) {
+        let status = self.status.clone();
+        let outcome = tokio::select! {
+            () = status.closed() => return,
+            outcome = AssertUnwindSafe(self.run_task(queries)).catch_unwind() => outcome,
+        };
+        let panic_error = || ApiError::new(ErrorCode::Internal, "the rebuild panicked");
+        if let Err(error) = outcome.unwrap_or_else(|_| Err(panic_error())) {
+            status.send_replace(ShardStatus::Failed(error));
+        }
+    }
+
+    async fn run_task(
+        &mut self,
+        queries: mpsc::UnboundedReceiver<PendingQuery>,
+    ) -> Result<(), ApiError> {
+        let environment = Arc::clone(&self.environment);
+        let worker = match (&environment.method, self.plan.task.goal) {
+            (RebuildMethod::Fold(folding), Goal::Replica { .. }) => {
+                let last_epoch = self.plan.task.summary.epoch;
+                let input = self.fold_input(&**folding, last_epoch).await?;
+                self.compute_folded_epoch(&**folding, input).await?
+            }
+            (RebuildMethod::Replay(job), Goal::Replica { last_epoch }) => {
+                self.replay_epochs(&**job, last_epoch).await?
+            }
+            (RebuildMethod::Fold(folding), Goal::Snapshot { next_epoch }) => {
+                let input = self.fold_input(&**folding, next_epoch - 1).await?;
+                let id = ShardId {
+                    rebuild: self.plan.id,
+                    index: self.index,
+                };
+                let parts = write_parts(&environment.node, id, next_epoch, input).await?;
+                self.status.send_replace(ShardStatus::Written(parts));
+                return Ok(());
+            }
+            (RebuildMethod::Replay(_), Goal::Snapshot { .. }) => {
+                unreachable!("a replayed job has no snapshots")
+            }
+        };
+        self.serve_queries(worker, queries).await;
+        Ok(())
+    }
+
+    async fn serve_queries(
+        &self,
+        mut worker: Worker,
+        mut queries: mpsc::UnboundedReceiver<PendingQuery>,
+    ) {
+        let idle_time = Duration::ZERO;
+        self.status.send_replace(ShardStatus::Ready { idle_time });
+        while let Some((query, reply)) = queries.recv().await {
+            let epoch = match self.environment.method {
+                RebuildMethod::Fold(_) => 0,
+                RebuildMethod::Replay(_) => query.epoch,
+            };
+            _ = reply.send(worker.answer_query(Some(epoch), &query.request));
+        }
+    }
+
+    fn update_progress(&self, update: impl FnOnce(&mut RebuildProgress)) {
+        self.status.send_modify(|status| {
+            if let ShardStatus::Running(progress) = status {
+                update(progress);
+            }
+        });
+    }
+
+    /// Fails if the shard has been stopped or has exceeded its memory. Call it between units of work.
+    fn check_limits(&mut self) -> Result<(), ApiError> {
+        if self.status.is_closed() {
+            return Err(ApiError::new(
+                ErrorCode::Unavailable,
+                "the rebuild has been stopped",
+            ));
+        }
+        self.memory.check_usage()
+    }
+}
