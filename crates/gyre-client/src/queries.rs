@@ -1,7 +1,6 @@
 //! Typed requests for the read and sealing endpoints.
 
 use std::fmt;
-use std::num::ParseIntError;
 use std::str::FromStr;
 
 use futures::TryStreamExt;
@@ -10,6 +9,7 @@ use gyre_model::api::{
     ProvisionalAccountReply, ProvisionalReply, SealReply, SeedList, Status,
 };
 use gyre_model::{AccountId, CommunityRow, Epoch, JobSettings, Summary};
+use jiff::Timestamp;
 use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncBufRead;
@@ -25,6 +25,8 @@ pub enum EpochSelector {
     Latest,
     /// The epoch with this number.
     Number(Epoch),
+    /// The last complete epoch that was sealed by this time.
+    Time(Timestamp),
 }
 
 impl From<Epoch> for EpochSelector {
@@ -34,14 +36,15 @@ impl From<Epoch> for EpochSelector {
 }
 
 impl FromStr for EpochSelector {
-    type Err = ParseIntError;
+    type Err = String;
 
-    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+    fn from_str(text: &str) -> Result<Self, String> {
         if text == "latest" {
-            Ok(Self::Latest)
-        } else {
-            text.parse().map(Self::Number)
+            return Ok(Self::Latest);
         }
+        (text.parse().map(Self::Number))
+            .or_else(|_| text.parse().map(Self::Time))
+            .map_err(|_| format!("expected a number, latest or an RFC 3339 time, got {text:?}"))
     }
 }
 
@@ -50,6 +53,7 @@ impl fmt::Display for EpochSelector {
         match self {
             Self::Latest => formatter.write_str("latest"),
             Self::Number(epoch) => epoch.fmt(formatter),
+            Self::Time(time) => time.fmt(formatter),
         }
     }
 }
@@ -212,6 +216,8 @@ impl Client {
         } else {
             ""
         };
+        // A large export waits for a rebuild, during which `latest` changes.
+        let epoch = self.get_summary(epoch).await?.epoch;
         self.open_reader(format!("/v1/epochs/{epoch}/export{query}"))
             .await
     }

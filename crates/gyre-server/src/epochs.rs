@@ -10,6 +10,7 @@ use gyre_cluster::NodeHandle;
 use gyre_cluster::control::Summary;
 use gyre_model::Epoch;
 use gyre_model::api::ErrorCode;
+use jiff::Timestamp;
 use serde::Deserialize;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -124,6 +125,36 @@ impl EpochTracker {
         })
     }
 
+    /// Returns the summary of the last epoch up to `latest` that was sealed by `time`.
+    pub(crate) async fn find_sealed_by(
+        &self,
+        latest: &Summary,
+        time: Timestamp,
+    ) -> Result<Option<Summary>, ApiError> {
+        let Ok(time) = u64::try_from(time.as_millisecond()) else {
+            return Ok(None);
+        };
+        if latest.sealed_at <= time {
+            return Ok(Some(latest.clone()));
+        }
+        // The node searches only the summaries that it has received.
+        self.get_summary(latest.epoch).await?;
+        Ok(self.node.get_summary_at(time).await?)
+    }
+
+    /// Returns the summary of the last complete epoch sealed by `time`, or a 404 error.
+    pub(crate) async fn resolve_time(
+        &self,
+        time: Timestamp,
+        allow_stale: bool,
+    ) -> Result<Summary, ApiError> {
+        let latest = self.get_latest(allow_stale).await?;
+        self.find_sealed_by(&latest, time).await?.ok_or_else(|| {
+            let message = format!("no retained epoch was sealed by {time}");
+            ApiError::new(ErrorCode::NotFound, message)
+        })
+    }
+
     async fn resolve_epoch(
         &self,
         epoch: Option<Epoch>,
@@ -220,8 +251,14 @@ async fn follow_announcements(
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
 pub(crate) struct EpochPath {
-    /// An epoch number, or `latest`.
+    /// An epoch number, `latest`, or an RFC 3339 time for the last epoch sealed by then.
     epoch: String,
+}
+
+impl EpochPath {
+    pub fn is_latest(&self) -> bool {
+        self.epoch == "latest"
+    }
 }
 
 /// The query parameters of a route below `/v1/epochs/{epoch}`.
@@ -247,19 +284,21 @@ where
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
-        let Path(EpochPath { epoch }) = Path::from_request_parts(parts, state).await?;
-        let Query(options) = Query::from_request_parts(parts, state).await?;
-        let epoch = match epoch.as_str() {
-            "latest" => None,
-            text => Some(text.parse().map_err(|_| {
-                ApiError::invalid_request(format!(
-                    "epoch must be a number or `latest`, got {text:?}"
-                ))
-            })?),
+        let Path::<EpochPath>(path) = Path::from_request_parts(parts, state).await?;
+        let Query::<WaitParameters>(options) = Query::from_request_parts(parts, state).await?;
+        let epochs = EpochTracker::from_ref(state);
+        let summary = if path.is_latest() {
+            epochs.resolve_epoch(None, &options).await
+        } else if let Ok(epoch) = path.epoch.parse() {
+            epochs.resolve_epoch(Some(epoch), &options).await
+        } else if let Ok(time) = path.epoch.parse() {
+            epochs.resolve_time(time, options.allow_stale).await
+        } else {
+            Err(ApiError::invalid_request(format!(
+                "epoch must be a number, `latest` or an RFC 3339 time, got {:?}",
+                path.epoch
+            )))
         };
-        EpochTracker::from_ref(state)
-            .resolve_epoch(epoch, &options)
-            .await
-            .map(Self)
+        summary.map(Self)
     }
 }

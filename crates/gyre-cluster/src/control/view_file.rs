@@ -9,7 +9,7 @@ use super::ClusterView;
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYREVIEW",
-    version: 1,
+    version: 2,
 };
 const FILE_NAME: &str = "view";
 

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::cache::Cache;
-use super::placement::find_coordinator;
+use super::placement::{find_coordinator, is_critical};
 use super::protocol::{Goal, Plan, ShardStatus, Task};
 use super::runner::{Runner, Statuses};
 use super::{Environment, MAINTENANCE_INTERVAL, RECENT_EPOCH_COUNT, RebuildMethod};
@@ -124,10 +124,10 @@ impl Coordinator {
         task: Task,
         report_progress: impl Fn(RebuildProgress),
     ) -> Result<(Arc<Plan>, Vec<ShardStatus>), ApiError> {
-        let mut spares_workers = true;
+        let mut avoids_critical = true;
         loop {
             let view = self.get_view()?;
-            let plan = Arc::new(runner.create_plan(task.clone(), spares_workers).await?);
+            let plan = Arc::new(runner.create_plan(task.clone(), avoids_critical).await?);
             let error = match self.run_plan(runner, &plan, &report_progress).await {
                 Ok(statuses) => return Ok((plan, statuses)),
                 Err(error) => error,
@@ -138,11 +138,10 @@ impl Coordinator {
             }
             report_progress(RebuildProgress::new(task.summary.epoch));
             if !self.evict_replicas(runner).await? {
-                let mut primaries = view.workers.iter().map(|worker| worker.primary);
-                if !spares_workers || primaries.any(|node| plan.hosts.contains(&node)) {
+                if !avoids_critical || plan.hosts.iter().any(|&host| is_critical(&view, host)) {
                     return Err(error);
                 }
-                spares_workers = false;
+                avoids_critical = false;
             }
             sleep(MEMORY_RELEASE_DELAY).await;
         }

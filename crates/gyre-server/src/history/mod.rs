@@ -106,8 +106,25 @@ impl History {
     ///
     /// Fails as [`Self::get_replica`] does.
     pub async fn select_source(&self, summary: &Summary) -> Result<EpochSource, ApiError> {
+        self.select_lasting_source(summary, Duration::ZERO).await
+    }
+
+    /// Like [`Self::select_source`] for a read that takes `duration`, which needs a replica if the
+    /// workers would drop the epoch meanwhile.
+    pub async fn select_lasting_source(
+        &self,
+        summary: &Summary,
+        duration: Duration,
+    ) -> Result<EpochSource, ApiError> {
+        let settings = self.node.settings();
         let last_epoch = self.node.watch_complete().borrow().unwrap_or(0);
-        if last_epoch.saturating_sub(summary.epoch) <= RECENT_EPOCH_COUNT {
+        let age = last_epoch.saturating_sub(summary.epoch);
+        let added_age = (duration
+            .as_micros()
+            .checked_div(settings.epoch_interval.as_micros()))
+        .unwrap_or(0);
+        let max_age = HISTORY_EPOCHS.saturating_sub(settings.max_epochs_in_flight as Epoch);
+        if age <= RECENT_EPOCH_COUNT && age + added_age as Epoch <= max_age {
             return Ok(EpochSource::Workers(self.node.clone()));
         }
         self.get_replica(summary).await.map(EpochSource::Replica)

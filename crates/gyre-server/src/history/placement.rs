@@ -10,27 +10,32 @@ pub(super) fn find_coordinator(view: &ClusterView) -> Option<NodeId> {
     (view.metadata_replicas.iter().copied()).find(|&node| view.is_live(node))
 }
 
+/// Returns whether every epoch waits for `node`, because it has a worker or a metadata replica.
+pub(super) fn is_critical(view: &ClusterView, node: NodeId) -> bool {
+    view.metadata_replicas.contains(&node) || view.hosted_workers(node).next().is_some()
+}
+
 /// A node that could host shards.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Candidate {
     pub node: NodeId,
     pub budget_bytes: u64,
-    pub has_workers: bool,
+    pub is_critical: bool,
 }
 
 /// Returns at most `max_count` of `candidates`, so that equal shares of a rebuild fit best.
 ///
-/// With `spares_workers`, nodes with workers are omitted if that leaves half of the capacity.
+/// With `avoids_critical`, critical nodes are omitted if that leaves half of the capacity.
 pub(super) fn choose_hosts(
     mut candidates: Vec<Candidate>,
     max_count: usize,
-    spares_workers: bool,
+    avoids_critical: bool,
 ) -> Vec<NodeId> {
     candidates.sort_by_key(|candidate| (Reverse(candidate.budget_bytes), candidate.node));
     let (total_capacity, all_hosts) = select_prefix(&candidates, max_count);
-    candidates.retain(|candidate| !candidate.has_workers);
+    candidates.retain(|candidate| !candidate.is_critical);
     match select_prefix(&candidates, max_count) {
-        (capacity, hosts) if spares_workers && 2 * capacity >= total_capacity => hosts,
+        (capacity, hosts) if avoids_critical && 2 * capacity >= total_capacity => hosts,
         _ => all_hosts,
     }
 }
@@ -50,20 +55,20 @@ fn select_prefix(candidates: &[Candidate], max_count: usize) -> (u128, Vec<NodeI
 mod tests {
     use super::*;
 
-    /// Chooses among nodes with `budgets`, of which the first `worker_node_count` have workers.
-    fn choose(budgets: &[u64], worker_node_count: u32, spares_workers: bool) -> Vec<u32> {
+    /// Chooses among nodes with `budgets`, of which the first `critical_count` are critical.
+    fn choose(budgets: &[u64], critical_count: u32, avoids_critical: bool) -> Vec<u32> {
         let create_candidate = |(id, &budget_bytes)| Candidate {
             node: NodeId(id),
             budget_bytes,
-            has_workers: id < worker_node_count,
+            is_critical: id < critical_count,
         };
         let candidates = (0..).zip(budgets).map(create_candidate).collect();
-        let hosts = choose_hosts(candidates, usize::MAX, spares_workers);
+        let hosts = choose_hosts(candidates, usize::MAX, avoids_critical);
         hosts.into_iter().map(|node| node.0).collect()
     }
 
     #[test]
-    fn nodes_without_workers_are_preferred_if_they_have_half_of_the_capacity() {
+    fn critical_nodes_are_omitted_if_the_others_have_half_of_the_capacity() {
         assert_eq!(choose(&[8, 8, 10, 10], 2, true), [2, 3]);
         assert_eq!(choose(&[8, 8, 10, 10], 2, false), [0, 1, 2, 3]);
         assert_eq!(choose(&[8, 8, 8, 10], 3, true), [0, 1, 2, 3]);

@@ -9,7 +9,7 @@ use gyre_cluster::{NodeHandle, NodeId};
 use gyre_dataflow::Grid;
 use gyre_model::api::ErrorCode;
 
-use super::placement::{Candidate, choose_hosts};
+use super::placement::{Candidate, choose_hosts, is_critical};
 use super::protocol::{Plan, Request, ShardId, ShardStatus, Task, call_node};
 use super::{Environment, MAINTENANCE_INTERVAL, RebuildMethod};
 use crate::ApiError;
@@ -66,8 +66,8 @@ impl Runner {
         }
     }
 
-    /// Chooses hosts for `task`. See [`choose_hosts`] for `spares_workers`.
-    pub async fn create_plan(&self, task: Task, spares_workers: bool) -> Result<Plan, ApiError> {
+    /// Chooses hosts for `task`. See [`choose_hosts`] for `avoids_critical`.
+    pub async fn create_plan(&self, task: Task, avoids_critical: bool) -> Result<Plan, ApiError> {
         let Environment { node, method, .. } = &*self.environment;
         let candidates = list_candidates(node).await;
         let fixed_grid = match method {
@@ -75,7 +75,7 @@ impl Runner {
             RebuildMethod::Replay(_) => Some(node.cluster().grid.clone()),
         };
         let max_count = fixed_grid.as_ref().map_or(usize::MAX, Grid::worker_count);
-        let nodes = choose_hosts(candidates, max_count, spares_workers);
+        let nodes = choose_hosts(candidates, max_count, avoids_critical);
         if nodes.is_empty() {
             let message = "no node is available for a rebuild";
             return Err(ApiError::new(ErrorCode::Unavailable, message));
@@ -133,7 +133,7 @@ async fn list_candidates(node: &NodeHandle) -> Vec<Candidate> {
         Some(Candidate {
             node: id,
             budget_bytes: call_node(node, id, &Request::MeasureBudget).await.ok()?,
-            has_workers: view.hosted_workers(id).next().is_some(),
+            is_critical: is_critical(&view, id),
         })
     };
     let nodes = view.nodes.keys().copied().filter(|&id| view.is_up(id));

@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use gyre_cluster::control::{MAX_SUMMARIES_PER_REPLY, Summary};
 use gyre_model::Epoch;
-use gyre_model::api::{ErrorCode, ErrorReply, SummarySeries};
+use gyre_model::api::{ErrorReply, SummarySeries};
 use jiff::Timestamp;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -77,23 +77,15 @@ pub(super) async fn find_summaries(
     if step == Some(0) {
         return Err(ApiError::invalid_request("step must be at least 1"));
     }
+    if let Some(text) = at {
+        let time = parse_time("at", &text)?;
+        let summary = server.epochs.resolve_time(time, allow_stale).await?;
+        return Ok(Json(server.job.render_summary(&summary)?).into_response());
+    }
     let search = Search {
         latest: server.epochs.get_latest(allow_stale).await?,
         server: &server,
     };
-
-    if let Some(text) = at {
-        let summary = search
-            .find_sealed_by(parse_time("at", &text)?)
-            .await?
-            .ok_or_else(|| {
-                ApiError::new(
-                    ErrorCode::NotFound,
-                    format!("no retained epoch was sealed by {text}"),
-                )
-            })?;
-        return Ok(Json(server.job.render_summary(&summary)?).into_response());
-    }
     let oldest_epoch = server.epochs.get_oldest_epoch();
     let from = search
         .resolve_bound("from", from.as_deref())
@@ -128,21 +120,6 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
-    async fn find_sealed_by(&self, time: Timestamp) -> Result<Option<Summary>, ApiError> {
-        let Ok(time) = u64::try_from(time.as_millisecond()) else {
-            return Ok(None);
-        };
-        if self.latest.sealed_at <= time {
-            return Ok(Some(self.latest.clone()));
-        }
-        // The node searches only the summaries that it has received.
-        self.server
-            .epochs
-            .get_summaries(self.latest.epoch, self.latest.epoch, 1)
-            .await?;
-        Ok(self.server.node.get_summary_at(time).await?)
-    }
-
     /// Returns the epoch that `text` names, or `None` for a time before the oldest epoch.
     async fn resolve_bound(
         &self,
@@ -156,7 +133,12 @@ impl Search<'_> {
         if let Ok(epoch) = text.parse() {
             return Ok(Some(epoch));
         }
-        let summary = self.find_sealed_by(parse_time(name, text)?).await?;
+        let time = parse_time(name, text)?;
+        let summary = self
+            .server
+            .epochs
+            .find_sealed_by(&self.latest, time)
+            .await?;
         Ok(summary.map(|summary| summary.epoch))
     }
 }

@@ -1,23 +1,25 @@
 //! Streamed replies: the export of an epoch and the saved events.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header;
-use axum::response::{IntoResponse, Response};
+use axum::response::{IntoResponse, Redirect, Response};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use gyre_cluster::input::SavedBatch;
 use gyre_model::api::{ErrorCode, ExportLine, SavedBatchHeader, SavedEvent};
 use gyre_model::{AccountId, BATCH_CONTENT_TYPE, Batch, Epoch, JSON_LINES_CONTENT_TYPE};
+use gyre_social::Reader;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
 use utoipa::{IntoParams, ToSchema};
 
-use super::Social;
+use super::{Social, decode_summary};
 use crate::epochs::{EpochPath, WaitParameters};
-use crate::extract::Query;
+use crate::extract::{Path, Query};
 use crate::log_scan::{BatchKind, LogScan};
 use crate::{ApiError, CompleteEpoch};
 
@@ -26,6 +28,9 @@ pub(super) const MAX_CONCURRENT_DOWNLOADS: usize = 16;
 
 /// The number of saved events that are converted to JSON in one step.
 const EVENTS_PER_CHUNK: usize = 2048;
+
+/// The time that an export is assumed to take per line, about twice what was measured.
+const EXPORT_NANOSECONDS_PER_LINE: u64 = 1000;
 
 type Chunks = BoxStream<'static, Result<Vec<u8>, ApiError>>;
 
@@ -81,7 +86,7 @@ fn format_edges(edges: Vec<(AccountId, AccountId)>) -> Vec<u8> {
     chunk
 }
 
-#[derive(Default, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Default, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum ExportFormat {
     #[default]
@@ -105,15 +110,33 @@ pub(super) struct ExportParameters {
         status = 200, description = "Lines in any order.",
         headers(("Gyre-Epoch" = u64, description = "The exported epoch.")),
         content((ExportLine = "application/x-ndjson"), (String = "text/plain")),
-    )),
+    ), (status = 307, description = "The export needs a rebuild, and must name its epoch by number.")),
 )]
 pub(super) async fn export_epoch(
     State(social): State<Arc<Social>>,
+    Path(path): Path<EpochPath>,
     Query(parameters): Query<ExportParameters>,
     CompleteEpoch(summary): CompleteEpoch,
-) -> Result<impl IntoResponse, ApiError> {
+) -> Result<Response, ApiError> {
+    let content = decode_summary(&summary)?.content;
+    let (line_count, query) = match parameters.format {
+        ExportFormat::Results => (content.account_count, ""),
+        ExportFormat::Edges => (content.edge_count, "?format=edges"),
+    };
+    let duration = Duration::from_nanos(line_count * EXPORT_NANOSECONDS_PER_LINE);
+    let reader = match social
+        .history
+        .select_lasting_source(&summary, duration)
+        .await
+    {
+        // Each retry of `latest` would start the rebuild of another epoch.
+        Err(error) if error.is_rebuilding() && path.is_latest() => {
+            let location = format!("/v1/epochs/{}/export{query}", summary.epoch);
+            return Ok(Redirect::temporary(&location).into_response());
+        }
+        source => Reader::new(source?),
+    };
     let permit = social.reserve_download()?;
-    let reader = social.get_reader(&summary).await?;
     let (content_type, chunks) = match parameters.format {
         ExportFormat::Results => {
             let end = stream::iter([Ok(vec![ExportLine::End { end: true }])]);
@@ -135,7 +158,8 @@ pub(super) async fn export_epoch(
     Ok((
         epoch_header,
         stream_chunks(content_type, chunks, permit).await?,
-    ))
+    )
+        .into_response())
 }
 
 #[derive(Default, Deserialize, ToSchema)]

@@ -17,7 +17,7 @@ const END_LINE: &[u8] = b"{\"end\":true}\n";
   gyre export --output results.jsonl
   gyre export --epoch 1200 --format edges | gzip > edges.txt.gz")]
 pub struct ExportArgs {
-    /// Epoch number, or latest
+    /// Epoch number, latest, or a time such as 2027-01-31T12:00:00Z
     #[arg(long, default_value = "latest")]
     epoch: EpochSelector,
     /// What to write

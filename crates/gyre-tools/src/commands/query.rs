@@ -29,7 +29,7 @@ use crate::output::{
 pub struct QueryArgs {
     #[command(subcommand)]
     subject: Option<Subject>,
-    /// Epoch number, or latest
+    /// Epoch number, latest, or a time such as 2027-01-31T12:00:00Z
     #[arg(long, default_value = "latest")]
     epoch: EpochSelector,
     /// Print JSON; lists print one page per line

@@ -1,5 +1,6 @@
 //! Rebuilds of old epochs, pins and pruning.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use gyre_model::mix;
@@ -277,6 +278,22 @@ fn pruning_keeps_pinned_and_later_epochs_answerable() {
         [12, 14].map(|epoch| collect_answers(&api, epoch)),
         expected[1..]
     );
+}
+
+#[test]
+fn export_that_would_outlast_the_workers_comes_from_a_rebuild() {
+    // The workers keep an epoch for about 0.35 s, and the export is assumed to take 0.4 s.
+    let job = "[epochs]\ninterval_ms = 1\n";
+    let edges: String = (0..400_000)
+        .map(|index| format!("{} {}\n", index / 500, 1000 + index % 500))
+        .collect();
+    let files = [("job.toml", job), ("edges", &edges)];
+    let cluster = Cluster::start_with_files(3, &files, "--job job.toml --edges edges");
+    // The client follows the redirect to a numbered epoch.
+    let reply = (cluster.get_api(0)).get_with_retries("/v1/epochs/latest/export?format=edges");
+    assert_eq!(reply.status, 202, "{}", reply.text);
+    let output = cluster.run_client(1, "export --format edges");
+    assert!(output.lines().collect::<BTreeSet<_>>() == edges.lines().collect());
 }
 
 #[test]

@@ -254,6 +254,8 @@ fn summaries_are_found_by_range_and_by_time() {
     );
     api.get("/v1/epochs?at=1999-01-01T00:00:00Z")
         .expect_error(404, "not_found");
+    let output = cluster.run_client(0, &format!("query account 1 --json --epoch {}", times[3]));
+    assert_eq!(serde_json::from_str::<Value>(&output).unwrap()["epoch"], 3);
 }
 
 #[test]

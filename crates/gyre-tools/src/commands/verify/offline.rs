@@ -133,10 +133,12 @@ impl VerifyArgs {
             return Ok(summaries);
         }
         let select_summary = |selector: &EpochSelector| {
-            let epoch = if let EpochSelector::Number(epoch) = *selector {
-                epoch
-            } else {
-                latest_epoch
+            let epoch = match *selector {
+                EpochSelector::Number(epoch) => epoch,
+                EpochSelector::Latest => latest_epoch,
+                EpochSelector::Time(time) => {
+                    bail!("with --receipts, --epoch must be a number or latest, got {time}")
+                }
             };
             match summaries.get(&epoch) {
                 Some(summary) => Ok((epoch, summary.clone())),
