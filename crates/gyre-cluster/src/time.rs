@@ -60,4 +60,17 @@ pub trait Clock: Send + Sync {
 
     /// Reads the wall clock as microseconds since 1970. It may jump in either direction.
     fn unix_time_micros(&self) -> u64;
+
+    /// Runs a fixed computation of about 2 ms and returns how long it took, as a measure of the
+    /// machine's speed.
+    fn time_reference_computation(&self) -> Duration {
+        let advance = |value: &u32| Some(value.wrapping_mul(1_664_525).wrapping_add(1_013_904_223));
+        let started_at = self.now();
+        let mut values: Vec<_> = std::iter::successors(Some(1), advance)
+            .take(1 << 17)
+            .collect();
+        std::hint::black_box(&mut values).sort_unstable();
+        std::hint::black_box(values);
+        self.now() - started_at
+    }
 }

@@ -49,7 +49,7 @@ interface NodeStatus {
   id: number;
   http_address: string;
   state: string;
-  is_spare: boolean;
+  role: "mixed" | "spare" | "compute" | "storage";
   version: string | null;
   workers: number[];
   worker_copies: number[];

@@ -16,12 +16,14 @@ mod faults;
 mod handle;
 mod operator;
 mod readers;
+mod rehearsal;
 mod scenario;
 mod schedule;
 mod workload;
 mod world;
 mod writers;
 
+use std::convert::Infallible;
 use std::fmt;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -34,6 +36,7 @@ use gyre_dataflow::Epoch;
 
 use crate::handle::WorldHandle;
 use crate::operator::wait_until;
+pub use crate::rehearsal::{Phase, run_rehearsal};
 pub use crate::scenario::{Profile, Scenario};
 use crate::world::World;
 
@@ -144,12 +147,21 @@ pub fn run_simulations(
 
 /// Runs `scenario` to its end or to its first violation.
 pub fn run_simulation(scenario: &Scenario) -> Report {
+    run_world(scenario, run_clients)
+}
+
+/// Runs the world of `scenario` until `script` has finished or a promise is broken.
+fn run_world(
+    scenario: &Scenario,
+    script: impl AsyncFnOnce(WorldHandle) -> Result<(), Violation> + 'static,
+) -> Report {
     tracing::info!("{scenario:?}");
     let handle = WorldHandle::new(World::new(scenario));
+    let script_handle = handle.clone();
     let mut pool = LocalPool::new();
     let mut outcome = (pool
         .spawner()
-        .spawn_local_with_handle(run_clients(handle.clone())))
+        .spawn_local_with_handle(async move { script(script_handle).await }))
     .expect("the pool is running");
     let result = loop {
         pool.run_until_stalled();
@@ -194,7 +206,15 @@ async fn run_clients(handle: WorldHandle) -> Result<(), Violation> {
         schedule::inject_faults(handle).await?;
         audit_history(handle).await
     };
-    match select(std::pin::pin!(workload), std::pin::pin!(faults)).await {
+    run_alongside(workload, faults).await
+}
+
+/// Runs `script` to its end, unless the endless `workload` finds a violation first.
+async fn run_alongside(
+    workload: impl Future<Output = Result<Infallible, Violation>>,
+    script: impl Future<Output = Result<(), Violation>>,
+) -> Result<(), Violation> {
+    match select(std::pin::pin!(workload), std::pin::pin!(script)).await {
         Either::Left((Err(violation), _)) => Err(violation),
         Either::Right((result, _)) => result,
     }

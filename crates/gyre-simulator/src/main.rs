@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::thread::available_parallelism;
 
 use clap::Parser;
-use gyre_simulator::{Profile, Report, Scenario, run_simulations};
+use gyre_simulator::{Profile, Report, Scenario, run_rehearsal, run_simulations};
 
 use tracing_subscriber::EnvFilter;
 
@@ -35,6 +35,12 @@ struct Arguments {
     /// Prints the gaps in completions for each kind of single fault.
     #[arg(long)]
     gaps: bool,
+    /// Rehearses one cluster of this many nodes instead, and prints its traffic.
+    #[arg(long, value_name = "NODES", requires = "workers", value_parser = clap::value_parser!(u16).range(5..))]
+    rehearse: Option<u16>,
+    /// The nodes of the rehearsal that run a worker.
+    #[arg(long, requires = "rehearse")]
+    workers: Option<NonZero<usize>>,
 }
 
 fn main() -> ExitCode {
@@ -45,6 +51,9 @@ fn main() -> ExitCode {
         .without_time()
         .with_ansi(false)
         .init();
+    if let (Some(node_count), Some(worker_count)) = (arguments.rehearse, arguments.workers) {
+        return rehearse_cluster(arguments.seed, node_count.into(), worker_count.get());
+    }
     let seeds = arguments.seed..arguments.seed.saturating_add(arguments.count);
     let scenarios = seeds.map(|seed| Scenario::generate(seed, arguments.profile));
     let thread_count = arguments
@@ -96,6 +105,28 @@ fn main() -> ExitCode {
         ExitCode::SUCCESS
     } else {
         ExitCode::FAILURE
+    }
+}
+
+fn rehearse_cluster(seed: u64, node_count: usize, worker_count: usize) -> ExitCode {
+    if worker_count > node_count {
+        eprintln!("--workers must be at most the {node_count} nodes, got {worker_count}");
+        return ExitCode::FAILURE;
+    }
+    let (report, phases) = run_rehearsal(&Scenario::for_rehearsal(seed, node_count, worker_count));
+    for phase in phases {
+        print!("{phase}");
+    }
+    for fault in &report.faults {
+        println!(
+            "gap after the loss of node {}: {:.1?}",
+            fault.machine, fault.longest_gap
+        );
+    }
+    println!("{report}");
+    match report.violation {
+        None => ExitCode::SUCCESS,
+        Some(_) => ExitCode::FAILURE,
     }
 }
 

@@ -8,6 +8,9 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+/// The delay that a tunnel can need to set up the route between two machines.
+const MAX_FIRST_CONTACT_DELAY: Duration = Duration::from_secs(4);
+
 /// How faults are combined.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Profile {
@@ -40,6 +43,8 @@ pub struct Scenario {
     pub has_large_batches: bool,
     /// The typical one-way network delay.
     pub network_delay: Duration,
+    /// The longest delay of the first connection between two machines.
+    pub max_first_contact_delay: Duration,
     /// The typical duration of an fsync.
     pub sync_delay: Duration,
     /// The nodes' timers and limits.
@@ -108,7 +113,33 @@ impl Scenario {
             has_large_batches: random.random_bool(0.1),
             network_delay: Duration::from_micros(choose(random, &[50, 300, 1000])),
             sync_delay: Duration::from_micros(choose(random, &[100, 1000, 5000])),
+            max_first_contact_delay: choose(
+                random,
+                &[Duration::ZERO, Duration::ZERO, MAX_FIRST_CONTACT_DELAY],
+            ),
             settings,
+            job,
+        }
+    }
+
+    /// Returns a cluster with default settings in which `worker_count` of `node_count` nodes run
+    /// one worker each. Its graph is small and rank has few iterations, so that epochs are cheap.
+    pub fn for_rehearsal(seed: u64, node_count: usize, worker_count: usize) -> Self {
+        let mut job = JobSettings::default();
+        job.rank.iterations = 2;
+        Self {
+            seed,
+            profile: Profile::Sequential,
+            fault_count: 0,
+            node_count,
+            spare_count: node_count - worker_count,
+            worker_count,
+            account_count: 200,
+            has_large_batches: false,
+            network_delay: Duration::from_micros(300),
+            max_first_contact_delay: MAX_FIRST_CONTACT_DELAY,
+            sync_delay: Duration::from_millis(1),
+            settings: Settings::default(),
             job,
         }
     }

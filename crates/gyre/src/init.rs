@@ -1,8 +1,10 @@
 //! `gyre init`.
 
+use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use gyre_cluster::control::build_initial_view;
 use gyre_cluster::{CertificateAuthority, ClusterConfig, NodeId};
 use gyre_dataflow::{Grid, Job};
 use gyre_job::Application;
@@ -13,6 +15,14 @@ use crate::files::{configure_job, read_text, write_text};
 use crate::hosts::{NodeAddress, parse_hosts};
 use crate::node::{ServerFile, check_load_options, choose_workers_per_node};
 use crate::process::get_program_name;
+
+/// From this many hosts on, a round is limited by the slowest worker rather than by computation, so
+/// only some hosts run workers by default.
+const MIN_DEDICATED_NODE_COUNT: usize = 48;
+const NODES_PER_COMPUTE_NODE: usize = 3;
+
+/// A host with more workers has cores enough for its share of the log too.
+const MAX_DEDICATED_WORKERS_PER_NODE: usize = 2;
 
 /// Create the configuration and credentials of a cluster of several machines
 #[derive(clap::Args)]
@@ -29,9 +39,14 @@ pub struct InitCommand {
     #[arg(long, short, value_name = "DIR", default_value = "gyre-bundle")]
     output: PathBuf,
     /// Keep the last N hosts free of workers until another host fails
-    #[arg(long, value_name = "N", default_value_t = 0)]
-    spares: usize,
-    /// The workers on each host that is not a spare. The total is fixed for the cluster's lifetime
+    #[arg(long, value_name = "N")]
+    spares: Option<usize>,
+    /// Run workers on only N hosts. If the others are at least half as many, and at least 4, they
+    /// hold the input log and serve the clients [default: a third of 48 or more hosts with one or
+    /// two workers each, and otherwise all]
+    #[arg(long, value_name = "N", conflicts_with = "spares")]
+    compute_nodes: Option<NonZero<usize>>,
+    /// The workers on each host that runs any. The total is fixed for the cluster's lifetime
     /// [default: one per core of this machine, up to 8]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     workers_per_node: Option<u8>,
@@ -62,15 +77,10 @@ impl InitCommand {
         );
         let addresses = parse_hosts(&read_text(&self.hosts)?)
             .with_context(|| format!("hosts file {}", self.hosts.display()))?;
-        let (node_count, spare_count) = (addresses.len(), self.spares);
-        ensure!(
-            spare_count < node_count,
-            "--spares must be less than the {node_count} hosts, got {spare_count}"
-        );
+        let node_count = addresses.len();
         check_load_options(application, self.await_load)?;
         let job = configure_job(application, self.job.as_deref())?;
 
-        let active_count = node_count - spare_count;
         let workers_per_node = self.workers_per_node.map_or_else(
             || {
                 choose_workers_per_node(
@@ -82,11 +92,11 @@ impl InitCommand {
             },
             usize::from,
         );
+        let active_count = self.count_compute_nodes(node_count, workers_per_node)?;
         let worker_count = active_count * workers_per_node;
         if let Some(better_count) = find_cheaper_node_count(active_count, workers_per_node) {
             eprintln!(
-                "warning: {worker_count} workers form a grid with many neighbors per worker; --spares {} would send far fewer packets",
-                node_count - better_count
+                "warning: {worker_count} workers form a grid with many neighbors per worker; --compute-nodes {better_count} would send far fewer packets"
             );
         }
         let founders = addresses
@@ -124,21 +134,20 @@ impl InitCommand {
             write_text(&bundle.token_path(*scope), &format!("{token}\n"))?;
         }
         let scheme = if self.insecure { "http" } else { "https" };
-        // Clients stay away from nodes that only compute.
-        let has_dedicated_roles = blueprint.cluster.has_dedicated_roles();
-        let first_client_index = if has_dedicated_roles { active_count } else { 0 };
-        let urls: Vec<_> = addresses[first_client_index..]
-            .iter()
-            .map(|address| format!("{scheme}://{address}"))
+        let urls: Vec<_> = (list_client_nodes(&blueprint.cluster).into_iter())
+            .map(|node| format!("{scheme}://{}", addresses[node.0 as usize]))
             .collect();
         write_text(&bundle.urls_path(), &(urls.join(",") + "\n"))?;
         // The blueprint marks the bundle as whole, so it is written last.
         bundle.write_blueprint(&blueprint)?;
 
         let output = self.output.display();
-        println!(
-            "Created {output}: nodes {node_count}, spares {spare_count}, workers {worker_count}. It holds secrets.\n"
-        );
+        let other_count = node_count - active_count;
+        let roles = match blueprint.cluster.has_dedicated_roles() {
+            true => format!("compute nodes {active_count}, storage nodes {other_count}"),
+            false => format!("nodes {node_count}, spares {other_count}"),
+        };
+        println!("Created {output}: {roles}, workers {worker_count}. It holds secrets.\n");
         println!(
             "Copy it to each host, and run there:\n  {} node --bundle {output} --data-dir DIR\n",
             get_program_name()
@@ -157,6 +166,52 @@ impl InitCommand {
         }
         Ok(())
     }
+
+    fn count_compute_nodes(&self, node_count: usize, workers_per_node: usize) -> Result<usize> {
+        if let Some(spare_count) = self.spares {
+            ensure!(
+                spare_count < node_count,
+                "--spares must be less than the {node_count} hosts, got {spare_count}"
+            );
+            return Ok(node_count - spare_count);
+        }
+        let default_count = || choose_compute_node_count(node_count, workers_per_node);
+        let count = self.compute_nodes.map_or_else(default_count, NonZero::get);
+        ensure!(
+            count <= node_count,
+            "--compute-nodes must be at most the {node_count} hosts, got {count}"
+        );
+        Ok(count)
+    }
+}
+
+/// Returns the default number of nodes with workers. In a large cluster of small machines that is
+/// the size of the nearly square grid closest to a third of them.
+fn choose_compute_node_count(node_count: usize, workers_per_node: usize) -> usize {
+    if node_count < MIN_DEDICATED_NODE_COUNT || workers_per_node > MAX_DEDICATED_WORKERS_PER_NODE {
+        return node_count;
+    }
+    let target_count = node_count / NODES_PER_COMPUTE_NODE;
+    let length = target_count.isqrt();
+    let counts = [
+        length * length,
+        length * (length + 1),
+        (length + 1) * (length + 1),
+    ];
+    counts
+        .into_iter()
+        .min_by_key(|count| count.abs_diff(target_count))
+        .expect("counts is not empty")
+}
+
+/// Returns the founders that clients should use. With dedicated roles those are the ones that hold
+/// the input log, since any other may be given workers.
+fn list_client_nodes(cluster: &ClusterConfig) -> Vec<NodeId> {
+    let view = build_initial_view(cluster);
+    let is_listed = |&node: &NodeId| {
+        !cluster.has_dedicated_roles() || view.hosted_partitions(node).next().is_some()
+    };
+    view.nodes.keys().copied().filter(is_listed).collect()
 }
 
 /// Returns a slightly lower number of active nodes whose grid is much cheaper, if there is one.
@@ -179,6 +234,13 @@ fn write_certificates(bundle: &Bundle, addresses: &[NodeAddress]) -> Result<()> 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_third_of_many_small_hosts_compute() {
+        let counts = [47, 48, 100, 400, 1000].map(|count| choose_compute_node_count(count, 1));
+        assert_eq!(counts, [47, 16, 30, 132, 324]);
+        assert_eq!(choose_compute_node_count(400, 8), 400);
+    }
 
     #[test]
     fn only_a_poorly_factoring_worker_count_gets_a_suggestion() {

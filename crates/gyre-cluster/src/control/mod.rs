@@ -10,12 +10,14 @@
 //! | `view`, `report`, `status`, `message` | The types that other services use |
 //! | `layout` | The initial placement |
 //! | `metadata` | The Raft group, its commands and the summaries in its log |
-//! | `controller` | The planner: liveness, stragglers, workers, checkpoints, replicas |
+//! | `controller` | The planner: liveness, stragglers, speeds, workers, checkpoints, replicas |
 //! | `tree`, `feed`, `reads`, `offers` | The fan-out tree and what travels along it |
 //! | `peer_monitor`, `node_report` | What a node observes and tells the controller |
+//! | `fallback_peers` | The connections that are opened ahead of a failure |
 //! | `service` | [`ControlService`], which ties these together |
 
 mod controller;
+mod fallback_peers;
 mod feed;
 mod layout;
 mod message;
@@ -48,9 +50,11 @@ pub use report::{
 };
 pub use retention::{InputSnapshot, MAX_PIN_COUNT};
 pub use service::ControlService;
-pub use status::{BlockReason, BlockedOn, ClusterStatus, NodeStatus, Redundancy, WorkerStatus};
+pub use status::{
+    BlockReason, BlockedOn, ClusterStatus, NodeRole, NodeStatus, Redundancy, WorkerStatus,
+};
 pub use view::{
-    ClusterView, CommittedCheckpoint, MemoryShortage, NodeInfo, NodeState, PartitionPlacement,
-    WorkerPlacement,
+    ClusterView, CommittedCheckpoint, HostFailures, MemoryShortage, NodeInfo, NodeState,
+    PartitionPlacement, WorkerPlacement,
 };
 pub use view_file::save_view;

@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ClusterView, LogReport, PartitionReport, StoreReport, StoredCheckpoints, WorkerReport,
-    WorkerWait,
+    ClusterView, LogReport, PartitionReport, StoreReport, StoredCheckpoints, WaitCause,
+    WorkerReport, WorkerWait,
 };
 use crate::{Epoch, Instant, NodeId};
 
@@ -44,6 +44,8 @@ pub struct NodeReport {
     /// See [`LogReport::pending_event_count`].
     pub pending_event_count: u64,
     pub memory: Option<MemoryUsage>,
+    /// How long the reference computation took when the node last had nothing else to do.
+    pub reference_time: Option<Duration>,
     pub instances: Vec<InstanceReport>,
     /// `None` until the Store has read its disk.
     pub checkpoints: Option<Vec<StoredCheckpoints>>,
@@ -131,6 +133,8 @@ impl WorkerLoad {
 struct Instance {
     report: InstanceReport,
     window_start: (Instant, WorkerReport),
+    /// Whether the instance does anything but wait for epoch 0.
+    has_input: bool,
 }
 
 /// Collects the reports of the local services.
@@ -142,6 +146,7 @@ pub(super) struct Reporter {
     checkpoints: Option<Vec<StoredCheckpoints>>,
     log: LogReport,
     memory: Option<MemoryUsage>,
+    reference_time: Option<Duration>,
     has_significant_change: bool,
 }
 
@@ -155,6 +160,7 @@ impl Reporter {
             checkpoints: None,
             log: LogReport::default(),
             memory: None,
+            reference_time: None,
             has_significant_change: false,
         }
     }
@@ -175,8 +181,11 @@ impl Reporter {
             Instance {
                 report: InstanceReport::default(),
                 window_start: (now, report.clone()),
+                has_input: false,
             }
         });
+        instance.has_input = complete_epoch.is_some()
+            || (report.wait.as_ref()).is_some_and(|wait| wait.cause != WaitCause::Input);
         let previous = std::mem::take(&mut instance.report);
         let mut load = previous.load;
         let elapsed = now - instance.window_start.0;
@@ -224,6 +233,15 @@ impl Reporter {
             || report.pending_event_count / PENDING_EVENT_STEP
                 != self.log.pending_event_count / PENDING_EVENT_STEP;
         self.log = report;
+    }
+
+    pub fn record_reference_time(&mut self, duration: Duration) {
+        self.reference_time = Some(duration);
+    }
+
+    /// Returns whether a local worker has received input.
+    pub fn is_computing(&self) -> bool {
+        self.instances.values().any(|instance| instance.has_input)
     }
 
     pub fn record_memory(&mut self, usage: MemoryUsage) {
@@ -274,6 +292,7 @@ impl Reporter {
                 .collect(),
             pending_event_count: self.log.pending_event_count,
             memory: self.memory,
+            reference_time: self.reference_time,
             checkpoints: self.checkpoints.clone(),
             led_partitions: self.log.led_partitions.clone(),
             unreachable_nodes,

@@ -4,7 +4,7 @@
 //! closes, a worker waits long for a batch, or the leader checks another node's suspicion. Only a
 //! pong ends it, so a link that works in one direction counts as broken.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::ClusterView;
@@ -12,7 +12,13 @@ use super::protocol::{PeerMessage, send_to_peer};
 use crate::control::NodeState;
 use crate::{Instant, NodeId, Outbox, Settings};
 
+/// A node to which there is no connection yet gets this many failure timeouts to accept one. On
+/// some networks the first packet between two machines takes seconds.
+const FIRST_CONTACT_GRACE_IN_TIMEOUTS: u32 = 5;
+
 struct Probe {
+    /// Whether the probe began without a connection, and is still waiting for one.
+    is_first_contact: bool,
     started_at: Instant,
     next_ping_at: Instant,
     /// The connections that have closed or failed since the first ping.
@@ -24,6 +30,7 @@ pub(super) struct PeerMonitor {
     ping_interval: Duration,
     failure_timeout: Duration,
     probes: BTreeMap<NodeId, Probe>,
+    connected_nodes: BTreeSet<NodeId>,
     /// When each node last answered, kept only while that suppresses a new probe.
     answered_at: BTreeMap<NodeId, Instant>,
 }
@@ -35,6 +42,7 @@ impl PeerMonitor {
             ping_interval: settings.heartbeat_interval / 2,
             failure_timeout: settings.failure_timeout,
             probes: BTreeMap::new(),
+            connected_nodes: BTreeSet::new(),
             answered_at: BTreeMap::new(),
         }
     }
@@ -44,6 +52,7 @@ impl PeerMonitor {
         let answered_at = self.answered_at.get(&node);
         if node != self.node && answered_at.is_none_or(|&at| now - at >= self.failure_timeout / 2) {
             let probe = Probe {
+                is_first_contact: !self.is_connected(node),
                 started_at: now,
                 next_ping_at: now,
                 disconnect_count: 0,
@@ -65,7 +74,11 @@ impl PeerMonitor {
     }
 
     pub fn record_connect(&mut self, now: Instant, node: NodeId) {
+        self.connected_nodes.insert(node);
         if let Some(probe) = self.probes.get_mut(&node) {
+            if std::mem::take(&mut probe.is_first_contact) {
+                probe.started_at = now;
+            }
             probe.disconnect_count = 0;
             probe.next_ping_at = probe.next_ping_at.min(now + self.ping_interval);
         }
@@ -77,6 +90,11 @@ impl PeerMonitor {
             Some(probe) => probe.disconnect_count += 1,
             None => self.suspect_node(now, node),
         }
+        self.connected_nodes.remove(&node);
+    }
+
+    pub fn is_connected(&self, node: NodeId) -> bool {
+        self.connected_nodes.contains(&node)
     }
 
     /// Excludes `pause`, during which this node could not have handled a pong, from every probe.
@@ -107,17 +125,27 @@ impl PeerMonitor {
             .is_some_and(|probe| probe.disconnect_count >= 2)
     }
 
-    /// Returns whether the probe of `node` has failed for long enough to tell the leader.
+    /// Returns whether the probe of `node` has failed for long enough to prefer other nodes.
     pub fn is_unreachable(&self, now: Instant, node: NodeId) -> bool {
         self.get_unanswered_time(now, node) >= self.failure_timeout / 5
             || self.is_refusing_connections(node)
     }
 
+    /// Returns whether the probe of `node` counts as evidence against it, which a slow first
+    /// connection does not.
+    pub fn is_link_broken(&self, now: Instant, node: NodeId) -> bool {
+        let grace = self.failure_timeout * FIRST_CONTACT_GRACE_IN_TIMEOUTS;
+        let is_connecting = (self.probes.get(&node))
+            .is_some_and(|probe| probe.is_first_contact && now - probe.started_at < grace);
+        self.is_refusing_connections(node) || (self.is_unreachable(now, node) && !is_connecting)
+    }
+
+    /// Returns the nodes for which [`Self::is_link_broken`] holds.
     pub fn list_unreachable_nodes(&self, now: Instant) -> Vec<NodeId> {
         self.probes
             .keys()
             .copied()
-            .filter(|&node| self.is_unreachable(now, node))
+            .filter(|&node| self.is_link_broken(now, node))
             .collect()
     }
 

@@ -58,8 +58,8 @@ pub struct NodeStatus {
     pub version: Option<String>,
     /// The controller's classification.
     pub state: NodeState,
-    /// Whether the node is kept free of workers until another node fails.
-    pub is_spare: bool,
+    /// What the node is used for.
+    pub role: NodeRole,
     /// Whether the node holds a replica of the metadata group.
     pub is_metadata_replica: bool,
     /// The worker instances on the node.
@@ -68,6 +68,20 @@ pub struct NodeStatus {
     pub partitions: Vec<usize>,
     /// The workers whose checkpoints the node stores.
     pub checkpoints: Vec<usize>,
+}
+
+/// What a node is used for. It changes when the node gains or loses workers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeRole {
+    /// It runs workers and stores data, in a cluster without dedicated roles.
+    Mixed,
+    /// It waits to take over the workers of a failed node, in a cluster without dedicated roles.
+    Spare,
+    /// It runs workers and nothing else.
+    Compute,
+    /// It holds log replicas, checkpoint copies or metadata, and can become a compute node.
+    Storage,
 }
 
 /// The health of one worker instance.
@@ -112,6 +126,8 @@ pub struct BlockedOn {
 pub enum BlockReason {
     /// The node is unreachable.
     NodeDown,
+    /// Three nodes have failed under the worker in one epoch, so it is started on no other.
+    CrashLoop,
     /// The worker is fetching or loading its checkpoint.
     Restoring,
     /// The worker is replaying epochs that the others have finished.

@@ -40,8 +40,21 @@ pub struct ClusterView {
     pub partitions: Vec<PartitionPlacement>,
     /// The checkpoint from which a starting worker restores.
     pub committed_checkpoint: Option<CommittedCheckpoint>,
+    /// The first epoch that a copy still needs, if that is not after the committed checkpoint.
+    pub replay_epoch: Option<Epoch>,
+    /// The nodes that have failed under a worker since the last completion.
+    pub host_failures: Option<HostFailures>,
     /// While this is set, every partition refuses new input.
     pub memory_shortage: Option<MemoryShortage>,
+}
+
+/// The nodes that failed while one epoch was the oldest incomplete one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostFailures {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// The nodes, by the index of the worker whose primary they ran.
+    pub nodes: BTreeMap<usize, BTreeSet<NodeId>>,
 }
 
 /// A node that is about to exceed its memory limit.
@@ -146,6 +159,15 @@ impl ClusterView {
         self.committed_checkpoint
             .as_ref()
             .map(|checkpoint| checkpoint.epoch)
+    }
+
+    /// Returns the last epoch whose batches and input no instance needs any more. That is the
+    /// committed checkpoint, unless a copy that started from an earlier one is still catching up.
+    pub fn get_released_epoch(&self) -> Option<Epoch> {
+        match self.replay_epoch {
+            Some(epoch) => epoch.checked_sub(1),
+            None => self.checkpoint_epoch(),
+        }
     }
 
     /// Returns the nodes that store the committed checkpoint of `worker`.

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ClusterView, CommittedCheckpoint, InputSnapshot, MemoryShortage, NodeInfo, PartitionPlacement,
-    WorkerPlacement,
+    ClusterView, CommittedCheckpoint, HostFailures, InputSnapshot, MemoryShortage, NodeInfo,
+    PartitionPlacement, WorkerPlacement,
 };
 use crate::{Epoch, NodeId};
 
@@ -28,7 +28,9 @@ pub struct ViewDelta {
     workers: Vec<(usize, WorkerPlacement)>,
     partitions: Vec<(usize, PartitionPlacement)>,
     memory_shortage: Option<MemoryShortage>,
+    host_failures: Option<HostFailures>,
     checkpoint_epoch: Option<Epoch>,
+    replay_epoch: Option<Epoch>,
     committed_holders: Vec<(usize, Vec<NodeId>)>,
 }
 
@@ -63,7 +65,9 @@ impl ViewDelta {
             workers: list_changed_elements(&base.workers, &next.workers),
             partitions: list_changed_elements(&base.partitions, &next.partitions),
             memory_shortage: next.memory_shortage,
+            host_failures: next.host_failures.clone(),
             checkpoint_epoch: next.checkpoint_epoch(),
+            replay_epoch: next.replay_epoch,
             committed_holders: list_changed_elements(&base_holders, &next_holders),
         }
     }
@@ -97,6 +101,8 @@ impl ViewDelta {
         replace_elements(&mut view.workers, &self.workers);
         replace_elements(&mut view.partitions, &self.partitions);
         view.memory_shortage = self.memory_shortage;
+        view.host_failures.clone_from(&self.host_failures);
+        view.replay_epoch = self.replay_epoch;
         let previous_checkpoint = view.committed_checkpoint.take();
         view.committed_checkpoint = self.checkpoint_epoch.map(|epoch| {
             let mut holders = previous_checkpoint.map_or_else(

@@ -112,12 +112,12 @@ impl Instance {
         self.worker.answer_query(epoch, request)
     }
 
-    /// Releases the batches that `view`'s checkpoint covers, and follows its placement.
+    /// Releases the batches that `view` no longer needs, and follows its placement.
     ///
     /// A primary subscribes to its neighbors' copies too and uses whichever batch arrives first,
     /// so a copy masks a slow or failed primary before any view says so.
     pub fn adopt_view(&mut self, view: &ClusterView) -> Result<(), Fatal> {
-        if let Some(epoch) = view.checkpoint_epoch() {
+        if let Some(epoch) = view.get_released_epoch() {
             self.publisher.release_through(epoch)?;
         }
         let is_primary = view.workers[self.index].primary == self.context.node_id;

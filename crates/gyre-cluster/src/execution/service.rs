@@ -68,7 +68,7 @@ impl WorkerService {
         }
         match &mut self.instance {
             // The neighbors have released the batches that the instance still needs.
-            Some(instance) if instance.get_retired_epoch() < self.view.checkpoint_epoch() => {
+            Some(instance) if instance.get_retired_epoch() < self.view.get_released_epoch() => {
                 self.discard_instance(outbox);
             }
             Some(instance) => instance.adopt_view(&self.view)?,

@@ -282,9 +282,9 @@ impl LogService {
             self.handle_result(now, owner, result, outbox);
         }
         // A worker that restores replays the epochs after the checkpoint.
-        if let Some(checkpoint_epoch) = self.view.checkpoint_epoch() {
+        if let Some(released_epoch) = self.view.get_released_epoch() {
             self.partitions
-                .prune_before(self.view.get_first_log_epoch().min(checkpoint_epoch + 1));
+                .prune_before(self.view.get_first_log_epoch().min(released_epoch + 1));
         }
         if let Some(report) = self.health.update_report(&self.partitions) {
             outbox.send(

@@ -57,8 +57,8 @@ pub struct NodeStatus {
     pub pid: Option<u32>,
     /// One of `up`, `slow`, `draining`, `drained`, `down` and `removed`.
     pub state: String,
-    /// Whether it is kept free of workers until another node fails.
-    pub is_spare: bool,
+    /// `compute` or `storage` in a cluster with dedicated roles, and otherwise `mixed` or `spare`.
+    pub role: String,
     /// The version of its binary, or null if it has never started.
     pub version: Option<String>,
     /// The workers that it runs.

@@ -9,7 +9,7 @@ const MAX_LISTED_IDS = 8;
 const RECOVERY_REASONS = new Set(["restoring", "replaying"]);
 
 /** The conditions of a node, most urgent first. */
-const CONDITIONS = ["down", "recovering", "slow", "blocking", "draining", "drained", "removed", "up", "spare"];
+const CONDITIONS = ["down", "recovering", "slow", "blocking", "draining", "drained", "removed", "up", "compute", "storage", "spare"];
 
 const filterInput = getElement("node-filter", HTMLInputElement);
 
@@ -27,7 +27,7 @@ function getCondition(node, causes) {
   if (node.state !== "up") return node.state;
   if (causes.some(({ reason }) => RECOVERY_REASONS.has(reason))) return "recovering";
   if (causes.length > 0) return "blocking";
-  return node.is_spare && node.workers.length === 0 ? "spare" : "up";
+  return node.role === "mixed" ? "up" : node.role;
 }
 
 /** @param {number[]} ids */

@@ -105,7 +105,7 @@ fn convert_node_status(node: control::NodeStatus) -> NodeStatus {
         } else {
             get_variant_name(node.state)
         },
-        is_spare: node.is_spare,
+        role: get_variant_name(node.role),
         workers: list_workers(false),
         worker_copies: list_workers(true),
         partitions: node

@@ -40,6 +40,8 @@ pub struct Checker {
     pub view: Option<Arc<ClusterView>>,
     /// The nodes that the current fault affects, and that may therefore restore their workers.
     pub faulty_nodes: BTreeSet<NodeId>,
+    /// The nodes that some view has not shown as up.
+    pub demoted_nodes: BTreeSet<NodeId>,
     /// The number of batches that were sent more than once, each time with the same bytes.
     pub repeated_batch_count: u64,
     /// Whether failures stay within the model under which recovery must be confined.
@@ -60,6 +62,7 @@ impl Checker {
             faults: Vec::new(),
             view: None,
             faulty_nodes: BTreeSet::new(),
+            demoted_nodes: BTreeSet::new(),
             repeated_batch_count: 0,
             expects_confined_recovery: scenario.profile != Profile::Overlapping,
             batch_hashes: HashMap::new(),
@@ -152,6 +155,8 @@ impl Checker {
                 "view {version} restarts all workers"
             )));
         }
+        self.demoted_nodes
+            .extend(view.nodes.keys().filter(|&&node| !view.is_up(node)));
         self.view = Some(Arc::clone(view));
         Ok(())
     }

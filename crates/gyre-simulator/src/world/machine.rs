@@ -137,4 +137,8 @@ impl Clock for VirtualClock {
     fn unix_time_micros(&self) -> u64 {
         self.wall_micros.load(Ordering::Relaxed)
     }
+
+    fn time_reference_computation(&self) -> Duration {
+        Duration::from_nanos(200 * self.nanos_per_reading.load(Ordering::Relaxed))
+    }
 }

@@ -4,6 +4,7 @@ mod machine;
 mod network;
 mod routing;
 mod scheduler;
+mod traffic;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use rand::Rng;
 use self::machine::{Machine, Process, ServiceThread, VirtualClock};
 use self::network::{Listener, Network};
 pub use self::scheduler::{Event, Scheduler};
+pub use self::traffic::{Traffic, Volume};
 use crate::checker::Checker;
 use crate::{Scenario, Violation};
 
@@ -54,6 +56,8 @@ pub struct World {
     pub network: Network,
     pub machines: Vec<Machine>,
     pub checker: Checker,
+    /// Present while traffic is being counted.
+    pub traffic: Option<Traffic>,
     /// Whether a disk has lost synced data, so that an old batch may be left with one copy.
     pub has_damaged_disk: bool,
     /// The nodes whose removal the operator has requested.
@@ -98,9 +102,10 @@ impl World {
             scenario: scenario.clone(),
             cluster: Arc::new(cluster),
             scheduler,
-            network: Network::new(scenario.network_delay),
+            network: Network::new(scenario.network_delay, scenario.max_first_contact_delay),
             machines: Vec::new(),
             checker: Checker::new(scenario),
+            traffic: None,
             has_damaged_disk: false,
             removed_nodes: BTreeSet::new(),
             idle_until: Duration::ZERO,

@@ -74,6 +74,9 @@ enum Endpoint {
 /// All connections between machines.
 pub struct Network {
     typical_delay: Duration,
+    max_first_contact_delay: Duration,
+    /// From when each pair of machines, the smaller first, can connect.
+    contact_times: BTreeMap<(MachineIndex, MachineIndex), Duration>,
     listeners: BTreeMap<MachineIndex, Listener>,
     /// The machine at the address of each node that has ever existed.
     locations: BTreeMap<NodeId, MachineIndex>,
@@ -85,9 +88,11 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(typical_delay: Duration) -> Self {
+    pub fn new(typical_delay: Duration, max_first_contact_delay: Duration) -> Self {
         Self {
             typical_delay,
+            max_first_contact_delay,
+            contact_times: BTreeMap::new(),
             listeners: BTreeMap::new(),
             locations: BTreeMap::new(),
             blocked_pairs: BTreeSet::new(),
@@ -263,7 +268,11 @@ impl Network {
         let (delay, deadline) = match states {
             Some((_, target, _)) if !self.is_reachable(key.0, target) => (SYN_INTERVAL, deadline),
             Some((Listener::Running(local), target, Listener::Running(node))) if node == key.1 => {
-                return self.establish(key, (target, local), expected_id, scheduler);
+                let delay = self.get_contact_delay(key.0, target, scheduler);
+                if delay.is_zero() {
+                    return self.establish(key, (target, local), expected_id, scheduler);
+                }
+                (delay.min(deadline - scheduler.now()), deadline)
             }
             Some((Listener::Paused(_), ..) | (.., Listener::Paused(_))) => {
                 (RECONNECT_DELAY, deadline)
@@ -276,6 +285,23 @@ impl Network {
             deadline,
         };
         scheduler.schedule(delay, Event::Network(event));
+    }
+
+    /// Returns how much longer two machines need to find a route to each other. One pair in four
+    /// needs any time at all, from its first attempt on.
+    fn get_contact_delay(
+        &mut self,
+        first: MachineIndex,
+        second: MachineIndex,
+        scheduler: &mut Scheduler,
+    ) -> Duration {
+        let now = scheduler.now();
+        let pair = (first.min(second), first.max(second));
+        let contact_time = self.contact_times.entry(pair).or_insert_with(|| {
+            let fraction = scheduler.random.random_range(-3.0..1.0_f64).max(0.0);
+            now + self.max_first_contact_delay.mul_f64(fraction)
+        });
+        contact_time.saturating_sub(now)
     }
 
     fn establish(

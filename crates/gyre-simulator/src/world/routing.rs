@@ -116,6 +116,13 @@ impl World {
         }
         let is_address_known = self.get_process(index).known_nodes.contains(&node);
         let bytes = postcard::to_vec(&packet).expect("messages are serializable");
+        if let Some(traffic) = &mut self.traffic {
+            traffic.record_message(
+                packet.from,
+                [self.machines[index].node_id, node],
+                bytes.len(),
+            );
+        }
         let priority = packet.get_priority(lane);
         self.network.send(
             (index, node),

@@ -50,6 +50,7 @@ fn format_status(status: &Status) -> String {
             node.id.to_string(),
             escape_text(&node.http_address),
             escape_text(&node.state),
+            escape_text(&node.role),
             format_optional(node.pid),
             format_optional(node.version.as_ref()),
             node.workers
@@ -60,7 +61,9 @@ fn format_status(status: &Status) -> String {
         ]
     });
     sections.push(format_table(
-        ["NODE", "ADDRESS", "STATE", "PID", "VERSION", "WORKERS"],
+        [
+            "NODE", "ADDRESS", "STATE", "ROLE", "PID", "VERSION", "WORKERS",
+        ],
         nodes,
     ));
     if !status.blocked_on.is_empty() {

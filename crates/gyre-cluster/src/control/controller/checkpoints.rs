@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::draft::Draft;
 use crate::control::CommittedCheckpoint;
 use crate::control::layout::CHECKPOINT_COPY_COUNT;
+use crate::control::node_report::count_epochs;
 use crate::{Epoch, Instant, NodeId};
 
 /// How long to wait for a down node that holds the only copy of a checkpoint. Replaying the whole
@@ -27,6 +28,7 @@ impl CheckpointPlanner {
             draft.view.committed_checkpoint = None;
         }
         commit_newest_checkpoint(draft);
+        draft.view.replay_epoch = find_replay_epoch(draft);
         for worker in 0..draft.view.workers.len() {
             place_holders(draft, worker);
         }
@@ -85,7 +87,7 @@ fn update_committed_holders(draft: &mut Draft) {
 
 /// Commits the newest epoch from which every worker can recover.
 ///
-/// The commit lets senders discard their batches up to that epoch, so every instance must have
+/// The commit lets senders discard their batches up to that epoch, so every primary must have
 /// passed it. Worker 0 cannot regenerate summaries up to it, so it must be complete.
 fn commit_newest_checkpoint(draft: &mut Draft) {
     let view = &draft.view;
@@ -105,13 +107,11 @@ fn commit_newest_checkpoint(draft: &mut Draft) {
         let holders: Vec<_> = (placement.checkpoint_holders.iter().copied())
             .filter(|&node| view.is_live(node) && draft.stores_checkpoint(node, worker, epoch))
             .collect();
-        let have_instances_passed = placement.instances().all(|node| {
-            let instance = draft.get_instance(node, worker);
-            holders.contains(&node)
-                && instance.is_some_and(|instance| instance.retired_epoch >= Some(epoch))
-        });
-        (have_instances_passed && holders.len() >= CHECKPOINT_COPY_COUNT.min(live_count))
-            .then_some(holders)
+        let primary = draft.get_instance(placement.primary, worker)?;
+        (primary.retired_epoch >= Some(epoch)
+            && holders.contains(&placement.primary)
+            && holders.len() >= CHECKPOINT_COPY_COUNT.min(live_count))
+        .then_some(holders)
     };
     let newest = (stored.epochs.iter().rev().copied())
         .filter(|&epoch| {
@@ -127,6 +127,38 @@ fn commit_newest_checkpoint(draft: &mut Draft) {
     if newest.is_some() {
         draft.view.committed_checkpoint = newest;
     }
+}
+
+/// Returns the first epoch whose batches senders must keep for a copy that is behind the checkpoint.
+///
+/// A primary that restores cannot regenerate those batches, and one that is short of disk space
+/// must release them. The copy then starts again from the committed checkpoint.
+fn find_replay_epoch(draft: &Draft) -> Option<Epoch> {
+    let checkpoint_epoch = draft.view.checkpoint_epoch()?;
+    let mut needed_epoch = checkpoint_epoch + 1;
+    for (worker, placement) in draft.view.workers.iter().enumerate() {
+        draft
+            .get_instance(placement.primary, worker)
+            .filter(|primary| {
+                draft.view.is_live(placement.primary)
+                    && primary.is_caught_up
+                    && !primary.has_discarded_batches
+            })?;
+        if let Some(node) = placement.copy.filter(|&node| draft.view.is_live(node)) {
+            let retired_epoch = draft
+                .get_instance(node, worker)
+                .and_then(|copy| copy.retired_epoch);
+            needed_epoch = needed_epoch.min(count_epochs(retired_epoch));
+        }
+    }
+    // Between checkpoints a copy's progress is not worth a view, until it has passed this one.
+    let previous_view = draft.state.view;
+    let retained_epoch = count_epochs(previous_view.get_released_epoch());
+    let epoch = match previous_view.checkpoint_epoch() == Some(checkpoint_epoch) {
+        true => retained_epoch,
+        false => retained_epoch.max(needed_epoch),
+    };
+    (needed_epoch.max(epoch) <= checkpoint_epoch).then_some(epoch)
 }
 
 /// Lists the instances' nodes and one backup as holders. A former holder stays listed until they

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use super::LeaderState;
 use super::observations::Observations;
+use super::stragglers::compute_median;
 use crate::control::layout::{Layout, REPLICA_COUNT};
-use crate::control::node_report::InstanceReport;
+use crate::control::node_report::{InstanceReport, WorkerLoad};
 use crate::control::{ClusterView, NodeState};
 use crate::{Epoch, NodeId, Settings};
 
@@ -18,6 +19,9 @@ const REPLICAS_PER_CHECKPOINT: usize = 4;
 
 /// Dedicated roles are enforced while at least one live node in this many is up and runs no worker.
 const MAX_NODES_PER_STORAGE_NODE: usize = 6;
+
+/// A smaller difference in the reference time can be noise.
+const MIN_NOTABLE_SLOWDOWN: f32 = 1.5;
 
 /// How much is placed on one node.
 #[derive(Clone, Copy, Debug, Default)]
@@ -47,6 +51,8 @@ pub(super) struct Draft<'a> {
     loads: BTreeMap<NodeId, NodeLoad>,
     /// Whether the cluster has dedicated roles, and enough storage nodes are left to keep them.
     enforces_roles: bool,
+    /// The reference time of the median worker's node, or 0 if none is known.
+    median_reference_seconds: f32,
 }
 
 impl<'a> Draft<'a> {
@@ -57,6 +63,8 @@ impl<'a> Draft<'a> {
         observations: &'a Observations,
     ) -> Self {
         let view = state.view;
+        let reference_times = (view.workers.iter())
+            .filter_map(|worker| observations.get_reference_time(worker.primary));
         let mut draft = Self {
             view: view.clone(),
             state,
@@ -66,6 +74,9 @@ impl<'a> Draft<'a> {
             backlog_epoch_count: observations.get_median_backlog(state.now),
             loads: BTreeMap::new(),
             enforces_roles: false,
+            median_reference_seconds: compute_median(
+                reference_times.map(|time| time.as_secs_f32()),
+            ),
         };
         for worker in &view.workers {
             draft.get_load_mut(worker.primary).primary_count += 1;
@@ -107,6 +118,21 @@ impl<'a> Draft<'a> {
             self.view.metadata_replicas.contains(&node),
             load.replica_count + load.checkpoint_count * REPLICAS_PER_CHECKPOINT,
         )
+    }
+
+    /// Returns how many times as long as the median worker's node `node` takes for the reference
+    /// computation, or 1 if that is unknown.
+    pub fn get_slowdown(&self, node: NodeId) -> f32 {
+        let time = self.observations.get_reference_time(node);
+        time.filter(|_| self.median_reference_seconds > 0.0)
+            .map_or(1.0, |time| {
+                time.as_secs_f32() / self.median_reference_seconds
+            })
+    }
+
+    /// Returns whether `node` is known to be slow enough to explain a straggler.
+    pub fn is_measured_slow(&self, node: NodeId) -> bool {
+        self.get_slowdown(node) >= MIN_NOTABLE_SLOWDOWN
     }
 
     /// Returns whether the job is far behind its input, so that optional copying should wait.
@@ -170,6 +196,43 @@ impl<'a> Draft<'a> {
         if let Some(copy) = copy {
             self.get_load_mut(copy).copy_count += 1;
         }
+    }
+
+    /// Exchanges the workers and checkpoints of two nodes that hold no data yet.
+    pub fn swap_nodes(&mut self, first: NodeId, second: NodeId) {
+        for placement in &mut self.view.workers {
+            let nodes = [&mut placement.primary]
+                .into_iter()
+                .chain(&mut placement.copy);
+            for node in nodes.chain(&mut placement.checkpoint_holders) {
+                if *node == first {
+                    *node = second;
+                } else if *node == second {
+                    *node = first;
+                }
+            }
+        }
+        for (node, load) in [
+            (first, self.get_load(second)),
+            (second, self.get_load(first)),
+        ] {
+            let replica_count = self.get_load(node).replica_count;
+            *self.get_load_mut(node) = NodeLoad {
+                replica_count,
+                ..load
+            };
+        }
+    }
+
+    /// Returns the loads of the primaries, by worker index.
+    ///
+    /// # Panics
+    ///
+    /// Panics unless [`Self::is_steady`] holds.
+    pub fn list_steady_loads(&self) -> impl Iterator<Item = &'a WorkerLoad> {
+        (self.view.workers.iter().enumerate())
+            .map(|(worker, placement)| self.get_instance(placement.primary, worker))
+            .map(|instance| &instance.expect("a steady worker has reported").load)
     }
 
     /// Returns the reported state of the instance of `worker` on `node`.

@@ -10,8 +10,10 @@ use super::draft::Draft;
 use crate::control::NodeState;
 use crate::{Instant, NodeId};
 
-/// During startup, the leader waits for missing nodes until none has arrived for this long.
-const STARTUP_GRACE_IN_TIMEOUTS: u32 = 10;
+/// During startup, the leader waits for missing nodes until none has arrived for one failure
+/// timeout per two members, within these bounds. More machines take longer to start.
+const MIN_STARTUP_GRACE_IN_TIMEOUTS: u32 = 10;
+const MAX_STARTUP_GRACE_IN_TIMEOUTS: u32 = 45;
 
 /// The factor on all timeouts while epoch 0 is loading, which saturates links and processors,
 /// while over a third of the nodes seem to have failed at once, and for a link that nothing waits on.
@@ -200,7 +202,9 @@ fn get_effective_timeout(draft: &Draft) -> Duration {
 
 /// Returns whether every live node has reported, or the rest are not worth waiting for.
 fn is_startup_over(draft: &Draft) -> bool {
-    let grace = draft.settings.failure_timeout * STARTUP_GRACE_IN_TIMEOUTS;
+    let timeout_count = (draft.view.nodes.len() as u32 / 2)
+        .clamp(MIN_STARTUP_GRACE_IN_TIMEOUTS, MAX_STARTUP_GRACE_IN_TIMEOUTS);
+    let grace = draft.settings.failure_timeout * timeout_count;
     draft.state.now - draft.observations.last_arrival_at >= grace
         || (draft.view.nodes.iter()).all(|(&node, info)| {
             !info.state.is_live() || draft.observations.get_last_report(node).is_some()
@@ -252,7 +256,8 @@ fn evict_unresponsive_nodes(draft: &mut Draft, suspects: &[NodeId], links: &[(No
         let has_timed_out = monitor.get_unanswered_time(now, node) >= timeout / 2;
         let is_refusing = !is_cautious && monitor.is_refusing_connections(node);
         // Without a witness, only the link to the leader may be broken; reports then keep arriving.
-        let is_silent = draft.observations.get_silence(now, node) >= timeout * 2;
+        let is_silent = draft.observations.get_silence(now, node) >= timeout * 2
+            && monitor.is_link_broken(now, node);
         if (has_witness || is_silent) && (has_timed_out || is_refusing) {
             draft.set_state(node, NodeState::Down, "it does not answer probes");
         }

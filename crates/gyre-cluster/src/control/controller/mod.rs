@@ -8,18 +8,22 @@
 //! |---|---|
 //! | [`liveness`] | which nodes are down, and when they return |
 //! | [`stragglers`] | which nodes are slow |
+//! | [`crash_loops`] | which workers seem to crash their nodes, and get no further ones |
 //! | [`workers`] | failover, moves, hot standby and rebalancing |
+//! | [`speeds`] | which machines compute, in a cluster with dedicated roles |
 //! | [`checkpoints`] | checkpoint holders, the committed checkpoint, restart from the log |
 //! | [`replicas`] | the members and leaders of the Raft groups |
 //! | [`memory`] | whether input must stop for lack of memory |
 
 mod admin;
 mod checkpoints;
+mod crash_loops;
 mod draft;
 mod liveness;
 mod memory;
 mod observations;
 mod replicas;
+mod speeds;
 mod status;
 mod stragglers;
 #[cfg(test)]
@@ -32,6 +36,7 @@ use self::checkpoints::CheckpointPlanner;
 use self::draft::Draft;
 use self::liveness::LivenessPlanner;
 use self::observations::Observations;
+use self::speeds::SpeedPlanner;
 pub(super) use self::status::build_local_status;
 use self::stragglers::StragglerPlanner;
 use self::workers::WorkerPlanner;
@@ -73,6 +78,7 @@ pub(super) struct Controller {
     liveness: LivenessPlanner,
     stragglers: StragglerPlanner,
     workers: WorkerPlanner,
+    speeds: SpeedPlanner,
     checkpoints: CheckpointPlanner,
     is_handover_requested: bool,
 }
@@ -95,6 +101,7 @@ impl Controller {
             liveness: LivenessPlanner::new(has_started),
             stragglers: StragglerPlanner::new(now),
             workers: WorkerPlanner::new(now),
+            speeds: SpeedPlanner::new(now),
             checkpoints: CheckpointPlanner::default(),
             is_handover_requested: false,
         }
@@ -128,7 +135,9 @@ impl Controller {
         let verdict = self.liveness.plan(&mut draft);
         if self.liveness.has_started() {
             self.stragglers.plan(&mut draft);
+            crash_loops::plan(&mut draft);
             self.workers.plan(&mut draft, &self.liveness);
+            self.speeds.plan(&mut draft);
         }
         self.checkpoints.plan(&mut draft);
         replicas::plan(&mut draft, &self.liveness);

@@ -61,6 +61,11 @@ impl Observations {
         self.reports.get(&node).map(|(_, report)| report)
     }
 
+    /// Returns how long `node` last took for the reference computation.
+    pub fn get_reference_time(&self, node: NodeId) -> Option<Duration> {
+        self.get_last_report(node)?.reference_time
+    }
+
     /// Returns the last report of `node` unless it is stale.
     pub fn get_report(&self, now: Instant, node: NodeId) -> Option<&NodeReport> {
         let (received_at, report) = self.reports.get(&node)?;

@@ -3,15 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::crash_loops::find_crashed_hosts;
 use super::observations::Observations;
 use super::replicas::is_settled;
 use super::{Controller, LeaderState};
-use crate::control::layout::{CHECKPOINT_COPY_COUNT, REPLICA_COUNT};
+use crate::control::layout::{CHECKPOINT_COPY_COUNT, Layout, REPLICA_COUNT};
 use crate::control::node_report::{NodeReport, count_epochs};
 use crate::control::peer_monitor::PeerMonitor;
 use crate::control::{
-    BlockReason, BlockedOn, ClusterStatus, ClusterView, NodeState, NodeStatus, PartitionReport,
-    Redundancy, WaitCause, WorkerStatus, WorkerWait,
+    BlockReason, BlockedOn, ClusterStatus, ClusterView, NodeRole, NodeState, NodeStatus,
+    PartitionReport, Redundancy, WaitCause, WorkerStatus, WorkerWait,
 };
 use crate::{Epoch, Instant, NodeId, Settings};
 
@@ -27,7 +28,8 @@ impl Controller {
             complete_epoch,
             ..
         } = *state;
-        let mut status = describe_nodes(now, view, complete_epoch, &self.observations);
+        let mut status =
+            describe_nodes(now, &self.layout, view, complete_epoch, &self.observations);
         status.metadata_leader = Some(state.leader);
         for node in &mut status.nodes {
             node.is_metadata_replica |= state.metadata_health.members.contains(&node.id);
@@ -134,13 +136,19 @@ impl Controller {
                     "worker {worker} has discarded retained batches for lack of disk space"
                 ));
             }
+            // A copy that is catching up stores no new checkpoint.
+            let is_lagging_copy = |node| {
+                let instance = self.observations.get_instance(now, view, node, worker);
+                placement.copy == Some(node)
+                    && !instance.is_some_and(|instance| instance.is_caught_up)
+            };
             let copy_count = view
                 .committed_holders(worker)
                 .iter()
-                .filter(|&&node| view.is_live(node))
+                .filter(|&&node| view.is_live(node) && !is_lagging_copy(node))
                 .count();
             if view.committed_checkpoint.is_some() && copy_count < CHECKPOINT_COPY_COUNT {
-                issues.push(format!("the checkpoint of worker {worker} has {copy_count} of {CHECKPOINT_COPY_COUNT} copies"));
+                issues.push(format!("the checkpoint of worker {worker} has {copy_count} of {CHECKPOINT_COPY_COUNT} current copies"));
             }
         }
         issues
@@ -148,9 +156,10 @@ impl Controller {
 }
 
 /// Returns the status as a node sees it that cannot reach a metadata leader.
-pub fn build_local_status(
+pub(in crate::control) fn build_local_status(
     now: Instant,
     settings: &Settings,
+    layout: &Layout,
     view: &ClusterView,
     complete_epoch: Option<Epoch>,
     own_report: NodeReport,
@@ -159,7 +168,7 @@ pub fn build_local_status(
     let own_node = own_report.node;
     let mut observations = Observations::new(now, settings);
     observations.record_report(now, own_report);
-    let mut status = describe_nodes(now, view, complete_epoch, &observations);
+    let mut status = describe_nodes(now, layout, view, complete_epoch, &observations);
     status.redundancy_issues.push(format!(
         "node {own_node} cannot reach a leader of the metadata group"
     ));
@@ -182,10 +191,12 @@ pub fn build_local_status(
 
 fn describe_nodes(
     now: Instant,
+    layout: &Layout,
     view: &ClusterView,
     complete_epoch: Option<Epoch>,
     observations: &Observations,
 ) -> ClusterStatus {
+    let primaries: BTreeSet<_> = view.workers.iter().map(|worker| worker.primary).collect();
     let mut nodes: BTreeMap<_, _> = (view.nodes.iter())
         .map(|(&id, info)| {
             let report = observations.get_last_report(id);
@@ -195,7 +206,12 @@ fn describe_nodes(
                 pid: report.map(|report| report.process_id),
                 version: report.map(|report| report.software_version.clone()),
                 state: info.state,
-                is_spare: info.is_spare,
+                role: match (layout.has_dedicated_roles, primaries.contains(&id)) {
+                    (true, true) => NodeRole::Compute,
+                    (true, false) => NodeRole::Storage,
+                    (false, false) if info.is_spare => NodeRole::Spare,
+                    (false, _) => NodeRole::Mixed,
+                },
                 is_metadata_replica: view.metadata_replicas.contains(&id),
                 workers: Vec::new(),
                 partitions: Vec::new(),
@@ -305,6 +321,19 @@ fn list_blocking_workers(
     let mut entries = Vec::new();
     for (worker, instance) in instances.into_iter().enumerate() {
         let node = view.workers[worker].primary;
+        if let Some(hosts) = find_crashed_hosts(view, worker) {
+            let hosts: Vec<_> = hosts.iter().map(NodeId::to_string).collect();
+            let entry = BlockedOn {
+                worker: Some(worker),
+                explanation: Some(format!(
+                    "nodes {} failed one after another while running this worker; see their logs",
+                    hosts.join(", ")
+                )),
+                ..describe_block(node, BlockReason::CrashLoop, complete_epoch, Duration::ZERO)
+            };
+            entries.insert(0, entry);
+            continue;
+        }
         let own_wait = instance.and_then(|instance| instance.wait.as_ref());
         let is_awaited = waits_for[worker].is_some();
         let is_suspect = links

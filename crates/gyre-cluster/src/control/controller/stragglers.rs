@@ -8,12 +8,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::draft::Draft;
-use crate::control::node_report::WorkerLoad;
 use crate::control::{BlockReason, NodeState};
 use crate::{Epoch, Instant, NodeId};
 
 /// While fewer sealed epochs are incomplete, results are fresh and nothing is a straggler.
-const MIN_BACKLOG_EPOCH_COUNT: u64 = 2;
+pub(super) const MIN_BACKLOG_EPOCH_COUNT: u64 = 2;
 
 /// How much longer than it waits a straggler is waited for, as a fraction of the time.
 const MIN_NET_WAIT_FRACTION: f32 = 0.35;
@@ -37,11 +36,16 @@ const MIN_EVIDENCE: Duration = Duration::from_secs(3);
 /// late, and the new instance still has the epochs in flight to catch up on.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
 
+/// The same time while the job is still working off the backlog of the recovery. It then computes
+/// as fast as it can, so the slowest machine is waited for although it keeps up with the input.
+const BACKLOG_SETTLING_TIME: Duration = Duration::from_secs(15);
+
 /// A slow machine may get work again after this time, which doubles with each relapse.
 const INITIAL_QUARANTINE: Duration = Duration::from_secs(120);
 const MAX_QUARANTINE: Duration = Duration::from_secs(3600);
 
-/// A worker that straggles again within this time of a move is itself the cause.
+/// A worker that straggles again within this time of a move is itself the cause, unless its new
+/// node is known to be slow.
 const MOVE_MEMORY: Duration = Duration::from_secs(300);
 
 /// A node is slow if it alone holds a checkpoint back for this long, plus its transfer time.
@@ -69,6 +73,8 @@ struct Quarantine {
 pub(super) struct StragglerPlanner {
     planned_at: Instant,
     unsteady_at: Instant,
+    /// Whether the job has been far behind ever since `unsteady_at`.
+    is_catching_up: bool,
     stragglers: BTreeMap<NodeId, Straggler>,
     quarantines: BTreeMap<NodeId, Quarantine>,
     /// For each worker that was moved for being slow: when it last straggled, and its former node.
@@ -82,6 +88,7 @@ impl StragglerPlanner {
         Self {
             planned_at: now,
             unsteady_at: now,
+            is_catching_up: false,
             stragglers: BTreeMap::new(),
             quarantines: BTreeMap::new(),
             moves: BTreeMap::new(),
@@ -107,9 +114,15 @@ impl StragglerPlanner {
             .retain(|&node, straggler| draft.view.workers[straggler.worker].primary == node);
         // Replay looks like a heavy key, and a move distorts the load of both of its nodes.
         if draft.state.complete_epoch.is_none() || !draft.is_steady() {
-            self.unsteady_at = now;
+            (self.unsteady_at, self.is_catching_up) = (now, true);
         }
-        if now - self.unsteady_at < SETTLING_TIME {
+        self.is_catching_up &= draft.is_backlogged();
+        let settling_time = if self.is_catching_up {
+            BACKLOG_SETTLING_TIME
+        } else {
+            SETTLING_TIME
+        };
+        if now - self.unsteady_at < settling_time {
             self.lagging_holder = None;
             return;
         }
@@ -131,7 +144,7 @@ impl StragglerPlanner {
             let earlier_move = self
                 .moves
                 .get_mut(&worker)
-                .filter(|(_, host)| *host != node);
+                .filter(|(_, host)| *host != node && !draft.is_measured_slow(node));
             let reason = earlier_move.map_or(reason, |(confirmed_at, _)| {
                 *confirmed_at = now;
                 BlockReason::HeavyKey
@@ -232,10 +245,7 @@ fn find_stragglers(draft: &Draft) -> BTreeMap<NodeId, (usize, BlockReason)> {
     }
 
     let workers = &draft.view.workers;
-    let loads: Vec<&WorkerLoad> = (workers.iter().enumerate())
-        .map(|(worker, placement)| draft.get_instance(placement.primary, worker))
-        .map(|instance| &instance.expect("a steady worker has reported").load)
-        .collect();
+    let loads: Vec<_> = draft.list_steady_loads().collect();
     let mut waited_fractions = vec![0.0_f32; workers.len()];
     for &(worker, fraction) in loads.iter().flat_map(|load| &load.wait_fractions) {
         waited_fractions[worker] = waited_fractions[worker].max(fraction);
@@ -311,7 +321,7 @@ fn find_lagging_holder(draft: &Draft) -> Option<(NodeId, usize)> {
 }
 
 /// Returns the lower median of `values`, or 0 if there are none.
-fn compute_median(values: impl Iterator<Item = f32>) -> f32 {
+pub(super) fn compute_median(values: impl Iterator<Item = f32>) -> f32 {
     let mut values: Vec<_> = values.collect();
     match values.len() {
         0 => 0.0,

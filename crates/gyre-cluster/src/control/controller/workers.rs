@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::crash_loops::find_crashed_hosts;
 use super::draft::Draft;
 use super::liveness::LivenessPlanner;
 use crate::control::NodeState;
@@ -17,7 +18,7 @@ use crate::{Instant, NodeId};
 const MAX_FAILOVER_FETCH_BYTES: u64 = 32 << 20;
 
 /// A move is abandoned after this time plus the checkpoint's longest transfer time.
-/// It must end, because no checkpoint commits while a copy lags.
+/// It must end, because senders retain all of their batches while a copy lags.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Rebalancing gives work only to a node that has been up for this many failure timeouts.
@@ -26,7 +27,7 @@ const MIN_UPTIME_IN_TIMEOUTS: u32 = 5;
 pub(super) struct WorkerPlanner {
     /// When each copy that has not caught up was first seen.
     lagging_since: BTreeMap<usize, Instant>,
-    /// No copy starts before this time, so that a checkpoint can commit after an abandoned move.
+    /// No copy starts before this time, so that senders can release batches after an abandoned move.
     next_move_at: Instant,
     /// When a worker was last seen recovering or moving.
     unsteady_at: Instant,
@@ -45,6 +46,11 @@ impl WorkerPlanner {
         let now = draft.state.now;
         let may_start_copies = !has_discarded_batches(draft);
         for worker in 0..draft.view.workers.len() {
+            if let Some(hosts) = find_crashed_hosts(&draft.view, worker) {
+                let live_host = hosts.iter().copied().find(|&node| draft.view.is_live(node));
+                confine_worker(draft, worker, live_host);
+                continue;
+            }
             replace_failed_primary(draft, worker);
             self.advance_copy(draft, worker);
             if may_start_copies && now >= self.next_move_at {
@@ -123,6 +129,15 @@ fn get_hosting_cost(draft: &Draft, worker: usize, node: NodeId) -> impl Ord + us
     )
 }
 
+/// Drops the copy of `worker`, and replaces its failed primary only by `live_host`.
+fn confine_worker(draft: &mut Draft, worker: usize, live_host: Option<NodeId>) {
+    let placement = &draft.view.workers[worker];
+    let replacement = live_host.filter(|_| !draft.view.is_live(placement.primary));
+    if replacement.is_some() || placement.copy.is_some() {
+        draft.place_worker(worker, replacement.unwrap_or(placement.primary), None);
+    }
+}
+
 fn replace_failed_primary(draft: &mut Draft, worker: usize) {
     let placement = &draft.view.workers[worker];
     if draft.view.is_live(placement.primary) {
@@ -171,6 +186,9 @@ fn start_required_copy(draft: &mut Draft, worker: usize) {
         (
             is_inconvenient,
             !must_leave && draft.is_spare(node),
+            must_leave
+                && draft.get_load(node).instance_count() >= draft.layout.nominal_worker_count,
+            must_leave && draft.is_measured_slow(node),
             get_hosting_cost(draft, worker, node),
         )
     });

@@ -6,6 +6,7 @@ mod leadership;
 mod memory_monitor;
 mod publisher;
 mod requests;
+mod speed_monitor;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,8 @@ use self::leadership::Leadership;
 use self::memory_monitor::MemoryMonitor;
 use self::publisher::Publisher;
 use self::requests::{Origin, Reader, Requests};
+use self::speed_monitor::SpeedMonitor;
+use super::fallback_peers::list_fallback_peers;
 use super::feed::Feed;
 use super::layout::{Layout, build_initial_view};
 use super::metadata::MetadataReplica;
@@ -60,6 +63,9 @@ pub struct ControlService {
 
     reporter: Reporter,
     memory_monitor: MemoryMonitor,
+    speed_monitor: SpeedMonitor,
+    /// The version of the view for whose failures connections were last opened.
+    prepared_view_version: Option<u64>,
     /// The unreachable nodes in the last report.
     reported_suspects: Vec<NodeId>,
     /// Reports of this node and its subtree that leave with the next heartbeat.
@@ -105,6 +111,8 @@ impl ControlService {
             path: None,
             reporter: Reporter::new(node, context.incarnation),
             memory_monitor: MemoryMonitor::new(&context),
+            speed_monitor: SpeedMonitor::default(),
+            prepared_view_version: None,
             reported_suspects: Vec::new(),
             pending_reports: BTreeMap::new(),
             offers: Offers::new(retry_interval),
@@ -140,6 +148,9 @@ impl ControlService {
         message: PeerMessage,
         outbox: &mut Outbox,
     ) -> Result<(), Fatal> {
+        if !self.monitor.is_connected(peer) {
+            self.monitor.record_connect(now, peer);
+        }
         match message {
             PeerMessage::Ping { stale_view_version } => {
                 let view = self.feed.view();
@@ -250,6 +261,7 @@ impl ControlService {
         {
             self.reporter.record_memory(usage);
         }
+        self.sample_speed(now);
         self.children.probe_silent_children(now, &mut self.monitor);
         for node in self.replica.list_awaited_members() {
             self.monitor.suspect_node(now, node);
@@ -259,6 +271,41 @@ impl ControlService {
                 .probe_candidates(now, self.feed.view(), &mut self.monitor);
         }
         self.next_tick_at = now + self.get_tick_interval();
+    }
+
+    /// Times the reference computation if the node could be given workers and delays no one by it.
+    fn sample_speed(&mut self, now: Instant) {
+        let (node, view) = (self.context.node_id, self.feed.view());
+        if self.layout.has_dedicated_roles
+            && self.speed_monitor.is_sample_due(now)
+            && !self.reporter.is_computing()
+            && !view.metadata_replicas.contains(&node)
+            && view.hosted_partitions(node).next().is_none()
+            && let Some(duration) = self.speed_monitor.take_sample(now, &*self.context.clock)
+        {
+            self.reporter.record_reference_time(duration);
+        }
+    }
+
+    /// Opens the connections that a failure would need, once per view.
+    fn connect_to_fallback_peers(&mut self, outbox: &mut Outbox) {
+        let view = self.feed.view();
+        if !self.publisher.is_confirmed()
+            || self.prepared_view_version.replace(view.version) == Some(view.version)
+        {
+            return;
+        }
+        for peer in list_fallback_peers(view, &self.layout, self.context.node_id) {
+            if !self.monitor.is_connected(peer) {
+                send_to_peer(
+                    outbox,
+                    peer,
+                    PeerMessage::Ping {
+                        stale_view_version: None,
+                    },
+                );
+            }
+        }
     }
 
     fn get_tick_interval(&self) -> Duration {
@@ -439,6 +486,7 @@ impl Service for ControlService {
         self.publisher
             .publish_changes(&self.context, &self.feed, outbox)?;
         self.answer_requests(now, outbox);
+        self.connect_to_fallback_peers(outbox);
 
         self.detect_path_change(now);
         self.report_state(now);

@@ -309,6 +309,7 @@ impl ControlService {
                 build_local_status(
                     now,
                     &self.context.settings,
+                    &self.layout,
                     view,
                     complete_epoch,
                     report,

@@ -28,7 +28,7 @@ const SILENCE_IN_HALF_HEARTBEATS: u32 = 5;
 /// are enough spares. A member that is down, or a spare that has taken a worker over, keeps its
 /// index, so a failure moves only its children. Worker 0, which offers the summaries, also attaches
 /// to the leader.
-fn list_ancestors(view: &ClusterView, node: NodeId) -> Vec<NodeId> {
+pub(super) fn list_ancestors(view: &ClusterView, node: NodeId) -> Vec<NodeId> {
     let mut ancestors = Vec::new();
     if view.metadata_replicas.contains(&node) || view.workers[0].is_hosted_on(node) {
         return ancestors;

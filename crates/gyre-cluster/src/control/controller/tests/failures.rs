@@ -125,19 +125,50 @@ fn every_machine_can_be_destroyed_and_replaced_in_turn() {
 }
 
 #[test]
-fn checkpoint_does_not_commit_while_an_instance_restores() {
+fn checkpoints_commit_but_batches_are_retained_while_a_copy_restores() {
     let mut model = Model::start(4, 1, 4);
     model.stuck_nodes.insert(NodeId(4));
     model.administer(AdminCommand::Drain(NodeId(3))).unwrap();
     let epoch = model.view.checkpoint_epoch();
     model.run_for_seconds(30);
-    assert_eq!(model.view.checkpoint_epoch(), epoch);
+    assert!(model.view.checkpoint_epoch() > epoch.map(|epoch| epoch + 250));
+    assert_eq!(model.view.get_released_epoch(), epoch);
 
-    model.run_until(|model| model.view.checkpoint_epoch() > epoch);
+    model.run_until(|model| model.view.get_released_epoch() > epoch);
     assert_eq!(
         model.view.workers[3].copy, None,
         "the stuck copy is abandoned"
     );
+}
+
+#[test]
+fn worker_that_crashes_its_nodes_takes_down_only_three() {
+    let mut model = Model::start(9, 20, 9);
+    for _ in 0..6 {
+        let node = model.view.workers[4].primary;
+        model.stopped_nodes.insert(node);
+        model.stuck_nodes = model
+            .view
+            .nodes
+            .keys()
+            .copied()
+            .filter(|node| node.0 >= 9)
+            .collect();
+        model.run_for_seconds(10);
+    }
+    assert_eq!(model.stopped_nodes.len(), 3);
+    let cause = model.get_status().blocked_on.remove(0);
+    assert_eq!(
+        (cause.reason, cause.worker),
+        (BlockReason::CrashLoop, Some(4))
+    );
+    assert!(cause.explanation.unwrap().starts_with("nodes 4, "));
+
+    model.stuck_nodes.clear();
+    model.stopped_nodes.remove(&NodeId(4));
+    model.run_until_healed();
+    assert_eq!(model.view.workers[4].primary, NodeId(4));
+    assert_eq!(model.view.host_failures, None);
 }
 
 #[test]

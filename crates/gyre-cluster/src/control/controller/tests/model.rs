@@ -46,6 +46,11 @@ pub struct Model {
     /// The unprocessed events on each node.
     pub pending_event_count: u64,
     pub incarnations: BTreeMap<NodeId, u64>,
+    pub reference_times: BTreeMap<NodeId, Duration>,
+    /// The fraction of the time that a node's workers compute, if it is not the typical one.
+    pub busy_fractions: BTreeMap<NodeId, f32>,
+    /// Whether epoch 0 is held open.
+    pub awaits_load: bool,
     /// The checkpoint epochs by node and worker.
     pub stored: BTreeMap<(NodeId, usize), BTreeSet<Epoch>>,
     /// Every instance that was started after the first view.
@@ -93,6 +98,9 @@ impl Model {
             resident_bytes: BTreeMap::new(),
             pending_event_count: 0,
             incarnations: BTreeMap::new(),
+            reference_times: BTreeMap::new(),
+            busy_fractions: BTreeMap::new(),
+            awaits_load: false,
             stored: BTreeMap::new(),
             started_instances: Vec::new(),
             controller: Controller::new(
@@ -241,6 +249,7 @@ impl Model {
         next.version += 1;
         assert_eq!(self.view, next, "the delta must reproduce the view");
         assert!(next.checkpoint_epoch() <= self.complete_epoch);
+        assert!(next.get_released_epoch() <= next.checkpoint_epoch());
         for (worker, placement) in next.workers.iter().enumerate() {
             let (holders, partition) = (&placement.checkpoint_holders, &next.partitions[worker]);
             assert!(
@@ -301,7 +310,7 @@ impl Model {
         self.stored.retain(|&(node, worker), _| {
             stopped.contains(&node) || view.workers[worker].checkpoint_holders.contains(&node)
         });
-        let has_advanced = self.can_complete_epoch();
+        let has_advanced = !self.awaits_load && self.can_complete_epoch();
         if has_advanced {
             self.complete_epoch = Some(self.complete_epoch.map_or(0, |epoch| epoch + 1));
         }
@@ -370,7 +379,8 @@ impl Model {
             process_id: 1,
             software_version: String::new(),
             checkpoint_epoch: view.checkpoint_epoch(),
-            open_epoch: self.complete_epoch.map(|epoch| epoch + 5),
+            open_epoch: (self.complete_epoch.map(|epoch| epoch + 5))
+                .or(self.awaits_load.then_some(0)),
             backlog_epoch_count: self.backlog_epoch_count,
             pending_event_count: self.pending_event_count,
             memory: Some(MemoryUsage {
@@ -378,6 +388,7 @@ impl Model {
                 growth_bytes: 0,
                 limit_bytes: 1000 << 20,
             }),
+            reference_time: self.reference_times.get(&node).copied(),
             instances: view
                 .hosted_workers(node)
                 .map(|worker| self.describe_instance(node, worker))
@@ -419,7 +430,11 @@ impl Model {
             retired_epoch: self.complete_epoch.filter(|_| is_running),
             restored_byte_count: 0,
             load: WorkerLoad {
-                busy_fraction: if is_busy { 0.95 } else { 0.19 },
+                busy_fraction: if is_busy {
+                    0.95
+                } else {
+                    self.busy_fractions.get(&node).copied().unwrap_or(0.19)
+                },
                 sent_bytes_per_second: 1e5 * record_factor.unwrap_or(1.0),
                 wait_fractions: (self.wait_fractions.iter())
                     .filter(|wait| wait.0 == worker)

@@ -1,11 +1,12 @@
 //! Clusters with dedicated compute and storage nodes.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::model::Model;
-use crate::NodeId;
 use crate::control::testing::build_cluster;
 use crate::control::{ClusterView, build_initial_view};
+use crate::{NodeId, Settings};
 
 /// Returns every node's number of log replicas, metadata replicas and backup checkpoints.
 fn count_stored_items(view: &ClusterView) -> BTreeMap<NodeId, usize> {
@@ -69,5 +70,55 @@ fn failed_storage_node_is_replaced_by_storage_nodes() {
         assert!(!model.view.has_placement_on(victim));
         assert!(are_roles_separate(&model.view));
         assert_eq!(model.started_instances, []);
+    }
+}
+
+/// Returns a cluster of 9 compute nodes that awaits its load. Nodes 20 to 28 hold the backups.
+fn create_measured_model(get_milliseconds: impl Fn(u32) -> u64) -> Model {
+    let mut model = Model::new(9, 20, 9, Settings::default());
+    model.awaits_load = true;
+    let measure = |id| (NodeId(id), Duration::from_millis(get_milliseconds(id)));
+    model.reference_times = (0..9).chain(20..29).map(measure).collect();
+    model
+}
+
+#[test]
+fn fastest_machines_get_the_workers_before_epoch_0() {
+    let mut model = create_measured_model(|id| {
+        if id % 2 == 0 {
+            30
+        } else {
+            20 + u64::from(id % 3)
+        }
+    });
+    let initial_counts = count_stored_items(&model.view);
+    model.run_for_seconds(5);
+    let odd_count = (model.view.workers.iter())
+        .filter(|worker| worker.primary.0 % 2 == 1)
+        .count();
+    assert_eq!(odd_count, 8);
+    assert!(are_roles_separate(&model.view));
+    assert_eq!(count_stored_items(&model.view).len(), initial_counts.len());
+    assert_eq!(model.started_instances.len(), 4);
+
+    model.awaits_load = false;
+    model.run_for_seconds(100);
+    assert_eq!(model.started_instances.len(), 4);
+}
+
+#[test]
+fn lastingly_slower_machine_is_replaced_only_by_a_faster_one() {
+    for (busy_fraction, idle_milliseconds, is_moved) in
+        [(0.35, 20, true), (0.25, 20, false), (0.35, 30, false)]
+    {
+        let mut model = create_measured_model(|id| if id < 9 { 20 } else { idle_milliseconds });
+        model.awaits_load = false;
+        model.busy_fractions.insert(NodeId(4), busy_fraction);
+        model.run_for_seconds(20);
+        assert_eq!(model.started_instances, []);
+        model.run_for_seconds(100);
+        assert_eq!(model.started_instances.len(), usize::from(is_moved));
+        assert_eq!(model.count_primaries(NodeId(4)), usize::from(!is_moved));
+        assert!(are_roles_separate(&model.view));
     }
 }
