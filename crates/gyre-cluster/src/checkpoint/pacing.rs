@@ -79,7 +79,7 @@ impl TransferPacer {
         if self.get_read_time(now, outstanding_bytes)? > now {
             return None;
         }
-        self.next_read_time = self.next_read_time + self.read_interval;
+        self.next_read_time += self.read_interval;
         Some((self.get_window(now) / 2).clamp(CHUNK_LENGTH, MAX_CHUNK_LENGTH))
     }
 
@@ -112,7 +112,7 @@ mod tests {
             while let Some(length) = pacer.start_read(now, outstanding_bytes) {
                 outstanding_bytes += length;
             }
-            now = now + round_trip;
+            now += round_trip;
             received_bytes += outstanding_bytes;
             max_window = max_window.max(outstanding_bytes);
         }

@@ -221,9 +221,16 @@ impl Operator for UpdateMirrors {
         if lists.is_empty() {
             return;
         }
+        // Testing the low bits of a handle first saves a hash lookup for nearly every edge.
+        let mut may_be_hub = vec![false; 1 << u16::BITS];
+        for hub in lists.keys() {
+            may_be_hub[usize::from(hub.0 as u16)] = true;
+        }
         for index in 0..graph.index_count() as u32 {
             for follower in graph.neighbors(Direction::In, index, epoch).iter() {
-                if let Some(list) = lists.get_mut(follower) {
+                if may_be_hub[usize::from(follower.0 as u16)]
+                    && let Some(list) = lists.get_mut(follower)
+                {
                     list.push(graph.vertex(index));
                 }
             }

@@ -80,7 +80,6 @@ pub(super) fn build(
         index: communities.index.clone(),
         window_epochs,
         window: Window::new(),
-        unsaved_epochs: Vec::new(),
     };
     builder.build(operator);
     change_stream
@@ -94,8 +93,6 @@ struct Authors {
     index: CommunityIndex,
     window_epochs: u64,
     window: Window<Group>,
-    /// The encoded mentions of each epoch appended since the last checkpoint; `None` if expired.
-    unsaved_epochs: Vec<(Epoch, Option<Vec<u8>>)>,
 }
 
 impl Operator for Authors {
@@ -113,12 +110,9 @@ impl Operator for Authors {
         };
 
         self.expirations.take(context);
-        if let Some(expired_epoch) = epoch.checked_sub(self.window_epochs)
-            && self
-                .window
-                .expire_epoch(expired_epoch, |group, topic| emit(group, topic, -1))
-        {
-            self.unsaved_epochs.push((expired_epoch, None));
+        if let Some(expired_epoch) = epoch.checked_sub(self.window_epochs) {
+            self.window
+                .expire_epoch(expired_epoch, |group, topic| emit(group, topic, -1));
         }
         for GroupChange { account, old, new } in self.group_changes.take(context) {
             self.window.relabel_author(account, new, |topic| {
@@ -127,9 +121,6 @@ impl Operator for Authors {
             });
         }
         if !mentions.is_empty() {
-            let mut bytes = Vec::new();
-            mentions.iter().for_each(|it| it.encode(&mut bytes));
-            self.unsaved_epochs.push((epoch, Some(bytes)));
             let list_groups = |accounts: &[_]| self.index.list_groups(accounts, epoch);
             self.window
                 .append_epoch(epoch, mentions, list_groups, |group, topic| {
@@ -139,13 +130,7 @@ impl Operator for Authors {
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter<'_>) {
-        let table = writer.table(0);
-        for (epoch, mentions) in self.unsaved_epochs.drain(..) {
-            match mentions {
-                Some(mentions) => table.put(&epoch.to_be_bytes(), &mentions),
-                None => table.delete(&epoch.to_be_bytes()),
-            }
-        }
+        self.window.checkpoint(writer.table(0));
     }
 
     fn restore(
@@ -153,17 +138,9 @@ impl Operator for Authors {
         _: Iteration,
         _: u8,
         key: &[u8],
-        mut value: &[u8],
+        value: &[u8],
     ) -> Result<(), DecodeError> {
-        let epoch = Epoch::from_be_bytes(codec::decode(key)?);
-        let mut mentions = Vec::new();
-        while !value.is_empty() {
-            mentions.push(Mention::decode(&mut value)?);
-        }
-        let list_groups = |accounts: &[_]| accounts.iter().copied().map(Group::Small).collect();
-        self.window
-            .append_epoch(epoch, mentions, list_groups, |_, _| {});
-        Ok(())
+        self.window.restore(key, value, Group::Small(0))
     }
 
     fn finish_restore(&mut self, epoch: Epoch) {

@@ -9,6 +9,7 @@ use gyre_model::{AccountId, fnv1a_64, weight};
 use hashbrown::HashMap;
 
 use super::authors::{CountChange, combine_changes};
+use super::count_log::{CountLog, LogPosition};
 use super::lists::TopicList;
 use super::ranking::{Ranking, list_first_of_sum};
 use super::topic::Topic;
@@ -44,7 +45,7 @@ pub(super) fn build(
         index: communities.index.clone(),
         top_k,
         groups: HashMap::new(),
-        dirty_counts: Vec::new(),
+        log: CountLog::default(),
     };
     builder.build(operator);
     (list_stream, digest_stream)
@@ -83,11 +84,11 @@ struct GroupCounts {
 }
 
 impl GroupCounts {
-    /// Returns whether this is the first change of the count since its last checkpoint.
-    fn add(&mut self, topic: &Topic, difference: i64) -> bool {
+    /// See [`Ranking::add`].
+    fn add(&mut self, topic: &Topic, difference: i64, log: impl FnOnce(u64, &mut LogPosition)) {
         let checksum_change = fnv1a_64(topic.as_bytes()).wrapping_mul(difference as u64);
         self.checksum = self.checksum.wrapping_add(checksum_change);
-        self.ranking.add(topic, difference)
+        self.ranking.add(topic, difference, log);
     }
 }
 
@@ -100,7 +101,7 @@ struct Counts {
     index: CommunityIndex,
     top_k: usize,
     groups: HashMap<Group, GroupCounts>,
-    dirty_counts: Vec<(Group, Topic)>,
+    log: CountLog,
 }
 
 impl Counts {
@@ -120,9 +121,9 @@ impl Counts {
             let counts = self.groups.entry(group).or_default();
             old_checksums.entry(group).or_insert(counts.checksum);
             for change in run {
-                if counts.add(&change.topic, change.difference) {
-                    self.dirty_counts.push((group, change.topic.clone()));
-                }
+                counts.add(&change.topic, change.difference, |count, position| {
+                    self.log.record(group, &change.topic, count, position);
+                });
             }
         }
         old_checksums
@@ -195,14 +196,7 @@ impl Operator for Counts {
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter<'_>) {
-        let table = writer.table(0);
-        for key in std::mem::take(&mut self.dirty_counts) {
-            let count = self
-                .groups
-                .get_mut(&key.0)
-                .and_then(|counts| counts.ranking.mark_clean(&key.1));
-            table.set_encoded(&key, count.as_ref());
-        }
+        self.log.checkpoint(writer.table(0));
         if self.groups.capacity() / 4 > self.groups.len() {
             self.groups.shrink_to_fit();
         }
@@ -217,8 +211,7 @@ impl Operator for Counts {
     ) -> Result<(), DecodeError> {
         let (group, topic): (Group, Topic) = codec::decode(key)?;
         let counts = self.groups.entry(group).or_default();
-        counts.add(&topic, codec::decode::<u64>(value)? as i64);
-        counts.ranking.mark_clean(&topic);
+        counts.add(&topic, codec::decode::<u64>(value)? as i64, |_, _| {});
         Ok(())
     }
 }

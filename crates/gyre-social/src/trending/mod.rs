@@ -11,7 +11,9 @@
 //! | `lists` | community name | each community's top topics, with history |
 //! | `summary` | worker 0 | the digest and the largest communities' topics |
 
+mod author_table;
 mod authors;
+mod count_log;
 mod counts;
 mod lists;
 mod mentions;

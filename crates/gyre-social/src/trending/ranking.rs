@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use hashbrown::HashMap;
 use hashbrown::hash_map::EntryRef;
 
+use super::count_log::LogPosition;
 use super::topic::{RankedTopic, Topic, keep_first};
 
 /// A ranking with at most this many topics is sorted on demand and has no index.
@@ -13,7 +14,7 @@ const MAX_UNINDEXED_TOPICS: usize = 32;
 #[derive(Default)]
 struct Counter {
     count: u64,
-    is_dirty: bool,
+    log_position: LogPosition,
 }
 
 impl From<&Topic> for Topic {
@@ -39,27 +40,22 @@ impl Ranking {
         self.counters.is_empty()
     }
 
-    /// Adds `difference` to the count of `topic`, and returns whether this is the count's first
-    /// change since [`Self::mark_clean`].
-    pub fn add(&mut self, topic: &Topic, difference: i64) -> bool {
+    /// Adds `difference` to the count of `topic`, and passes the sum and its position to `log`.
+    #[inline]
+    pub fn add(&mut self, topic: &Topic, difference: i64, log: impl FnOnce(u64, &mut LogPosition)) {
         let mut entry = match self.counters.entry_ref(topic) {
             EntryRef::Occupied(entry) => entry,
             EntryRef::Vacant(entry) => entry.insert_entry(Counter::default()),
         };
-        let Counter {
-            count: old_count,
-            is_dirty,
-        } = *entry.get();
+        let counter = entry.get_mut();
+        let old_count = counter.count;
         let count = old_count.checked_add_signed(difference).unwrap_or_else(|| {
             panic!("difference {difference} exceeds count {old_count} of {topic:?}")
         });
+        counter.count = count;
+        log(count, &mut counter.log_position);
         if count == 0 {
             entry.remove();
-        } else {
-            entry.insert(Counter {
-                count,
-                is_dirty: true,
-            });
         }
         if let Some(cutoff) = &self.cutoff
             && old_count.max(count) >= cutoff.count.0
@@ -71,14 +67,6 @@ impl Ranking {
                 self.leaders.insert(ranked);
             }
         }
-        !is_dirty
-    }
-
-    /// Returns the count of `topic` if it is positive, and forgets that it has changed.
-    pub fn mark_clean(&mut self, topic: &Topic) -> Option<u64> {
-        let counter = self.counters.get_mut(topic)?;
-        counter.is_dirty = false;
-        Some(counter.count)
     }
 
     /// Returns the first `length` topics in trending order.
@@ -193,7 +181,7 @@ mod tests {
             for (index, byte, count) in steps {
                 let (index, topic) = (index % ranking_count, Topic::new(&[byte]));
                 let old_count = counts.insert((topic.clone(), index), count).unwrap_or(0);
-                rankings[index].add(&topic, count as i64 - old_count as i64);
+                rankings[index].add(&topic, count as i64 - old_count as i64, |_, _| {});
 
                 let mut totals = BTreeMap::<Topic, u64>::new();
                 for ((topic, _), &count) in counts.iter().filter(|(_, count)| **count > 0) {

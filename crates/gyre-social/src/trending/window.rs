@@ -1,63 +1,91 @@
 //! One worker's mentions of the recent epochs, readable by epoch and by author.
 
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
+use std::num::NonZeroU64;
 
-use gyre_dataflow::Epoch;
-use gyre_dataflow::codec::{decode_next, encode_into};
+use bytes::Bytes;
+use gyre_dataflow::{DecodeError, Epoch, TableDelta, codec};
 use gyre_model::AccountId;
-use hashbrown::{DefaultHashBuilder, HashTable};
 
+use super::author_table::{Author, AuthorTable};
 use super::mentions::Mention;
 use super::topic::Topic;
-use crate::state::{PREFETCH_DISTANCE, prefetch};
+use crate::state::{Decoder, Lookahead, write_varint};
 
-/// A byte offset into the concatenation of all segments ever appended.
-type Position = u64;
+/// A byte offset into the concatenation of all segments ever appended, counted from 1.
+type Position = NonZeroU64;
 
-/// An account with a mention in the window, and the label `L` that its mentions count under.
-struct Author<L> {
-    account: AccountId,
-    label: L,
-    newest_mention: Option<Position>,
-}
-
-/// The mentions of one epoch, each encoded as `(distance, author index, topic)`. The distance
-/// leads back to the author's previous mention, and is 0 for the first.
+/// The mentions of one epoch, each encoded as `(distance, author, topic)`. The distance leads back
+/// to the author's previous mention, and is 0 for the first.
+#[derive(Clone)]
 struct Segment {
     epoch: Epoch,
     start: Position,
-    bytes: Box<[u8]>,
+    bytes: Bytes,
 }
 
-#[inline]
-fn decode_entry(bytes: &mut &[u8]) -> (Position, u32, Topic) {
-    decode_next(bytes)
-        .and_then(|(distance, index)| Ok((distance, index, Topic::read_from(bytes)?)))
-        .expect("append_epoch wrote this entry")
+struct Entry {
+    position: Position,
+    distance: u64,
+    author: AccountId,
+    topic: Topic,
+}
+
+impl Segment {
+    /// Returns the entry at `offset`, and advances `offset` past it.
+    #[inline]
+    fn decode_entry(&self, offset: &mut usize) -> Result<Entry, DecodeError> {
+        let position = self.start.saturating_add(*offset as u64);
+        let mut decoder = Decoder::new(&self.bytes[*offset..]);
+        let distance = decoder.read_varint()?;
+        let mut bytes = decoder.remainder();
+        let author = AccountId::from_le_bytes(codec::take_array(&mut bytes)?);
+        let topic = Topic::read_from(&mut bytes)?;
+        *offset = self.bytes.len() - bytes.len();
+        Ok(Entry {
+            position,
+            distance,
+            author,
+            topic,
+        })
+    }
+
+    /// Returns the result of `convert` for each entry.
+    #[inline]
+    fn decode_entries<T>(&self, convert: impl Fn(Entry) -> T) -> Result<Vec<T>, DecodeError> {
+        let (mut entries, mut offset) = (Vec::with_capacity(self.bytes.len() / 16), 0);
+        while offset < self.bytes.len() {
+            entries.push(convert(self.decode_entry(&mut offset)?));
+        }
+        Ok(entries)
+    }
+
+    fn encode_key(&self) -> [u8; 16] {
+        (u128::from(self.epoch) << 64 | u128::from(self.start.get())).to_be_bytes()
+    }
 }
 
 /// A log of mentions in which each author's form a linked list.
 ///
-/// Author indexes never leave this type, so they may differ after a restore.
+/// A checkpoint holds the segments as they are, and a restore derives the authors from them.
 pub(super) struct Window<L> {
     segments: VecDeque<Segment>,
     end: Position,
-    authors: Vec<Author<L>>,
-    free_indexes: Vec<u32>,
-    author_indexes: HashTable<u32>,
-    hasher: DefaultHashBuilder,
+    authors: AuthorTable<L>,
+    /// The segments appended since the last checkpoint.
+    unsaved_segments: Vec<Segment>,
+    /// The keys of the segments that expired since the last checkpoint.
+    expired_keys: Vec<[u8; 16]>,
 }
 
 impl<L: Copy> Window<L> {
     pub fn new() -> Self {
         Self {
             segments: VecDeque::new(),
-            end: 0,
-            authors: Vec::new(),
-            free_indexes: Vec::new(),
-            author_indexes: HashTable::new(),
-            hasher: DefaultHashBuilder::default(),
+            end: Position::MIN,
+            authors: AuthorTable::new(),
+            unsaved_segments: Vec::new(),
+            expired_keys: Vec::new(),
         }
     }
 
@@ -70,137 +98,149 @@ impl<L: Copy> Window<L> {
         list_labels: impl FnOnce(&[AccountId]) -> Vec<L>,
         mut visit: impl FnMut(L, Topic),
     ) {
-        // Separate passes let the processor overlap the cache misses of the lookups.
-        let indexes: Vec<_> = mentions.iter().map(|it| self.find(it.author)).collect();
-        let new_accounts: Vec<_> = (mentions.iter().zip(&indexes))
-            .filter_map(|(mention, index)| index.is_none().then_some(mention.author))
-            .collect();
-        let mut new_labels = list_labels(&new_accounts).into_iter();
-        let mut bytes = Vec::new();
-        for (Mention { author, topic }, index) in mentions.into_iter().zip(indexes) {
-            let index = index.unwrap_or_else(|| {
-                self.find_or_add(author, new_labels.next().expect("each account has a label"))
-            });
-            let author = &mut self.authors[index as usize];
-            let position = self.end + bytes.len() as Position;
-            let distance = author
-                .newest_mention
-                .replace(position)
-                .map_or(0, |previous| position - previous);
-            encode_into(&(distance, index), &mut bytes);
-            topic.write_to(&mut bytes);
-            visit(author.label, topic);
+        // A separate pass lets `list_labels` overlap its cache misses.
+        let (mut new_accounts, mut is_new) = (Vec::new(), Vec::with_capacity(mentions.len()));
+        let mut lookahead = Lookahead::new(&mentions);
+        for mention in &mentions {
+            lookahead.advance(|later| self.authors.prefetch(later.author));
+            let is_absent = self.authors.get_mut(mention.author).is_none();
+            new_accounts.extend(is_absent.then_some(mention.author));
+            is_new.push(is_absent);
         }
-        let start = self.end;
-        self.end += bytes.len() as Position;
-        self.segments.push_back(Segment {
+        let mut new_labels = list_labels(&new_accounts).into_iter();
+        let mut bytes = Vec::with_capacity(32 * mentions.len());
+        for (Mention { author, topic }, is_new) in mentions.into_iter().zip(is_new) {
+            let new_label = if is_new { new_labels.next() } else { None };
+            let position = self.end.saturating_add(bytes.len() as u64);
+            let get_label = || new_label.expect("each new account has a label");
+            let (label, distance) = self.link_mention(author, position, get_label);
+            write_varint(&mut bytes, distance);
+            bytes.extend_from_slice(&author.to_le_bytes());
+            topic.write_to(&mut bytes);
+            visit(label, topic);
+        }
+        let segment = Segment {
             epoch,
-            start,
-            bytes: bytes.into(),
-        });
+            start: self.end,
+            bytes: Bytes::copy_from_slice(&bytes),
+        };
+        self.unsaved_segments.push(segment.clone());
+        self.push_segment(segment);
     }
 
-    /// Removes the mentions of `epoch` if it is the oldest, passes each to `visit`, and returns
-    /// whether there were any.
-    pub fn expire_epoch(&mut self, epoch: Epoch, mut visit: impl FnMut(L, Topic)) -> bool {
+    /// Removes the mentions of `epoch` if it is the oldest, and passes each to `visit`.
+    pub fn expire_epoch(&mut self, epoch: Epoch, mut visit: impl FnMut(L, Topic)) {
         let Some(segment) = self.segments.pop_front_if(|segment| segment.epoch == epoch) else {
-            return false;
+            return;
         };
-        let mut entries = Vec::new();
-        let mut bytes = &segment.bytes[..];
-        while !bytes.is_empty() {
-            let position = segment.start + (segment.bytes.len() - bytes.len()) as Position;
-            let (_, index, topic) = decode_entry(&mut bytes);
-            entries.push((position, index, topic));
-        }
-        let mut entries = entries.into_iter();
-        while let Some((position, index, topic)) = entries.next() {
-            if let Some(&(_, later_index, _)) = entries.as_slice().get(PREFETCH_DISTANCE) {
-                prefetch(&self.authors, later_index as usize);
-            }
-            let author = &self.authors[index as usize];
-            visit(author.label, topic);
-            if author.newest_mention == Some(position) {
-                let hash = self.hasher.hash_one(author.account);
-                let entry = self
-                    .author_indexes
-                    .find_entry(hash, |&other| other == index);
-                entry
-                    .expect("every author in the window is indexed")
-                    .remove();
-                self.free_indexes.push(index);
+        self.expired_keys.push(segment.encode_key());
+        let entries = segment.decode_entries(|entry| entry);
+        let entries = entries.expect("append_epoch wrote this segment");
+        let mut lookahead = Lookahead::new(&entries);
+        for entry in &entries {
+            lookahead.advance(|later| self.authors.prefetch(later.author));
+            let author = self.authors.get_mut(entry.author);
+            let author = author.expect("every author in the window is indexed");
+            visit(author.label, entry.topic.clone());
+            if author.newest_mention == entry.position {
+                self.authors.remove(entry.author);
             }
         }
-        true
     }
 
     /// Sets the label of `account`, and passes the topics of its mentions to `visit`, newest first.
     pub fn relabel_author(&mut self, account: AccountId, label: L, mut visit: impl FnMut(Topic)) {
-        let Some(index) = self.find(account) else {
+        let Some(author) = self.authors.get_mut(account) else {
             return;
         };
-        let author = &mut self.authors[index as usize];
         author.label = label;
-        let mut next_position = author.newest_mention;
-        while let Some(position) = next_position {
-            let later_count = self
-                .segments
-                .partition_point(|segment| segment.start <= position);
-            let Some(segment) = later_count
+        let mut position = author.newest_mention.get();
+        loop {
+            let started_count =
+                (self.segments).partition_point(|segment| segment.start.get() <= position);
+            let Some(segment) = started_count
                 .checked_sub(1)
                 .map(|index| &self.segments[index])
             else {
                 return;
             };
-            let (distance, _, topic) =
-                decode_entry(&mut &segment.bytes[(position - segment.start) as usize..]);
-            visit(topic);
-            next_position = (distance > 0).then(|| position - distance);
+            let entry = segment.decode_entry(&mut ((position - segment.start.get()) as usize));
+            let entry = entry.expect("append_epoch wrote this entry");
+            visit(entry.topic);
+            if entry.distance == 0 {
+                return;
+            }
+            position -= entry.distance;
         }
     }
 
     /// Sets the label of every author. `list_labels` supplies those of several accounts at once,
     /// so that their cache misses overlap.
     pub fn relabel_all(&mut self, list_labels: impl Fn(&[AccountId]) -> Vec<L>) {
-        for authors in self.authors.chunks_mut(256) {
-            let accounts: Vec<_> = authors.iter().map(|author| author.account).collect();
-            for (author, label) in authors.iter_mut().zip(list_labels(&accounts)) {
+        let mut authors = self.authors.iter_mut().peekable();
+        while authors.peek().is_some() {
+            let chunk: Vec<_> = authors.by_ref().take(256).collect();
+            let accounts: Vec<_> = chunk.iter().map(|author| author.account).collect();
+            for (author, label) in chunk.into_iter().zip(list_labels(&accounts)) {
                 author.label = label;
             }
         }
     }
 
-    #[inline]
-    fn find(&self, account: AccountId) -> Option<u32> {
-        let is_match = |&index: &u32| self.authors[index as usize].account == account;
-        self.author_indexes
-            .find(self.hasher.hash_one(account), is_match)
-            .copied()
+    /// Writes the new segments to `table`, and deletes the expired ones.
+    pub fn checkpoint(&mut self, table: &mut TableDelta) {
+        for segment in self.unsaved_segments.drain(..) {
+            table.defer(move |table| table.put(&segment.encode_key(), &segment.bytes));
+        }
+        for key in self.expired_keys.drain(..) {
+            table.defer(move |table| table.delete(&key));
+        }
     }
 
-    #[inline]
-    fn find_or_add(&mut self, account: AccountId, label: L) -> u32 {
-        if let Some(index) = self.find(account) {
-            return index;
+    /// Loads one segment. Its new authors have `label` until [`Self::relabel_all`] is called.
+    pub fn restore(&mut self, mut key: &[u8], value: &[u8], label: L) -> Result<(), DecodeError> {
+        let epoch = Epoch::from_be_bytes(codec::take_array(&mut key)?);
+        let start = u64::from_be_bytes(codec::take_array(&mut key)?);
+        let start = Position::try_from(start).map_err(DecodeError::new)?;
+        let segment = Segment {
+            epoch,
+            start,
+            bytes: Bytes::copy_from_slice(value),
+        };
+        let mentions = segment.decode_entries(|entry| (entry.author, entry.position))?;
+        let mut lookahead = Lookahead::new(&mentions);
+        for &(author, position) in &mentions {
+            lookahead.advance(|later| self.authors.prefetch(later.0));
+            self.link_mention(author, position, || label);
         }
-        let author = Author {
+        self.push_segment(segment);
+        Ok(())
+    }
+
+    fn push_segment(&mut self, segment: Segment) {
+        self.end = segment.start.saturating_add(segment.bytes.len() as u64);
+        self.segments.push_back(segment);
+    }
+
+    /// Makes `position` the newest mention of `account`. Returns the author's label, which for a
+    /// new author comes from `get_label`, and the distance to the previous mention or 0.
+    #[inline]
+    fn link_mention(
+        &mut self,
+        account: AccountId,
+        position: Position,
+        get_label: impl FnOnce() -> L,
+    ) -> (L, u64) {
+        if let Some(author) = self.authors.get_mut(account) {
+            let previous = std::mem::replace(&mut author.newest_mention, position);
+            return (author.label, position.get() - previous.get());
+        }
+        let label = get_label();
+        self.authors.insert(Author {
             account,
             label,
-            newest_mention: None,
-        };
-        let index = match self.free_indexes.pop() {
-            Some(index) => {
-                self.authors[index as usize] = author;
-                index
-            }
-            None => {
-                self.authors.push(author);
-                u32::try_from(self.authors.len() - 1).expect("a worker has under 2^32 authors")
-            }
-        };
-        let hash_index = |&index: &u32| self.hasher.hash_one(self.authors[index as usize].account);
-        self.author_indexes
-            .insert_unique(hash_index(&index), index, hash_index);
-        index
+            newest_mention: position,
+        });
+        (label, 0)
     }
 }
