@@ -99,8 +99,8 @@ impl Stream<Increment> {
     /// Sends each increment to its worker, in about two bytes if its difference is small.
     ///
     /// The sender and every relay add up the increments of each element and drop zero sums, so
-    /// what arrives does not depend on the order of sending. The receiver gets one ascending run
-    /// of indexes from each neighbor of the last hop.
+    /// what arrives does not depend on the order of sending. The receiver can still get
+    /// several increments for one element.
     pub fn exchange_increments(&self) -> Self {
         let grid = &self.scope.shared.grid;
         self.add_routed_channel(IncrementRouter::new(grid, self.scope.worker_index()))

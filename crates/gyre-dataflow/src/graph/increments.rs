@@ -1,20 +1,21 @@
 //! The wire format of [`Increment`]s: sorted, summed by target, and packed into about two bytes.
 //!
 //! ```text
-//! section = hop (gap difference)*        each an exponential Golomb code
+//! section = (header:varint block*)*      header = entry_count * hop_count + hop
 //! ```
 //!
-//! A target's *position* in a section combines its index with the coordinates of its worker that
-//! later hops still have to resolve. Positions ascend, and `gap` is the distance from the previous.
+//! The key of an entry holds the increment's index, and below it the *tail* of its worker: the
+//! coordinates that later hops still have to resolve.
 
 use super::channel::Router;
-use super::radix_sort::sort_by_key;
+use super::packed_run::{BLOCK_LENGTH, Entry, decode_block, encode_run};
+use super::radix_sort::sort_by_bits;
 use crate::batch::PayloadWriter;
-use crate::codec::{BitReader, BitWriter};
+use crate::codec::{decode_next, encode_into};
 use crate::{DecodeError, Grid};
 
-/// The differences 1 and -1 take two bits, and those up to 3 four.
-const DIFFERENCE_ORDER: u32 = 1;
+/// A difference of this many bits is sorted in one word with its key.
+const SMALL_DIFFERENCE_BITS: u32 = i16::BITS;
 
 /// An addition to one element of an array on some worker. Sums of `difference` wrap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,47 +28,18 @@ pub struct Increment {
     pub difference: i64,
 }
 
-/// Selects the order of each gap's code from a moving average, since targets are rarely uniform.
-struct GapModel {
-    /// Four times the average.
-    scaled_average: u64,
-}
-
-impl GapModel {
-    const INITIAL: Self = Self {
-        scaled_average: 4 << 10,
-    };
-
-    #[inline]
-    fn get_order(&self) -> u32 {
-        (self.scaled_average | 4).ilog2() - 2
-    }
-
-    #[inline]
-    fn record_gap(&mut self, gap: u64) {
-        self.scaled_average += gap;
-        self.scaled_average -= self.scaled_average / 4;
-    }
-}
-
-/// Maps 1, -1, 2, -2 and so on to 0, 1, 2, 3. `difference` must not be 0.
-#[inline]
-fn fold_sign(difference: i64) -> u64 {
-    (difference.unsigned_abs() - 1) << 1 | u64::from(difference < 0)
-}
-
-#[inline]
-fn unfold_sign(code: u64) -> i64 {
-    let sign_mask = -((code & 1) as i64);
-    (((code >> 1) as i64).wrapping_add(1) ^ sign_mask).wrapping_sub(sign_mask)
-}
-
 /// How one hop divides a worker index, as seen from this worker.
 struct HopLayout {
-    /// By worker: its coordinate along this hop, and its *tail*, the digits of the later hops.
+    /// By worker: its coordinate along this hop, and its tail.
     digits: Vec<(u32, u32)>,
     /// By tail: the worker whose other digits are this worker's.
     workers: Vec<u32>,
+}
+
+impl HopLayout {
+    fn count_tail_bits(&self) -> u32 {
+        self.workers.len().next_power_of_two().ilog2()
+    }
 }
 
 pub(super) struct IncrementRouter {
@@ -95,92 +67,115 @@ impl IncrementRouter {
             hops: (0..grid.hop_count()).map(create_layout).collect(),
         }
     }
+
+    /// Writes one run per writer. The bits of a key from `key_bits` on are its writer's index.
+    fn encode_runs(
+        &self,
+        mut entries: &[Entry],
+        key_bits: u32,
+        hop: usize,
+        writers: &mut [PayloadWriter],
+    ) {
+        while let Some(&(first_key, _)) = entries.first() {
+            let coordinate = first_key >> key_bits;
+            let length = entries.partition_point(|&(key, _)| key >> key_bits == coordinate);
+            let bytes = &mut writers[coordinate as usize].bytes;
+            encode_into(&(length * self.hops.len() + hop), bytes);
+            encode_run(&entries[..length], coordinate << key_bits, bytes);
+            entries = &entries[length..];
+        }
+    }
 }
 
 impl Router<Increment> for IncrementRouter {
     fn encode_records(&self, records: Vec<Increment>, hop: usize, writers: &mut [PayloadWriter]) {
-        let HopLayout { digits, workers } = &self.hops[hop];
-        let tail_count = workers.len() as u64;
-        let max_index = records.iter().map(|record| record.index).max().unwrap_or(0);
-        let position_count = (u64::from(max_index) + 1) * tail_count;
-        let compute_key = |record: Increment| {
-            let (coordinate, tail) = digits[record.worker as usize];
-            let position = u64::from(record.index) * tail_count + u64::from(tail);
-            let key = u64::from(coordinate) * position_count + position;
-            (key, record.difference)
+        let layout = &self.hops[hop];
+        let tail_bits = layout.count_tail_bits();
+        let index_union = records.iter().fold(0, |union, record| union | record.index);
+        let key_bits = u32::BITS - index_union.leading_zeros() + tail_bits;
+        let mut large_entries = Vec::new();
+        let pack_word = |record: &Increment| {
+            let (coordinate, tail) = layout.digits[record.worker as usize];
+            let key = u64::from(coordinate) << key_bits
+                | u64::from(record.index) << tail_bits
+                | u64::from(tail);
+            let small_difference = i16::try_from(record.difference).unwrap_or_else(|_| {
+                std::hint::cold_path();
+                large_entries.push((key, record.difference));
+                0
+            });
+            key << SMALL_DIFFERENCE_BITS | u64::from(small_difference as u16)
         };
-        let mut entries: Vec<_> = records.into_iter().map(compute_key).collect();
-        sort_by_key(&mut entries, writers.len() as u64 * position_count);
-        sum_equal_keys(&mut entries);
+        let mut words: Vec<_> = records.iter().map(pack_word).collect();
+        let coordinate_bits = writers.len().next_power_of_two().ilog2();
+        let end_bit = SMALL_DIFFERENCE_BITS + key_bits + coordinate_bits;
+        assert!(
+            end_bit <= u64::BITS,
+            "worker_count {} exceeds what increments can address",
+            layout.digits.len(),
+        );
+        sort_by_bits(&mut words, SMALL_DIFFERENCE_BITS..end_bit);
 
-        let mut remainder = &entries[..];
-        for (coordinate, writer) in (0..).zip(writers) {
-            let start_key = coordinate * position_count;
-            let length = remainder.partition_point(|&(key, _)| key < start_key + position_count);
-            let section;
-            (section, remainder) = remainder.split_at(length);
-            if !section.is_empty() {
-                encode_section(hop, start_key, section, &mut writer.bytes);
-            }
+        // The entries take over the allocation of the records, which is in the cache.
+        let mut entries: Vec<_> = (records.into_iter().zip(words))
+            .map(|(_, word)| (word >> SMALL_DIFFERENCE_BITS, i64::from(word as i16)))
+            .collect();
+        large_entries.sort_unstable();
+        for entries in [&mut entries, &mut large_entries] {
+            sum_equal_keys(entries);
+            self.encode_runs(entries, key_bits, hop, writers);
         }
     }
 
     fn decode_records(
         &self,
-        bytes: &[u8],
+        mut bytes: &[u8],
         records: &mut Vec<Increment>,
     ) -> Result<(), DecodeError> {
-        let mut reader = BitReader::new(bytes);
-        let hop = reader.read_code(0)?;
-        let HopLayout { workers, .. } = (self.hops.get(hop as usize))
-            .ok_or_else(|| DecodeError::new(format!("hop {hop} is not in this grid")))?;
-        let tail_count = workers.len() as u64;
-        let (mut model, mut position) = (GapModel::INITIAL, 0_u64);
-        while !reader.is_empty() {
-            let gap = reader.read_code(model.get_order())?;
-            position = position.saturating_add(gap);
-            let (index, tail) = match tail_count {
-                1 => (position, 0),
-                _ => (position / tail_count, position % tail_count),
-            };
-            let index = u32::try_from(index)
-                .map_err(|_| DecodeError::new(format!("index {} exceeds 32 bits", { index })))?;
-            model.record_gap(gap);
-            records.push(Increment {
-                worker: workers[tail as usize],
-                index,
-                difference: unfold_sign(reader.read_code(DIFFERENCE_ORDER)?),
-            });
+        while !bytes.is_empty() {
+            let header: usize = decode_next(&mut bytes)?;
+            let layout = &self.hops[header % self.hops.len()];
+            let (tail_bits, workers) = (layout.count_tail_bits(), &layout.workers[..]);
+            let (mut remaining_count, mut last_key) = (header / self.hops.len(), 0);
+            let mut is_valid = true;
+            while remaining_count > 0 {
+                let length = remaining_count.min(BLOCK_LENGTH);
+                let entries = decode_block(&mut bytes, length, last_key)?;
+                last_key = entries[length - 1].0;
+                remaining_count -= length;
+                records.extend(entries[..length].iter().map(|&(key, difference)| {
+                    let worker = workers.get((key & ((1 << tail_bits) - 1)) as usize);
+                    is_valid &= worker.is_some();
+                    Increment {
+                        worker: worker.copied().unwrap_or_default(),
+                        index: (key >> tail_bits) as u32,
+                        difference,
+                    }
+                }));
+            }
+            if !is_valid || last_key >> tail_bits > u32::MAX.into() {
+                return Err(DecodeError::new(format!(
+                    "the run with header {header} has a worker or an index out of range"
+                )));
+            }
         }
         Ok(())
     }
 }
 
 /// Leaves one of the sorted `entries` per key with a nonzero sum.
-fn sum_equal_keys(entries: &mut Vec<(u64, i64)>) {
+fn sum_equal_keys(entries: &mut Vec<Entry>) {
     // Repeated keys are unpredictable, so this has no branch.
-    let (mut kept_count, mut sum) = (0, 0_i64);
-    for position in 0..entries.len() {
-        let (key, difference) = entries[position];
-        let is_last = entries.get(position + 1).is_none_or(|next| next.0 != key);
+    let (slice, mut kept_count, mut sum) = (&mut entries[..], 0, 0_i64);
+    for position in 0..slice.len() {
+        let (key, difference) = slice[position];
+        let is_last = slice.get(position + 1).is_none_or(|next| next.0 != key);
         sum = sum.wrapping_add(difference);
-        entries[kept_count] = (key, sum);
+        slice[kept_count] = (key, sum);
         kept_count += usize::from(is_last & (sum != 0));
         sum = std::hint::select_unpredictable(is_last, 0, sum);
     }
     entries.truncate(kept_count);
-}
-
-fn encode_section(hop: usize, start_key: u64, entries: &[(u64, i64)], bytes: &mut Vec<u8>) {
-    let mut writer = BitWriter::new(bytes);
-    writer.write_code(hop as u64, 0);
-    let (mut model, mut previous_key) = (GapModel::INITIAL, start_key);
-    for &(key, difference) in entries {
-        let gap = key - std::mem::replace(&mut previous_key, key);
-        writer.write_code(gap, model.get_order());
-        writer.write_code(fold_sign(difference), DIFFERENCE_ORDER);
-        model.record_gap(gap);
-    }
 }
 
 #[cfg(test)]
@@ -242,22 +237,24 @@ mod tests {
 
     proptest! {
         #[test]
-        fn each_nonzero_sum_arrives_once_at_its_worker(
+        fn each_sum_arrives_at_its_worker(
             dimensions in prop::sample::select(vec![vec![12], vec![4, 3], vec![2, 3, 2]]),
             sender in 0..12_usize,
             records in prop::collection::vec(generate_increment(), 0..400),
         ) {
             let expected_sums = sum_by_target(&records);
             let (received, _) = route_records(&Grid::new(&dimensions), sender, records);
-            prop_assert_eq!(received.len(), expected_sums.len());
+            let small_count = received.iter().filter(|it| it.difference.unsigned_abs() < 1 << 12).count();
+            prop_assert!(small_count <= expected_sums.len());
             prop_assert_eq!(sum_by_target(&received), expected_sums);
         }
 
         #[test]
         fn arbitrary_bytes_decode_to_an_error_or_to_valid_workers(bytes: Vec<u8>) {
             let mut records = Vec::new();
-            _ = IncrementRouter::new(&Grid::new(&[4, 3]), 5).decode_records(&bytes, &mut records);
-            prop_assert!(records.iter().all(|record| [1, 5, 9].contains(&record.worker)));
+            let router = IncrementRouter::new(&Grid::new(&[4, 3]), 5);
+            let is_rejected = router.decode_records(&bytes, &mut records).is_err();
+            prop_assert!(is_rejected || records.iter().all(|record| [1, 5, 9].contains(&record.worker)));
         }
     }
 

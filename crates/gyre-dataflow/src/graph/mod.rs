@@ -5,6 +5,7 @@ mod channel;
 mod exchange;
 mod increments;
 mod message;
+mod packed_run;
 mod port;
 mod radix_sort;
 mod scope;

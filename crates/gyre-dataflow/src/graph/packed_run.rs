@@ -1,0 +1,161 @@
+//! Ascending keys with nonzero differences, bit-packed in blocks of eight.
+//!
+//! ```text
+//! block = widths:u8 (gap difference)*    at fixed bit widths, padded to a byte
+//!       | WIDE_BLOCK (gap:varint difference:varint)*
+//! ```
+//!
+//! A gap is the distance from the previous key. Fixed widths take about two bits more per entry
+//! than an entropy code, but no entry's position depends on the value of another.
+
+use crate::DecodeError;
+use crate::codec::{decode_next, encode_into, take_array};
+
+/// A key and its difference.
+pub(super) type Entry = (u64, i64);
+
+pub(super) const BLOCK_LENGTH: usize = 8;
+const MAX_GAP_BITS: u32 = 30;
+const MAX_DIFFERENCE_BITS: u32 = 8;
+/// The header of a block that exceeds the widths. Other headers are
+/// `gap_bits * MAX_DIFFERENCE_BITS + difference_bits - 1`.
+const WIDE_BLOCK: u8 = u8::MAX;
+/// Covers a 64-bit access at any byte offset below 64, which includes every entry of a block.
+const WINDOW_BYTES: usize = 72;
+const OFFSET_MASK: usize = 63;
+
+/// Maps 1, -1, 2, -2 and so on to 0, 1, 2, 3. `difference` must not be 0.
+#[inline]
+fn fold_sign(difference: i64) -> u64 {
+    (difference.unsigned_abs() - 1) << 1 | u64::from(difference < 0)
+}
+
+#[inline]
+fn unfold_sign(code: u64) -> i64 {
+    let sign_mask = -((code & 1) as i64);
+    (((code >> 1) as i64 + 1) ^ sign_mask) - sign_mask
+}
+
+/// Appends `entries`, whose keys ascend from `start_key` or later, to `bytes`.
+pub(super) fn encode_run(entries: &[Entry], start_key: u64, bytes: &mut Vec<u8>) {
+    let mut previous_key = start_key;
+    let (blocks, last_block) = entries.as_chunks::<BLOCK_LENGTH>();
+    for block in blocks {
+        encode_block(block, &mut previous_key, bytes);
+    }
+    if !last_block.is_empty() {
+        encode_block(last_block, &mut previous_key, bytes);
+    }
+}
+
+#[inline(always)]
+fn encode_block(entries: &[Entry], previous_key: &mut u64, bytes: &mut Vec<u8>) {
+    let mut fields = [(0, 0); BLOCK_LENGTH];
+    let (mut gap_union, mut code_union) = (0, 1);
+    for (field, &(key, difference)) in fields.iter_mut().zip(entries) {
+        *field = (key - *previous_key, fold_sign(difference));
+        *previous_key = key;
+        gap_union |= field.0;
+        code_union |= field.1;
+    }
+    let [gap_bits, difference_bits] =
+        [gap_union, code_union].map(|union| u64::BITS - union.leading_zeros());
+    if gap_bits > MAX_GAP_BITS || difference_bits > MAX_DIFFERENCE_BITS {
+        std::hint::cold_path();
+        bytes.push(WIDE_BLOCK);
+        for (&(gap, _), &(_, difference)) in fields.iter().zip(entries) {
+            encode_into(&(gap, difference), bytes);
+        }
+        return;
+    }
+    let entry_bits = (gap_bits + difference_bits) as usize;
+    let start = bytes.len() + 1;
+    bytes.extend_from_slice(&[0; 1 + WINDOW_BYTES]);
+    bytes[start - 1] = (gap_bits * MAX_DIFFERENCE_BITS + difference_bits - 1) as u8;
+    let window = &mut bytes[start..start + WINDOW_BYTES];
+    let mut word = 0;
+    for (index, (gap, code)) in fields.into_iter().enumerate() {
+        let (offset, shift) = (
+            (index * entry_bits / 8) & OFFSET_MASK,
+            index * entry_bits % 8,
+        );
+        word |= (gap << difference_bits | code) << shift;
+        window[offset..offset + 8].copy_from_slice(&word.to_le_bytes());
+        word >>= (shift + entry_bits) & !7;
+    }
+    bytes.truncate(start + (entries.len() * entry_bits).div_ceil(8));
+}
+
+/// Decodes a block of `length` entries from the start of `bytes`, and advances `bytes` past it.
+///
+/// The keys count from `previous_key`. The entries beyond `length` are unspecified.
+#[inline(always)]
+pub(super) fn decode_block(
+    bytes: &mut &[u8],
+    length: usize,
+    mut previous_key: u64,
+) -> Result<[Entry; BLOCK_LENGTH], DecodeError> {
+    let mut entries = [(0, 0); BLOCK_LENGTH];
+    let [header] = take_array(bytes)?;
+    if header == WIDE_BLOCK {
+        std::hint::cold_path();
+        for entry in &mut entries[..length] {
+            let (gap, difference): Entry = decode_next(bytes)?;
+            previous_key = previous_key.wrapping_add(gap);
+            *entry = (previous_key, difference);
+        }
+        return Ok(entries);
+    }
+    let difference_bits = u32::from(header) % MAX_DIFFERENCE_BITS + 1;
+    let entry_bits = (u32::from(header) / MAX_DIFFERENCE_BITS + difference_bits) as usize;
+    let mut padded = [0; WINDOW_BYTES];
+    let window = bytes.first_chunk().unwrap_or_else(|| {
+        padded[..bytes.len()].copy_from_slice(bytes);
+        &padded
+    });
+    for (index, entry) in entries.iter_mut().enumerate() {
+        let (offset, shift) = (
+            (index * entry_bits / 8) & OFFSET_MASK,
+            index * entry_bits % 8,
+        );
+        let word = window[offset..].first_chunk().expect("offset is below 64");
+        let field = u64::from_le_bytes(*word) >> shift & ((1 << entry_bits) - 1);
+        previous_key = previous_key.wrapping_add(field >> difference_bits);
+        *entry = (
+            previous_key,
+            unfold_sign(field & ((1 << difference_bits) - 1)),
+        );
+    }
+    let byte_count = (length * entry_bits).div_ceil(8);
+    match bytes.split_off(..byte_count) {
+        Some(_) => Ok(entries),
+        None => Err(DecodeError::new(format!(
+            "a block of byte_count {byte_count} exceeds its section"
+        ))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blocks_round_trip_at_every_width_and_length() {
+        let differences = [1, -1, 2, 128, -128, 129, -129, i64::MIN, i64::MAX];
+        for gap in (0..=40).flat_map(|bits| [(1 << bits) - 1, 1 << bits]) {
+            for (difference, length) in differences.into_iter().zip((1..=BLOCK_LENGTH).cycle()) {
+                let entries: Vec<_> = (1..=length as u64)
+                    .map(|index| (5 + index * gap, difference))
+                    .collect();
+                let mut bytes = Vec::new();
+                encode_run(&entries, 5, &mut bytes);
+                assert!(decode_block(&mut &bytes[..bytes.len() - 1], length, 5).is_err());
+                for suffix in [&[][..], &[u8::MAX; WINDOW_BYTES]] {
+                    let mut input = &[&bytes, suffix].concat()[..];
+                    let block = decode_block(&mut input, length, 5).unwrap();
+                    assert_eq!((&block[..length], input), (&entries[..], suffix));
+                }
+            }
+        }
+    }
+}
