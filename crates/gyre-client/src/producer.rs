@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use gyre_model::api::{ErrorCode, ProducerReply, Receipt};
-use gyre_model::{BATCH_CONTENT_TYPE, BatchWriter, Event, JSON_LINES_CONTENT_TYPE, TopicError};
+use gyre_model::{
+    BATCH_CONTENT_TYPE, BatchWriter, Epoch, Event, JSON_LINES_CONTENT_TYPE, TopicError,
+};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder};
 
@@ -123,36 +125,68 @@ impl Producer {
         }
     }
 
+    /// Returns a future that saves `batch` as the last one of `epoch`, and seals `epoch`.
+    ///
+    /// The batch takes its sequence now and waits on the cluster until `epoch` is open, so the
+    /// futures of consecutive epochs may run concurrently. If one fails or is dropped, open the
+    /// producer again.
+    ///
+    /// # Errors
+    ///
+    /// As for [`Self::send`]. The code is `conflict` if `epoch` was sealed without the batch.
+    pub fn send_epoch(
+        &mut self,
+        epoch: Epoch,
+        batch: &EventBatch,
+    ) -> impl Future<Output = Result<Receipt, ClientError>> + Send + use<> {
+        let request = self.create_request(batch, Some(epoch), OverloadPolicy::Wait);
+        self.advance_position(batch);
+        request
+    }
+
     async fn post_batch(
         &mut self,
         batch: &EventBatch,
         policy: OverloadPolicy,
     ) -> Result<Receipt, ClientError> {
-        let complete_request = |request: RequestBuilder| {
+        let receipt = self.create_request(batch, None, policy).await?;
+        self.advance_position(batch);
+        Ok(receipt)
+    }
+
+    fn advance_position(&mut self, batch: &EventBatch) {
+        self.position.next_sequence += 1;
+        if batch.cursor.is_some() {
+            self.position.cursor.clone_from(&batch.cursor);
+        }
+    }
+
+    /// Returns a future that posts `batch` with the next sequence.
+    fn create_request(
+        &self,
+        batch: &EventBatch,
+        seal_epoch: Option<Epoch>,
+        policy: OverloadPolicy,
+    ) -> impl Future<Output = Result<Receipt, ClientError>> + Send + use<> {
+        let (client, name, batch) = (self.client.clone(), self.name.clone(), batch.clone());
+        let sequence = self.position.next_sequence;
+        let complete_request = move |request: RequestBuilder| {
             request
-                .query(&[
-                    ("producer", Some(&self.name)),
-                    ("cursor", batch.cursor.as_ref()),
-                ])
-                .query(&[("sequence", self.position.next_sequence)])
+                .query(&[("producer", Some(&name)), ("cursor", batch.cursor.as_ref())])
+                .query(&[("sequence", Some(sequence)), ("seal_epoch", seal_epoch)])
                 .query(&[("initial", batch.is_initial.then_some(true))])
                 .header(CONTENT_TYPE, batch.content_type)
                 .body(batch.body.clone())
         };
-        let receipt = self
-            .client
-            .execute(
+        async move {
+            (client.execute(
                 Method::POST,
                 "/v1/events",
                 policy,
                 complete_request,
                 read_json,
-            )
-            .await?;
-        self.position.next_sequence += 1;
-        if batch.cursor.is_some() {
-            self.position.cursor.clone_from(&batch.cursor);
+            ))
+            .await
         }
-        Ok(receipt)
     }
 }

@@ -74,6 +74,10 @@ impl dyn Service {
 
 /// An entry of a service's mailbox.
 #[derive(Debug)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "nearly every delivery is a message"
+)]
 pub enum Delivery {
     /// A message, with its sender.
     Message(Address, Message),

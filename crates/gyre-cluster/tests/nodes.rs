@@ -201,6 +201,7 @@ impl Cluster {
                 cursor: None,
             }),
             is_initial: false,
+            seal_epoch: None,
             event_count: payload.len() as u32,
             payload: payload.into(),
         };

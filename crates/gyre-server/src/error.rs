@@ -106,7 +106,9 @@ impl From<LogError> for ApiError {
             LogError::SequenceGap { .. } => ErrorCode::SequenceGap,
             LogError::SequenceReused { .. } => ErrorCode::SequenceConflict,
             LogError::SequenceExpired { .. } => ErrorCode::SequenceExpired,
-            LogError::InitialLoadFinished | LogError::EpochNotOpen { .. } => ErrorCode::Conflict,
+            LogError::InitialLoadFinished
+            | LogError::EpochNotOpen { .. }
+            | LogError::EpochSealed { .. } => ErrorCode::Conflict,
             LogError::Pruned { .. } => ErrorCode::EpochPruned,
             LogError::Refused(_) => ErrorCode::Refused,
             LogError::OutcomeUnknown(_) => ErrorCode::OutcomeUnknown,

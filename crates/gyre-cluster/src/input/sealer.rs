@@ -4,6 +4,9 @@
 //! most two hops, and every leader seals up to the highest epoch it has heard of. So partitions
 //! cannot drift apart, and one node decides when to hold an epoch open. Nothing is lost by having
 //! one timer: an epoch cannot complete without partition 0 anyway.
+//!
+//! A batch with a `seal_epoch` seals its own partition first. Its leader announces that seal once it
+//! has committed, so no other partition can close the epoch while the batch could still be lost.
 
 use std::time::Duration;
 
@@ -64,7 +67,9 @@ impl Sealer {
         peers: &mut PeerQueue,
     ) {
         let open_epoch = partitions.get_highest_open_epoch();
-        self.record_sealed_epoch(open_epoch.and_then(|epoch| epoch.checked_sub(1)));
+        let committed_epoch = open_epoch.and_then(|epoch| epoch.checked_sub(1));
+        let is_first_to_know = committed_epoch > self.sealed_epoch;
+        self.record_sealed_epoch(committed_epoch);
         let first_incomplete_epoch = partitions.environment_mut().first_incomplete_epoch;
         self.run_timer(now, partitions, first_incomplete_epoch);
         let Some(sealed_epoch) = self.sealed_epoch else {
@@ -75,7 +80,7 @@ impl Sealer {
         let is_new = self.sealed_epoch > self.announced_epoch;
         let is_stalled =
             sealed_epoch >= first_incomplete_epoch && now >= self.announced_at + REPEAT_INTERVAL;
-        if partitions.get_leader_term(0).is_some() && (is_new || is_stalled) {
+        if is_first_to_know || partitions.get_leader_term(0).is_some() && (is_new || is_stalled) {
             self.repeat_count = if is_new { 0 } else { self.repeat_count + 1 };
             self.announced_epoch = self.sealed_epoch;
             self.announced_at = now;

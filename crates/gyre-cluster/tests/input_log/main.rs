@@ -6,4 +6,5 @@ mod contract;
 mod faults;
 mod history;
 mod random_faults;
+mod whole_epochs;
 mod workload;

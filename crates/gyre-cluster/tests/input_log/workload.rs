@@ -18,6 +18,7 @@ pub fn create_batch(producer: Option<(&str, u64)>, payload: impl Into<Bytes>) ->
             cursor: None,
         }),
         is_initial: false,
+        seal_epoch: None,
         event_count: 1,
         payload: payload.into(),
     }

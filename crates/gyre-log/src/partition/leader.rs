@@ -16,6 +16,8 @@ use crate::{Epoch, Groups, ReadError};
 
 /// The time after which a blocking read returns an empty page.
 const BLOCKING_READ_TIMEOUT: Duration = Duration::from_secs(4);
+/// The time after which a batch whose `seal_epoch` has not opened is refused.
+const EARLY_BATCH_TIMEOUT: Duration = Duration::from_secs(4);
 
 type Answer = Result<PartitionResponse, LogError>;
 
@@ -36,6 +38,15 @@ enum Query {
     Rejection(LogError),
 }
 
+/// A batch that waits for its `seal_epoch` to open.
+struct EarlyBatch<Ticket> {
+    epoch: Epoch,
+    deadline: Duration,
+    ticket: Ticket,
+    origin: RequestOrigin,
+    request: AppendRequest,
+}
+
 pub(super) struct Leader<Ticket> {
     partition: usize,
     term: u64,
@@ -49,6 +60,8 @@ pub(super) struct Leader<Ticket> {
     queries: BTreeMap<u64, (Ticket, Query)>,
     /// Each with its deadline.
     blocked_reads: Vec<(Ticket, RecordRange, Duration)>,
+    /// By epoch, then in order of arrival.
+    early_batches: VecDeque<EarlyBatch<Ticket>>,
 }
 
 impl<Ticket> Leader<Ticket> {
@@ -63,6 +76,7 @@ impl<Ticket> Leader<Ticket> {
             uncommitted_answers: VecDeque::new(),
             queries: BTreeMap::new(),
             blocked_reads: Vec::new(),
+            early_batches: VecDeque::new(),
         }
     }
 
@@ -103,7 +117,8 @@ impl<Ticket> Leader<Ticket> {
             .into_iter()
             .map(|(_, ticket, _)| ticket))
         .chain(self.queries.into_values().map(|(ticket, _)| ticket))
-        .chain(self.blocked_reads.into_iter().map(|(ticket, ..)| ticket));
+        .chain(self.blocked_reads.into_iter().map(|(ticket, ..)| ticket))
+        .chain(self.early_batches.into_iter().map(|batch| batch.ticket));
         context
             .outcomes
             .extend(tickets.map(|ticket| (ticket, Outcome::NotLeader)));
@@ -122,19 +137,21 @@ impl<Ticket> Leader<Ticket> {
             return self.start_query(ticket, Query::Rejection(error), context);
         }
         match request {
-            PartitionRequest::Append(request) => match self.append(origin, request, context) {
-                // A deposed leader sees a gap where its successor has saved the missing batches.
-                Err(error @ LogError::SequenceGap { .. }) => {
-                    self.start_query(ticket, Query::Rejection(error), context);
-                }
-                Err(error @ (LogError::Overloaded { .. } | LogError::Refused(_))) => {
-                    context
-                        .outcomes
-                        .push((ticket, Outcome::Answered(Err(error))));
-                }
-                result => {
-                    let answer = result.map(PartitionResponse::Appended);
-                    self.answer_after_commit(ticket, answer, context);
+            PartitionRequest::Append(request) => match request.seal_epoch {
+                None => self.handle_append(ticket, origin, request, context),
+                Some(epoch) => {
+                    let batch = EarlyBatch {
+                        epoch,
+                        deadline: context.environment.now + EARLY_BATCH_TIMEOUT,
+                        ticket,
+                        origin,
+                        request,
+                    };
+                    let index = self
+                        .early_batches
+                        .partition_point(|other| other.epoch <= epoch);
+                    self.early_batches.insert(index, batch);
+                    self.release_early_batches(context);
                 }
             },
             PartitionRequest::SealThrough(epoch) => {
@@ -149,6 +166,60 @@ impl<Ticket> Leader<Ticket> {
                 let deadline = context.environment.now + BLOCKING_READ_TIMEOUT;
                 self.blocked_reads.push((ticket, range, deadline));
                 self.serve_reads(context);
+            }
+        }
+    }
+
+    /// Appends the batches whose epoch has opened, and refuses those that have waited too long.
+    pub fn release_early_batches(&mut self, context: &mut Context<Ticket>) {
+        while self
+            .early_batches
+            .front()
+            .is_some_and(|batch| batch.epoch <= self.open_epoch())
+            && let Some(batch) = self.early_batches.pop_front()
+        {
+            self.handle_append(batch.ticket, batch.origin, batch.request, context);
+        }
+        let now = context.environment.now;
+        while let Some(index) = (self.early_batches.iter()).position(|batch| now >= batch.deadline)
+            && let Some(EarlyBatch { epoch, ticket, .. }) = self.early_batches.remove(index)
+        {
+            let error = LogError::Refused(format!(
+                "seal_epoch {epoch} has not opened: open_epoch is {}; send the earlier epochs first",
+                self.open_epoch()
+            ));
+            // A deposed leader does not know what its successor has saved.
+            self.start_query(ticket, Query::Rejection(error), context);
+        }
+    }
+
+    fn handle_append(
+        &mut self,
+        ticket: Ticket,
+        origin: RequestOrigin,
+        request: AppendRequest,
+        context: &mut Context<Ticket>,
+    ) {
+        let seal_epoch = request.seal_epoch;
+        match self.append(origin, request, context) {
+            // A deposed leader sees a gap where its successor has saved the missing batches.
+            Err(error @ LogError::SequenceGap { .. }) => {
+                self.start_query(ticket, Query::Rejection(error), context);
+            }
+            Err(error @ (LogError::Overloaded { .. } | LogError::Refused(_))) => {
+                context
+                    .outcomes
+                    .push((ticket, Outcome::Answered(Err(error))));
+            }
+            result => {
+                // A retry also seals, because a failure can separate a batch from its seal.
+                if let Ok(receipt) = &result
+                    && seal_epoch == Some(receipt.epoch)
+                {
+                    self.seal_through(receipt.epoch, context);
+                }
+                let answer = result.map(PartitionResponse::Appended);
+                self.answer_after_commit(ticket, answer, context);
             }
         }
     }
@@ -170,6 +241,10 @@ impl<Ticket> Leader<Ticket> {
         if let Some(position) = state.find_batch(&source)? {
             return Ok(position.into_receipt(self.partition));
         }
+        let open_epoch = state.open_epoch();
+        if let Some(epoch) = request.seal_epoch.filter(|&epoch| epoch < open_epoch) {
+            return Err(LogError::EpochSealed { epoch, open_epoch });
+        }
         let environment = &context.environment;
         if let Some(reason) = &environment.refusal_reason {
             return Err(LogError::Refused(reason.clone()));
@@ -187,7 +262,7 @@ impl<Ticket> Leader<Ticket> {
         admit_batch(&context.config, &load, &request)?;
 
         let receipt = Receipt {
-            epoch: state.open_epoch(),
+            epoch: open_epoch,
             partition: self.partition,
             offset: state.next_offset(),
             event_count: request.event_count,

@@ -120,10 +120,12 @@ impl<Ticket> Partitions<Ticket> {
         }
     }
 
-    /// Seals every epoch up to `last_epoch` in the partitions that this node leads.
+    /// Seals every epoch up to `last_epoch` in the partitions that this node leads, and appends the
+    /// batches that waited for it. Call it periodically, which also ends their wait.
     pub fn seal_through(&mut self, last_epoch: Epoch) {
         for leader in self.leaders.values_mut() {
             leader.seal_through(last_epoch, &mut self.context);
+            leader.release_early_batches(&mut self.context);
         }
     }
 

@@ -23,6 +23,9 @@ pub struct AppendRequest {
     pub producer: Option<ProducerSequence>,
     /// Whether the batch belongs to epoch 0.
     pub is_initial: bool,
+    /// The epoch that the batch ends. The batch waits until that epoch is open in its partition,
+    /// and the epoch's seal follows it.
+    pub seal_epoch: Option<Epoch>,
     /// The number of events in `payload`.
     pub event_count: u32,
     /// The encoded events. The log does not interpret them.
@@ -132,6 +135,14 @@ pub enum LogError {
         /// The requested epoch.
         epoch: Epoch,
         /// The highest epoch that is open.
+        open_epoch: Epoch,
+    },
+    /// A batch named an epoch that was sealed without it.
+    #[error("seal_epoch {epoch} is already sealed: open_epoch is {open_epoch}")]
+    EpochSealed {
+        /// The requested epoch.
+        epoch: Epoch,
+        /// The epoch that is open in the batch's partition.
         open_epoch: Epoch,
     },
     /// A read starts before the retained part of the log.

@@ -32,6 +32,8 @@ pub(super) struct AppendParameters {
     /// Add the batch to epoch 0, which must still be open. It needs the admin token.
     #[serde(default)]
     initial: bool,
+    /// Wait until this epoch is open, add the batch to it, and seal it. It needs the admin token.
+    seal_epoch: Option<Epoch>,
 }
 
 impl AppendParameters {
@@ -67,7 +69,7 @@ impl AppendParameters {
     responses(
         (status = 200, description = "The batch is saved.", body = Receipt),
         (status = 400, description = "A line or parameter is invalid. Nothing was saved.", body = ErrorReply),
-        (status = 409, description = "The sequence is skipped, expired or reused. Nothing was saved.", body = ErrorReply),
+        (status = 409, description = "The sequence is skipped, expired or reused, or `seal_epoch` is sealed. Nothing was saved.", body = ErrorReply),
         (status = 413, description = "The body is too long. Nothing was saved.", body = ErrorReply),
         (status = 429, description = "The cluster is overloaded. Nothing was saved.", body = ErrorReply),
         (status = 503, description = "The code is `refused` or `outcome_unknown`.", body = ErrorReply),
@@ -80,10 +82,17 @@ pub(super) async fn append_events(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Receipt>, ApiError> {
-    let is_initial = parameters.initial;
+    let (is_initial, seal_epoch) = (parameters.initial, parameters.seal_epoch);
     scope.require(Scope::Write, "sending events")?;
     if is_initial {
         scope.require(Scope::Admin, "the initial load")?;
+    }
+    if seal_epoch.is_some() {
+        scope.require(Scope::Admin, "sealing")?;
+    }
+    if seal_epoch == Some(0) || seal_epoch.is_some() && is_initial {
+        let message = "seal_epoch must be at least 1, and excludes initial; POST /v1/epochs/seal?epoch=0 ends the initial load";
+        return Err(ApiError::invalid_request(message));
     }
     let producer = parameters.into_producer()?;
     let media_type = get_media_type(&headers)?;
@@ -100,6 +109,7 @@ pub(super) async fn append_events(
         .append(AppendRequest {
             producer,
             is_initial,
+            seal_epoch,
             event_count,
             payload,
         })

@@ -1,31 +1,34 @@
 //! Epochs of a fixed size, as fast as the cluster completes them.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures::future::try_join_all;
-use gyre_model::Epoch;
-use tokio::sync::mpsc::{Receiver, channel};
-use tokio::time::{Instant, sleep};
+use futures::{StreamExt, TryStreamExt, stream};
+use gyre_client::EventBatch;
+use gyre_workload::ProducerStream;
+use tokio::time::Instant;
 
 use super::Target;
 use super::readers::Readers;
 use super::recorder::{Recorder, Slice};
-use super::sender::{MAX_BATCH_EVENTS, PreparedBatch, StreamSender};
-use crate::parallel::split_range;
+use super::sender::{StreamSender, encode_events};
 use crate::workload_args::parse_count;
 
 /// An epoch takes the events of 100 ms of the stream, as in `gyre generate`.
 pub(super) const EPOCHS_PER_STREAM_SECOND: u64 = 10;
-/// The number of epochs that each producer generates ahead.
-const PREPARED_EPOCHS: usize = 2;
-const OVERLOAD_BACKOFF: Duration = Duration::from_millis(10);
+/// The number of epochs that are generated ahead, in parallel.
+const PREPARED_EPOCHS: usize = 16;
+/// A producer sends this many consecutive epochs. Within a partition they need not wait for each
+/// other's commit, and changing partitions spreads the decoding over the workers.
+const EPOCHS_PER_PRODUCER: u64 = 4;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Closed loop (needs interval_ms = 0 in the job file)")]
 pub(super) struct ClosedLoopArgs {
-    /// Send and seal epochs of this many events as fast as they complete
+    /// Send epochs of this many events, each as one batch, as fast as they complete
     #[arg(long, value_name = "COUNT", value_parser = parse_count, conflicts_with_all = ["rate", "shard", "duration", "warmup"])]
     pub events_per_epoch: Option<u64>,
     /// Number of epochs
@@ -53,96 +56,89 @@ impl ClosedLoopArgs {
         );
         let recorder = Recorder::new(Instant::now(), Duration::ZERO);
         let mut readers = Readers::start(target, &recorder);
-        let mut producers: Vec<_> = (senders.iter_mut())
-            .map(|sender| {
-                let parts = spawn_generator(sender, self.epochs);
-                (readers.choose_observer(sender.node_index), parts, sender)
-            })
+        let first_epoch = target.first_summary.epoch + 1;
+        let observer_indexes: Vec<_> = (senders.iter())
+            .map(|sender| readers.choose_observer(sender.node_index))
             .collect();
-        let send_epochs = async {
-            let mut epochs = Vec::new();
-            for ordinal in 0..self.epochs {
-                if let Some(oldest_ordinal) = ordinal.checked_sub(self.epochs_in_flight) {
-                    recorder
-                        .wait_until_complete(epochs[oldest_ordinal as usize])
-                        .await;
-                }
-                let parts = producers.iter_mut().map(|(observer_index, parts, sender)| {
-                    send_part(sender, parts, *observer_index, &recorder)
-                });
-                let epoch = try_join_all(parts)
-                    .await?
-                    .into_iter()
-                    .flatten()
-                    .max()
-                    .expect("an epoch has at least one event");
-                target.cluster.client.seal_epoch(epoch).await?;
-                epochs.push(epoch);
-            }
-            if let Some(&epoch) = epochs.last() {
-                recorder.wait_until_complete(epoch).await;
-            }
-            anyhow::Ok(())
+        let generator = Arc::new(EpochGenerator::new(&senders));
+        let start_generation = |ordinal| {
+            let generator = Arc::clone(&generator);
+            tokio::task::spawn_blocking(move || generator.generate_epoch(ordinal))
         };
+        let send_epoch = |(ordinal, batch): (u64, EventBatch)| {
+            let epoch = first_epoch + ordinal;
+            let mut event_count = 0;
+            for (sender, (_, indexes)) in senders.iter_mut().zip(generator.list_parts(ordinal)) {
+                sender.record_events(epoch, indexes.end - indexes.start);
+                event_count += indexes.end - indexes.start;
+            }
+            let sender_index = (ordinal / EPOCHS_PER_PRODUCER) as usize % senders.len();
+            let request = senders[sender_index].producer.send_epoch(epoch, &batch);
+            let (recorder, observer_index) = (&recorder, observer_indexes[sender_index]);
+            async move {
+                let scheduled_at = recorder.elapsed();
+                tokio::spawn(request).await??;
+                let slices = vec![Slice {
+                    scheduled_at,
+                    event_count,
+                }];
+                let latency = recorder.elapsed() - scheduled_at;
+                recorder
+                    .lock()
+                    .record_acknowledgement(observer_index, epoch, slices, latency);
+                recorder.wait_until_complete(epoch).await;
+                anyhow::Ok(())
+            }
+        };
+        let send_epochs = stream::iter(0..self.epochs)
+            .map(start_generation)
+            .buffered(PREPARED_EPOCHS)
+            .err_into()
+            .map_ok(send_epoch)
+            .try_buffered(self.epochs_in_flight as usize)
+            .try_collect::<()>();
         tokio::select! {
             result = send_epochs => result?,
             error = readers.wait_for_failure() => return Err(error),
         }
         recorder.lock().end_time = recorder.elapsed();
+        try_join_all(senders.iter_mut().map(StreamSender::save_cursor)).await?;
         Ok((senders, recorder))
     }
 }
 
-/// Generates the batches of `sender` for each of `epoch_count` epochs on another thread, which
-/// keeps generation out of the sequence of sending and sealing.
-fn spawn_generator(sender: &StreamSender, epoch_count: u64) -> Receiver<Vec<PreparedBatch>> {
-    let (queue, receiver) = channel(PREPARED_EPOCHS);
-    let (stream, mut generate_batch) = (Arc::clone(&sender.stream), sender.build_generator());
-    let count_events = move |ordinal| {
-        stream.count_due_events(Duration::from_millis(
-            ordinal * 1000 / EPOCHS_PER_STREAM_SECOND,
-        ))
-    };
-    std::thread::spawn(move || {
-        (0..epoch_count).try_for_each(|ordinal| {
-            let events = count_events(ordinal)..count_events(ordinal + 1);
-            let batches = split_range(events, MAX_BATCH_EVENTS)
-                .map(|chunk| generate_batch(chunk.end - chunk.start));
-            queue.blocking_send(batches.collect()).ok()
-        })
-    });
-    receiver
+/// Generates each epoch as one batch: the events of every stream, in the order of the streams.
+struct EpochGenerator {
+    /// Each with the index of its first event in this run.
+    streams: Vec<(Arc<ProducerStream>, u64)>,
+    is_binary: bool,
 }
 
-/// Sends one producer's events of the next epoch, and returns the epoch that got them.
-async fn send_part(
-    sender: &mut StreamSender,
-    parts: &mut Receiver<Vec<PreparedBatch>>,
-    observer_index: usize,
-    recorder: &Recorder,
-) -> Result<Option<Epoch>> {
-    let scheduled_at = recorder.elapsed();
-    let mut last_epoch = None;
-    for batch in parts.recv().await.context("a generator thread failed")? {
-        let sent_at = Instant::now();
-        let epoch = loop {
-            if let Some(epoch) = sender.try_send(&batch).await? {
-                break epoch;
-            }
-            recorder.lock().get_counts(scheduled_at).refused_events += batch.event_count;
-            sleep(OVERLOAD_BACKOFF).await;
-        };
-        let slice = Slice {
-            scheduled_at,
-            event_count: batch.event_count,
-        };
-        recorder.lock().record_acknowledgement(
-            observer_index,
-            epoch,
-            vec![slice],
-            sent_at.elapsed(),
-        );
-        last_epoch = Some(epoch);
+impl EpochGenerator {
+    fn new(senders: &[StreamSender]) -> Self {
+        let get_start =
+            |sender: &StreamSender| (Arc::clone(&sender.stream), sender.receipts.first_index);
+        Self {
+            streams: senders.iter().map(get_start).collect(),
+            is_binary: senders.iter().any(|sender| sender.is_binary),
+        }
     }
-    Ok(last_epoch)
+
+    /// Returns the indexes of each stream's events in the run's epoch number `ordinal`.
+    fn list_parts(&self, ordinal: u64) -> impl Iterator<Item = (&ProducerStream, Range<u64>)> {
+        self.streams.iter().map(move |(stream, first_index)| {
+            let [start, end] = [ordinal, ordinal + 1].map(|ordinal| {
+                let elapsed = Duration::from_millis(ordinal * 1000 / EPOCHS_PER_STREAM_SECOND);
+                first_index + stream.count_due_events(elapsed)
+            });
+            (&**stream, start..end)
+        })
+    }
+
+    fn generate_epoch(&self, ordinal: u64) -> (u64, EventBatch) {
+        (
+            ordinal,
+            encode_events(self.list_parts(ordinal), self.is_binary),
+        )
+    }
 }

@@ -93,13 +93,18 @@ impl Recorder {
     pub fn record_completion(&self, observer_index: usize, summary: Summary) {
         self.lock()
             .record_completion(observer_index, summary, self.elapsed());
-        self.completions.notify_one();
+        self.completions.notify_waiters();
     }
 
-    /// Waits until no acknowledged event of `epoch` or before is incomplete. One task may wait.
+    /// Waits until no acknowledged event of `epoch` or before is incomplete.
     pub async fn wait_until_complete(&self, epoch: Epoch) {
-        while self.lock().has_pending_events(epoch) {
-            self.completions.notified().await;
+        loop {
+            // A completion after this line ends the wait, even if it precedes the await.
+            let completion = self.completions.notified();
+            if !self.lock().has_pending_events(epoch) {
+                return;
+            }
+            completion.await;
         }
     }
 

@@ -22,9 +22,9 @@ pub(super) struct StreamSender {
     /// The index of the node that the producer sends to until that fails.
     pub node_index: usize,
     pub receipts: StreamReceipts,
-    producer: Producer,
+    pub producer: Producer,
+    pub is_binary: bool,
     next_index: u64,
-    is_binary: bool,
 }
 
 /// A batch of `event_count` consecutive events.
@@ -33,25 +33,25 @@ pub(super) struct PreparedBatch {
     pub event_count: u64,
 }
 
-impl PreparedBatch {
-    fn generate(stream: &ProducerStream, indexes: Range<u64>, is_binary: bool) -> Self {
-        let event_count = indexes.end - indexes.start;
-        let events = indexes.clone().map(|index| stream.get_event(index));
-        let mut batch = if is_binary {
-            let mut writer = BatchWriter::new();
-            events.for_each(|event| {
-                writer
-                    .push_event(&event.into())
-                    .expect("generated topics are valid")
-            });
-            EventBatch::from(writer)
-        } else {
-            let mut body = Vec::with_capacity(80 * event_count as usize);
-            events.for_each(|event| event.write_json_line(&mut body));
-            EventBatch::from_json_lines(body)
-        };
-        batch.cursor = Some(indexes.end.to_string());
-        Self { batch, event_count }
+/// Encodes the events at the given indexes of each stream as one batch.
+pub(super) fn encode_events<'a>(
+    parts: impl IntoIterator<Item = (&'a ProducerStream, Range<u64>)>,
+    is_binary: bool,
+) -> EventBatch {
+    let events = (parts.into_iter())
+        .flat_map(|(stream, indexes)| indexes.map(|index| stream.get_event(index)));
+    if is_binary {
+        let mut writer = BatchWriter::new();
+        events.for_each(|event| {
+            writer
+                .push_event(&event.into())
+                .expect("generated topics are valid")
+        });
+        EventBatch::from(writer)
+    } else {
+        let mut body = Vec::new();
+        events.for_each(|event| event.write_json_line(&mut body));
+        EventBatch::from_json_lines(body)
     }
 }
 
@@ -95,19 +95,22 @@ impl StreamSender {
 
     pub fn prepare_batch(&self, event_count: u64) -> PreparedBatch {
         let indexes = self.next_index..self.next_index + event_count;
-        PreparedBatch::generate(&self.stream, indexes, self.is_binary)
+        let mut batch = encode_events([(&*self.stream, indexes.clone())], self.is_binary);
+        batch.cursor = Some(indexes.end.to_string());
+        PreparedBatch { batch, event_count }
     }
 
-    /// Returns a function that prepares consecutive batches of the given event counts, so that
-    /// another thread can generate them before their predecessors are acknowledged.
-    pub fn build_generator(&self) -> impl FnMut(u64) -> PreparedBatch + Send + use<> {
-        let (stream, is_binary) = (Arc::clone(&self.stream), self.is_binary);
-        let mut next_index = self.next_index;
-        move |event_count| {
-            let indexes = next_index..next_index + event_count;
-            next_index = indexes.end;
-            PreparedBatch::generate(&stream, indexes, is_binary)
-        }
+    /// Records that the next `event_count` events of the stream are in `epoch`.
+    pub fn record_events(&mut self, epoch: Epoch, event_count: u64) {
+        self.next_index += event_count;
+        self.receipts.record_batch(epoch, event_count);
+    }
+
+    /// Saves the position in the stream with an empty batch.
+    pub async fn save_cursor(&mut self) -> Result<()> {
+        let PreparedBatch { batch, .. } = self.prepare_batch(0);
+        self.producer.send(&batch).await?;
+        Ok(())
     }
 
     /// Returns the batch's epoch, or `None` if the cluster refused it with 429.
@@ -117,9 +120,7 @@ impl StreamSender {
         let receipt = self.producer.try_send(&prepared.batch).await?;
         self.receipts.has_unknown_outcome = false;
         if let Some(receipt) = receipt {
-            self.next_index += prepared.event_count;
-            self.receipts
-                .record_batch(receipt.epoch, prepared.event_count);
+            self.record_events(receipt.epoch, prepared.event_count);
         }
         Ok(receipt.map(|receipt| receipt.epoch))
     }
