@@ -3,8 +3,10 @@
 //! Integers are variable-length. Mark a hash or a sparse id with
 //! `#[serde(with = "postcard::fixint::le")]`, which is shorter and faster for such values.
 
+mod bits;
 mod varint;
 
+pub use bits::{BitReader, BitWriter};
 use serde::{Deserialize, Serialize};
 pub use varint::{Decoder, write_ascending, write_signed, write_varint};
 

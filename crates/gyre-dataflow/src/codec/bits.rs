@@ -1,0 +1,195 @@
+//! Streams of exponential Golomb codes, least significant bit first.
+//!
+//! The code of `value` at `order` is that of `value + 2^order`: one zero for each bit by which that
+//! sum is longer than `order + 1` bits, a one, and the sum without its leading bit. A value below
+//! `2^order` takes `order + 1` bits, and each doubling beyond that two more.
+
+use super::DecodeError;
+
+/// The number of bits that one unaligned 64-bit access covers at any bit offset.
+const WORD_BITS: u32 = 56;
+
+#[inline]
+fn keep_low_bits(word: u64, bit_count: u32) -> u64 {
+    word & ((1 << bit_count) - 1)
+}
+
+/// Appends codes to a byte vector. Dropping it pads the last byte with zeros.
+pub struct BitWriter<'a> {
+    /// Extends at least a word beyond `length` while a word is written.
+    bytes: &'a mut Vec<u8>,
+    /// The number of complete bytes.
+    length: usize,
+    /// The bits of the incomplete byte.
+    pending_bits: u64,
+    pending_count: u32,
+}
+
+impl<'a> BitWriter<'a> {
+    /// Starts a stream at the end of `bytes`.
+    #[inline]
+    pub fn new(bytes: &'a mut Vec<u8>) -> Self {
+        Self {
+            length: bytes.len(),
+            bytes,
+            pending_bits: 0,
+            pending_count: 0,
+        }
+    }
+
+    /// Appends the code of `value` at `order`, which must be less than 56.
+    #[inline(always)]
+    pub fn write_code(&mut self, value: u64, order: u32) {
+        let sum = value.saturating_add(1 << order);
+        let suffix_length = sum.ilog2();
+        let zero_count = suffix_length - order;
+        let bit_count = zero_count + 1 + suffix_length;
+        if bit_count <= WORD_BITS {
+            let suffix = sum ^ 1 << suffix_length;
+            self.write_bits((suffix << 1 | 1) << zero_count, bit_count);
+        } else {
+            std::hint::cold_path();
+            let sum = u128::from(value) + (1 << order);
+            let zeros = (order..sum.ilog2()).map(|_| 0);
+            let suffix = (0..sum.ilog2()).map(|index| (sum >> index) as u64 & 1);
+            for bit in zeros.chain([1]).chain(suffix) {
+                self.write_bits(bit, 1);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn write_bits(&mut self, bits: u64, bit_count: u32) {
+        const GROWTH_BYTES: usize = 256;
+        if self.bytes.len() < self.length + 8 {
+            std::hint::cold_path();
+            self.bytes.resize(self.length + GROWTH_BYTES, 0);
+        }
+        let word = self.pending_bits | bits << self.pending_count;
+        self.bytes[self.length..self.length + 8].copy_from_slice(&word.to_le_bytes());
+        let total_count = self.pending_count + bit_count;
+        self.length += total_count as usize / 8;
+        self.pending_bits = word >> (total_count & !7);
+        self.pending_count = total_count % 8;
+    }
+}
+
+impl Drop for BitWriter<'_> {
+    #[inline]
+    fn drop(&mut self) {
+        (self.bytes).truncate(self.length + usize::from(self.pending_count > 0));
+    }
+}
+
+/// Reads the codes of a [`BitWriter`].
+pub struct BitReader<'a> {
+    bytes: &'a [u8],
+    bit_position: usize,
+}
+
+impl<'a> BitReader<'a> {
+    /// Starts reading at the first bit of `bytes`.
+    #[inline]
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self {
+            bytes,
+            bit_position: 0,
+        }
+    }
+
+    /// Returns whether only padding remains. Every code contains a one.
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.bit_position + 8 > 8 * self.bytes.len() && self.peek_word() == 0
+    }
+
+    /// Reads a code that was written at `order`.
+    #[inline(always)]
+    pub fn read_code(&mut self, order: u32) -> Result<u64, DecodeError> {
+        let word = self.peek_word();
+        let zero_count = word.trailing_zeros();
+        let suffix_length = zero_count + order;
+        let bit_count = zero_count + 1 + suffix_length;
+        let end_position = self.bit_position + bit_count as usize;
+        if bit_count > WORD_BITS || end_position > 8 * self.bytes.len() {
+            let value;
+            (value, self.bit_position) = read_long_code(self.bytes, self.bit_position, order)?;
+            return Ok(value);
+        }
+        self.bit_position = end_position;
+        let suffix = keep_low_bits(word >> (zero_count + 1), suffix_length);
+        Ok((suffix | 1 << suffix_length) - (1 << order))
+    }
+
+    /// Returns at least the next [`WORD_BITS`] bits, with zeros beyond the end.
+    #[inline(always)]
+    fn peek_word(&self) -> u64 {
+        let remainder = &self.bytes[self.bit_position / 8..];
+        let word = match remainder.first_chunk() {
+            Some(&chunk) => u64::from_le_bytes(chunk),
+            None => (remainder.iter().rev()).fold(0, |word, &byte| word << 8 | u64::from(byte)),
+        };
+        word >> (self.bit_position % 8)
+    }
+}
+
+/// Reads the code at `bit_position` bit by bit, and returns its value and the position after it.
+#[cold]
+fn read_long_code(
+    bytes: &[u8],
+    bit_position: usize,
+    order: u32,
+) -> Result<(u64, usize), DecodeError> {
+    let read_bit = |position: usize| Some(bytes.get(position / 8)? >> (position % 8) & 1);
+    let read_code = || {
+        let zero_count = (0..=u64::BITS as usize - order as usize)
+            .find(|index| read_bit(bit_position + index) == Some(1))?;
+        let (suffix_start, suffix_length) =
+            (bit_position + zero_count + 1, zero_count + order as usize);
+        let mut sum = 1_u128 << suffix_length;
+        for index in 0..suffix_length {
+            sum |= u128::from(read_bit(suffix_start + index)?) << index;
+        }
+        let value = u64::try_from(sum - (1 << order)).ok()?;
+        Some((value, suffix_start + suffix_length))
+    };
+    read_code().ok_or_else(|| {
+        DecodeError::new(format!(
+            "the code at bit_position {bit_position} is truncated or exceeds 64 bits"
+        ))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn generate_code() -> impl Strategy<Value = (u64, u32)> {
+        let value = (any::<u64>(), 0..64_u32).prop_map(|(bits, shift)| bits >> shift);
+        (prop_oneof![value, Just(0), Just(u64::MAX)], 0..WORD_BITS)
+    }
+
+    proptest! {
+        #[test]
+        fn codes_round_trip_and_truncation_is_detected(
+            codes in prop::collection::vec(generate_code(), 1..80),
+        ) {
+            let mut bytes = vec![7];
+            let mut writer = BitWriter::new(&mut bytes);
+            codes.iter().for_each(|&(value, order)| writer.write_code(value, order));
+            drop(writer);
+
+            let mut reader = BitReader::new(&bytes[1..]);
+            for &(value, order) in &codes {
+                prop_assert!(!reader.is_empty());
+                prop_assert_eq!(reader.read_code(order), Ok(value));
+            }
+            prop_assert!(reader.is_empty());
+
+            let mut reader = BitReader::new(&bytes[1..bytes.len() - 1]);
+            prop_assert!(codes.iter().any(|&(_, order)| reader.read_code(order).is_err()));
+        }
+    }
+}
