@@ -34,6 +34,7 @@ ALL_GROUPS = [
     "standard+chain+ring+tree+mesh+smallest-id+seed-churn+celebrity",
     "bulk-follower+topic-spike+dominant-author+unique-topics+many-seeds",
     "merge-split",
+    "bot-tree+rival-hub",
     "mass-deletion",
     "consecutive-ids",
     "shared-low-bits",
@@ -311,7 +312,7 @@ def parse_options() -> argparse.Namespace:
     add("--pause", type=float, default=3, help="idle seconds before each run (3)")
     add("--bench-option", action="append", default=[], help="as in --bench-option=--binary")
     add("--series-interval", type=int, metavar="SECONDS", help="also print a time series")
-    add("--gyre", type=Path, default=ROOT / "target/release/gyre", help="the binary")
+    add("--gyre", default=ROOT / "target/release/gyre", help="the binary")
     add("--client-cores", metavar="LIST", help="cores of the load generator and the reference")
     add("--data-dir", type=Path, default=ROOT / "target", help="a directory on a disk (target)")
     add("--url", help="a running cluster, with GYRE_TOKEN and GYRE_CA; loaded if it is empty")

@@ -9,6 +9,12 @@ pub struct Parameters {
     /// The least score (mainly the number of followers) that is certain to make an account a
     /// candidate for root, as a power of 4. Lower scores are sampled, so that few are stored.
     pub unsampled_score_class: u32,
+    /// The class in which all higher scores count, so that no account can replace a root of that
+    /// class, which would rebuild its core.
+    pub max_score_class: u32,
+    /// The expected number of messages per unit of support that an account may spend on moving to
+    /// an earlier stage.
+    pub promotion_factor: u64,
     /// The least sum of degrees outside the earlier cores for which another core is grown.
     pub min_core_volume: u64,
     /// Another core is grown only for at least `1 / core_volume_divisor` of all degrees.
@@ -26,6 +32,8 @@ impl Default for Parameters {
         Self {
             core_depth: 6,
             unsampled_score_class: 4,
+            max_score_class: 8,
+            promotion_factor: 4,
             min_core_volume: 1 << 14,
             core_volume_divisor: 64,
             hub_degree: 1 << 14,

@@ -52,6 +52,8 @@ define_scenarios! {
     Mesh = "mesh": "The same steps for a 300 x 300 mesh",
     SmallestId = "smallest-id": "The giant community's smallest id leaves or returns every 100 ms",
     MergeSplit = "merge-split": "The giant community and one a quarter of its size merge or split every 100 ms",
+    BotTree = "bot-tree": "A wide tree of 400,000 accounts is attached to the top account or detached every 100 ms",
+    RivalHub = "rival-hub": "An isolated account twice gains and loses four times the top account's followers",
     MassDeletion = "mass-deletion": "A fifth of all edges are deleted within 500 ms",
     TopicSpike = "topic-spike": "Traffic rises 25-fold on one topic for 10 s",
     DominantAuthor = "dominant-author": "One author sends most messages for 30 s",

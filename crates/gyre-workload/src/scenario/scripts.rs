@@ -33,8 +33,12 @@ impl Script {
             Scenario::Ring => builder.add_path(true),
             Scenario::Tree => builder.add_tree(),
             Scenario::Mesh => builder.add_mesh(),
-            Scenario::SmallestId => builder.add_toggle((1, graph.get_core_id(ATTACHMENT_RANK))),
+            Scenario::SmallestId => {
+                builder.add_toggle(START_MS..END_MS, (1, graph.get_core_id(ATTACHMENT_RANK)))
+            }
             Scenario::MergeSplit => builder.add_second_community(),
+            Scenario::BotTree => builder.add_bot_tree(),
+            Scenario::RivalHub => builder.add_rival_hub(),
             Scenario::MassDeletion => builder.add_mass_deletion(),
             Scenario::TopicSpike => builder.add_topic_spike(),
             Scenario::DominantAuthor => builder.add_dominant_author(),
@@ -191,8 +195,8 @@ impl ScriptBuilder<'_> {
         self.add_phase(42_000..42_000, cut_keys.end..edge_count, unfollow);
     }
 
-    fn add_toggle(&mut self, edge: Edge) {
-        for time_ms in (START_MS..END_MS).step_by(200) {
+    fn add_toggle(&mut self, time_ms: Range<u64>, edge: Edge) {
+        for time_ms in time_ms.step_by(200) {
             self.add_event(time_ms, 0, Follow(edge));
             self.add_event(time_ms + 100, 0, Unfollow(edge));
         }
@@ -206,11 +210,67 @@ impl ScriptBuilder<'_> {
             self.random,
         );
         // Unpopular accounts keep the change of rank small beside the change of community.
-        self.add_toggle((
-            self.graph.get_core_id(self.graph.core_count / 2),
-            graph.get_core_id(graph.core_count / 2),
-        ));
+        self.add_toggle(
+            START_MS..END_MS,
+            (
+                self.graph.get_core_id(self.graph.core_count / 2),
+                graph.get_core_id(graph.core_count / 2),
+            ),
+        );
         self.script.extra_graph = Some((Arc::new(graph), edge_count));
+    }
+
+    /// Each level's degree is just low enough for one edge to draw an account into the core of the
+    /// giant community, so the single edge to the top account could move the whole tree.
+    fn add_bot_tree(&mut self) {
+        let fan_outs = [self.scale_size(200).max(1), 50, 3, 3, 3];
+        let edge_count = fan_outs
+            .iter()
+            .rev()
+            .fold(0, |below, fan_out| fan_out * (below + 1));
+        // The account `key + 1` follows its parent. Accounts are numbered level by level.
+        let get_edge = move |graph: &Graph, key: u64| {
+            let (mut parents, mut fan_outs) = (0..1, fan_outs.iter());
+            let parent = loop {
+                let fan_out = fan_outs.next().expect("key is below edge_count");
+                let children = parents.end..parents.end + (parents.end - parents.start) * fan_out;
+                if key + 1 < children.end {
+                    break parents.start + (key + 1 - children.start) / fan_out;
+                }
+                parents = children;
+            };
+            (
+                graph.get_scenario_id(key + 1),
+                graph.get_scenario_id(parent),
+            )
+        };
+        let attachment = (
+            self.graph.get_scenario_id(0),
+            self.graph.get_core_id(CELEBRITY_RANK),
+        );
+        self.add_phase(START_MS..20_000, 0..edge_count, move |graph, key| {
+            Follow(get_edge(graph, key))
+        });
+        self.add_toggle(20_000..40_000, attachment);
+        self.add_phase(40_000..END_MS, 0..edge_count, move |graph, key| {
+            Unfollow(get_edge(graph, key))
+        });
+    }
+
+    /// The top account has a twentieth of the accounts as followers, and the rival a fifth.
+    fn add_rival_hub(&mut self) {
+        let keys = 0..self.scale_size(self.graph.core_count / 5).max(1);
+        let get_edge =
+            |graph: &Graph, key| (graph.get_scenario_id(key + 1), graph.get_scenario_id(0));
+        for start_ms in [START_MS, 30_000] {
+            let [middle_ms, end_ms] = [start_ms + 10_000, start_ms + 20_000];
+            self.add_phase(start_ms..middle_ms, keys.clone(), move |graph, key| {
+                Follow(get_edge(graph, key))
+            });
+            self.add_phase(middle_ms..end_ms, keys.clone(), move |graph, key| {
+                Unfollow(get_edge(graph, key))
+            });
+        }
     }
 
     /// Deletes the newest initial edges; the standard stream deletes the oldest.

@@ -67,6 +67,8 @@ pub(super) struct Coverage {
     pub members: Aggregate,
     /// Whether the current core continues the previous one instead of having a root.
     pub is_extension: bool,
+    /// Whether this epoch changed the rule of any stage so far, so that cores are being rebuilt.
+    pub has_new_rule: bool,
 }
 
 impl Coverage {

@@ -2,10 +2,12 @@
 //!
 //! Replacing a root rebuilds its core, so accounts are compared by score class (the logarithm to
 //! base 4) and then by seniority in that class. The root changes only when another account reaches
-//! a higher class or the root loses half of its class's least score.
+//! a higher class or the root loses half of its class's least score. The classes have a maximum, so
+//! the root of a large graph cannot be overtaken.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use gyre_dataflow::{DecodeError, Epoch, StateMap, TableDelta};
 use serde::{Deserialize, Serialize};
@@ -67,15 +69,21 @@ impl Candidates {
         self.set_score(
             vertex,
             if update.is_eligible { score } else { 0 },
-            min_class,
+            min_class..=environment.parameters.max_score_class,
             epoch,
         );
     }
 
     /// Records that `vertex` has `score` at `epoch`. It becomes a candidate when its class reaches
-    /// `min_class`, which must be positive.
-    fn set_score(&mut self, vertex: Vertex, score: u32, min_class: u32, epoch: Epoch) {
-        let class = get_class(score);
+    /// the start of `classes`, which must be positive. A higher class counts as their end.
+    fn set_score(
+        &mut self,
+        vertex: Vertex,
+        score: u32,
+        classes: RangeInclusive<u32>,
+        epoch: Epoch,
+    ) {
+        let class = get_class(score).min(*classes.end());
         if let Some(old) = self.by_vertex.get(&vertex).copied() {
             if class <= old.class
                 && reaches_with_hysteresis(score.into(), 1 << (2 * old.class), true)
@@ -85,7 +93,7 @@ impl Candidates {
             self.ordered.remove(&old);
             self.by_vertex.remove(&vertex);
         }
-        if class >= min_class {
+        if classes.contains(&class) {
             let candidate = Candidate {
                 class,
                 entry_epoch: Reverse(epoch),
@@ -128,7 +136,7 @@ mod tests {
         let mut epoch = 0;
         let mut update = |vertex, score| {
             epoch += 1;
-            candidates.set_score(Vertex(vertex), score, 2, epoch);
+            candidates.set_score(Vertex(vertex), score, 2..=4, epoch);
             candidates.get_best().map(|candidate| candidate.vertex.0)
         };
         assert_eq!(update(1, 15), None);
@@ -137,6 +145,7 @@ mod tests {
         assert_eq!(update(1, 32), Some(1));
         assert_eq!(update(1, 31), Some(2));
         assert_eq!(update(1, 256), Some(1));
+        assert_eq!(update(2, 1 << 20), Some(1));
         assert_eq!(update(1, 0), Some(2));
     }
 }

@@ -26,6 +26,16 @@ pub(super) struct Environment<'a> {
     pub parameters: Parameters,
 }
 
+impl Environment<'_> {
+    /// Returns a number that the cluster's secret seed determines for this epoch and the account
+    /// at `index`.
+    #[inline]
+    pub fn draw_random(&self, index: u32) -> u16 {
+        let key = self.epoch << u32::BITS | u64::from(self.graph.vertex(index).0);
+        self.partitioner.hash(key) as u16
+    }
+}
+
 /// The change of one account at one stage in one epoch.
 pub(super) struct Transition {
     pub update: AccountUpdate,

@@ -140,6 +140,21 @@ pub(super) fn compute_root_neighbor_limit(outside: Volume) -> u64 {
     4096 + outside.total / 512
 }
 
+/// Returns the `join_divisor` for a *promotion*: the admission of an account that a later stage or
+/// the contraction already holds. `random` must be uniform and independent of the input.
+///
+/// The account joins with a probability of `promotion_factor * support / degree` at most. With a
+/// fixed threshold, one edge could draw in a tree whose degrees match each stage's threshold, and
+/// its removal would push the tree out again, in every epoch.
+#[inline]
+pub(super) fn draw_promotion_divisor(
+    join_divisor: u64,
+    random: u16,
+    parameters: &Parameters,
+) -> u64 {
+    join_divisor.min((parameters.promotion_factor << u16::BITS) / (u64::from(random) + 1))
+}
+
 fn select_core_kind(
     core: u8,
     census: &Census,

@@ -9,7 +9,9 @@ use gyre_model::AccountId;
 use super::census::{Census, Coverage, Volume};
 use super::election::Candidates;
 use super::output::{Environment, StageOutput, Transition};
-use super::rule::{CoreKind, Rule, compute_join_divisor, compute_root_neighbor_limit};
+use super::rule::{
+    CoreKind, Rule, compute_join_divisor, compute_root_neighbor_limit, draw_promotion_divisor,
+};
 use super::slots::{Role, Slot, Slots};
 use super::update::{AccountUpdate, get_degree};
 use crate::communities::aggregate::Aggregate;
@@ -96,6 +98,7 @@ impl Stage {
             self.core,
             &environment.parameters,
         );
+        coverage.has_new_rule |= self.rule != old_rule;
         self.slots.grow_to(environment.graph.index_count());
 
         let mut visits = Vec::with_capacity(input.updates.len());
@@ -113,7 +116,14 @@ impl Stage {
             self.visited.remove(visit.update.index);
             let is_full = is_after_root
                 && self.members.len() as u64 >= compute_root_neighbor_limit(self.outside);
-            let join_divisor = if is_full { 0 } else { join_divisor };
+            let join_divisor = if is_full {
+                0
+            } else if visit.old_slot.role == Role::Outside && !coverage.has_new_rule {
+                let random = environment.draw_random(visit.update.index);
+                draw_promotion_divisor(join_divisor, random, &environment.parameters)
+            } else {
+                join_divisor
+            };
             let transition = self.decide_role(visit, join_divisor, environment.graph);
             self.count_transition(&transition, environment);
             output.add_transition(&transition, self.core, self.rule, environment);

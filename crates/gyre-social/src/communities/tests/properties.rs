@@ -18,6 +18,8 @@ use crate::communities::{get_provisional, get_provisional_account};
 const SMALL_PARAMETERS: Parameters = Parameters {
     core_depth: 2,
     unsampled_score_class: 1,
+    max_score_class: 2,
+    promotion_factor: 4,
     min_core_volume: 12,
     core_volume_divisor: 8,
     hub_degree: 6,
@@ -29,6 +31,8 @@ prop_compose! {
         core_depth in 0..4_u32,
         // The class 20 leaves the whole graph to the contraction.
         unsampled_score_class in prop_oneof![4 => 1..3_u32, 1 => Just(20)],
+        max_score_class in 1..4_u32,
+        promotion_factor in 0..8_u64,
         min_core_volume in 1..200_u64,
         core_volume_divisor in 2..32_u64,
         hub_degree in 2..20_u64,
@@ -37,6 +41,8 @@ prop_compose! {
         Parameters {
             core_depth,
             unsampled_score_class,
+            max_score_class,
+            promotion_factor,
             min_core_volume,
             core_volume_divisor,
             hub_degree,

@@ -41,6 +41,15 @@ fn generate_mesh(side: u64, first_account: AccountId) -> Vec<Edge> {
         .collect()
 }
 
+fn find_top_account(edges: &[Edge]) -> AccountId {
+    let mut targets: Vec<AccountId> = edges.iter().map(|edge| edge.1).collect();
+    targets.sort_unstable();
+    targets
+        .chunk_by(u64::eq)
+        .max_by_key(|run| run.len())
+        .unwrap()[0]
+}
+
 fn get_largest_community(fixture: &Fixture) -> Vec<AccountId> {
     let communities = fixture.expected.last().unwrap().members.values();
     communities
@@ -172,12 +181,7 @@ fn hubs_change_edges_without_visiting_their_followers() {
 #[test]
 fn removing_the_root_relabels_few_accounts() {
     let edges = generate_social_graph(100_000, 1);
-    let mut targets: Vec<AccountId> = edges.iter().map(|edge| edge.1).collect();
-    targets.sort_unstable();
-    let root = targets
-        .chunk_by(u64::eq)
-        .max_by_key(|run| run.len())
-        .unwrap()[0];
+    let root = find_top_account(&edges);
     let root_edges: Vec<Edge> = edges
         .iter()
         .copied()
@@ -188,6 +192,47 @@ fn removing_the_root_relabels_few_accounts() {
     assert!(cost.relabeled_count < 100, "{cost:?}");
     fixture.run_epoch(&[], &edges);
     fixture.check_queries(2, 100);
+}
+
+#[test]
+fn toggling_the_edge_of_a_tuned_tree_does_not_move_the_tree() {
+    let mut edges = generate_social_graph(100_000, 1);
+    let root = find_top_account(&edges);
+    let (mut parents, mut accounts) = (vec![0], (1..).map(|number| 2 * number));
+    for fan_out in [100, 3, 3, 3, 3] {
+        let level = parents.iter().flat_map(|&parent| vec![parent; fan_out]);
+        let level: Vec<Edge> = level
+            .map(|parent| (accounts.next().unwrap(), parent))
+            .collect();
+        parents = level.iter().map(|edge| edge.0).collect();
+        edges.extend(level);
+    }
+    let count_relabeled = |promotion_factor| {
+        let parameters = Parameters {
+            promotion_factor,
+            min_core_volume: 1 << 20,
+            ..Parameters::default()
+        };
+        let mut fixture = Fixture::new(parameters, &[2], 1);
+        let load = fixture.run_epoch(&edges, &[]);
+        assert_toggling_is_cheap(&mut fixture, &[(0, root)], &load, 1)
+    };
+    let counts = [Parameters::default().promotion_factor, 256].map(count_relabeled);
+    assert!(counts[0] < counts[1] / 4, "relabeled counts are {counts:?}");
+}
+
+#[test]
+fn larger_rival_does_not_replace_a_root_of_the_highest_class() {
+    let parameters = Parameters {
+        unsampled_score_class: 2,
+        max_score_class: 3,
+        ..Parameters::default()
+    };
+    let mut fixture = Fixture::new(parameters, &[2], 1);
+    let load = fixture.run_epoch(&generate_social_graph(100_000, 1), &[]);
+    let star: Vec<Edge> = (1..1100).map(|fan| (2 * fan, 0)).collect();
+    let relabeled_count = assert_toggling_is_cheap(&mut fixture, &star, &load, 5);
+    assert_eq!(relabeled_count, star.len() + 1);
 }
 
 #[test]
