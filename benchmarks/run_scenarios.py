@@ -27,6 +27,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
+from statistics import median
 from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -241,6 +242,11 @@ def print_row(*cells: object) -> None:
     print(f"| {' | '.join(map(str, cells))} |", flush=True)
 
 
+def print_header(titles: list[str]) -> None:
+    print_row(*titles)
+    print("|---" * len(titles) + "|", flush=True)
+
+
 def print_run(cluster: Cluster, run: Run, load: str, verdict: str) -> None:
     report, bytes_per_edge = run.report, cluster.list_bytes_per_edge(run.samples)
     stale_seconds = [row["second"] for row in report["series"] if row["freshness_p99_ms"] >= 1000]
@@ -260,17 +266,17 @@ def print_run(cluster: Cluster, run: Run, load: str, verdict: str) -> None:
 
 
 def print_series(run: Run, interval: int) -> None:
-    """Prints the highest figures of every `interval` seconds of `run`."""
-    print("\n| Second | Resident MB | Checkpoint MB | Worst p50 ms | Worst p99 ms |")
-    print("|---" * 5 + "|")
-    for start in range(0, int(run.samples[-1].second), interval):
+    """Prints the median and the maximum of some figures for every `interval` seconds of `run`."""
+    print()
+    print_header(["Second", "Resident MB", "Checkpoint MB", "p99 ms of each second"])
+    for start in range(0, int(run.samples[-1].second) - SAMPLE_INTERVAL_SECONDS, interval):
         samples = [sample for sample in run.samples if 0 <= sample.second - start < interval]
-        rows = run.report["series"][start : start + interval]
-        figures = [
-            max((sample.metrics.get(name, 0) for sample in samples), default=0) / 1e6
+        columns = [
+            [sample.metrics.get(name, 0) / 1e6 for sample in samples]
             for name in ["gyre_memory_resident_bytes", "gyre_checkpoint_stored_bytes"]
-        ] + [max(row[name] for row in rows) for name in ["freshness_p50_ms", "freshness_p99_ms"]]
-        print_row(start, *[f"{figure:.0f}" for figure in figures])
+        ]
+        columns.append([row["freshness_p99_ms"] for row in run.report["series"][start:][:interval]])
+        print_row(start, *[f"{median(it):.0f}, {max(it):.0f}" if it else "" for it in columns])
 
 
 def run_group(names: list[str], options: argparse.Namespace) -> bool:
@@ -333,8 +339,7 @@ def parse_options() -> argparse.Namespace:
 def main() -> None:
     options = parse_options()
     options.data_dir.mkdir(parents=True, exist_ok=True)
-    print_row(*COLUMNS)
-    print("|---" * len(COLUMNS) + "|", flush=True)
+    print_header(COLUMNS)
     outcomes = [run_group(group.split("+"), options) for group in options.groups]
     sys.exit(0 if all(outcomes) else 1)
 
