@@ -69,10 +69,10 @@ class Run:
     samples: list[Sample]
 
     def select_checked_epochs(self) -> list[int]:
-        """Returns the last epoch, and one in the middle because most scenarios undo their edges."""
+        """Returns a saved epoch in the middle, because most scenarios undo their edges."""
         first, last = self.report["measured_epochs"]
         middle = (first + last) // 2 // SAVED_EPOCH_INTERVAL * SAVED_EPOCH_INTERVAL
-        return [middle, last] if middle >= first else [last]
+        return [middle] if middle >= first else []
 
 
 class Cluster:
@@ -167,7 +167,7 @@ class Cluster:
 
     def verify_runs(self, runs: list[Run], has_all_receipts: bool) -> bool:
         epochs = [epoch for run in runs for epoch in run.select_checked_epochs()]
-        arguments: list[object] = ["verify", f"--epoch={','.join(map(str, epochs))}"]
+        arguments: list[object] = ["verify", *[f"--epoch={it}" for it in [*epochs, "latest"]]]
         if has_all_receipts:
             arguments += ["--receipts", *self.directory.glob("*.receipts")]
         return self.start_client(*arguments).wait() == 0
