@@ -164,7 +164,10 @@ impl History {
         let reply = match decode(&call.request) {
             Ok(Request::Locate(summary)) => encode(&self.coordinator.locate_replica(summary)),
             Ok(Request::MeasureBudget) => encode_success(memory::measure_budget(&self.node)),
-            Ok(Request::Prepare(plan)) => encode_success(host.prepare_shards(plan)),
+            Ok(Request::Prepare(plan)) => {
+                host.prepare_shards(plan);
+                encode_success(())
+            }
             Ok(Request::Renew(ids)) => encode_success(host.renew_shards(&ids)),
             Ok(Request::Deliver(shard, delivery)) => encode(&host.deliver(shard, delivery)),
             Ok(Request::Query(shard, query)) => encode(&host.answer_query(shard, query).await),
