@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use std::sync::Arc;
+
 use axum::http::Uri;
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -16,7 +18,8 @@ use tokio::time::{Instant, sleep};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::body::BodyBudget;
-use crate::{ApiError, EpochTracker, Scope};
+use crate::calls::CallRouter;
+use crate::{ApiError, EpochTracker, History, Scope};
 
 /// The pause between two provisional samples, as a multiple of the time that the first took.
 const SAMPLE_PAUSE_FACTOR: u32 = 3;
@@ -33,6 +36,9 @@ pub struct JobContext {
     pub node: NodeHandle,
     /// The complete epochs.
     pub epochs: EpochTracker,
+    /// What answers the queries of each complete epoch.
+    pub history: Arc<History>,
+    pub(crate) calls: CallRouter,
     pub(crate) body_budget: BodyBudget,
 }
 

@@ -7,6 +7,7 @@
 
 mod access;
 mod body;
+mod calls;
 mod connection;
 mod dashboard;
 mod epochs;

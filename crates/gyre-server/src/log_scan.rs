@@ -5,13 +5,21 @@ use std::collections::BinaryHeap;
 use std::ops::RangeInclusive;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use gyre_cluster::NodeHandle;
 use gyre_cluster::input::{ReadRequest, SavedBatch};
+use gyre_cluster::{NodeHandle, NodeId};
 use gyre_model::Epoch;
 
 use crate::ApiError;
 
 const MAX_CONCURRENT_READS: usize = 16;
+
+/// Returns the node that can read `partition` without the network: its leader, or else `node`.
+pub(crate) fn find_reader(node: &NodeHandle, partition: usize) -> NodeId {
+    let leader = node.get_view().and_then(|view| {
+        Some(view.partitions[partition].preferred_leader).filter(|&leader| view.is_live(leader))
+    });
+    leader.unwrap_or(node.node_id())
+}
 
 /// Yields saved batches in the order (epoch, partition, offset), holding one page per partition.
 pub(crate) struct LogScan {

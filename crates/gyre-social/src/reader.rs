@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use futures::future::try_join;
-use futures::{Stream, stream};
+use futures::{Stream, StreamExt, stream};
 use gyre_dataflow::{Epoch, QueryError, QueryTransport};
 use gyre_model::api::{
     AccountRow, CommunityPage, CommunitySize, ExportLine, MemberPage, ProvisionalAccountReply,
@@ -37,23 +37,8 @@ impl Default for ResultCursor {
     }
 }
 
-/// The worker that an export is reading, and its position there.
-#[derive(Default)]
-struct ExportPosition<Cursor> {
-    worker: usize,
-    cursor: Cursor,
-}
-
-impl<Cursor: Default> ExportPosition<Cursor> {
-    /// Returns the position at `next_cursor`, or at the start of the next worker without one.
-    fn advance(self, next_cursor: Option<Cursor>) -> Self {
-        let worker = self.worker + usize::from(next_cursor.is_none());
-        Self {
-            worker,
-            cursor: next_cursor.unwrap_or_default(),
-        }
-    }
-}
+/// The number of workers that an export reads at a time, which hides their response time.
+const EXPORT_CONCURRENCY: usize = 4;
 
 impl<T: QueryTransport> Reader<T> {
     /// Creates a reader that reaches the workers through `transport`.
@@ -156,37 +141,52 @@ impl<T: QueryTransport> Reader<T> {
     pub fn export_results(
         self,
         epoch: Epoch,
-    ) -> impl Stream<Item = Result<Vec<ExportLine>, QueryError>> {
-        stream::try_unfold(
-            (self, ExportPosition::default()),
-            move |(reader, position)| async move {
-                if position.worker == reader.transport.partitioner().worker_count() {
-                    return Ok(None);
-                }
-                let (lines, cursor) = reader.read_results(epoch, &position).await?;
-                Ok(Some((lines, (reader, position.advance(cursor)))))
-            },
-        )
+    ) -> impl Stream<Item = Result<Vec<ExportLine>, QueryError>>
+    where
+        T: Clone,
+    {
+        self.stream_workers(move |reader, worker, cursor| async move {
+            reader.read_results(epoch, worker, cursor).await
+        })
     }
 
     /// Streams the source and target of each edge, in chunks of bounded size. A chunk may be empty.
     pub fn export_edges(
         self,
         epoch: Epoch,
-    ) -> impl Stream<Item = Result<Vec<(AccountId, AccountId)>, QueryError>> {
-        stream::try_unfold(
-            (self, ExportPosition::default()),
-            move |(reader, position)| async move {
-                if position.worker == reader.transport.partitioner().worker_count() {
-                    return Ok(None);
-                }
-                let transport = reader.route(Part::Accounts);
-                let (edges, cursor) =
-                    accounts::export_edges(&transport, epoch, position.worker, position.cursor)
-                        .await?;
-                Ok(Some((edges, (reader, position.advance(cursor)))))
-            },
-        )
+    ) -> impl Stream<Item = Result<Vec<(AccountId, AccountId)>, QueryError>>
+    where
+        T: Clone,
+    {
+        self.stream_workers(move |reader, worker, cursor| async move {
+            accounts::export_edges(&reader.route(Part::Accounts), epoch, worker, cursor).await
+        })
+    }
+
+    /// Streams the chunks that `read_chunk` returns for every worker, from the default cursor on.
+    fn stream_workers<Item, Cursor: Default, Reply>(
+        self,
+        read_chunk: impl Fn(Self, usize, Cursor) -> Reply + Copy,
+    ) -> impl Stream<Item = Result<Vec<Item>, QueryError>>
+    where
+        T: Clone,
+        Reply: Future<Output = Result<Chunk<Item, Cursor>, QueryError>>,
+    {
+        let workers = 0..self.transport.partitioner().worker_count();
+        let stream_worker = move |worker| {
+            let state = (self.clone(), Some(Cursor::default()));
+            Box::pin(stream::try_unfold(
+                state,
+                move |(reader, cursor)| async move {
+                    let Some(cursor) = cursor else {
+                        return Ok(None);
+                    };
+                    let (items, cursor) = read_chunk(reader.clone(), worker, cursor).await?;
+                    Ok(Some((items, (reader, cursor))))
+                },
+            ))
+        };
+        stream::iter(workers).flat_map_unordered(EXPORT_CONCURRENCY, stream_worker)
     }
 
     /// Returns the estimates of both loops for each epoch in flight, oldest epoch first.
@@ -219,7 +219,8 @@ impl<T: QueryTransport> Reader<T> {
     async fn read_results(
         &self,
         epoch: Epoch,
-        &ExportPosition { worker, cursor }: &ExportPosition<ResultCursor>,
+        worker: usize,
+        cursor: ResultCursor,
     ) -> Result<Chunk<ExportLine, ResultCursor>, QueryError> {
         match cursor {
             ResultCursor::Accounts { start_index } => {

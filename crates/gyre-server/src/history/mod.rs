@@ -20,9 +20,9 @@ mod snapshot;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use gyre_cluster::NodeHandle;
 use gyre_cluster::control::Summary;
-use gyre_cluster::{IncomingCall, NodeHandle};
-use gyre_dataflow::codec::{decode, encode};
+use gyre_dataflow::codec::encode;
 use gyre_dataflow::{
     HISTORY_EPOCHS, MAX_EPOCHS_IN_FLIGHT, Partitioner, QueryError, QueryTransport,
 };
@@ -34,9 +34,10 @@ use self::coordinator::Coordinator;
 use self::host::Host;
 pub use self::method::{InputCompactor, InputFolding, RebuildMethod};
 use self::placement::find_coordinator;
-use self::protocol::{Plan, Request, call_node};
+use self::protocol::{Plan, Request};
 pub use self::replica::Replica;
-use crate::{ApiError, EpochTracker, JobContext};
+use crate::calls::{CallRouter, call_node};
+use crate::{ApiError, EpochTracker};
 
 /// The number of epochs before the last complete one that the workers always answer.
 const RECENT_EPOCH_COUNT: Epoch = HISTORY_EPOCHS - MAX_EPOCHS_IN_FLIGHT as Epoch;
@@ -68,16 +69,17 @@ impl History {
     ///
     /// # Panics
     ///
-    /// Panics outside a Tokio runtime, and if it is called twice for one node.
-    pub fn start(
-        context: &JobContext,
+    /// Panics outside a Tokio runtime.
+    pub(crate) fn start(
+        node: NodeHandle,
+        epochs: EpochTracker,
+        calls: &CallRouter,
         method: RebuildMethod,
         max_age: Option<Duration>,
     ) -> Arc<Self> {
-        let node = context.node.clone();
         let environment = Arc::new(Environment {
             node: node.clone(),
-            epochs: context.epochs.clone(),
+            epochs,
             method,
         });
         let history = Arc::new(Self {
@@ -91,12 +93,8 @@ impl History {
         if let Some(max_age) = max_age {
             tokio::spawn(retention::enforce_max_age(node.clone(), max_age));
         }
-        let (mut calls, server) = (node.accept_calls(), Arc::clone(&history));
-        tokio::spawn(async move {
-            while let Some(call) = calls.recv().await {
-                tokio::spawn(Arc::clone(&server).answer_call(call));
-            }
-        });
+        let server = Arc::clone(&history);
+        calls.add_handler(move |request| Arc::clone(&server).answer_call(request));
         history
     }
 
@@ -159,22 +157,20 @@ impl History {
         location.map(|(_, plan)| Arc::clone(plan))
     }
 
-    async fn answer_call(self: Arc<Self>, call: IncomingCall) {
+    async fn answer_call(self: Arc<Self>, request: Request) -> Vec<u8> {
         let host = &self.host;
-        let reply = match decode(&call.request) {
-            Ok(Request::Locate(summary)) => encode(&self.coordinator.locate_replica(summary)),
-            Ok(Request::MeasureBudget) => encode_success(memory::measure_budget(&self.node)),
-            Ok(Request::Prepare(plan)) => {
+        match request {
+            Request::Locate(summary) => encode(&self.coordinator.locate_replica(summary)),
+            Request::MeasureBudget => encode_success(memory::measure_budget(&self.node)),
+            Request::Prepare(plan) => {
                 host.prepare_shards(plan);
                 encode_success(())
             }
-            Ok(Request::Renew(ids)) => encode_success(host.renew_shards(&ids)),
-            Ok(Request::Deliver(shard, delivery)) => encode(&host.deliver(shard, delivery)),
-            Ok(Request::Query(shard, query)) => encode(&host.answer_query(shard, query).await),
-            Ok(Request::CountInput(read)) => encode(&retention::count_page(&self.node, read).await),
-            Err(error) => encode(&Err::<(), _>(ApiError::new(ErrorCode::Internal, error))),
-        };
-        self.node.reply_to_call(&call, reply.into());
+            Request::Renew(ids) => encode_success(host.renew_shards(&ids)),
+            Request::Deliver(shard, delivery) => encode(&host.deliver(shard, delivery)),
+            Request::Query(shard, query) => encode(&host.answer_query(shard, query).await),
+            Request::CountInput(read) => encode(&retention::count_page(&self.node, read).await),
+        }
     }
 }
 

@@ -8,15 +8,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use gyre_cluster::control::{InputSnapshot, Summary};
 use gyre_cluster::input::ReadRequest;
-use gyre_cluster::{Lane, NodeHandle, NodeId};
+use gyre_cluster::{Lane, NodeId};
 use gyre_dataflow::Grid;
-use gyre_dataflow::codec::{decode, encode};
 use gyre_model::Epoch;
-use gyre_model::api::{ErrorCode, RebuildProgress};
-use serde::de::DeserializeOwned;
+use gyre_model::api::RebuildProgress;
 use serde::{Deserialize, Serialize};
 
 use crate::ApiError;
+use crate::calls::{Call, Endpoint};
 
 /// A random number that identifies one attempt at a rebuild.
 pub(super) type RebuildId = u64;
@@ -116,20 +115,13 @@ pub(super) enum Request {
     CountInput(ReadRequest),
 }
 
-/// Sends `request` from `node` to `target`, and decodes the reply.
-pub(super) async fn call_node<Reply: DeserializeOwned>(
-    node: &NodeHandle,
-    target: NodeId,
-    request: &Request,
-) -> Result<Reply, ApiError> {
-    let lane = match request {
-        Request::Deliver(..) => Lane::Bulk,
-        _ => Lane::Normal,
-    };
-    let reply = node.call(target, lane, encode(request).into()).await;
-    let reply = reply.ok_or_else(|| {
-        let message = format!("node {target} did not answer a request about an old epoch");
-        ApiError::new(ErrorCode::Unavailable, message)
-    })?;
-    decode(&reply)?
+impl Call for Request {
+    const ENDPOINT: Endpoint = Endpoint::History;
+
+    fn get_lane(&self) -> Lane {
+        match self {
+            Self::Deliver(..) => Lane::Bulk,
+            _ => Lane::Normal,
+        }
+    }
 }

@@ -6,7 +6,8 @@ use gyre_cluster::NodeHandle;
 use gyre_dataflow::{Partitioner, QueryError, QueryTransport};
 use gyre_model::Epoch;
 
-use super::protocol::{Plan, Query, Request, ShardId, call_node};
+use super::protocol::{Plan, Query, Request, ShardId};
+use crate::calls::call_node;
 
 /// Carries queries to the shards of a rebuilt epoch.
 #[derive(Clone)]

@@ -15,10 +15,12 @@ use tokio::time::sleep;
 
 use super::coordinator::{Coordinator, is_retryable};
 use super::placement::find_coordinator;
-use super::protocol::{Goal, Request, ShardStatus, Task, call_node};
+use super::protocol::{Goal, Request, ShardStatus, Task};
 use super::snapshot::merge_parts;
 use super::{MAINTENANCE_INTERVAL, RebuildMethod};
 use crate::ApiError;
+use crate::calls::call_node;
+use crate::log_scan::find_reader;
 
 const MAX_PRUNE_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -146,10 +148,8 @@ impl Snapshotter<'_> {
         let required_bytes = view.input_snapshot.unwrap_or_default().byte_count / 2;
         if self.expired_epochs.end < next_epoch {
             let mut byte_count = self.expired_bytes;
-            for (partition, placement) in view.partitions.iter().enumerate() {
-                // The leader counts, so that the input does not pass through the coordinator.
+            for partition in 0..view.partitions.len() {
                 let node = &self.coordinator.environment.node;
-                let leader = Some(placement.preferred_leader).filter(|&id| view.is_live(id));
                 let mut request = Some(ReadRequest {
                     partition,
                     from_epoch: self.expired_epochs.end,
@@ -157,7 +157,7 @@ impl Snapshotter<'_> {
                     cursor: None,
                 });
                 while let Some(read) = request.filter(|_| byte_count < required_bytes) {
-                    let target = leader.unwrap_or(node.node_id());
+                    let target = find_reader(node, partition);
                     let (page_bytes, cursor): (u64, Option<u64>) =
                         call_node(node, target, &Request::CountInput(read)).await?;
                     byte_count += page_bytes;

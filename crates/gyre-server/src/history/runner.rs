@@ -10,9 +10,10 @@ use gyre_dataflow::Grid;
 use gyre_model::api::ErrorCode;
 
 use super::placement::{Candidate, choose_hosts, is_critical};
-use super::protocol::{Plan, Request, ShardId, ShardStatus, Task, call_node};
+use super::protocol::{Plan, Request, ShardId, ShardStatus, Task};
 use super::{Environment, MAINTENANCE_INTERVAL, RebuildMethod};
 use crate::ApiError;
+use crate::calls::call_node;
 
 /// The time between renewals per host, which bounds their cost to the coordinator: while a rebuild
 /// runs, and otherwise.
@@ -97,7 +98,7 @@ impl Runner {
         let hosts: BTreeSet<_> = plan.hosts.iter().copied().collect();
         self.hosts.extend(&hosts);
         let request = Request::Prepare(Arc::clone(plan));
-        let prepare = |host| call_node::<()>(&self.environment.node, host, &request);
+        let prepare = |host| call_node::<_, ()>(&self.environment.node, host, &request);
         try_join_all(hosts.into_iter().map(prepare)).await.map(drop)
     }
 
@@ -107,7 +108,7 @@ impl Runner {
         let view = node.get_view().unwrap_or_default();
         let request = Request::Renew(plans.iter().map(|plan| plan.id).collect());
         let live_hosts = self.hosts.iter().filter(|&&host| view.is_live(host));
-        let renew = |&host| call_node::<Vec<(ShardId, ShardStatus)>>(node, host, &request);
+        let renew = |&host| call_node::<_, Vec<(ShardId, ShardStatus)>>(node, host, &request);
         let replies = join_all(live_hosts.map(renew)).await;
         self.hosts = plans.iter().flat_map(|plan| plan.hosts.clone()).collect();
         self.renewed_at = Instant::now();

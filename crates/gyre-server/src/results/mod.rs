@@ -48,8 +48,8 @@ impl Results {
     }
 
     /// Returns what answers the queries of the epoch of `summary`.
-    async fn select_source(&self, _summary: &Summary) -> Result<EpochSource, ApiError> {
-        Ok(EpochSource::Workers(self.context.node.clone()))
+    async fn select_source(&self, summary: &Summary) -> Result<EpochSource, ApiError> {
+        self.context.history.select_source(summary).await
     }
 
     fn decode_summary(&self, summary: &Summary) -> Result<JobSummary, ApiError> {

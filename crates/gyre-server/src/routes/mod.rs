@@ -25,9 +25,12 @@ use utoipa_axum::routes;
 
 pub use self::membership::ClusterDescription;
 use crate::body::BodyBudget;
+use crate::calls::CallRouter;
 use crate::metrics::{self, ServerMetrics};
 use crate::results::ResultsApi;
+use crate::social::SocialFolding;
 use crate::{AccessConfig, ApiError, EpochTracker, JobApi, JobContext, SocialApi, access, openapi};
+use crate::{History, RebuildMethod};
 
 /// The configuration of a node's HTTP server.
 #[derive(Clone, Debug)]
@@ -63,7 +66,16 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
     let metrics = Arc::<ServerMetrics>::default();
     let epochs = EpochTracker::start(node.clone(), Arc::clone(&metrics));
     let body_budget = BodyBudget::default();
+    let calls = CallRouter::start(node.clone());
+    let method = if job.application().is_built_in() {
+        RebuildMethod::Fold(Box::new(SocialFolding(job.settings().clone())))
+    } else {
+        RebuildMethod::Replay(job.clone())
+    };
+    let max_age = job.settings().retention.max_age;
     let context = JobContext {
+        history: History::start(node.clone(), epochs.clone(), &calls, method, max_age),
+        calls,
         node: node.clone(),
         epochs: epochs.clone(),
         body_budget: body_budget.clone(),

@@ -6,13 +6,12 @@ use std::sync::Arc;
 use gyre_cluster::control::Summary;
 use gyre_dataflow::codec::{decode, encode_into};
 use gyre_dataflow::{InputBatch, Job};
-use gyre_model::api::ErrorCode;
-use gyre_model::{AccountId, Batch, BatchWriter, Epoch, GraphEvent, JobSettings, SummaryContent};
+use gyre_model::{AccountId, BatchWriter, Epoch, GraphEvent, JobSettings, SummaryContent};
 use gyre_social::SocialJob;
 use hashbrown::HashSet;
 use serde::{Deserialize, Serialize};
 
-use super::decode_summary;
+use super::{decode_batch, decode_summary};
 use crate::{ApiError, InputCompactor, InputFolding};
 
 const BATCH_BYTES: usize = 1 << 20;
@@ -37,7 +36,7 @@ enum Change<'a> {
 }
 
 /// The [`InputFolding`] of the built-in job with these settings.
-pub(super) struct SocialFolding(pub JobSettings);
+pub(crate) struct SocialFolding(pub JobSettings);
 
 impl InputFolding for SocialFolding {
     fn get_window_start(&self, epoch: Epoch) -> Epoch {
@@ -51,8 +50,7 @@ impl InputFolding for SocialFolding {
         payload: &[u8],
         emit: &mut dyn FnMut(u64, &[u8]),
     ) -> Result<(), ApiError> {
-        let batch =
-            Batch::new(payload).map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
+        let batch = decode_batch(payload)?;
         let mut buffer = Vec::new();
         let mut emit_change = |key, change: Change| {
             buffer.clear();

@@ -1,6 +1,9 @@
 //! The API of the built-in job: communities, rank and trending.
 
+mod account_events;
 mod download;
+mod events;
+mod export;
 mod folding;
 mod provisional;
 mod queries;
@@ -23,13 +26,12 @@ use tokio::sync::Semaphore;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use self::folding::SocialFolding;
+pub(crate) use self::folding::SocialFolding;
 use self::provisional::ProvisionalFeed;
 use self::subscription::SocialSubscription;
 use crate::job::{convert_seal_time, reject_event};
 use crate::{
-    ApiError, EncodedBatch, EpochSource, EpochTracker, History, JobApi, JobContext, RebuildMethod,
-    Scope, Subscription,
+    ApiError, EncodedBatch, EpochSource, EpochTracker, JobApi, JobContext, Scope, Subscription,
 };
 
 /// The [`JobApi`] of the built-in job.
@@ -40,7 +42,6 @@ struct Social {
     settings: JobSettings,
     /// Reads provisional results. Those of complete epochs come from [`Self::get_reader`].
     reader: Reader<NodeHandle>,
-    history: Arc<History>,
     provisional_feed: ProvisionalFeed,
     download_limit: Arc<Semaphore>,
 }
@@ -51,7 +52,11 @@ impl Social {
         &self,
         summary: &control::Summary,
     ) -> Result<Reader<EpochSource>, ApiError> {
-        self.history.select_source(summary).await.map(Reader::new)
+        self.context
+            .history
+            .select_source(summary)
+            .await
+            .map(Reader::new)
     }
 }
 
@@ -65,9 +70,8 @@ impl SocialApi {
     /// Creates the API of a node that runs the job with `settings`.
     pub fn new(context: JobContext, settings: JobSettings) -> Self {
         let reader = Reader::new(context.node.clone());
-        let method = RebuildMethod::Fold(Box::new(SocialFolding(settings.clone())));
+        account_events::serve_filter_requests(&context);
         Self(Arc::new(Social {
-            history: History::start(&context, method, settings.retention.max_age),
             provisional_feed: ProvisionalFeed::start(context.node.clone()),
             context,
             settings,
@@ -105,8 +109,8 @@ impl JobApi for SocialApi {
             .routes(routes!(queries::get_community))
             .routes(routes!(queries::list_members))
             .routes(routes!(queries::list_communities))
-            .routes(routes!(download::export_epoch))
-            .routes(routes!(download::read_events))
+            .routes(routes!(export::export_epoch))
+            .routes(routes!(events::read_events))
             .routes(routes!(provisional::get_provisional))
             .routes(routes!(provisional::get_provisional_account))
             .with_state(Arc::clone(&self.0))
@@ -140,6 +144,10 @@ pub(crate) fn encode_batch(media_type: &str, body: Bytes) -> Result<EncodedBatch
         event_count,
         required_scope,
     })
+}
+
+fn decode_batch(payload: &[u8]) -> Result<Batch<'_>, ApiError> {
+    Batch::new(payload).map_err(|error| ApiError::new(ErrorCode::Internal, error))
 }
 
 fn decode_summary(summary: &control::Summary) -> Result<Summary, ApiError> {

@@ -100,9 +100,9 @@ impl Social {
     ) -> Result<Page<AccountId>, ApiError> {
         let limit = page.get_limit()?;
         let source = match page.after {
-            None => self.history.select_source(summary).await?,
+            None => self.context.history.select_source(summary).await?,
             Some(0..=CURSOR_POSITION_MASK) => EpochSource::Workers(self.context.node.clone()),
-            Some(_) => EpochSource::Replica(self.history.get_replica(summary).await?),
+            Some(_) => EpochSource::Replica(self.context.history.get_replica(summary).await?),
         };
         let create_expiry_error = || {
             let message = format!(

@@ -263,6 +263,13 @@ fn pruning_keeps_pinned_and_later_epochs_answerable() {
         api.get_with_retries(events_path).expect_text(),
         expected_events
     );
+    // The filtered events come from two partitions in each epoch, and from no snapshot part.
+    let involves_account = |event: &Value| event["source"] == "1" || event["target"] == "1";
+    let mut account_events = api.get(events_path).expect_json_lines();
+    account_events.retain(involves_account);
+    assert_eq!(account_events.len(), 6);
+    let reply = api.get(&format!("{events_path}&account=1"));
+    assert_eq!(reply.expect_json_lines(), account_events);
 
     // The second snapshot is built from the first.
     send_request(&api, Method::DELETE, "/v1/pins/5").expect_json();

@@ -8,7 +8,8 @@ use gyre_cluster::NodeHandle;
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::ApiError;
-use crate::history::protocol::{Delivery, Fragment, Plan, Request, ShardId, call_node};
+use crate::calls::call_node;
+use crate::history::protocol::{Delivery, Fragment, Plan, Request, ShardId};
 
 /// A call carries about this much, and each receiver gets one call at a time.
 const FRAGMENT_BYTES: usize = 256 << 10;
@@ -127,7 +128,7 @@ impl Exchange {
                     fragments.push(fragment);
                 }
                 let request = Request::Deliver(shard, Delivery { sender, fragments });
-                if let Err(error) = call_node::<()>(&node, host, &request).await {
+                if let Err(error) = call_node::<_, ()>(&node, host, &request).await {
                     _ = inbox.send(Err(error));
                     return;
                 }

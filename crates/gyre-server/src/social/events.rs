@@ -1,0 +1,158 @@
+//! The saved events.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::response::Response;
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use gyre_cluster::input::SavedBatch;
+use gyre_model::api::{SavedBatchHeader, SavedEvent};
+use gyre_model::{AccountId, BATCH_CONTENT_TYPE, Epoch, JSON_LINES_CONTENT_TYPE};
+use serde::Deserialize;
+use utoipa::{IntoParams, ToSchema};
+
+use super::account_events::search_log;
+use super::download::{format_json_lines, stream_chunks};
+use super::{Social, decode_batch};
+use crate::ApiError;
+use crate::extract::Query;
+use crate::log_scan::{BatchKind, LogScan};
+
+/// The number of saved events that are converted to JSON in one step.
+const EVENTS_PER_CHUNK: usize = 2048;
+
+#[derive(Default, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum EventFormat {
+    #[default]
+    Json,
+    Batches,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct EventParameters {
+    /// The first epoch. The default is the oldest.
+    from_epoch: Option<Epoch>,
+    /// The last epoch, inclusive. The default is the latest complete one. Unsealed epochs are omitted.
+    to_epoch: Option<Epoch>,
+    /// Keep only the events whose source or target is this account.
+    #[param(value_type = Option<String>)]
+    account: Option<AccountId>,
+    /// `json` for JSON Lines, or `batches` for the binary encoding, without `account`.
+    #[serde(default)]
+    #[param(inline)]
+    format: EventFormat,
+}
+
+/// Read the saved events, in the order in which they apply.
+#[utoipa::path(
+    get, path = "/v1/events", tag = "input", params(EventParameters),
+    responses((
+        status = 200, description = "Events in the order (epoch, partition, offset).",
+        content((SavedEvent = "application/x-ndjson"), ("application/vnd.gyre.batch")),
+    )),
+)]
+pub(super) async fn read_events(
+    State(social): State<Arc<Social>>,
+    Query(parameters): Query<EventParameters>,
+) -> Result<Response, ApiError> {
+    let EventParameters {
+        from_epoch,
+        to_epoch,
+        account,
+        format,
+    } = parameters;
+    if account.is_some() && matches!(format, EventFormat::Batches) {
+        return Err(ApiError::invalid_request(
+            "account cannot be combined with format=batches",
+        ));
+    }
+    let (node, epochs) = (&social.context.node, &social.context.epochs);
+    let from_epoch = from_epoch.unwrap_or_else(|| epochs.get_oldest_epoch());
+    epochs.check_retained(from_epoch)?;
+    let to_epoch = match to_epoch {
+        Some(epoch) => epoch,
+        None => epochs.get_latest(false).await?.epoch,
+    };
+    if let Some(account) = account {
+        let chunks = search_log(node.clone(), from_epoch..=to_epoch, account).map_ok(
+            |(partition, matches)| {
+                format_events(
+                    matches.epoch,
+                    partition,
+                    matches.offsets.into_iter(),
+                    matches.payload,
+                )
+            },
+        );
+        let permit = social.reserve_download(0)?;
+        return stream_chunks(
+            JSON_LINES_CONTENT_TYPE,
+            chunks.try_flatten().boxed(),
+            permit,
+        )
+        .await;
+    }
+    let partition_count = node.cluster().worker_count();
+    let permit = social.reserve_download(partition_count)?;
+    let partitions = (0..partition_count).collect();
+    let scan = LogScan::open(
+        node.clone(),
+        partitions,
+        from_epoch..=to_epoch,
+        BatchKind::Events,
+    )
+    .await?;
+    let batches = stream::try_unfold(scan, |mut scan| async {
+        Ok::<_, ApiError>(scan.read_batch().await?.map(|batch| (batch, scan)))
+    });
+    match format {
+        EventFormat::Json => {
+            let chunks = batches.map_ok(|(partition, batch)| {
+                format_events(batch.epoch, partition, batch.offset.., batch.payload)
+            });
+            stream_chunks(
+                JSON_LINES_CONTENT_TYPE,
+                chunks.try_flatten().boxed(),
+                permit,
+            )
+            .await
+        }
+        EventFormat::Batches => {
+            let end = stream::iter([Ok(SavedBatchHeader::default().encode().to_vec())]);
+            let chunks = batches.map_ok(|(partition, batch)| frame_batch(partition, &batch));
+            stream_chunks(BATCH_CONTENT_TYPE, chunks.chain(end).boxed(), permit).await
+        }
+    }
+}
+
+fn frame_batch(partition: usize, batch: &SavedBatch) -> Vec<u8> {
+    let header = SavedBatchHeader {
+        epoch: batch.epoch,
+        partition: partition as u32,
+        offset: batch.offset,
+        byte_count: batch.payload.len() as u32,
+    };
+    [&header.encode()[..], &batch.payload].concat()
+}
+
+/// Converts the events of `payload` in steps, because their JSON can be 50 times larger.
+fn format_events(
+    epoch: Epoch,
+    partition: usize,
+    offsets: impl Iterator<Item = u64>,
+    payload: Bytes,
+) -> impl Stream<Item = Result<Vec<u8>, ApiError>> {
+    let partition = partition as u32;
+    async_stream::try_stream! {
+        let batch = decode_batch(&payload)?;
+        let mut rows = (offsets.zip(batch.events()))
+            .map(|(offset, event)| SavedEvent { epoch, partition, offset, event });
+        for _ in 0..batch.event_count().div_ceil(EVENTS_PER_CHUNK) {
+            yield format_json_lines(rows.by_ref().take(EVENTS_PER_CHUNK));
+            tokio::task::yield_now().await;
+        }
+    }
+}
