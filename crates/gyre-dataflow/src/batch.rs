@@ -9,7 +9,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{DecodeError, decode, decode_next, encode, encode_into};
+use crate::codec::{DecodeError, decode, decode_next, encode_into};
 use crate::progress::Pointstamp;
 use crate::{Epoch, Iteration};
 
@@ -48,7 +48,12 @@ pub(crate) struct PayloadWriter {
 impl PayloadWriter {
     /// Encodes the part of a payload that precedes its sections.
     pub(crate) fn encode_header(checkpoint: bool, frontier: &[Pointstamp]) -> Vec<u8> {
-        encode(&(FORMAT_VERSION, encode(&(checkpoint, frontier))))
+        const TYPICAL_HEADER_BYTES: usize = 64;
+        let [mut progress, mut header] = [(); 2].map(|()| Vec::with_capacity(TYPICAL_HEADER_BYTES));
+        encode_into(&(checkpoint, frontier), &mut progress);
+        encode_into(&(FORMAT_VERSION, progress.len()), &mut header);
+        header.extend(progress);
+        header
     }
 
     /// Discards the previous payload, and starts one with `header`.

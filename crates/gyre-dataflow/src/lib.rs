@@ -40,6 +40,7 @@ mod operator;
 mod partition;
 pub mod prefetch;
 mod progress;
+mod sorted_map;
 mod state;
 pub mod testing;
 mod timestamp;
@@ -55,6 +56,7 @@ pub use grid::Grid;
 pub use job::{EpochInput, InputBatch, Job, QueryError, QueryHandler, QueryTransport};
 pub use operator::{Context, Operator};
 pub use partition::Partitioner;
+pub use sorted_map::SortedMap;
 pub use state::{
     CheckpointReader, HISTORY_EPOCHS, History, RecordVisitor, StateDelta, StateMap, StateWriter,
     TableDelta, TableId,

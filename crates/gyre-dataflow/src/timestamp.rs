@@ -1,5 +1,6 @@
 //! Structured timestamps: an epoch and one counter per enclosing loop.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -14,7 +15,7 @@ pub const MAX_LOOP_DEPTH: usize = 4;
 ///
 /// [`Iteration::less_equal`] is the product order that progress tracking uses. `Ord` is the
 /// lexicographic order, which extends it.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Iteration {
     /// Entries from index `depth` on are zero.
     pub(crate) counters: [u32; MAX_LOOP_DEPTH],
@@ -73,11 +74,11 @@ impl Iteration {
     }
 
     /// Returns whether every counter is at most the matching counter of `other`.
+    #[inline]
     pub fn less_equal(&self, other: &Self) -> bool {
-        self.counters
-            .iter()
-            .zip(&other.counters)
-            .all(|(left, right)| left <= right)
+        // Without an early exit, this is one vector comparison.
+        let pairs = self.counters.iter().zip(&other.counters);
+        pairs.fold(true, |result, (left, right)| result & (left <= right))
     }
 
     /// Returns the least iteration that both `self` and `other` are [`Self::less_equal`] to.
@@ -86,6 +87,26 @@ impl Iteration {
             *counter = (*counter).max(*other_counter);
         }
         self
+    }
+}
+
+impl Ord for Iteration {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        // One wide comparison avoids a branch per counter.
+        let pack = |iteration: &Self| {
+            let append = |packed: u128, &counter| packed << u32::BITS | u128::from(counter);
+            (iteration.counters.iter().fold(0, append), iteration.depth)
+        };
+        const { assert!(MAX_LOOP_DEPTH as u32 * u32::BITS <= u128::BITS) };
+        pack(self).cmp(&pack(other))
+    }
+}
+
+impl PartialOrd for Iteration {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 

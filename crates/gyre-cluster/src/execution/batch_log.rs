@@ -1,9 +1,10 @@
 //! The batches that a worker instance has produced since the committed checkpoint.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 
 use bytes::Bytes;
+use gyre_dataflow::{Epoch, SortedMap};
 use gyre_storage::File;
 
 use super::Position;
@@ -19,12 +20,32 @@ struct RetainedBatch {
     payload: Payload,
 }
 
+/// Batches by receiving worker, epoch and round. Each map grows at its end.
+#[derive(Default)]
+struct Batches(SortedMap<usize, SortedMap<Epoch, SortedMap<u32, RetainedBatch>>>);
+
+impl Batches {
+    fn get(&self, receiver: usize, position: Position) -> &RetainedBatch {
+        let rounds = (self.0.get(&receiver)).and_then(|epochs| epochs.get(&position.epoch));
+        (rounds.and_then(|rounds| rounds.get(&position.round)))
+            .unwrap_or_else(|| panic!("no batch for receiver {receiver} at {position:?}"))
+    }
+
+    fn get_rounds_mut(
+        &mut self,
+        receiver: usize,
+        epoch: Epoch,
+    ) -> &mut SortedMap<u32, RetainedBatch> {
+        let epochs = self.0.get_or_insert_with(receiver, SortedMap::default);
+        epochs.get_or_insert_with(epoch, SortedMap::default)
+    }
+}
+
 /// Retains batches for subscribers that start later, the newest in memory and the rest on disk.
 pub struct BatchLog {
-    /// The batches by receiving worker and position.
-    batches: BTreeMap<usize, BTreeMap<Position, RetainedBatch>>,
-    /// The keys and payloads of the resident batches, in order of production.
-    resident: VecDeque<(usize, Position, Bytes)>,
+    batches: Batches,
+    /// The keys and lengths of the resident batches, in order of production.
+    resident: VecDeque<(usize, Position, usize)>,
     resident_byte_count: u64,
     max_resident_bytes: u64,
     spill_files: SpillFiles,
@@ -34,7 +55,7 @@ impl BatchLog {
     /// Creates a log that spills to `spill_files` beyond `max_resident_bytes`.
     pub fn new(spill_files: SpillFiles, max_resident_bytes: u64) -> Self {
         Self {
-            batches: BTreeMap::new(),
+            batches: Batches::default(),
             resident: VecDeque::new(),
             resident_byte_count: 0,
             max_resident_bytes,
@@ -64,17 +85,15 @@ impl BatchLog {
     /// Panics if there is one already.
     pub fn insert(&mut self, receiver: usize, position: Position, hop: u8, payload: Bytes) {
         self.resident_byte_count += payload.len() as u64;
-        self.resident
-            .push_back((receiver, position, payload.clone()));
+        self.resident.push_back((receiver, position, payload.len()));
         let batch = RetainedBatch {
             hop,
             payload: Payload::Resident(payload),
         };
         let previous = self
             .batches
-            .entry(receiver)
-            .or_default()
-            .insert(position, batch);
+            .get_rounds_mut(receiver, position.epoch)
+            .insert(position.round, batch);
         assert!(
             previous.is_none(),
             "second batch for receiver {receiver} at {position:?}"
@@ -87,15 +106,17 @@ impl BatchLog {
         receiver: usize,
         start: Position,
     ) -> impl Iterator<Item = Position> {
-        let batches = self.batches.get(&receiver).into_iter();
-        batches
-            .flat_map(move |batches| batches.range(start..))
-            .map(|(&position, _)| position)
+        (self.batches.0.get(&receiver).into_iter())
+            .flat_map(move |epochs| epochs.range(start.epoch..))
+            .flat_map(|&(epoch, ref rounds)| {
+                rounds.keys().map(move |&round| Position { epoch, round })
+            })
+            .skip_while(move |&position| position < start)
     }
 
     /// Returns the hop and payload of the retained batch for `receiver` at `position`.
     pub fn read_batch(&self, receiver: usize, position: Position) -> io::Result<(u8, Bytes)> {
-        let batch = &self.batches[&receiver][&position];
+        let batch = self.batches.get(receiver, position);
         let payload = match &batch.payload {
             Payload::Resident(payload) => payload.clone(),
             Payload::Spilled(location) => self.spill_files.read_payload(*location)?,
@@ -107,20 +128,24 @@ impl BatchLog {
     /// had room for them.
     pub fn spill_excess(&mut self) -> io::Result<bool> {
         while self.resident_byte_count > self.max_resident_bytes {
-            let payloads = self
-                .resident
-                .iter()
-                .map(|(_, position, payload)| (*position, payload));
+            let payloads = self.resident.iter().map(|&(receiver, position, _)| {
+                match &self.batches.get(receiver, position).payload {
+                    Payload::Resident(payload) => (position, payload),
+                    Payload::Spilled(_) => {
+                        unreachable!("a batch at {position:?} was spilled twice")
+                    }
+                }
+            });
             let locations = match self.spill_files.write_payloads(payloads) {
                 Err(error) if error.kind() == io::ErrorKind::StorageFull => return Ok(false),
                 result => result?,
             };
             let spilled = self.resident.drain(..locations.len());
-            for ((receiver, position, payload), location) in spilled.zip(locations) {
-                let batches = self.batches.get_mut(&receiver);
-                let batch = batches.and_then(|batches| batches.get_mut(&position));
+            for ((receiver, position, length), location) in spilled.zip(locations) {
+                let rounds = self.batches.get_rounds_mut(receiver, position.epoch);
+                let batch = rounds.get_mut(&position.round);
                 batch.expect("a resident batch is retained").payload = Payload::Spilled(location);
-                self.resident_byte_count -= payload.len() as u64;
+                self.resident_byte_count -= length as u64;
             }
         }
         Ok(true)
@@ -128,14 +153,17 @@ impl BatchLog {
 
     /// Removes the batches before `end`.
     pub fn remove_before(&mut self, end: Position) -> io::Result<()> {
-        for batches in self.batches.values_mut() {
-            *batches = batches.split_off(&end);
+        for epochs in self.batches.0.values_mut() {
+            epochs.drain(..end.epoch).for_each(drop);
+            if let Some(rounds) = epochs.get_mut(&end.epoch) {
+                rounds.drain(..end.round).for_each(drop);
+            }
         }
         self.resident.retain(|(_, position, _)| *position >= end);
         self.resident_byte_count = self
             .resident
             .iter()
-            .map(|(.., data)| data.len() as u64)
+            .map(|&(.., length)| length as u64)
             .sum();
         self.spill_files.remove_before(end)
     }
@@ -145,7 +173,6 @@ impl BatchLog {
 mod tests {
     use std::sync::Arc;
 
-    use gyre_dataflow::Epoch;
     use gyre_storage::SimulatedFileSystem;
 
     use super::*;

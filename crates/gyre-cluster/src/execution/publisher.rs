@@ -1,11 +1,11 @@
 //! Sends retained batches to subscribers, within their credit.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeBounds;
 
 use bytes::Bytes;
-use gyre_dataflow::Epoch;
+use gyre_dataflow::{Epoch, SortedMap};
 
 use super::retention::Retention;
 use super::{ExchangeMessage, Fragment, Position, WorkerMessage};
@@ -28,22 +28,26 @@ struct Subscription {
     session: u64,
     /// The subscriber needs no batch before this position.
     position: Position,
-    unsent: BTreeSet<Position>,
+    unsent: SortedMap<Position, ()>,
     /// The size of each batch that was sent and is not known to be consumed.
-    outstanding: BTreeMap<Position, u64>,
+    outstanding: SortedMap<Position, u64>,
     outstanding_byte_count: u64,
     has_requested_credit: bool,
 }
 
 impl Subscription {
+    fn get_first_unsent(&self) -> Option<Position> {
+        self.unsent.keys().next().copied()
+    }
+
     fn acknowledge_range(&mut self, range: impl RangeBounds<Position>) {
-        let consumed = self.outstanding.extract_if(range, |_, _| true);
+        let consumed = self.outstanding.drain(range);
         self.outstanding_byte_count -= consumed.map(|(_, size)| size).sum::<u64>();
     }
 
     fn advance_position(&mut self, position: Position) {
         self.position = self.position.max(position);
-        self.unsent = self.unsent.split_off(&self.position);
+        self.unsent.drain(..self.position).for_each(drop);
         self.acknowledge_range(..self.position);
     }
 
@@ -86,7 +90,7 @@ impl Publisher {
         let instances = (receiver, NodeId(0))..=(receiver, NodeId(u32::MAX));
         for (_, subscription) in self.subscriptions.range_mut(instances) {
             if position >= subscription.position {
-                subscription.unsent.insert(position);
+                subscription.unsent.insert(position, ());
             }
         }
     }
@@ -108,15 +112,15 @@ impl Publisher {
         if self.retention.has_discarded(position) {
             return false;
         }
+        let mut unsent = SortedMap::default();
+        for position in self.retention.log.list_positions(subscriber.0, position) {
+            unsent.insert(position, ());
+        }
         let subscription = Subscription {
             session,
             position,
-            unsent: self
-                .retention
-                .log
-                .list_positions(subscriber.0, position)
-                .collect(),
-            outstanding: BTreeMap::new(),
+            unsent,
+            outstanding: SortedMap::default(),
             outstanding_byte_count: 0,
             has_requested_credit: false,
         };
@@ -149,7 +153,7 @@ impl Publisher {
     /// Bounds the memory and disk space of the retained batches. See [`Retention::reclaim_space`].
     pub fn reclaim_space(&mut self, position: Position, is_disk_needed: bool) -> io::Result<()> {
         let subscriptions = self.subscriptions.values();
-        let unsent = subscriptions.filter_map(|subscription| subscription.unsent.first().copied());
+        let unsent = subscriptions.filter_map(Subscription::get_first_unsent);
         self.retention
             .reclaim_space(position, unsent, is_disk_needed)
     }
@@ -166,7 +170,7 @@ impl Publisher {
     ) -> io::Result<u64> {
         let mut remote_byte_count = 0;
         for (&(worker, node), subscription) in &mut self.subscriptions {
-            let Some(first) = subscription.unsent.first() else {
+            let Some(first) = subscription.get_first_unsent() else {
                 continue;
             };
             let is_remote = node != self.node;
@@ -174,10 +178,10 @@ impl Publisher {
                 continue;
             }
             let mut fragments = Vec::new();
-            while let Some(&position) = subscription.unsent.first()
+            while let Some(position) = subscription.get_first_unsent()
                 && subscription.has_credit(position)
             {
-                subscription.unsent.pop_first();
+                subscription.unsent.remove(&position);
                 let (hop, data) = self.retention.log.read_batch(worker, position)?;
                 let size = (data.len() + BATCH_OVERHEAD) as u64;
                 subscription.outstanding.insert(position, size);

@@ -40,6 +40,7 @@ impl Clock for VirtualClock {
 /// The encoded messages in transit from one node to another, each with its arrival time.
 type Link = VecDeque<(Instant, Vec<u8>)>;
 
+#[allow(clippy::large_enum_variant, reason = "nearly every input is a message")]
 enum Input {
     Message(Address, Message),
     Notice(Notice),

@@ -141,7 +141,11 @@ impl<T, R: Router<T>> Channel for TypedChannel<T, R> {
 
     fn list_pointstamps(&self, epoch: Epoch, pointstamps: &mut Vec<Pointstamp>) {
         let location = self.receiver();
-        for (timestamp, _) in self.in_transit.0.borrow().range(span_epoch(epoch)) {
+        let in_transit = self.in_transit.0.borrow();
+        if in_transit.is_empty() {
+            return;
+        }
+        for (timestamp, _) in in_transit.range(span_epoch(epoch)) {
             pointstamps.push(Pointstamp {
                 iteration: timestamp.iteration,
                 location,
@@ -151,7 +155,10 @@ impl<T, R: Router<T>> Channel for TypedChannel<T, R> {
 
     fn send(&self, epoch: Epoch, hop: usize, writers: &mut [PayloadWriter]) {
         let mut in_transit = self.in_transit.0.borrow_mut();
-        for (timestamp, records) in in_transit.extract_if(span_epoch(epoch), |_, _| true) {
+        if in_transit.is_empty() {
+            return;
+        }
+        for (timestamp, records) in in_transit.drain(span_epoch(epoch)) {
             for writer in &mut *writers {
                 writer.begin_section(self.index, timestamp.iteration);
             }
@@ -162,9 +169,9 @@ impl<T, R: Router<T>> Channel for TypedChannel<T, R> {
 
     fn receive(&self, timestamp: Timestamp, records: &[u8]) -> Result<(), DecodeError> {
         let mut in_transit = self.in_transit.0.borrow_mut();
-        let decoded = in_transit
-            .entry(timestamp)
-            .or_insert_with(|| Vec::with_capacity(self.expected_count.get() * 5 / 4));
+        let decoded = in_transit.get_or_insert_with(timestamp, || {
+            Vec::with_capacity(self.expected_count.get() * 5 / 4)
+        });
         self.router.decode_records(records, decoded)?;
         self.expected_count.set(decoded.len());
         Ok(())

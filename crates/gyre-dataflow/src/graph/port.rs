@@ -1,14 +1,13 @@
 //! The typed ends of a worker's local edges.
 
 use std::cell::{RefCell, RefMut};
-use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use crate::progress::{Location, PathSummary, Pointstamp};
-use crate::{Context, Timestamp};
+use crate::{Context, SortedMap, Timestamp};
 
 /// Records grouped by timestamp, each group in arrival order.
-pub(super) struct RecordQueue<T>(pub(super) RefCell<BTreeMap<Timestamp, Vec<T>>>);
+pub(super) struct RecordQueue<T>(pub(super) RefCell<SortedMap<Timestamp, Vec<T>>>);
 
 impl<T> Default for RecordQueue<T> {
     fn default() -> Self {
@@ -19,7 +18,10 @@ impl<T> Default for RecordQueue<T> {
 impl<T> RecordQueue<T> {
     pub(super) fn append(&self, timestamp: Timestamp, records: Vec<T>) {
         if !records.is_empty() {
-            append_records(self.0.borrow_mut().entry(timestamp).or_default(), records);
+            append_records(
+                self.0.borrow_mut().get_or_insert_with(timestamp, Vec::new),
+                records,
+            );
         }
     }
 }

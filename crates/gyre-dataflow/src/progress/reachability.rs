@@ -23,8 +23,14 @@ struct Paths {
 
 /// The minimal path summaries between all pairs of vertices.
 pub(crate) struct Reachability {
-    /// Indexed by source, then target. A vertex reaches itself locally by the empty path.
-    paths: Vec<Vec<Paths>>,
+    vertex_count: usize,
+    /// By source, then target, then local before remote. A vertex reaches itself locally by the
+    /// empty path.
+    summaries: Vec<PathSummary>,
+    /// The start of each of those lists in `summaries`, and the end of the last.
+    offsets: Vec<u32>,
+    /// By source: whether it has any remote path.
+    has_remote_path: Vec<bool>,
 }
 
 impl Reachability {
@@ -57,29 +63,53 @@ impl Reachability {
             }
             Ok(paths)
         };
+        let (mut summaries, mut offsets, mut has_remote_path) = (Vec::new(), vec![0], Vec::new());
+        for source in 0..depths.len() {
+            let paths = summarize_from(source)?;
+            has_remote_path.push(paths.iter().any(|paths| !paths.remote.is_empty()));
+            for list in paths
+                .into_iter()
+                .flat_map(|paths| [paths.local, paths.remote])
+            {
+                summaries.extend(list);
+                offsets.push(summaries.len() as u32);
+            }
+        }
         Ok(Self {
-            paths: (0..depths.len())
-                .map(summarize_from)
-                .collect::<Result<_, _>>()?,
+            vertex_count: depths.len(),
+            summaries,
+            offsets,
+            has_remote_path,
+        })
+    }
+
+    /// Returns the summaries of the remote paths if `is_remote`, and of the local ones otherwise.
+    #[inline]
+    fn get_summaries(&self, source: Location, target: Location, is_remote: bool) -> &[PathSummary] {
+        let index = 2 * (source * self.vertex_count + target) + usize::from(is_remote);
+        &self.summaries[self.offsets[index] as usize..self.offsets[index + 1] as usize]
+    }
+
+    #[inline]
+    fn has_path(&self, source: &Pointstamp, target: &Pointstamp, is_remote: bool) -> bool {
+        let summaries = self.get_summaries(source.location, target.location, is_remote);
+        (summaries.iter()).any(|summary| {
+            summary
+                .apply(&source.iteration)
+                .less_equal(&target.iteration)
         })
     }
 
     /// Returns whether `source` could result in `target` on the same worker without an exchange.
+    #[inline]
     pub(crate) fn reaches_locally(&self, source: &Pointstamp, target: &Pointstamp) -> bool {
-        has_path(
-            &self.paths[source.location][target.location].local,
-            source,
-            target,
-        )
+        self.has_path(source, target, false)
     }
 
     /// Returns whether `source` on any worker could result in `target` through an exchange.
+    #[inline]
     pub(crate) fn reaches_remotely(&self, source: &Pointstamp, target: &Pointstamp) -> bool {
-        has_path(
-            &self.paths[source.location][target.location].remote,
-            source,
-            target,
-        )
+        self.has_path(source, target, true)
     }
 
     /// Returns the lexicographically least counters at which `source` could reach `target`, along
@@ -90,18 +120,16 @@ impl Reachability {
         target: Location,
         is_remote: bool,
     ) -> Option<[u32; MAX_LOOP_DEPTH]> {
-        let Paths { local, remote } = &self.paths[source.location][target];
-        let summaries = if is_remote { remote } else { local };
-        (summaries.iter())
-            .map(|summary| summary.apply(&source.iteration).counters)
-            .min()
+        (self
+            .get_summaries(source.location, target, is_remote)
+            .iter())
+        .map(|summary| summary.apply(&source.iteration).counters)
+        .min()
     }
 
     /// Returns whether any exchange lies downstream of `source`.
     pub(crate) fn reaches_exchange(&self, source: &Pointstamp) -> bool {
-        self.paths[source.location]
-            .iter()
-            .any(|paths| !paths.remote.is_empty())
+        self.has_remote_path[source.location]
     }
 
     /// Adds `pointstamp` to `frontier`, a sorted antichain under could-result-in.
@@ -116,14 +144,6 @@ impl Reachability {
             frontier.sort_unstable();
         }
     }
-}
-
-fn has_path(summaries: &[PathSummary], source: &Pointstamp, target: &Pointstamp) -> bool {
-    summaries.iter().any(|summary| {
-        summary
-            .apply(&source.iteration)
-            .less_equal(&target.iteration)
-    })
 }
 
 /// Adds `element` to `antichain` unless an element precedes it, and returns whether it was added.

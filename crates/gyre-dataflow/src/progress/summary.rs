@@ -29,10 +29,16 @@ impl PathSummary {
     }
 
     /// Returns the iteration at the end of the path for `iteration` at its start.
+    #[inline]
     pub(crate) fn apply(&self, iteration: &Iteration) -> Iteration {
         let mut result = self.increments;
-        for index in 0..usize::from(self.retained_depth) {
-            result.counters[index] += iteration.counters[index];
+        for (index, (sum, counter)) in (0..).zip(result.counters.iter_mut().zip(iteration.counters))
+        {
+            *sum += if index < self.retained_depth {
+                counter
+            } else {
+                0
+            };
         }
         result
     }

@@ -1,12 +1,10 @@
 //! One worker's progress in one epoch, and the deterministic choice of what runs next.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 
 use crate::graph::{Schedule, Vertex};
 use crate::progress::{Location, Pointstamp, Reachability};
-use crate::{Epoch, MAX_LOOP_DEPTH};
+use crate::{Epoch, MAX_LOOP_DEPTH, SortedMap};
 
 /// One run of an operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,7 +53,7 @@ pub(super) struct EpochState {
     /// What this worker sent to itself in the current hop.
     pub(super) own_payload: Bytes,
     /// This worker's pointstamps.
-    pending: BTreeMap<Pointstamp, Pending>,
+    pending: SortedMap<Pointstamp, Pending>,
 }
 
 impl EpochState {
@@ -70,12 +68,14 @@ impl EpochState {
             next_frontier: Vec::new(),
             explanation: None,
             own_payload: Bytes::new(),
-            pending: BTreeMap::new(),
+            pending: SortedMap::default(),
         }
     }
 
     pub(super) fn add_pending(&mut self, pointstamp: Pointstamp, has_input: bool) {
-        self.pending.entry(pointstamp).or_default().has_input |= has_input;
+        self.pending
+            .get_or_insert_with(pointstamp, Pending::default)
+            .has_input |= has_input;
     }
 
     pub(super) fn pending_pointstamps(&self) -> impl Iterator<Item = Pointstamp> {
@@ -88,9 +88,9 @@ impl EpochState {
     /// but never change it, so every batch is independent of timing.
     pub(super) fn select_task(&self, vertices: &[Vertex], paths: &Reachability) -> Option<Task> {
         let mut eager_task = None;
-        for (&pointstamp, pending) in self
+        for &(pointstamp, ref pending) in self
             .pending
-            .iter()
+            .range(..)
             .filter(|(_, pending)| !pending.is_deferred)
         {
             let vertex = &vertices[pointstamp.location];
@@ -134,7 +134,8 @@ impl EpochState {
     /// Starts the next round, or finishes the epoch if no work is left or can still arrive.
     pub(super) fn start_next_round(&mut self, paths: &Reachability) {
         self.round += 1;
-        self.frontier = std::mem::take(&mut self.next_frontier);
+        std::mem::swap(&mut self.frontier, &mut self.next_frontier);
+        self.next_frontier.clear();
         self.pending
             .values_mut()
             .for_each(|pending| pending.is_deferred = false);

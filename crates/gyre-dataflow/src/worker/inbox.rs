@@ -1,27 +1,28 @@
 //! Received batches, with the fingerprints that their duplicates are compared against.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::batch::Payload;
-use crate::{Batch, DecodeError, Epoch};
+use crate::{Batch, DecodeError, Epoch, SortedMap};
 
 /// The epoch, round and hop of an exchange.
 pub(super) type HopId = (Epoch, u32, usize);
 
-/// A hash of each part of a payload: the channel of a section, or `None` for the progress header.
-type Fingerprint = SmallVec<[(Option<usize>, u64); 3]>;
+/// Stands for the progress header in a [`Fingerprint`].
+const NO_CHANNEL: u32 = u32::MAX;
+
+/// The channel and a hash of each section of a payload, and then of its progress header.
+type Fingerprint = SmallVec<[(u32, u32); 4]>;
 
 fn compute_fingerprint(payload: &[u8]) -> Result<Fingerprint, DecodeError> {
     let mut payload = Payload::parse(payload)?;
     let mut fingerprint = Fingerprint::new();
     while let Some(section) = payload.take_section()? {
-        fingerprint.push((Some(section.channel), xxh3_64(section.records)));
+        fingerprint.push((section.channel as u32, xxh3_64(section.records) as u32));
     }
-    fingerprint.push((None, xxh3_64(payload.progress)));
+    fingerprint.push((NO_CHANNEL, xxh3_64(payload.progress) as u32));
     Ok(fingerprint)
 }
 
@@ -52,7 +53,8 @@ impl ReceivedHop {
 /// The batches of the epochs that are not retired.
 #[derive(Default)]
 pub(super) struct Inbox {
-    hops: BTreeMap<HopId, ReceivedHop>,
+    /// By epoch, then by round and hop.
+    epochs: SortedMap<Epoch, SortedMap<(u32, usize), ReceivedHop>>,
 }
 
 impl Inbox {
@@ -64,9 +66,9 @@ impl Inbox {
     ) -> Result<Arrival, DecodeError> {
         let fingerprint = compute_fingerprint(&batch.payload)?;
         let hop = self
-            .hops
-            .entry((batch.epoch, batch.round, batch.hop))
-            .or_insert_with(|| ReceivedHop {
+            .epochs
+            .get_or_insert_with(batch.epoch, SortedMap::default)
+            .get_or_insert_with((batch.round, batch.hop), || ReceivedHop {
                 fingerprints: Vec::with_capacity(line_length),
                 payloads: Vec::with_capacity(line_length),
             });
@@ -83,36 +85,39 @@ impl Inbox {
             {
                 None => Arrival::Consistent,
                 Some((left, right)) => Arrival::Different {
-                    channel: left.0.into_iter().chain(right.0).min(),
+                    channel: Some(left.0.min(right.0))
+                        .filter(|&channel| channel != NO_CHANNEL)
+                        .map(|channel| channel as usize),
                 },
             },
         )
     }
 
-    pub(super) fn contains(&self, id: HopId, sender: usize) -> bool {
-        self.hops
-            .get(&id)
+    pub(super) fn contains(&self, (epoch, round, hop): HopId, sender: usize) -> bool {
+        (self.epochs.get(&epoch))
+            .and_then(|hops| hops.get(&(round, hop)))
             .is_some_and(|hop| hop.find_fingerprint(sender).is_some())
     }
 
     /// Removes the payloads of a hop, ordered by sender, once all `sender_count` have arrived.
     pub(super) fn take_hop(
         &mut self,
-        id: HopId,
+        (epoch, round, hop): HopId,
         sender_count: usize,
     ) -> Option<Vec<(usize, Bytes)>> {
         if sender_count == 0 {
             return Some(Vec::new());
         }
         let hop = self
-            .hops
-            .get_mut(&id)
+            .epochs
+            .get_mut(&epoch)?
+            .get_mut(&(round, hop))
             .filter(|hop| hop.payloads.len() == sender_count)?;
         hop.payloads.sort_unstable_by_key(|(sender, _)| *sender);
         Some(std::mem::take(&mut hop.payloads))
     }
 
     pub(super) fn remove_through(&mut self, epoch: Epoch) {
-        self.hops = self.hops.split_off(&(epoch + 1, 0, 0));
+        self.epochs.drain(..=epoch).for_each(drop);
     }
 }
