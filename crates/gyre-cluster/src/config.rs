@@ -148,6 +148,14 @@ pub struct Settings {
     pub checkpoint_interval: Duration,
     /// The number of epochs that a worker processes concurrently.
     pub max_epochs_in_flight: usize,
+    /// The rounds after which an epoch is abandoned because its loop does not converge. An iteration
+    /// takes one round per exchange. The limit bounds the batches that are retained for the epoch.
+    pub max_rounds_per_epoch: u32,
+    /// Whether a panic of an operator, a nondeterministic one or an endless loop stops the node.
+    ///
+    /// It turns even a failure that a retry would hide into an exit. It is off because the failover
+    /// repeats the failure, until no node is left. Turn it on in tests. See `journal/job-api.md`.
+    pub stop_on_job_failure: bool,
     /// The time between heartbeats on an otherwise idle link.
     pub heartbeat_interval: Duration,
     /// The silence after which a node is suspected to have failed.
@@ -205,6 +213,8 @@ impl Default for Settings {
             epoch_interval: Duration::from_millis(100),
             checkpoint_interval: Duration::from_secs(3),
             max_epochs_in_flight: 16,
+            max_rounds_per_epoch: 1_000_000,
+            stop_on_job_failure: false,
             heartbeat_interval: Duration::from_millis(200),
             failure_timeout: Duration::from_millis(1000),
             max_pending_bytes: 64 << 20,

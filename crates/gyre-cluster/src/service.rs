@@ -121,11 +121,7 @@ impl Fatal {
 
     /// Runs `function`, and converts a panic to an error. Its state must not be used afterwards.
     pub fn catch_panic<T>(function: impl FnOnce() -> Result<T, Self>) -> Result<T, Self> {
-        std::panic::catch_unwind(std::panic::AssertUnwindSafe(function)).unwrap_or_else(|payload| {
-            let message = payload.downcast_ref::<String>().map(String::as_str);
-            let message = message.or(payload.downcast_ref::<&str>().copied());
-            Err(Self(format!("panic: {}", message.unwrap_or("unknown"))))
-        })
+        gyre_dataflow::catch_panic(function).map_err(|message| Self(format!("panic: {message}")))?
     }
 }
 

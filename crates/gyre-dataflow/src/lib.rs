@@ -33,6 +33,7 @@
 
 mod batch;
 pub mod codec;
+mod digest;
 mod graph;
 mod grid;
 mod job;
@@ -48,6 +49,7 @@ mod worker;
 
 pub use batch::Batch;
 pub use codec::DecodeError;
+pub use digest::BatchDigest;
 pub use graph::{
     Dataflow, Feedback, Increment, Input, Message, OperatorBuilder, Output, Record, Scope,
     SharedState, Stream,
@@ -64,5 +66,5 @@ pub use state::{
 pub use timestamp::{Epoch, Iteration, MAX_LOOP_DEPTH, Timestamp};
 pub use worker::{
     EpochProgress, FrontierElement, MAX_EPOCHS_IN_FLIGHT, Waiting, Worker, WorkerConfig,
-    WorkerError, WorkerEvent, WorkerStatistics,
+    WorkerError, WorkerEvent, WorkerStatistics, catch_panic,
 };

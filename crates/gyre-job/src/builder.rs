@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use gyre_collections::Data;
 use gyre_dataflow::{Dataflow, Stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
+use crate::ConfigurationError;
 use crate::results::PublishedResult;
-use crate::{ConfigurationError, Data};
 
 const MAX_NAME_BYTES: usize = 64;
 
@@ -39,6 +40,9 @@ impl<'a> JobBuilder<'a> {
     /// `updates` is a collection, or a stream of rows with the change of their multiplicity. The
     /// result of an epoch has each row whose changes up to that epoch have a positive sum, so a key
     /// can have several values. Changes that leave a loop before it ends are served as provisional.
+    ///
+    /// Replies show keys and values as JSON. Workers exchange and store them in a binary encoding,
+    /// which does not support serde's `tag`, `untagged`, `flatten` and `skip_serializing_if`.
     ///
     /// `name` must be unique, and consist of ASCII letters, digits, `_` and `-`; otherwise the job
     /// refuses to start.

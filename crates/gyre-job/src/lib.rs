@@ -16,6 +16,6 @@ mod upsert;
 pub use application::Application;
 pub use builder::JobBuilder;
 pub use configured::{ConfigurationError, ConfiguredJob};
-pub use results::{Data, PageRequest, ResultReader};
+pub use results::{PageRequest, ResultReader};
 pub use social::Social;
 pub use upsert::upsert;

@@ -2,10 +2,11 @@
 
 use std::cell::OnceCell;
 
+use gyre_collections::Data;
 use gyre_dataflow::{InputBatch, Stream};
 use gyre_model::{AccountId, Batch, GraphEvent};
 
-use crate::{Data, upsert};
+use crate::upsert;
 
 /// The input of the social job on one worker. A stream costs nothing unless it is requested.
 pub struct Social {

@@ -1,10 +1,10 @@
 //! The conversion of assignments into insertions and deletions.
 
+use gyre_collections::Data;
 use gyre_dataflow::{
     Context, DecodeError, Input, Iteration, Operator, Output, StateMap, StateWriter, Stream,
 };
 
-use crate::Data;
 use crate::results::exchange_by_key;
 
 /// Returns the changes of the map in which each key has the value of its last assignment. An

@@ -89,6 +89,7 @@ impl Scenario {
         job.trending.window_epochs = choose(random, &[1, 4, 30]);
         job.trending.top_k = choose(random, &[2, 10]);
         let settings = Settings {
+            stop_on_job_failure: true,
             epoch_interval: Duration::from_millis(job.epochs.interval_ms),
             checkpoint_interval: Duration::from_millis(choose(random, &[300, 1000, 3000, 3000])),
             max_epochs_in_flight: choose(random, &[2, 4, 16, 16]),

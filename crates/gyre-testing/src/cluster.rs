@@ -80,11 +80,21 @@ impl Cluster {
 
     /// Starts `node_count` nodes of `program` with the job file `job`, and waits until all are ready.
     pub fn start_program(program: impl Into<PathBuf>, node_count: usize, job: &str) -> Self {
+        Self::start_program_with_options(program, node_count, job, "")
+    }
+
+    /// Like [`Self::start_program`], with more space-separated `options` of `up`.
+    pub fn start_program_with_options(
+        program: impl Into<PathBuf>,
+        node_count: usize,
+        job: &str,
+        options: &str,
+    ) -> Self {
         Self::spawn(
             program.into(),
             node_count,
             &[("job.toml", job)],
-            "--job job.toml",
+            &format!("--job job.toml {options}"),
         )
         .wait_until_ready(node_count)
     }

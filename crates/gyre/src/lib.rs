@@ -45,8 +45,9 @@ mod tuning;
 mod up;
 
 pub use command_line::run;
+pub use gyre_collections::{self as collections, Collection, Data, Keyed};
 pub use gyre_dataflow::{self as dataflow, Epoch, Stream};
-pub use gyre_job::{Application, Data, JobBuilder, Social, testing, upsert};
+pub use gyre_job::{Application, JobBuilder, Social, testing, upsert};
 pub use gyre_model::AccountId;
 
 #[cfg(feature = "global-allocator")]

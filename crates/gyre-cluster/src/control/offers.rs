@@ -42,7 +42,8 @@ impl Offers {
         match feed.get_summary(epoch).or(self.summaries.get(&epoch)) {
             Some(earlier) if earlier.payload != summary.payload => {
                 return Err(Fatal::new(format_args!(
-                    "two instances of worker 0 produced different summaries for epoch {epoch}"
+                    "the job is nondeterministic: two runs produced different summaries for epoch \
+                     {epoch}; TestJob::check_determinism names the operator"
                 )));
             }
             None if epoch >= feed.position().next_epoch => {

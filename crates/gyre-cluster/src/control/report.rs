@@ -77,6 +77,10 @@ pub enum WaitCause {
     Neighbors(Vec<usize>),
     /// The worker's own operators are running.
     Computation,
+    /// Rounds are advancing, but a loop has not converged.
+    Loop,
+    /// The job has failed, and the worker has stopped.
+    Failure(super::BlockReason),
 }
 
 /// The checkpoints that one node's Store holds durably.

@@ -138,6 +138,14 @@ pub enum BlockReason {
     InputLost,
     /// The worker's operators are running.
     Computing,
+    /// A loop has been running for seconds.
+    Iterating,
+    /// A loop has exceeded `max_rounds_per_epoch`, and the worker has stopped.
+    NotConverged,
+    /// An operator has panicked twice, and the worker has stopped.
+    OperatorPanicked,
+    /// Two runs of the worker sent different batches, and it has stopped.
+    Nondeterministic,
     /// The worker's neighbors are not receiving its batches.
     BatchesMissing,
     /// The machine takes much longer per record than the others.

@@ -3,13 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_dataflow::{Batch, Epoch, Waiting, Worker, WorkerEvent, WorkerStatistics};
+use gyre_dataflow::{
+    Batch, Epoch, EpochProgress, Waiting, Worker, WorkerError, WorkerEvent, WorkerStatistics,
+};
 
 use super::activity::Activity;
 use super::batch_log::BatchLog;
+use super::failure::JobFailure;
 use super::feed::InputFeed;
 use super::metrics::WorkerMetrics;
 use super::publisher::{InstanceId, Publisher};
+use super::replay_check::{ExpectedDigests, ReceivedDigests};
 use super::retention::Retention;
 use super::spill::SpillFiles;
 use super::subscriber::Subscriber;
@@ -28,6 +32,9 @@ const MAX_STEP_COUNT: usize = 4096;
 /// The wait for a neighbor after which the subscription is repeated, in case it was lost.
 const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_millis(200);
 
+/// The time after which the status names the loop of an epoch that is still advancing.
+const MIN_REPORTED_LOOP_TIME: Duration = Duration::from_secs(2);
+
 /// The unsaved checkpoints at which the instance stops taking input, which bounds their memory.
 const MAX_UNSAVED_CHECKPOINTS: usize = 2;
 
@@ -41,10 +48,16 @@ pub struct Instance {
     feed: InputFeed,
     publisher: Publisher,
     subscriber: Subscriber,
+    received_digests: ReceivedDigests,
+    expected_digests: ExpectedDigests,
+    /// Why the instance must be discarded.
+    failure: Option<JobFailure>,
     /// The last round in which each epoch in flight has sent a batch.
     rounds: BTreeMap<Epoch, u32>,
     /// The position of the oldest epoch in flight, and when it was reached.
     position: (Position, Instant),
+    /// When the oldest epoch in flight became the oldest.
+    epoch_started_at: Instant,
     unsaved_checkpoint_count: usize,
     restored_byte_count: u64,
     activity: Activity,
@@ -92,8 +105,12 @@ impl Instance {
                 Retention::new(log, context.settings.min_discarded_batch_bytes),
             ),
             subscriber: Subscriber::new(store.session()),
+            received_digests: ReceivedDigests::default(),
+            expected_digests: ExpectedDigests::default(),
+            failure: None,
             rounds: BTreeMap::new(),
             position: (Position::start_of(first_epoch), context.clock.now()),
+            epoch_started_at: context.clock.now(),
             unsaved_checkpoint_count: 0,
             restored_byte_count,
             activity: Activity::default(),
@@ -119,6 +136,7 @@ impl Instance {
     pub fn adopt_view(&mut self, view: &ClusterView) -> Result<(), Fatal> {
         if let Some(epoch) = view.get_released_epoch() {
             self.publisher.release_through(epoch)?;
+            self.received_digests.release_through(epoch);
         }
         let is_primary = view.workers[self.index].primary == self.context.node_id;
         let list_instances = |&neighbor: &usize| {
@@ -134,9 +152,16 @@ impl Instance {
         Ok(())
     }
 
-    /// Passes a sealed epoch to the dataflow.
-    pub fn handle_input(&mut self, delivery: InputDelivery) {
-        if let Some(input) = self.feed.accept_delivery(delivery) {
+    /// Returns the failure of the job after which the instance must be discarded.
+    pub fn take_failure(&mut self) -> Option<JobFailure> {
+        self.failure.take()
+    }
+
+    /// Passes a sealed epoch to the dataflow, if it `is_allowed`.
+    pub fn handle_input(&mut self, delivery: InputDelivery, is_allowed: impl Fn(Epoch) -> bool) {
+        if let Some(input) = self.feed.accept_delivery(delivery)
+            && is_allowed(input.epoch)
+        {
             self.worker.push_input(input);
         }
     }
@@ -156,14 +181,21 @@ impl Instance {
     ///
     /// # Errors
     ///
-    /// Fails if a batch is malformed or differs from another instance's batch.
+    /// Fails if a batch is malformed.
     pub fn handle_exchange(
         &mut self,
         from: InstanceId,
         message: ExchangeMessage,
     ) -> Result<bool, Fatal> {
         match message {
-            ExchangeMessage::Subscribe { session, position } => {
+            ExchangeMessage::Subscribe {
+                session,
+                position,
+                digests,
+            } => {
+                if let Some(digests) = digests {
+                    self.expected_digests.add_digests(from, session, digests);
+                }
                 return Ok(self.publisher.subscribe(from, session, position));
             }
             ExchangeMessage::Started => {
@@ -182,6 +214,9 @@ impl Instance {
                         continue;
                     };
                     self.publisher.acknowledge_round(from, position);
+                    self.received_digests
+                        .add_batch(from.0, position, &payload)
+                        .map_err(Fatal::new)?;
                     let Position { epoch, round } = position;
                     let (sender, receiver) = (from.0, self.index);
                     let batch = Batch {
@@ -192,7 +227,9 @@ impl Instance {
                         hop,
                         payload,
                     };
-                    self.worker.handle_batch(batch).map_err(Fatal::new)?;
+                    if let Err(error) = self.worker.handle_batch(batch) {
+                        self.record_error(error)?;
+                    }
                 }
             }
         }
@@ -217,7 +254,10 @@ impl Instance {
         let mut end_time = start_time;
         let mut has_work = true;
         for _ in 0..MAX_STEP_COUNT {
-            has_work = self.worker.step().map_err(Fatal::new)?;
+            has_work = match self.worker.step() {
+                Ok(has_work) => has_work,
+                Err(error) => return self.record_error(error).map(|()| false),
+            };
             if !has_work {
                 break;
             }
@@ -226,7 +266,19 @@ impl Instance {
                 break;
             }
         }
+        // No summary or checkpoint leaves before the batches that precede it have been checked.
+        let mut deferred_events = Vec::new();
         while let Some(event) = self.worker.poll_event() {
+            match event {
+                WorkerEvent::Send(_) => self.handle_event(event, outbox),
+                _ => deferred_events.push(event),
+            }
+        }
+        let log = &mut self.publisher.retention_mut().log;
+        if let Some(error) = self.expected_digests.find_difference(&self.worker, log)? {
+            return self.record_error(error).map(|()| false);
+        }
+        for event in deferred_events {
             self.handle_event(event, outbox);
         }
         self.metrics
@@ -240,13 +292,17 @@ impl Instance {
             epoch,
             round: self.rounds.get(&epoch).copied().unwrap_or(0),
         };
+        if position.epoch != self.position.0.epoch || self.worker.next_input_epoch() == epoch {
+            self.epoch_started_at = end_time;
+        }
         if position != self.position.0 {
             self.position = (position, end_time);
         }
         if self.unsaved_checkpoint_count < MAX_UNSAVED_CHECKPOINTS {
             self.feed.grant_credit(epoch, outbox);
         }
-        self.subscriber.send_subscriptions(position, outbox);
+        self.subscriber
+            .send_subscriptions(position, &self.received_digests, outbox);
         let tick_epoch = self.context.settings.shared_tick.then_some(epoch);
         self.metrics
             .sent_bytes
@@ -266,6 +322,21 @@ impl Instance {
             self.subscriber
                 .renew_subscriptions(|(worker, _)| missing_neighbors.contains(&worker));
         }
+    }
+
+    /// Fails the instance if its oldest epoch has exceeded `max_rounds_per_epoch`.
+    pub fn check_convergence(&mut self) {
+        let max_round_count = self.context.settings.max_rounds_per_epoch;
+        if let Some(progress) = self.worker.progress().first()
+            && let Some(failure) = JobFailure::check_convergence(progress, max_round_count)
+        {
+            self.failure.get_or_insert(failure);
+        }
+    }
+
+    fn record_error(&mut self, error: WorkerError) -> Result<(), Fatal> {
+        self.failure.get_or_insert(JobFailure::from_error(error)?);
+        Ok(())
     }
 
     /// Describes the instance to the controller, and updates its metrics.
@@ -305,6 +376,23 @@ impl Instance {
         let explanation = progress
             .as_ref()
             .and_then(|progress| progress.explanation.clone());
+        // All workers are in the same loop, so one of them reports it.
+        let loop_time = now - self.epoch_started_at;
+        if self.index == 0
+            && loop_time >= MIN_REPORTED_LOOP_TIME
+            && now - since < SUBSCRIPTION_TIMEOUT
+            && let Some(element) = progress.as_ref().and_then(EpochProgress::find_loop)
+        {
+            let default = || format!("loop {} has not converged yet", element.loop_name);
+            return WorkerWait {
+                epoch: position.epoch,
+                iteration: Some(element.iteration.counter()),
+                operator: Some(element.operator.clone()),
+                explanation: Some(explanation.unwrap_or_else(default)),
+                cause: WaitCause::Loop,
+                duration: loop_time,
+            };
+        }
         let element = progress.and_then(|progress| progress.frontier.into_iter().next());
         WorkerWait {
             epoch: position.epoch,

@@ -1,7 +1,7 @@
 //! Messages that a Worker service receives, and its replies to clients.
 
 use bytes::Bytes;
-use gyre_dataflow::{Epoch, QueryError};
+use gyre_dataflow::{BatchDigest, Epoch, QueryError};
 use serde::{Deserialize, Serialize};
 
 use crate::RequestId;
@@ -77,6 +77,9 @@ pub enum ExchangeMessage {
         session: u64,
         /// The round that the subscriber's oldest epoch in flight has reached.
         position: Position,
+        /// What the subscriber has received of each epoch that can be replayed, from any instance.
+        /// It is absent if the message only grants credit.
+        digests: Option<Vec<(Epoch, BatchDigest)>>,
     },
     /// Delivers batches.
     Batches {

@@ -8,12 +8,14 @@
 
 mod activity;
 mod batch_log;
+mod failure;
 mod feed;
 mod instance;
 mod message;
 mod metrics;
 mod publisher;
 mod queries;
+mod replay_check;
 mod retention;
 mod service;
 mod spill;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use gyre_dataflow::{Epoch, Job, QueryError, Worker, WorkerConfig};
 
+use super::failure::FailureState;
 use super::instance::Instance;
 use super::metrics::WorkerMetrics;
 use super::queries::{Query, QueryQueue};
@@ -27,6 +28,7 @@ pub struct WorkerService {
     store: StoreClient,
     /// `None` while the service waits for its checkpoint.
     instance: Option<Box<Instance>>,
+    failures: FailureState,
     queries: QueryQueue,
     report_time: Instant,
 }
@@ -41,6 +43,7 @@ impl WorkerService {
             job,
             view: Arc::default(),
             instance: None,
+            failures: FailureState::default(),
             queries: QueryQueue::default(),
             report_time: Instant::ZERO,
         })
@@ -59,6 +62,23 @@ impl WorkerService {
             session,
         );
         self.report_time = Instant::ZERO;
+    }
+
+    /// Discards the instance if its job has failed.
+    fn handle_job_failure(&mut self, now: Instant, outbox: &mut Outbox) -> Result<(), Fatal> {
+        let Some(instance) = &mut self.instance else {
+            return Ok(());
+        };
+        let Some(failure) = instance.take_failure() else {
+            return Ok(());
+        };
+        if self.context.settings.stop_on_job_failure {
+            return Err(Fatal::new(failure.message));
+        }
+        tracing::error!(worker = self.index, "{}", failure.message);
+        (self.failures).record_failure(now, failure, instance.get_retired_epoch());
+        self.discard_instance(outbox);
+        Ok(())
     }
 
     fn adopt_view(&mut self, view: Arc<ClusterView>, outbox: &mut Outbox) -> Result<(), Fatal> {
@@ -154,6 +174,9 @@ impl WorkerService {
             Some(instance) if epoch <= instance.get_retired_epoch() => {
                 Some(instance.answer_query(epoch, request))
             }
+            None if let Some(failure) = self.failures.get_divergence() => {
+                Some(Err(QueryError::Unavailable(failure.message.clone())))
+            }
             None if epoch.is_none() => Some(Err(QueryError::Unavailable(format!(
                 "worker {} is being restored",
                 self.index
@@ -164,7 +187,7 @@ impl WorkerService {
 
     fn send_report(&mut self, now: Instant, outbox: &mut Outbox) {
         let generation = self.view.generation;
-        let report = match &mut self.instance {
+        let mut report = match &mut self.instance {
             Some(instance) => instance.build_report(now, generation),
             None => WorkerReport {
                 worker: self.index,
@@ -173,6 +196,7 @@ impl WorkerService {
                 ..WorkerReport::default()
             },
         };
+        report.wait = self.failures.describe_wait(now).or(report.wait);
         outbox.send(
             Address::control(self.context.node_id),
             ControlMessage::WorkerReport(report),
@@ -201,7 +225,9 @@ impl Service for WorkerService {
                     self.discard_instance(outbox);
                 }
             }
-            (WorkerMessage::Input(delivery), Some(instance), _) => instance.handle_input(delivery),
+            (WorkerMessage::Input(delivery), Some(instance), _) => {
+                instance.handle_input(delivery, |epoch| self.failures.allows_epoch(epoch));
+            }
             (WorkerMessage::Store(event), ..) => self.handle_store_event(event, outbox)?,
             (
                 WorkerMessage::Query {
@@ -253,21 +279,26 @@ impl Service for WorkerService {
     }
 
     fn poll(&mut self, now: Instant, outbox: &mut Outbox) -> Result<Option<Instant>, Fatal> {
+        self.handle_job_failure(now, outbox)?;
         let is_report_due = now >= self.report_time;
-        let mut has_work = false;
+        let (mut has_work, mut previous_epoch) = (false, None);
         if let Some(instance) = &mut self.instance {
             if is_report_due {
                 instance.renew_stalled_subscriptions(now);
+                instance.check_convergence();
             }
-            let previous_epoch = instance.get_retired_epoch();
+            previous_epoch = instance.get_retired_epoch();
             has_work = instance.run(&self.view, outbox)?;
+            self.handle_job_failure(now, outbox)?;
+        }
+        if let Some(instance) = &mut self.instance {
             if let Some(epoch) = instance.get_retired_epoch()
                 && (is_report_due || Some(epoch) > previous_epoch)
             {
                 let answer = |epoch, request: &[u8]| instance.answer_query(Some(epoch), request);
                 self.queries.answer_queries(epoch, answer, outbox);
             }
-        } else if is_report_due {
+        } else if is_report_due && self.failures.get_divergence().is_none() {
             self.store.open_session(outbox);
         }
         if is_report_due {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::{Bytes, BytesMut};
 
 use super::publisher::InstanceId;
+use super::replay_check::ReceivedDigests;
 use super::{ExchangeMessage, Fragment, Position, WorkerMessage};
 use crate::{Address, Outbox};
 
@@ -79,7 +80,12 @@ impl Subscriber {
     }
 
     /// Sends the subscriptions and credit that are due, for an instance that is at `position`.
-    pub fn send_subscriptions(&mut self, position: Position, outbox: &mut Outbox) {
+    pub fn send_subscriptions(
+        &mut self,
+        position: Position,
+        received: &ReceivedDigests,
+        outbox: &mut Outbox,
+    ) {
         for (&(worker, node), source) in &mut self.sources {
             if source
                 .subscribed_position
@@ -88,6 +94,8 @@ impl Subscriber {
                 let message = ExchangeMessage::Subscribe {
                     session: self.session,
                     position,
+                    digests: (source.subscribed_position.is_none())
+                        .then(|| received.list_digests(worker)),
                 };
                 outbox.send(
                     Address::worker(node, worker),

@@ -29,6 +29,7 @@ const LARGE: Workload = Workload {
 
 fn create_cluster(worker_count: usize, workload: Workload, seed: u64) -> Cluster {
     let settings = Settings {
+        stop_on_job_failure: true,
         shared_tick: seed.is_multiple_of(2),
         max_epochs_in_flight: 1 + seed as usize % 7,
         max_resident_batch_bytes: 1000,

@@ -8,6 +8,7 @@ mod status;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 
 use checkpoint::Stages;
@@ -75,8 +76,8 @@ pub enum WorkerError {
     },
     /// Two copies of a worker sent different content for the same batch.
     #[error(
-        "operator {operator} is nondeterministic: worker {sender} sent two different batches in \
-         epoch {epoch}, round {round}"
+        "operator {operator} is nondeterministic, or a map or filter after it is: two runs of \
+         worker {sender} sent different batches in epoch {epoch}"
     )]
     Nondeterministic {
         /// The names of the stateful operators directly upstream of the difference.
@@ -85,8 +86,16 @@ pub enum WorkerError {
         sender: usize,
         /// The batches' epoch.
         epoch: Epoch,
-        /// The batches' round.
-        round: u32,
+    },
+    /// An operator panicked.
+    #[error("operator {operator} panicked in epoch {epoch}: {message}")]
+    Panicked {
+        /// The operator's name.
+        operator: String,
+        /// The epoch of its run.
+        epoch: Epoch,
+        /// The panic's message.
+        message: String,
     },
 }
 
@@ -299,7 +308,8 @@ impl Worker {
                 pointstamp,
                 is_complete: true,
             },
-        );
+        )
+        .expect("the input vertex runs no code of the job");
         true
     }
 
@@ -319,7 +329,7 @@ impl Worker {
             Phase::Selected(task) => {
                 let is_runnable = self.find_blocking_epoch(index, &task.pointstamp).is_none();
                 if is_runnable {
-                    self.run_task(index, task);
+                    self.run_task(index, task)?;
                 }
                 Ok(is_runnable)
             }
@@ -346,7 +356,7 @@ impl Worker {
             .map(|earlier| earlier.epoch)
     }
 
-    fn run_task(&mut self, index: usize, task: Task) {
+    fn run_task(&mut self, index: usize, task: Task) -> Result<(), WorkerError> {
         let Pointstamp {
             iteration,
             location,
@@ -367,7 +377,13 @@ impl Worker {
                 .filter_map(|source| source.iteration.counters().first().copied())
                 .min();
         }
-        vertex.operator.run(&mut context);
+        catch_panic(|| vertex.operator.run(&mut context)).map_err(|message| {
+            WorkerError::Panicked {
+                operator: vertex.name.clone(),
+                epoch: timestamp.epoch,
+                message,
+            }
+        })?;
         assert!(
             context.resumes
                 || !vertex
@@ -400,6 +416,7 @@ impl Worker {
             );
         }
         self.flush_outputs(index, task.pointstamp);
+        Ok(())
     }
 
     /// Delivers the records that the vertex at `source` has sent to their local consumers.
@@ -465,4 +482,13 @@ impl Worker {
         );
         true
     }
+}
+
+/// Runs `function`, and returns the message of its panic. Its state must not be used afterwards.
+pub fn catch_panic<T>(function: impl FnOnce() -> T) -> Result<T, String> {
+    catch_unwind(AssertUnwindSafe(function)).map_err(|payload| {
+        let message = payload.downcast_ref::<String>().map(String::as_str);
+        let message = message.or(payload.downcast_ref::<&str>().copied());
+        message.unwrap_or("unknown").to_owned()
+    })
 }

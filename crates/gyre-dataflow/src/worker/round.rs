@@ -7,7 +7,7 @@ use super::{Phase, Worker, WorkerError, WorkerEvent};
 use crate::batch::{Payload, PayloadWriter};
 use crate::graph::Schedule;
 use crate::progress::{Location, Pointstamp};
-use crate::{Batch, DecodeError, Timestamp};
+use crate::{Batch, BatchDigest, DecodeError, Epoch, Timestamp};
 
 impl Worker {
     /// Validates `batch` and stores it until its hop is due.
@@ -40,19 +40,39 @@ impl Worker {
             .map_err(reject)?
         {
             Arrival::Consistent => Ok(()),
-            Arrival::Different { channel } => {
-                let channel = channel.and_then(|channel| self.channels.get(channel));
-                let operator = match channel {
-                    Some(channel) => self.name_producers(channel.receiver()),
-                    None => "(unknown: the capabilities differ)".to_owned(),
-                };
-                Err(WorkerError::Nondeterministic {
-                    operator,
-                    sender,
-                    epoch,
-                    round,
-                })
-            }
+            Arrival::Different { channel } => Err(self.describe_difference(sender, epoch, channel)),
+        }
+    }
+
+    /// Checks that the digest of this worker's batches in `epoch` is that of an earlier run.
+    pub fn compare_digests(
+        &self,
+        epoch: Epoch,
+        expected: &BatchDigest,
+        actual: &BatchDigest,
+    ) -> Result<(), WorkerError> {
+        if expected == actual {
+            return Ok(());
+        }
+        let channel = expected.find_different_channel(actual);
+        Err(self.describe_difference(self.config.index, epoch, channel))
+    }
+
+    /// Returns the error for two runs of `sender` that differ in `channel`, or else in progress.
+    fn describe_difference(
+        &self,
+        sender: usize,
+        epoch: Epoch,
+        channel: Option<usize>,
+    ) -> WorkerError {
+        let operator = match channel.and_then(|channel| self.channels.get(channel)) {
+            Some(channel) => self.name_producers(channel.receiver()),
+            None => "(unknown: the capabilities differ)".to_owned(),
+        };
+        WorkerError::Nondeterministic {
+            operator,
+            sender,
+            epoch,
         }
     }
 

@@ -62,6 +62,13 @@ pub struct EpochProgress {
     pub explanation: Option<String>,
 }
 
+impl EpochProgress {
+    /// Returns an element of the frontier that is inside a loop.
+    pub fn find_loop(&self) -> Option<&FrontierElement> {
+        (self.frontier.iter()).find(|element| !element.iteration.counters().is_empty())
+    }
+}
+
 impl Worker {
     /// Returns the worker's counters.
     pub fn statistics(&self) -> WorkerStatistics {

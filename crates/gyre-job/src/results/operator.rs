@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use gyre_collections::Data;
 use gyre_dataflow::{
     Context, DecodeError, Epoch, Input, Iteration, Operator, Output, QueryError, QueryHandler,
     StateWriter, Stream, codec,
@@ -11,7 +12,7 @@ use gyre_dataflow::{
 use super::handler::{Estimate, TableRequest};
 use super::summary::Totals;
 use super::table::Table;
-use super::{Data, ResultReader, exchange_by_key};
+use super::{ResultReader, exchange_by_key};
 
 /// The parts of one result on one worker.
 pub(crate) struct PublishedResult {

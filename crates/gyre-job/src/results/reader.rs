@@ -1,12 +1,12 @@
 //! Queries of a named result from outside the workers.
 
 use futures::future::try_join_all;
+use gyre_collections::{Data, hash_key};
 use gyre_dataflow::{DecodeError, Epoch, Partitioner, QueryError, QueryTransport, codec};
 use gyre_model::api::{ProvisionalValues, ResultPage, ResultRow, ResultStatus, ResultValues};
 use serde::Serialize;
 use serde_json::value::RawValue;
 
-use super::Data;
 use super::handler::{Estimate, TableRequest};
 
 /// Each worker is asked for this many rows beyond twice its even share of a page.
@@ -26,7 +26,7 @@ pub struct PageRequest<'a> {
 pub struct ResultReader {
     index: usize,
     name: String,
-    parse_key: fn(&str) -> Result<Key, QueryError>,
+    parse_key: fn(&str, Partitioner) -> Result<Key, QueryError>,
     merge_pages: MergePages,
     decode_estimate: fn(&[u8]) -> Result<Estimate<Json>, QueryError>,
 }
@@ -37,12 +37,7 @@ type MergePages = fn(&[Vec<u8>], usize, usize) -> Result<ResultPage, QueryError>
 struct Key {
     encoded: Vec<u8>,
     json: Json,
-}
-
-impl Key {
-    fn find_worker(&self, partitioner: Partitioner) -> usize {
-        partitioner.worker_for(partitioner.hash_bytes(&self.encoded))
-    }
+    worker: usize,
 }
 
 impl ResultReader {
@@ -63,7 +58,7 @@ impl ResultReader {
 
     /// Checks that `key` is a key of this result: the text of a string, or else JSON.
     pub fn validate_key(&self, key: &str) -> Result<(), QueryError> {
-        (self.parse_key)(key).map(drop)
+        (self.parse_key)(key, Partitioner::new(0, 1)).map(drop)
     }
 
     /// Returns the values of `key` in `epoch`, in ascending order.
@@ -74,11 +69,10 @@ impl ResultReader {
         key: &str,
         page: PageRequest<'_>,
     ) -> Result<ResultValues, QueryError> {
-        let key = (self.parse_key)(key)?;
+        let key = (self.parse_key)(key, transport.partitioner())?;
         // The surplus row shows whether another page follows.
         let request = self.encode_request(Some(&key), page.after, page.limit + 1)?;
-        let worker = key.find_worker(transport.partitioner());
-        let reply = transport.query(worker, Some(epoch), request).await?;
+        let reply = transport.query(key.worker, Some(epoch), request).await?;
         let ResultPage { rows, next_after } =
             (self.merge_pages)(&[reply], page.limit + 1, page.limit)?;
         Ok(ResultValues {
@@ -113,10 +107,9 @@ impl ResultReader {
         key: &str,
         limit: usize,
     ) -> Result<ProvisionalValues, QueryError> {
-        let key = (self.parse_key)(key)?;
+        let key = (self.parse_key)(key, transport.partitioner())?;
         let request = self.encode_request(Some(&key), None, limit)?;
-        let worker = key.find_worker(transport.partitioner());
-        let estimate = (self.decode_estimate)(&transport.query(worker, None, request).await?)?;
+        let estimate = (self.decode_estimate)(&transport.query(key.worker, None, request).await?)?;
         Ok(ProvisionalValues {
             status: ResultStatus::Provisional,
             epoch: estimate.epoch,
@@ -141,7 +134,7 @@ impl ResultReader {
     }
 }
 
-fn parse_key<K: Data>(text: &str) -> Result<Key, QueryError> {
+fn parse_key<K: Data>(text: &str, partitioner: Partitioner) -> Result<Key, QueryError> {
     let key: K = serde_json::from_value(text.into())
         .or_else(|_| serde_json::from_str(text))
         .map_err(|error| {
@@ -153,6 +146,7 @@ fn parse_key<K: Data>(text: &str) -> Result<Key, QueryError> {
     Ok(Key {
         encoded: codec::encode(&key),
         json: convert_to_json(&key)?,
+        worker: partitioner.worker_for(hash_key(&partitioner, &key)),
     })
 }
 

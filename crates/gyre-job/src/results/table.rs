@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Bound;
 
+use gyre_collections::{Data, consolidate};
 use gyre_dataflow::{DecodeError, Epoch, History, StateWriter, codec};
 
-use super::Data;
 use super::summary::Totals;
 
 const ROW_TABLE: u8 = 0;
@@ -166,17 +166,4 @@ impl<K: Data, V: Data> Table<K, V> {
         self.add_multiplicity(codec::decode(key)?, codec::decode(value)?);
         Ok(())
     }
-}
-
-/// Sorts `updates`, sums the changes of each row, and drops the zero sums.
-fn consolidate<T: Ord>(updates: &mut Vec<(T, i64)>) {
-    updates.sort_by(|left, right| left.0.cmp(&right.0));
-    updates.dedup_by(|later, first| {
-        let is_same_row = later.0 == first.0;
-        if is_same_row {
-            first.1 = first.1.wrapping_add(later.1);
-        }
-        is_same_row
-    });
-    updates.retain(|(_, count)| *count != 0);
 }

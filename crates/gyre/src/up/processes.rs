@@ -128,6 +128,7 @@ async fn supervise_child(
             _ = stop_request.changed() => drop(stdin),
         }
         if timeout(STOP_TIMEOUT, child.wait()).await.is_err() {
+            _ = writeln!(std::io::stderr(), "{name} did not stop, and is killed");
             child.start_kill()?;
         }
         child.wait().await

@@ -53,7 +53,13 @@ impl Controller {
             true => Redundancy::Full,
             false => Redundancy::Degraded,
         };
-        status.blocked_on = list_blocking_workers(now, view, complete_epoch, &self.observations);
+        status.blocked_on = list_failed_instances(now, view, &self.observations);
+        (status.blocked_on).extend(list_blocking_workers(
+            now,
+            view,
+            complete_epoch,
+            &self.observations,
+        ));
         status
             .blocked_on
             .extend(self.stragglers.list_stragglers().map(|(node, straggler)| {
@@ -288,6 +294,32 @@ fn describe_block(
     }
 }
 
+/// Returns the instances, copies included, that a failure of the job has stopped.
+pub(super) fn list_failed_instances(
+    now: Instant,
+    view: &ClusterView,
+    observations: &Observations,
+) -> Vec<BlockedOn> {
+    let mut entries = Vec::new();
+    for (worker, placement) in view.workers.iter().enumerate() {
+        for node in placement.instances() {
+            if let Some(instance) = observations.get_instance(now, view, node, worker)
+                && let Some(wait) = &instance.wait
+                && let WaitCause::Failure(reason) = wait.cause
+            {
+                entries.push(BlockedOn {
+                    worker: Some(worker),
+                    operator: wait.operator.clone(),
+                    epoch: wait.epoch,
+                    explanation: wait.explanation.clone(),
+                    ..describe_block(node, reason, None, wait.duration)
+                });
+            }
+        }
+    }
+    entries
+}
+
 /// Returns the workers at which the chains of waiting workers end.
 fn list_blocking_workers(
     now: Instant,
@@ -346,12 +378,14 @@ fn list_blocking_workers(
             _ if !view.is_live(node) || (is_suspect && (is_awaited || instance.is_none())) => {
                 BlockReason::NodeDown
             }
+            (_, Some(WaitCause::Failure(_))) => continue,
             // A new leader has no reports yet.
             (None, _) if !is_awaited && observations.get_report(now, node).is_none() => continue,
             (None, _) => BlockReason::Restoring,
             (Some(instance), _) if instance.is_restoring => BlockReason::Restoring,
             (Some(instance), _) if !instance.is_caught_up => BlockReason::Replaying,
             (_, Some(WaitCause::Computation)) => BlockReason::Computing,
+            (_, Some(WaitCause::Loop)) => BlockReason::Iterating,
             (_, Some(WaitCause::Input)) if is_awaited => BlockReason::WaitingForInput,
             (_, None) if is_awaited => BlockReason::BatchesMissing,
             _ => continue,

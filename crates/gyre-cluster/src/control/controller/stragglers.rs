@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::draft::Draft;
+use super::status::list_failed_instances;
 use crate::control::{BlockReason, NodeState};
 use crate::{Epoch, Instant, NodeId};
 
@@ -240,7 +241,9 @@ impl StragglerPlanner {
 /// Returns the nodes whose latest loads mark them as stragglers, each with one of its workers.
 fn find_stragglers(draft: &Draft) -> BTreeMap<NodeId, (usize, BlockReason)> {
     let mut stragglers = BTreeMap::new();
-    if draft.backlog_epoch_count < MIN_BACKLOG_EPOCH_COUNT {
+    // A worker that the job has stopped would stop on any other machine too.
+    let failures = list_failed_instances(draft.state.now, &draft.view, draft.observations);
+    if draft.backlog_epoch_count < MIN_BACKLOG_EPOCH_COUNT || !failures.is_empty() {
         return stragglers;
     }
 

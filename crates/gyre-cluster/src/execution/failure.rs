@@ -1,0 +1,120 @@
+//! Failures of the job's own code, which another machine would repeat.
+//!
+//! They stop the worker instead of the node, because a failover would stop the next node too. The
+//! status names the operator, and input is still saved until the backlog limit refuses it.
+
+use gyre_dataflow::{Epoch, EpochProgress, WorkerError};
+
+use crate::control::{BlockReason, WaitCause, WorkerWait};
+use crate::{Fatal, Instant};
+
+/// Why an instance cannot finish an epoch.
+#[derive(Clone, Debug)]
+pub struct JobFailure {
+    reason: BlockReason,
+    operator: Option<String>,
+    epoch: Epoch,
+    pub message: String,
+}
+
+impl JobFailure {
+    /// Returns the failure that `error` describes, or an error if the job is not its cause.
+    pub fn from_error(error: WorkerError) -> Result<Self, Fatal> {
+        let message = error.to_string();
+        let (reason, operator, epoch) = match error {
+            WorkerError::Panicked {
+                operator, epoch, ..
+            } => (BlockReason::OperatorPanicked, operator, epoch),
+            WorkerError::Nondeterministic {
+                operator, epoch, ..
+            } => (BlockReason::Nondeterministic, operator, epoch),
+            WorkerError::InvalidBatch { .. } => return Err(Fatal::new(message)),
+        };
+        Ok(Self {
+            reason,
+            operator: Some(operator),
+            epoch,
+            message,
+        })
+    }
+
+    /// Returns a failure if the epoch of `progress` has passed `max_round_count`.
+    pub fn check_convergence(progress: &EpochProgress, max_round_count: u32) -> Option<Self> {
+        let element = progress
+            .find_loop()
+            .filter(|_| progress.round > max_round_count)?;
+        Some(Self {
+            reason: BlockReason::NotConverged,
+            operator: Some(element.operator.clone()),
+            epoch: progress.epoch,
+            message: format!(
+                "loop {} does not converge: epoch {} is at iteration {:?} and has exceeded \
+                 max_rounds_per_epoch {max_round_count}",
+                element.loop_name, progress.epoch, element.iteration,
+            ),
+        })
+    }
+}
+
+/// What a Worker service may still do after the failures of its instances.
+#[derive(Default)]
+pub enum FailureState {
+    /// No instance has failed.
+    #[default]
+    Healthy,
+    /// An operator panicked in this epoch. One restore rules out a fault of the hardware.
+    Retrying(Epoch),
+    /// The worker stays before the failure's epoch, from this time until the node restarts.
+    Stopped(JobFailure, Instant),
+}
+
+impl FailureState {
+    /// Records the `failure` of an instance that had retired `retired_epoch`.
+    pub fn record_failure(
+        &mut self,
+        now: Instant,
+        failure: JobFailure,
+        retired_epoch: Option<Epoch>,
+    ) {
+        let is_first = match *self {
+            Self::Healthy => true,
+            Self::Retrying(epoch) => retired_epoch >= Some(epoch),
+            Self::Stopped(..) => false,
+        };
+        *self = if is_first && failure.reason == BlockReason::OperatorPanicked {
+            Self::Retrying(failure.epoch)
+        } else {
+            Self::Stopped(failure, now)
+        };
+    }
+
+    /// Returns the failure if it leaves no trustworthy state to restore.
+    pub fn get_divergence(&self) -> Option<&JobFailure> {
+        match self {
+            Self::Stopped(failure, _) if failure.reason == BlockReason::Nondeterministic => {
+                Some(failure)
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns whether an instance may run `epoch`. It still answers queries of the earlier ones.
+    pub fn allows_epoch(&self, epoch: Epoch) -> bool {
+        !matches!(self, Self::Stopped(failure, _) if epoch >= failure.epoch)
+    }
+
+    /// Describes the failure for the status, if the worker has stopped.
+    pub fn describe_wait(&self, now: Instant) -> Option<WorkerWait> {
+        let Self::Stopped(failure, since) = self else {
+            return None;
+        };
+        Some(WorkerWait {
+            epoch: failure.epoch,
+            iteration: None,
+            operator: failure.operator.clone(),
+            explanation: Some(failure.message.clone()),
+            cause: WaitCause::Failure(failure.reason),
+            duration: now - *since,
+        })
+    }
+}

@@ -1,0 +1,76 @@
+//! A job with a map and a loop, whose events can also trigger each way in which a job can fail.
+
+use std::path::Path;
+
+use gyre::dataflow::Context;
+use gyre::{Application, JobBuilder, Stream, upsert};
+
+#[derive(Clone, serde::Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum Event {
+    /// Assigns or removes `key` in the result `values`.
+    Set { key: String, value: Option<i64> },
+    /// Counts `key` in the result `counters` up to `limit`, by one per iteration.
+    Count { key: u64, limit: u64 },
+    /// Publishes the process id, which differs after a recovery.
+    ProcessId,
+    /// Panics unless the file `fixed` exists, which stands for a corrected binary.
+    Poison,
+    /// Never returns.
+    Hang,
+}
+
+fn build(events: Stream<Event>, job: &mut JobBuilder) {
+    let scale: i64 = job.get_parameter("scale", 1);
+    let assignments = events.flat_map(move |event| match event {
+        Event::Set { key, value } => Some((key, value.map(|value| value * scale))),
+        _ => None,
+    });
+    job.publish("values", upsert(&assignments));
+    job.publish("counters", count_up(&events));
+    job.publish("process_ids", trigger_faults(&events));
+}
+
+fn count_up(events: &Stream<Event>) -> Stream<((u64, u64), i64)> {
+    let scope = events.scope().new_loop("counting");
+    let (feedback, successors) = scope.feedback();
+    let starts = events.flat_map(|event| match event {
+        Event::Count { key, limit } => Some((key, 0, limit)),
+        _ => None,
+    });
+    let counters = starts.enter(&scope).concat(&successors);
+    let next =
+        counters.flat_map(|(key, count, limit)| (count < limit).then_some((key, count + 1, limit)));
+    feedback.connect(&next.exchange(|&(key, count, _)| key ^ count));
+    let replace_previous = |(key, count, _): (u64, u64, u64)| {
+        let deletion = count.checked_sub(1).map(|previous| ((key, previous), -1));
+        deletion.into_iter().chain([((key, count), 1)])
+    };
+    counters.flat_map(replace_previous).leave()
+}
+
+fn trigger_faults(events: &Stream<Event>) -> Stream<((u32, u32), i64)> {
+    let mut builder = events.scope().new_operator("faults");
+    let input = builder.new_input(events);
+    let (output, process_ids) = builder.new_output();
+    builder.build(move |context: &mut Context| {
+        for event in input.take(context) {
+            match event {
+                // Some of these keys belong to other workers.
+                Event::ProcessId => {
+                    (0..32).for_each(|key| output.send(((key, std::process::id()), 1)))
+                }
+                Event::Poison => assert!(Path::new("fixed").exists(), "cannot digest this event"),
+                Event::Hang => loop {
+                    std::thread::park();
+                },
+                Event::Set { .. } | Event::Count { .. } => {}
+            }
+        }
+    });
+    process_ids
+}
+
+fn main() -> std::process::ExitCode {
+    gyre::run(Application::new("faulty", build))
+}

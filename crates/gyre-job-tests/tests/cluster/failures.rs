@@ -1,0 +1,120 @@
+//! Jobs that panic, differ between runs, or never finish.
+
+use gyre_testing::{Api, Cluster, MANUAL_SEAL_JOB, wait_for};
+use serde_json::{Value, json};
+
+use crate::{FAULTY_JOB, set_value};
+
+fn start_cluster(options: &str) -> Cluster {
+    Cluster::start_program_with_options(FAULTY_JOB, 3, MANUAL_SEAL_JOB, options)
+}
+
+/// Waits until the status has an entry of `blocked_on` with `reason`, and returns that entry.
+#[track_caller]
+fn wait_for_block(api: &Api, reason: &str) -> Value {
+    wait_for(reason, || {
+        let status = api.get_with_retries("/v1/status").expect_json();
+        let mut entries = status["blocked_on"].as_array().unwrap().iter();
+        entries.find(|entry| entry["reason"] == reason).cloned()
+    })
+}
+
+/// Stops `cluster`, and asserts that each node exited by itself.
+fn assert_clean_shutdown(cluster: &mut Cluster) {
+    assert!(cluster.up.stop(libc::SIGTERM).success());
+    let (_, output) = cluster.up.wait_for_exit();
+    assert!(
+        !output.contains("ended with") && !output.contains("killed"),
+        "{output}"
+    );
+}
+
+#[test]
+fn panic_is_reported_and_a_corrected_binary_continues() {
+    let mut cluster = start_cluster("");
+    let api = cluster.get_api(0);
+    let first = api.send_epoch((0..20).map(|index| set_value(&format!("{index:02}"), index)));
+    let poisoned = api.send_epoch([json!({"type": "poison"}), set_value("00", 7)]);
+
+    let entry = wait_for_block(&api, "operator_panicked");
+    assert_eq!(
+        (&entry["operator"], &entry["epoch"]),
+        (&json!("faults"), &json!(poisoned))
+    );
+    assert!(
+        cluster
+            .run_client(1, "status")
+            .contains("cannot digest this event")
+    );
+    assert_eq!(api.get_rows::<String, i64>("values", first).len(), 20);
+    let last = api.send_epoch([set_value("01", 8)]);
+    assert_clean_shutdown(&mut cluster);
+
+    std::fs::write(cluster.path().join("fixed"), "").unwrap();
+    cluster.restart();
+    let rows: Vec<(String, i64)> = api.get_rows("values", last);
+    assert_eq!(rows[..2], [("00".to_owned(), 7), ("01".to_owned(), 8)]);
+}
+
+#[test]
+fn nondeterministic_operator_is_named_when_its_worker_is_restored() {
+    // A checkpoint after the event would leave nothing to replay.
+    let cluster = start_cluster("--set checkpoint_interval=1h");
+    let api = cluster.get_api(0);
+    let nodes = api.get("/v1/status").expect_json()["nodes"].take();
+    let worker = &nodes[2]["workers"][0];
+    wait_for("a batch in the partition of node 2", || {
+        let path = format!("/v1/events?producer={}&sequence=0", rand::random::<u64>());
+        let receipt = api.post(&path, r#"{"type":"process_id"}"#).expect_json();
+        (receipt["partition"] == *worker).then_some(())
+    });
+    api.complete_epoch();
+    cluster.kill_node(2);
+
+    let entry = wait_for_block(&api, "nondeterministic");
+    assert_eq!(entry["operator"], "faults");
+    let explanation = entry["explanation"].as_str().unwrap();
+    assert!(
+        explanation.contains("operator faults is nondeterministic"),
+        "{explanation}"
+    );
+}
+
+#[test]
+fn endless_loop_is_visible_and_does_not_block_shutdown() {
+    let mut cluster = start_cluster("");
+    let api = cluster.get_api(1);
+    let first = api.send_epoch([set_value("a", 1)]);
+    let epoch = api.send_epoch([json!({"type": "count", "key": 1, "limit": u64::MAX})]);
+    let entry = wait_for_block(&api, "iterating");
+    assert_eq!(entry["epoch"], epoch);
+    assert_eq!(entry["explanation"], "loop counting has not converged yet");
+    assert!(entry["iteration"].as_u64().unwrap() > 0);
+    assert_clean_shutdown(&mut cluster);
+
+    cluster.up_arguments += " --set max_rounds_per_epoch=100";
+    cluster.restart();
+    let entry = wait_for_block(&api, "not_converged");
+    let explanation = entry["explanation"].as_str().unwrap();
+    assert!(
+        explanation.contains("loop counting does not converge"),
+        "{explanation}"
+    );
+    assert_eq!(api.get_rows("values", first), [("a".to_owned(), 1)]);
+}
+
+#[test]
+fn operator_that_never_returns_is_visible_and_does_not_block_shutdown() {
+    let mut cluster = start_cluster("");
+    let api = cluster.get_api(0);
+    let receipt = api.post("/v1/events", r#"{"type":"hang"}"#).expect_json();
+    api.post("/v1/epochs/seal", "").expect_json();
+    wait_for("the stuck worker", || {
+        let status = api.get_with_retries("/v1/status").expect_json();
+        let mut entries = status["blocked_on"].as_array().unwrap().iter();
+        entries
+            .find(|entry| entry["worker"] == receipt["partition"])
+            .cloned()
+    });
+    assert_clean_shutdown(&mut cluster);
+}

@@ -1,0 +1,14 @@
+//! Runs users' binaries as clusters of real processes.
+
+mod failures;
+mod identity;
+mod results;
+
+use serde_json::{Value, json};
+
+const FAULTY_JOB: &str = env!("CARGO_BIN_EXE_faulty-job");
+const MUTUAL_FOLLOWS: &str = env!("CARGO_BIN_EXE_mutual-follows");
+
+fn set_value(key: &str, value: impl Into<Option<i64>>) -> Value {
+    json!({"type": "set", "key": key, "value": value.into()})
+}

@@ -1,0 +1,187 @@
+//! Events, results, subscriptions and client commands.
+
+use std::collections::BTreeMap;
+
+use gyre_testing::{Cluster, MANUAL_SEAL_JOB, run_program, wait_for};
+use serde_json::{Value, json};
+
+use crate::{FAULTY_JOB, MUTUAL_FOLLOWS, set_value};
+
+#[test]
+fn results_are_exact_in_every_epoch_while_a_node_is_killed() {
+    let cluster = Cluster::start_program(FAULTY_JOB, 4, MANUAL_SEAL_JOB);
+    let api = cluster.get_api(0);
+    let (mut values, mut expected_epochs) = (BTreeMap::new(), Vec::new());
+    for step in 0..8_i64 {
+        let events = Vec::from_iter((0..900).map(|index| {
+            let key = format!("key {}", (index * 7 + step * 450) % 2500);
+            let value = (index % 5 != 0).then_some(step - index);
+            match value {
+                Some(value) => values.insert(key.clone(), value),
+                None => values.remove(&key),
+            };
+            set_value(&key, value)
+        }));
+        expected_epochs.push((api.send_epoch(events), Vec::from_iter(values.clone())));
+        if step == 3 {
+            cluster.kill_node(2);
+        }
+    }
+    for (epoch, expected_rows) in expected_epochs {
+        assert_eq!(cluster.get_api(3).get_rows("values", epoch), expected_rows);
+        let summary = api.wait_for_summary(epoch);
+        assert_eq!(summary["event_count"], 900);
+        assert_eq!(
+            summary["results"]["values"]["row_count"],
+            expected_rows.len()
+        );
+    }
+}
+
+#[test]
+fn routes_and_commands_serve_a_job_with_its_own_events() {
+    let job_file = format!("{MANUAL_SEAL_JOB}[parameters]\nscale = 10\n");
+    let cluster = Cluster::start_program(FAULTY_JOB, 1, &job_file);
+    let api = cluster.get_api(0);
+    let lines = format!(
+        "\u{feff}{}\r\n\r\n{}",
+        set_value("a/b c", 4),
+        set_value("12", -1)
+    );
+    std::fs::write(cluster.path().join("events"), lines).unwrap();
+    assert!(
+        cluster
+            .run_client(0, "send events --wait")
+            .contains("saved 2 events")
+    );
+
+    let get = |path| api.get(&format!("/v1/epochs/{path}"));
+    let expected_reply = json!({
+        "status": "complete", "epoch": 1, "result": "values", "key": "a/b c", "values": [40],
+        "next_after": null,
+    });
+    assert_eq!(
+        get("1/results/values/a%2Fb%20c").expect_json(),
+        expected_reply
+    );
+    assert_eq!(
+        get("0/results/values/12").expect_json()["values"],
+        json!([])
+    );
+    assert!(
+        get("1/results/other/1")
+            .expect_error(404, "not_found")
+            .contains("\"counters\"")
+    );
+    assert!(
+        get("1/results/counters/x")
+            .expect_error(400, "invalid_request")
+            .contains("u64")
+    );
+    get("9/results/values/12").expect_error(404, "epoch_not_complete");
+    for parameters in [
+        "1/results/values?limit=0",
+        "1/results/values?after=x",
+        "1/results/values?after=ff",
+    ] {
+        get(parameters).expect_error(400, "invalid_request");
+    }
+    let reply = api.post("/v1/events", "\n{\"type\":\"set\"}");
+    assert!(
+        reply
+            .expect_error(400, "invalid_event")
+            .contains("line 2: invalid event: missing field `key`")
+    );
+    assert_eq!(
+        api.get("/v1/job").expect_json()["parameters"],
+        json!({"scale": 10})
+    );
+    let paths = &api.get("/openapi.json").expect_json()["paths"];
+    assert!(paths["/v1/epochs/{epoch}/results/{name}/{key}"].is_object());
+
+    assert_eq!(cluster.run_client(0, "query values 12"), "-10\n");
+    assert_eq!(
+        cluster.run_client(0, "query values 12 --provisional"),
+        "-10\n"
+    );
+    assert_eq!(
+        cluster.run_client(0, "query values"),
+        "\"12\"\t-10\n\"a/b c\"\t40\n"
+    );
+    assert!(cluster.run_client(0, "query").contains("process_ids"));
+    let output = cluster.run_client(0, "watch --from-epoch 1 --count 1 --key values/12");
+    assert!(
+        output.contains("values 2 rows\n  values \"12\": [-10]"),
+        "{output}"
+    );
+
+    let run = |arguments| run_program(FAULTY_JOB.as_ref(), cluster.path(), arguments);
+    std::fs::write(cluster.path().join("invalid"), "{\"type\":\"follow\"}").unwrap();
+    assert!(
+        run("send invalid")
+            .unwrap_err()
+            .contains("invalid:1: invalid event: unknown variant `follow`")
+    );
+    assert!(run("up --demo").unwrap_err().contains("has its own events"));
+    assert!(run("completions bash").unwrap().contains("faulty-job"));
+}
+
+#[test]
+fn subscriber_sees_the_iterations_of_an_unfinished_loop() {
+    let cluster = Cluster::start_program(FAULTY_JOB, 2, MANUAL_SEAL_JOB);
+    let api = cluster.get_api(1);
+    let events = api.subscribe("from_epoch=1&provisional=true&key=counters/5", None);
+    api.send_epoch([json!({"type": "count", "key": 5, "limit": u64::MAX})]);
+    let estimates: Vec<Value> = events.take(3).map(|event| event.data).collect();
+    let get_count = |estimate: &Value| {
+        assert_eq!(
+            (&estimate["status"], &estimate["epoch"]),
+            (&json!("provisional"), &json!(1))
+        );
+        assert_eq!(estimate["values"], json!([estimate["iteration"]]));
+        estimate["iteration"].as_u64().unwrap()
+    };
+    assert!(
+        estimates
+            .iter()
+            .map(get_count)
+            .is_sorted_by(|left, right| left < right)
+    );
+}
+
+#[test]
+fn extended_social_job_serves_built_in_and_added_results() {
+    let cluster = Cluster::start_program(MUTUAL_FOLLOWS, 4, MANUAL_SEAL_JOB);
+    let api = cluster.get_api(0);
+    let create_event =
+        |(kind, source, target)| json!({"type": kind, "source": source, "target": target});
+    let edges = [(1, 2), (2, 1), (2, 1), (2, 3), (3, 2), (3, 3), (4, 1)];
+    let first =
+        api.send_epoch(edges.map(|(source, target)| create_event(("follow", source, target))));
+    cluster.kill_node(1);
+    let second = api.send_epoch([("unfollow", 2, 1), ("unfollow", 5, 6)].map(create_event));
+
+    assert_eq!(
+        api.get_rows("mutual", first),
+        [(1, 2), (2, 1), (2, 3), (3, 2)]
+    );
+    assert_eq!(api.get_rows("mutual", second), [(2, 3), (3, 2)]);
+    let summary = api.wait_for_summary(second);
+    assert_eq!(summary["edge_count"], 4);
+    assert_eq!(summary["results"]["mutual"]["row_count"], 2);
+    let account = api
+        .get_with_retries("/v1/epochs/latest/accounts/4")
+        .expect_json();
+    assert_eq!(account["community"], "1");
+    let event = wait_for("an event", || {
+        api.subscribe("from_epoch=2&accounts=4&key=mutual/3", None)
+            .next()
+    });
+    assert_eq!(event.data["accounts"][0]["community_size"], 4);
+    assert_eq!(event.data["keys"][0]["values"], json!([2]));
+    assert_eq!(
+        cluster.run_client(0, "query result mutual 2 --epoch 1"),
+        "1\n3\n"
+    );
+    cluster.run_client(0, "verify --epoch 2");
+}
