@@ -11,6 +11,13 @@ use crate::{Instant, NodeId, Settings};
 /// A longer path to the leader is a cycle among nodes with different views.
 const MAX_DEPTH: u8 = 10;
 
+/// Nodes without a path to the leader take turns to ask the metadata replicas, about this many per
+/// failure timeout. All at once, their handshakes would keep the replicas from electing a leader.
+const SEARCHES_PER_TIMEOUT: u32 = 50;
+
+/// No node searches before it has been without a path for this many failure timeouts.
+const MIN_SEARCH_DELAY_IN_TIMEOUTS: u32 = 2;
+
 struct Parent {
     node: NodeId,
     /// `None` once the connection has closed.
@@ -35,6 +42,8 @@ pub(in crate::control) struct Uplink {
     /// The leader according to the most recent path that any node has shown.
     last_root: Option<Root>,
     connected_at: Instant,
+    /// When this node last probed all of its candidates.
+    searched_at: Instant,
     /// The last member asked for a newer view, and when.
     gossip_cursor: (NodeId, Instant),
 }
@@ -52,6 +61,7 @@ impl Uplink {
             raft_leader: None,
             last_root: None,
             connected_at: Instant::ZERO,
+            searched_at: Instant::ZERO,
             gossip_cursor: (node, Instant::ZERO),
         }
     }
@@ -128,14 +138,22 @@ impl Uplink {
         if is_connected {
             self.connected_at = now;
         }
-        let has_waited_long = now - self.connected_at >= self.failure_timeout * 2;
+        let timeout_count =
+            MIN_SEARCH_DELAY_IN_TIMEOUTS.max(view.nodes.len() as u32 / SEARCHES_PER_TIMEOUT);
+        let search_interval = self.failure_timeout * timeout_count;
+        let search_delay =
+            self.failure_timeout * MIN_SEARCH_DELAY_IN_TIMEOUTS.max(self.node.0 % timeout_count);
+        let has_waited_long = now - self.connected_at >= search_delay;
+        let is_search_due = has_waited_long
+            && (self.searched_at <= self.connected_at || now - self.searched_at >= search_interval);
         // While the leader is being replaced, only the top level looks for the new one.
         let is_parent_searching = self.is_parent_responsive(now)
             && self
                 .parent()
                 .is_some_and(|parent| self.ancestors.contains(&parent));
         let is_replica = self.metadata_replicas.contains(&self.node);
-        let count = if has_waited_long && !is_connected {
+        let count = if is_search_due {
+            self.searched_at = now;
             candidates.len()
         } else if is_connected || is_parent_searching {
             self.parent()
@@ -143,10 +161,13 @@ impl Uplink {
                 .min(candidates.len())
         } else if self.ancestors.is_empty() || is_replica {
             candidates.len()
+        } else if self.last_root.is_none() && !has_waited_long {
+            // The ancestors may merely be starting late.
+            self.ancestors.len()
         } else {
             let index = candidates
                 .iter()
-                .position(|&node| !monitor.is_unreachable(now, node));
+                .position(|&node| !monitor.is_link_broken(now, node));
             index.map_or(candidates.len(), |index| index + 1)
         };
         let silent_parent = self.parent().filter(|_| !self.is_parent_responsive(now));
@@ -155,7 +176,7 @@ impl Uplink {
         }
 
         let (last_asked, asked_at) = self.gossip_cursor;
-        if has_waited_long && now - asked_at >= self.failure_timeout {
+        if has_waited_long && now - asked_at >= search_interval / 2 {
             let mut members = view
                 .nodes
                 .range(last_asked..)
