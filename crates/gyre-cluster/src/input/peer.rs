@@ -11,6 +11,8 @@ use crate::{Epoch, NodeId};
 pub struct PeerMessage {
     /// The last epoch that the sender knows some partition to have sealed.
     pub(super) sealed_epoch: Option<Epoch>,
+    /// A recent epoch that the sender knows to have a batch.
+    pub(super) active_epoch: Epoch,
     /// Whether the sender's disk is nearly full.
     pub(super) is_disk_full: bool,
     pub(super) body: PeerBody,
@@ -19,7 +21,7 @@ pub struct PeerMessage {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum PeerBody {
     Group(GroupMessage),
-    /// Carries only `sealed_epoch`. The receiver repeats it to `forward_to`.
+    /// Carries only `sealed_epoch` and `active_epoch`. The receiver repeats them to `forward_to`.
     Announce {
         forward_to: Vec<NodeId>,
     },

@@ -7,6 +7,9 @@
 //!
 //! A batch with a `seal_epoch` seals its own partition first. Its leader announces that seal once it
 //! has committed, so no other partition can close the epoch while the batch could still be lost.
+//!
+//! An empty epoch costs as many wakeups as a full one. So an idle cluster seals several epochs at
+//! once, at the same average rate, until a leader reports a batch.
 
 use std::time::Duration;
 
@@ -20,8 +23,16 @@ use crate::{Epoch, Instant, NodeId, Settings};
 const MAX_DIRECT_NODES: usize = 16;
 /// The delay after which the seal of an incomplete epoch is announced again.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
-/// Seals are announced before they commit. This bounds how far a deposed leader can run ahead.
+/// Seals are announced before they commit. This bounds how far a deposed leader can run ahead,
+/// apart from one run of an idle cluster.
 const MAX_UNCOMMITTED_SEALS: u64 = 2;
+/// The cluster is idle after this many epochs without a known batch.
+const IDLE_EPOCH_COUNT: u64 = 50;
+/// The longest time between two runs of seals in an idle cluster.
+const MAX_IDLE_INTERVAL: Duration = Duration::from_millis(400);
+/// A leader reports a batch if none is known in the last one to two times this many epochs. The
+/// count differs between nodes, so that under steady input a few reports suppress all others.
+const REPORT_EPOCH_COUNT: u64 = 20;
 
 pub(super) struct Sealer {
     node: NodeId,
@@ -29,8 +40,12 @@ pub(super) struct Sealer {
     max_epochs_in_flight: u64,
     /// The last epoch that this node knows some partition to have sealed.
     sealed_epoch: Option<Epoch>,
+    /// A recent epoch with a batch, as far as partition 0's leader has been told.
+    active_epoch: Epoch,
     /// Present while this node leads partition 0 and the timer runs.
     next_seal_at: Option<Instant>,
+    /// How long an idle cluster postpones the seal that is due at `next_seal_at`.
+    idle_delay: Duration,
     announced_epoch: Option<Epoch>,
     announced_at: Instant,
     repeat_count: usize,
@@ -43,7 +58,9 @@ impl Sealer {
             interval: settings.epoch_interval,
             max_epochs_in_flight: settings.max_epochs_in_flight as u64,
             sealed_epoch: None,
+            active_epoch: 0,
             next_seal_at: None,
+            idle_delay: Duration::ZERO,
             announced_epoch: None,
             announced_at: Instant::ZERO,
             repeat_count: 0,
@@ -56,6 +73,34 @@ impl Sealer {
 
     pub fn record_sealed_epoch(&mut self, epoch: Option<Epoch>) {
         self.sealed_epoch = self.sealed_epoch.max(epoch);
+    }
+
+    pub fn active_epoch(&self) -> Epoch {
+        self.active_epoch
+    }
+
+    pub fn record_active_epoch(&mut self, epoch: Epoch) {
+        self.active_epoch = self.active_epoch.max(epoch);
+    }
+
+    /// Notes that a batch has arrived for `partition`, and tells partition 0 if that is news.
+    pub fn record_batch(&mut self, partition: usize, view: &ClusterView, peers: &mut PeerQueue) {
+        let open_epoch = self.sealed_epoch.map_or(0, |epoch| epoch + 1);
+        let max_age = REPORT_EPOCH_COUNT + u64::from(self.node.0) % REPORT_EPOCH_COUNT;
+        if partition == 0 {
+            self.record_active_epoch(open_epoch);
+        } else if open_epoch >= self.active_epoch + max_age && !self.interval.is_zero() {
+            self.active_epoch = open_epoch;
+            let create_body = || PeerBody::Announce {
+                forward_to: Vec::new(),
+            };
+            peers.extend(
+                view.partitions[0]
+                    .replicas
+                    .iter()
+                    .map(|&node| (node, create_body())),
+            );
+        }
     }
 
     /// Proposes the seals that are due in the partitions that this node leads.
@@ -104,11 +149,26 @@ impl Sealer {
         let seal_at = *self.next_seal_at.get_or_insert(now);
         let committed_state = partitions.groups().get_state(0);
         let committed_open_epoch = committed_state.map_or(0, |state| state.open_epoch());
-        if now >= seal_at
-            && open_epoch < first_incomplete_epoch + self.max_epochs_in_flight
+        let run_length = match open_epoch >= self.active_epoch + IDLE_EPOCH_COUNT {
+            true => ((MAX_IDLE_INTERVAL.as_nanos() / self.interval.as_nanos()) as u64)
+                .min(self.max_epochs_in_flight / 2),
+            false => 1,
+        };
+        // The first batch ends the delay, but the epochs that were postponed are still due.
+        let postponed_time = std::mem::replace(
+            &mut self.idle_delay,
+            self.interval * run_length.saturating_sub(1) as u32,
+        );
+        let due_count =
+            1 + ((now - seal_at).min(postponed_time).as_nanos() / self.interval.as_nanos()) as u64;
+        let end_epoch =
+            (open_epoch + due_count).min(first_incomplete_epoch + self.max_epochs_in_flight);
+        if now >= seal_at + self.idle_delay
+            && open_epoch < end_epoch
             && open_epoch < committed_open_epoch + MAX_UNCOMMITTED_SEALS
         {
-            self.record_sealed_epoch(Some(open_epoch));
+            self.record_sealed_epoch(Some(end_epoch - 1));
+            let seal_at = seal_at + self.interval * (due_count - 1) as u32;
             // Keep the rate despite late wake-ups, but do not make up for a long delay.
             let is_on_time = now - seal_at < self.interval / 2;
             self.next_seal_at = Some(if is_on_time { seal_at } else { now } + self.interval);
@@ -118,7 +178,7 @@ impl Sealer {
     /// Returns when the timer fires. An overdue seal waits for a commit or a completion instead,
     /// and either causes a poll.
     pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
-        self.next_seal_at.filter(|&seal_at| seal_at > now)
+        Some(self.next_seal_at? + self.idle_delay).filter(|&seal_at| seal_at > now)
     }
 
     /// Tells every live node with a replica. A node that misses it hears the epoch in the next

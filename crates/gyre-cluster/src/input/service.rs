@@ -152,6 +152,10 @@ impl LogService {
                 origin,
                 request,
             } => {
+                if matches!(request, PartitionRequest::Append(_)) {
+                    self.sealer
+                        .record_batch(attempt.partition, &self.view, &mut self.peers);
+                }
                 let ticket = (from, attempt);
                 self.partitions
                     .handle_request(ticket, attempt.partition, term, origin, request);
@@ -261,6 +265,7 @@ impl LogService {
             let is_bulk = matches!(&body, PeerBody::Group(message) if message.is_bulk());
             let message = LogMessage::Peer(PeerMessage {
                 sealed_epoch: self.sealer.sealed_epoch(),
+                active_epoch: self.sealer.active_epoch(),
                 is_disk_full: self.is_disk_full,
                 body,
             });
@@ -308,6 +313,7 @@ impl Service for LogService {
         match (message, from.service) {
             (Message::Log(LogMessage::Peer(message)), ServiceId::Log) => {
                 self.sealer.record_sealed_epoch(message.sealed_epoch);
+                self.sealer.record_active_epoch(message.active_epoch);
                 self.record_disk_state(from.node, message.is_disk_full);
                 self.handle_peer_body(now, from.node, message.body, outbox);
             }

@@ -1,5 +1,6 @@
 //! The behavior of a healthy input log.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gyre_cluster::Settings;
@@ -218,21 +219,49 @@ fn timer_keeps_its_rate_and_all_partitions_in_step() {
     let mut cluster = Cluster::start(1, 25, 25, Settings::default());
     let first_epoch = cluster.complete_epoch().unwrap() + 2;
     cluster.wait_until_complete(first_epoch);
-    let duration = cluster.wait_until_complete(first_epoch + 100);
-    assert!(duration.abs_diff(Duration::from_secs(10)) < Duration::from_millis(10));
-    let deliveries: Vec<_> = (1..=100)
+    let duration = cluster.wait_until_complete(first_epoch + 40);
+    assert!(duration.abs_diff(Duration::from_secs(4)) < Duration::from_millis(10));
+    let deliveries: Vec<_> = (1..=40)
         .map(|index| cluster.history.get_delivery(0, first_epoch + index))
         .collect();
     assert!(
-        (3..=4).contains(
+        (1..=2).contains(
             &deliveries
                 .iter()
                 .filter(|delivery| delivery.checkpoint)
                 .count()
         )
     );
-    let lag_millis = cluster.now().since_origin().as_millis() as u64 - deliveries[99].sealed_at;
+    let lag_millis = cluster.now().since_origin().as_millis() as u64 - deliveries[39].sealed_at;
     assert!(lag_millis <= 15, "lag_millis {lag_millis}");
+}
+
+#[test]
+fn idle_cluster_seals_runs_of_epochs_until_a_batch_arrives() {
+    for node in [0, 7, 19] {
+        let mut cluster = Cluster::start(1, 25, 25, Settings::default());
+        cluster.wait_until_complete(60);
+        let epoch = cluster.complete_epoch().unwrap() + 1;
+        cluster.wait_until_complete(epoch);
+        let duration = cluster.wait_until_complete(epoch + 100);
+        assert!(duration.abs_diff(Duration::from_secs(10)) < Duration::from_millis(10));
+        let get_seal_time = |epoch| cluster.history.get_delivery(0, epoch).sealed_at;
+        let seal_times: BTreeSet<_> = (epoch..epoch + 100).map(get_seal_time).collect();
+        assert_eq!(seal_times.len(), 25);
+
+        cluster.run_for(node as u64 * 10);
+        for index in 0..200 {
+            let reply = cluster.call(
+                node,
+                LogRequest::Append(create_batch(None, index.to_string())),
+            );
+            let Ok(LogResponse::Appended(receipt)) = reply else {
+                panic!("expected a receipt, got {reply:?}");
+            };
+            let duration = cluster.wait_until_complete(receipt.epoch);
+            assert!(duration <= Duration::from_millis(115), "{duration:?}");
+        }
+    }
 }
 
 #[test]
