@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use gyre_log::partition::Partitions;
+use gyre_log::partition::{PartitionState, Partitions};
 
 use super::peer::{PeerBody, PeerQueue};
 use crate::control::{ClusterView, NodeState};
@@ -33,6 +33,18 @@ const MAX_IDLE_INTERVAL: Duration = Duration::from_millis(400);
 /// A leader reports a batch if none is known in the last one to two times this many epochs. The
 /// count differs between nodes, so that under steady input a few reports suppress all others.
 const REPORT_EPOCH_COUNT: u64 = 20;
+/// The sealed, incomplete input of partition 0, and the input of its open epoch, from which the
+/// input counts as a flood. An epoch of the standard load has about 30 KiB.
+const MIN_FLOOD_BACKLOG_BYTES: u64 = 1 << 20;
+const MIN_FLOOD_EPOCH_BYTES: u64 = 1 << 18;
+
+/// Returns whether large epochs arrive faster than they complete. Such an epoch costs a large part
+/// of a recomputation whatever its size, so a few larger ones finish sooner than many.
+fn is_flooded(state: &PartitionState, first_incomplete_epoch: Epoch) -> bool {
+    let open_bytes = state.count_bytes_from(state.open_epoch());
+    open_bytes >= MIN_FLOOD_EPOCH_BYTES
+        && state.count_bytes_from(first_incomplete_epoch) >= open_bytes + MIN_FLOOD_BACKLOG_BYTES
+}
 
 pub(super) struct Sealer {
     node: NodeId,
@@ -166,6 +178,7 @@ impl Sealer {
         if now >= seal_at + self.idle_delay
             && open_epoch < end_epoch
             && open_epoch < committed_open_epoch + MAX_UNCOMMITTED_SEALS
+            && !committed_state.is_some_and(|state| is_flooded(state, first_incomplete_epoch))
         {
             self.record_sealed_epoch(Some(end_epoch - 1));
             let seal_at = seal_at + self.interval * (due_count - 1) as u32;

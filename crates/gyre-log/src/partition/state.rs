@@ -88,7 +88,7 @@ impl PartitionState {
     }
 
     /// Returns the payload bytes of the stream epochs from `epoch` on.
-    pub(super) fn count_bytes_from(&self, epoch: Epoch) -> u64 {
+    pub fn count_bytes_from(&self, epoch: Epoch) -> u64 {
         let sizes = self.epoch_sizes.iter().rev();
         let sizes = sizes.take_while(|(size_epoch, _)| *size_epoch >= epoch);
         sizes.map(|(_, byte_count)| byte_count).sum()

@@ -100,7 +100,7 @@ fn standard_load_survives_restores_from_blocks_and_logs() {
 }
 
 #[test]
-fn every_scenario_equals_the_reference() {
+fn every_scenario_equals_the_reference_despite_failures() {
     for (schedule_seed, scenario) in (0..).zip(Scenario::ALL.iter().copied()) {
         let config = WorkloadConfig {
             scenario: Some(scenario),
@@ -114,7 +114,14 @@ fn every_scenario_equals_the_reference() {
         for first_epoch in (1..500).step_by(40) {
             let epochs =
                 (first_epoch..first_epoch + 40).map(|epoch| workload.generate_epoch(epoch));
-            fixture.push_epoch(&epochs.flatten().collect::<Vec<_>>());
+            let epoch = fixture.push_epoch(&epochs.flatten().collect::<Vec<_>>());
+            // The epochs 3, 7 and 11 hold the start, the middle and the end of the scenario.
+            if epoch % 4 == 3 {
+                while fixture.cluster.outputs().len() < epoch as usize {
+                    fixture.cluster.run_actions(10);
+                }
+                fixture.cluster.fail_worker(epoch as usize % 3);
+            }
         }
         fixture.complete_and_assert_summaries();
     }

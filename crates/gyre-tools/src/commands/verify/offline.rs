@@ -143,8 +143,7 @@ impl VerifyArgs {
             match summaries.get(&epoch) {
                 Some(summary) => Ok((epoch, summary.clone())),
                 None => bail!(
-                    "epoch {epoch} has no saved summary; the saved epochs are {:?}",
-                    summaries.keys()
+                    "epoch {epoch} has no saved summary; receipts hold those of every hundredth epoch and of the last one, {latest_epoch}"
                 ),
             }
         };
