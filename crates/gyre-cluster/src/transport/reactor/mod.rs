@@ -1,6 +1,7 @@
 //! The network thread: an event loop that opens, accepts, reads and closes connections.
 
 mod handshake;
+mod warnings;
 
 use std::collections::{BTreeSet, HashMap};
 use std::io::{self, ErrorKind};
@@ -28,6 +29,8 @@ const LISTENER: Token = Token(1);
 
 /// The least time between a failed attempt to connect and the next one.
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
+/// A refusal, such as by the successor of a wiped node, lasts until an operator acts.
+const RECONNECT_DELAY_AFTER_REFUSAL: Duration = Duration::from_secs(1);
 /// The most connections that may be in their handshake when another is accepted.
 const MAX_PENDING_HANDSHAKES: usize = 2048;
 const READ_BUFFER_BYTES: usize = 256 << 10;
@@ -124,6 +127,7 @@ pub struct Reactor {
     last_token: Token,
     peers: HashMap<NodeId, PeerState>,
     pending_connections: HashMap<Token, PendingConnection>,
+    handshake_warnings: warnings::WarningFilter,
     connections: HashMap<Token, Connection>,
     timers: BTreeSet<(Instant, Timer)>,
     /// Sockets to service without a new event, each with whether the peer has closed it.
@@ -159,6 +163,7 @@ impl Reactor {
             last_token: LISTENER,
             peers: HashMap::new(),
             pending_connections: HashMap::new(),
+            handshake_warnings: warnings::WarningFilter::default(),
             connections: HashMap::new(),
             timers: BTreeSet::new(),
             ready_sockets: Vec::new(),
@@ -265,7 +270,12 @@ impl Reactor {
             (Ok(_), _) => self.ready_sockets.push((token, is_closed)),
             (Err(error), Some(peer)) => self.close_peer(peer, &error, handler),
             (Err(error), None) if error.kind() == ErrorKind::InvalidData => {
-                tracing::warn!(%error, "refused a connection to the peer port");
+                if self
+                    .handshake_warnings
+                    .admit_warning(Instant::now(), &error)
+                {
+                    tracing::warn!(%error, "refused a connection to the peer port");
+                }
             }
             (Err(error), None) => tracing::debug!(%error, "an incoming handshake failed"),
         }
@@ -289,7 +299,11 @@ impl Reactor {
             }
             Some(PeerState::Connecting(token)) => {
                 if error.kind() == ErrorKind::InvalidData {
-                    tracing::warn!(%peer, %error, "the handshake with a node failed");
+                    let retry_time = Instant::now() + RECONNECT_DELAY_AFTER_REFUSAL;
+                    self.peers.insert(peer, PeerState::Closed(retry_time));
+                    if self.handshake_warnings.admit_warning(Instant::now(), error) {
+                        tracing::warn!(%peer, %error, "the handshake with a node failed");
+                    }
                 }
                 self.pending_connections.remove(&token);
             }
