@@ -184,8 +184,11 @@ impl DataDirectory {
 
     /// Replaces the stored job file. Call [`ClusterConfig::check_job_identity`] first.
     pub fn replace_job_file(&mut self, job_file: &str) -> Result<(), DirectoryError> {
-        write_file(&self.path, JOB_FILE, job_file)?;
-        job_file.clone_into(&mut self.job_file);
+        // A restart with the same file must work on a full disk.
+        if job_file != self.job_file {
+            write_file(&self.path, JOB_FILE, job_file)?;
+            job_file.clone_into(&mut self.job_file);
+        }
         Ok(())
     }
 }

@@ -377,6 +377,34 @@ fn suddenly_full_disks_refuse_input_until_space_is_freed() {
 }
 
 #[test]
+fn nodes_start_on_full_disks_and_resume_when_space_is_freed() {
+    for (node_count, full_count) in [(1, 1), (3, 1), (3, 3)] {
+        let mut cluster = start_cluster(node_count);
+        let mut workload = Workload::new(&cluster);
+        workload.run_for(&mut cluster, 1000);
+        for node in 0..full_count {
+            cluster.nodes[node].disk.set_capacity(0);
+            for _ in 0..2 {
+                cluster.crash_node(node);
+                cluster.start_node(node);
+                workload.run_for(&mut cluster, 1500);
+            }
+        }
+        let error = cluster
+            .append(0, create_batch(None, "refused"))
+            .unwrap_err();
+        assert!(error.to_string().contains("node 0 is full"), "{error}");
+        for node in &cluster.nodes {
+            assert!(node.failure.is_none(), "{:?}", node.failure);
+            node.disk.set_capacity(1 << 40);
+        }
+        workload.run_for(&mut cluster, 4000);
+        assert!(cluster.is_healthy());
+        workload.check_log(&mut cluster);
+    }
+}
+
+#[test]
 fn failed_sync_stops_the_node() {
     let mut cluster = start_cluster(3);
     cluster.nodes[1].disk.fail_next_sync();

@@ -129,7 +129,7 @@ impl<S: StateMachine> Groups<S> {
             Some(records) => groups.recover_replicas(records, create_wal_error)?,
             None => groups.create_initial_replicas(&config, create_wal_error)?,
         }
-        groups.write_checkpoint(now)?;
+        groups.sync_wal(now)?;
         Ok(groups)
     }
 
@@ -211,7 +211,7 @@ impl<S: StateMachine> Groups<S> {
         // A leader's appends leave before its own sync, so that the replicas sync in parallel.
         let has_output = !self.shared.messages.is_empty() || !self.shared.events.is_empty();
         if self.is_sync_due() && (self.is_sync_postponed || !has_output) {
-            self.sync_wal()?;
+            self.sync_wal(now)?;
             self.process_ready_replicas()?;
         }
         self.is_sync_postponed = self.shared.wal.has_staged_records();
@@ -258,10 +258,13 @@ impl<S: StateMachine> Groups<S> {
         self.shared.wal.has_staged_records() && !(self.is_out_of_space && self.is_waiting_for_space)
     }
 
-    fn sync_wal(&mut self) -> io::Result<()> {
-        if tolerate_full_disk(self.shared.wal.sync())? {
-            self.is_out_of_space = false;
-            self.complete_sync();
+    fn sync_wal(&mut self, now: Duration) -> io::Result<()> {
+        let result = if self.shared.wal.has_rotated() {
+            self.shared.wal.sync().map(|()| self.complete_sync())
+        } else {
+            self.write_checkpoint(now)
+        };
+        if tolerate_full_disk(result)? {
             return Ok(());
         }
         if !std::mem::replace(&mut self.is_out_of_space, true) {
@@ -297,6 +300,7 @@ impl<S: StateMachine> Groups<S> {
     }
 
     pub(super) fn complete_sync(&mut self) {
+        self.is_out_of_space = false;
         for replica in self.replicas.values_mut() {
             replica.complete_sync(&mut self.shared);
         }

@@ -20,7 +20,7 @@ use crate::codec::{decode_prefix, encode_into};
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYRE_WAL",
-    version: 1,
+    version: 2,
 };
 const FILE_NAMES: [&str; 2] = ["wal-0", "wal-1"];
 
@@ -64,8 +64,8 @@ pub(crate) struct WalContents {
 }
 
 impl Wal {
-    /// Reads the log in `directory`. The caller must [`Wal::rotate`] it before staging records,
-    /// which discards a torn frame and makes everything that was read durable.
+    /// Reads the log in `directory`. The caller must [`Wal::rotate`] it before the first
+    /// [`Wal::sync`], which discards a torn frame.
     pub fn open(
         file_system: &dyn FileSystem,
         directory: &Path,
@@ -100,6 +100,8 @@ impl Wal {
                 remaining = rest;
             }
         }
+        // The previous process may have crashed between a write and its sync.
+        files[active_file].sync()?;
         let wal = Self {
             files,
             active_file,
@@ -143,6 +145,11 @@ impl Wal {
         self.sync_active_file()
     }
 
+    /// Returns whether this process has written a checkpoint.
+    pub fn has_rotated(&self) -> bool {
+        self.checkpoint_length > 0
+    }
+
     pub fn is_rotation_due(&self, now: Duration) -> bool {
         let growth = self.length - self.checkpoint_length;
         let is_old = now.saturating_sub(self.started_at) >= MIN_GENERATION_AGE;
@@ -151,7 +158,7 @@ impl Wal {
         } else {
             MAX_GROWTH_BYTES
         };
-        growth >= limit.max(2 * self.checkpoint_length)
+        !self.has_rotated() || growth >= limit.max(2 * self.checkpoint_length)
     }
 
     /// Durably starts a generation with `checkpoint`, which supersedes all earlier records,
