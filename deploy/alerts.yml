@@ -64,3 +64,10 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A checkpoint file on {{ $labels.instance }} failed verification.
+
+      - alert: GyreArchiveFailing
+        expr: sum by (job) (gyre_archive_failing_partitions) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Old input cannot be archived, so the disks are filling up.

@@ -1,7 +1,7 @@
 //! Exactly-once sending of event batches.
 
 use bytes::Bytes;
-use gyre_model::api::{ErrorCode, ProducerReply, Receipt};
+use gyre_model::api::{ErrorCode, InvalidLine, ProducerReply, Receipt, ValidationReply};
 use gyre_model::{
     BATCH_CONTENT_TYPE, BatchWriter, Epoch, Event, JSON_LINES_CONTENT_TYPE, TopicError,
 };
@@ -86,9 +86,31 @@ impl Client {
             position,
         })
     }
+
+    /// Returns the first 10,000 lines of `batch`, which must hold JSON Lines, that prevent saving it.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`ClientError`] if `batch` is too long or no node answers.
+    pub async fn validate_events(
+        &self,
+        batch: &EventBatch,
+    ) -> Result<Vec<InvalidLine>, ClientError> {
+        let add_body = |request: RequestBuilder| request.body(batch.body.clone());
+        let (path, policy) = ("/v1/events/validate", OverloadPolicy::Wait);
+        let reply = self.execute(Method::POST, path, policy, add_body, read_json);
+        reply
+            .await
+            .map(|reply: ValidationReply| reply.invalid_lines)
+    }
 }
 
 impl Producer {
+    /// Returns the client that sends the batches.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
     /// Returns the name.
     pub fn name(&self) -> &str {
         &self.name

@@ -164,6 +164,10 @@ pub struct Settings {
     pub max_pending_bytes: u64,
     /// The free disk space below which input is refused.
     pub min_free_disk_bytes: u64,
+    /// Where old input is archived, as `s3://BUCKET[/PREFIX]`. If empty, it stays on the disks.
+    pub archive_url: String,
+    /// The input of one partition that is uploaded as one object, up to 64 MiB.
+    pub archive_object_bytes: u64,
     /// The resident memory at 80% of which input is refused. The node's share of what the machine
     /// and its control group have available is a limit too, and the only one if this is 0.
     pub memory_limit_bytes: u64,
@@ -219,6 +223,8 @@ impl Default for Settings {
             failure_timeout: Duration::from_millis(1000),
             max_pending_bytes: 64 << 20,
             min_free_disk_bytes: 256 << 20,
+            archive_url: String::new(),
+            archive_object_bytes: 8 << 20,
             memory_limit_bytes: 0,
             move_stragglers: true,
             hot_standby: false,

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use gyre_archive::Archive;
 use gyre_storage::FileSystem;
 
 use crate::metrics::Registry;
@@ -100,6 +101,8 @@ pub struct ServiceContext {
     pub settings: Arc<Settings>,
     /// The node's data directory. Each service creates and uses its own subdirectory.
     pub file_system: Arc<dyn FileSystem>,
+    /// The store for old input, if the node has one.
+    pub archive: Option<Arc<Archive>>,
     /// The node's clocks.
     pub clock: Arc<dyn Clock>,
     /// Reads the memory of the process. It returns `None` where that is unknown, as in simulation.

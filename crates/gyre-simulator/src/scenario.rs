@@ -41,6 +41,8 @@ pub struct Scenario {
     pub account_count: u64,
     /// Whether some batches are large enough to fill pages, segments and flow control windows.
     pub has_large_batches: bool,
+    /// Whether old input moves to an archive.
+    pub has_archive: bool,
     /// The typical one-way network delay.
     pub network_delay: Duration,
     /// The longest delay of the first connection between two machines.
@@ -98,6 +100,7 @@ impl Scenario {
             shared_tick: random.random_bool(0.5),
             max_resident_batch_bytes: choose(random, &[1 << 10, 64 << 10, 64 << 20]),
             checkpoint_scrub_interval: Duration::from_secs(choose(random, &[2, 5])),
+            archive_object_bytes: 2 << 10,
             ..Settings::default()
         };
         Self {
@@ -111,6 +114,7 @@ impl Scenario {
                 true => 3000,
                 false => choose(random, &[8, 40, 200]),
             },
+            has_archive: seed % 3 == 1,
             has_large_batches: random.random_bool(0.1),
             network_delay: Duration::from_micros(choose(random, &[50, 300, 1000])),
             sync_delay: Duration::from_micros(choose(random, &[100, 1000, 5000])),
@@ -136,6 +140,7 @@ impl Scenario {
             spare_count: node_count - worker_count,
             worker_count,
             account_count: 200,
+            has_archive: false,
             has_large_batches: false,
             network_delay: Duration::from_micros(300),
             max_first_contact_delay: MAX_FIRST_CONTACT_DELAY,

@@ -38,3 +38,12 @@ pub fn read_rows<T: FromStr<Err: Debug>>(relative_path: &str) -> Option<Vec<Vec<
     };
     Some(text.lines().map(parse_row).collect())
 }
+
+/// Returns the program that the environment variable `variable` names, or reports the test skipped.
+pub fn find_test_program(variable: &str) -> Option<PathBuf> {
+    let path = std::env::var_os(variable).map(PathBuf::from);
+    if path.is_none() {
+        report_skipped(format!("{variable} is not set"));
+    }
+    path
+}

@@ -24,7 +24,7 @@ mod process;
 use std::time::{Duration, Instant};
 
 pub use cluster::{Cluster, MANUAL_SEAL_JOB, PortRange};
-pub use data::{find_test_data, read_rows, report_skipped};
+pub use data::{find_test_data, find_test_program, read_rows, report_skipped};
 pub use http::{Api, Reply, ServerEvent};
 pub use process::{Process, pause_process, run_gyre, run_program, send_signal};
 

@@ -21,13 +21,16 @@ impl Process {
         Self::spawn_program(&find_gyre(), directory, arguments)
     }
 
-    /// Runs `program` in `directory` with the space-separated `arguments` and no environment.
+    /// Runs `program` in `directory` with the space-separated `arguments`. Those of the form
+    /// `UPPER_CASE=VALUE` are its whole environment instead.
     pub fn spawn_program(program: &Path, directory: &Path, arguments: &str) -> Self {
         let (reader, writer) = std::io::pipe().unwrap();
+        let words = arguments.split_whitespace();
         let child = Command::new(program)
-            .args(arguments.split_whitespace())
+            .args(words.clone().filter(|word| parse_variable(word).is_none()))
             .current_dir(directory)
             .env_clear()
+            .envs(words.filter_map(parse_variable))
             .stdin(Stdio::null())
             .stdout(writer.try_clone().unwrap())
             .stderr(writer)
@@ -47,6 +50,16 @@ impl Process {
             output,
             output_reader: Some(output_reader),
         }
+    }
+
+    /// Returns the process id.
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
+    /// Returns what the process has printed so far.
+    pub fn get_output(&self) -> String {
+        self.output.lock().unwrap().clone()
     }
 
     /// Waits until the process has printed `text`.
@@ -73,7 +86,7 @@ impl Process {
         if let Some(reader) = self.output_reader.take() {
             reader.join().unwrap();
         }
-        (status, self.output.lock().unwrap().clone())
+        (status, self.get_output())
     }
 
     /// Sends `signal` and waits for the exit.
@@ -89,6 +102,14 @@ impl Drop for Process {
         _ = self.child.kill();
         _ = self.child.wait();
     }
+}
+
+fn parse_variable(word: &str) -> Option<(&str, &str)> {
+    let is_name = |name: &str| {
+        name.bytes()
+            .all(|byte| byte.is_ascii_uppercase() || byte == b'_')
+    };
+    word.split_once('=').filter(|(name, _)| is_name(name))
 }
 
 /// Returns the `gyre` binary, which Cargo names only to the integration tests of the `gyre` crate.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use gyre_client::{Client, ClientConfig};
+use gyre_client::{Client, ClientConfig, ClientError, Producer};
 use gyre_model::api::{RebuildPhase, RebuildProgress};
 
 /// The options that select a cluster and authenticate to it.
@@ -139,12 +139,12 @@ impl Cluster {
         &self,
         group_name: &str,
         producer_index: u64,
-    ) -> Result<gyre_client::Producer> {
+    ) -> Result<Producer, ClientError> {
         let client = self
             .client
             .with_first_node(self.get_producer_node(producer_index));
-        Ok(client
+        client
             .open_producer(&format!("{group_name}@{producer_index}"))
-            .await?)
+            .await
     }
 }

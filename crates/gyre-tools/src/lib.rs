@@ -5,6 +5,8 @@ mod commands;
 mod connection;
 mod demo;
 mod input;
+#[cfg(feature = "kafka")]
+mod kafka;
 mod output;
 mod parallel;
 mod receipts;

@@ -180,6 +180,9 @@ impl Clients {
                 }
                 client.advance_seal(self.cluster.worker_count())
             }
+            Ok(PartitionResponse::Archived(range)) => {
+                unreachable!("the service resolves {range:?}")
+            }
             Ok(PartitionResponse::Sealed) => client.advance_seal(self.cluster.worker_count()),
         };
         if let Action::Reply(_) = action {

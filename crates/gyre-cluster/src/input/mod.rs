@@ -4,6 +4,7 @@
 //! partitions to the cluster: it routes requests to their leaders, seals epochs on all partitions
 //! together, and feeds the sealed epochs to the workers.
 
+mod archive;
 mod clients;
 mod feed;
 mod health;

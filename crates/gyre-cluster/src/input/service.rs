@@ -7,6 +7,7 @@ use std::time::Duration;
 use gyre_log::partition::{PartitionRequest, PartitionResponse, Partitions, PartitionsConfig};
 use gyre_log::{Groups, GroupsConfig, Placement};
 
+use super::archive::{ArchiveReader, ArchiveWriter};
 use super::clients::{Action, ClientKey, Clients};
 use super::feed::Feed;
 use super::health::Health;
@@ -42,6 +43,8 @@ pub struct LogService {
     feeds: BTreeMap<usize, Feed>,
     next_read_id: u64,
     sealer: Sealer,
+    archive_reader: ArchiveReader<Owner>,
+    archive_writer: Option<ArchiveWriter>,
     health: Health,
     peers: PeerQueue,
     is_disk_full: bool,
@@ -77,6 +80,8 @@ impl LogService {
             feeds: BTreeMap::new(),
             next_read_id: 0,
             sealer: Sealer::new(node, settings),
+            archive_reader: ArchiveReader::new(&context),
+            archive_writer: ArchiveWriter::new(&context),
             health: Health::new(&context.metrics),
             peers: PeerQueue::new(),
             is_disk_full: false,
@@ -175,6 +180,9 @@ impl LogService {
         result: PartitionResult,
         outbox: &mut Outbox,
     ) {
+        if let Ok(PartitionResponse::Archived(range)) = result {
+            return self.archive_reader.start_read(now, owner, range);
+        }
         match owner {
             Owner::Client(key) => {
                 let action = self.clients.handle_result(key, result);
@@ -291,6 +299,7 @@ impl LogService {
             self.partitions
                 .prune_before(self.view.get_first_log_epoch().min(released_epoch + 1));
         }
+        self.partitions.prune_archived_records();
         if let Some(report) = self.health.update_report(&self.partitions) {
             outbox.send(
                 Address::control(self.context.node_id),
@@ -386,6 +395,15 @@ impl Service for LogService {
         if now >= self.next_housekeeping_at {
             self.run_housekeeping(now, outbox)?;
         }
+        for (owner, result) in self
+            .archive_reader
+            .poll(now, self.view.get_first_log_epoch())
+        {
+            self.handle_result(now, owner, result, outbox);
+        }
+        let writer = self.archive_writer.as_mut();
+        let archive_deadline =
+            writer.map(|writer| writer.poll(now, &mut self.partitions, &self.view));
         // Local requests and seals are proposed first, so that they share this poll's sync.
         self.router.locate_leaders(now, &self.view, &mut self.peers);
         self.sealer
@@ -403,6 +421,8 @@ impl Service for LogService {
         let deadlines = [
             has_output.then_some(now),
             self.router.get_deadline(),
+            self.archive_reader.get_deadline(now),
+            archive_deadline,
             self.sealer.get_deadline(now),
         ];
         Ok(Some(

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::SystemTime;
 
+use gyre_archive::{Archive, ArchiveError};
 use gyre_dataflow::Job;
 use gyre_storage::OsFileSystem;
 
@@ -40,6 +41,9 @@ pub enum StartError {
     /// The credentials are invalid.
     #[error(transparent)]
     Credentials(#[from] CredentialsError),
+    /// The archive's URL or credentials are invalid.
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
     /// The peer address cannot be bound.
     #[error("cannot listen on peer address {address}: {error}")]
     Listen {
@@ -93,6 +97,15 @@ impl Node {
                 config.node.peer_address.clone(),
             ));
         }
+        let connect = || {
+            Archive::connect(
+                &settings.archive_url,
+                &config.cluster.cluster_id.to_string(),
+            )
+        };
+        let archive = (!settings.archive_url.is_empty())
+            .then(connect)
+            .transpose()?;
         let context = ServiceContext {
             node_id: config.node.id,
             incarnation: rand::random(),
@@ -100,6 +113,7 @@ impl Node {
             cluster: Arc::new(config.cluster.clone()),
             settings: Arc::new(settings),
             file_system: Arc::new(OsFileSystem::new(directory.path())?),
+            archive: archive.map(Arc::new),
             clock: Arc::new(SystemClock(std::time::Instant::now())),
             measure_memory: crate::memory::measure_memory,
             metrics: Arc::default(),

@@ -7,7 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use gyre_cluster::control::{ClusterView, ControlMessage, PartitionReport, build_initial_view};
+use gyre_archive::Archive;
+use gyre_cluster::control::{
+    ClusterView, CommittedCheckpoint, ControlMessage, PartitionReport, build_initial_view,
+};
 use gyre_cluster::execution::WorkerMessage;
 use gyre_cluster::input::{LogMessage, LogReply, LogRequest, LogService};
 use gyre_cluster::*;
@@ -75,6 +78,8 @@ pub struct Cluster {
     pub blocked_links: BTreeSet<(usize, usize)>,
     /// The number of polls in which one node sent anything to another.
     pub packet_count: u64,
+    /// The archive of the nodes that start from now on.
+    pub archive: Option<Arc<Archive>>,
     config: Arc<ClusterConfig>,
     settings: Arc<Settings>,
     links: BTreeMap<(usize, usize), Link>,
@@ -117,6 +122,7 @@ impl Cluster {
             is_completion_stalled: false,
             blocked_links: BTreeSet::new(),
             packet_count: 0,
+            archive: (!settings.archive_url.is_empty()).then(|| Archive::create_in_memory().into()),
             config: Arc::new(config),
             settings: Arc::new(settings),
             links: BTreeMap::new(),
@@ -165,6 +171,7 @@ impl Cluster {
             settings: Arc::clone(&self.settings),
             file_system: Arc::new(self.nodes[node].disk.clone()),
             clock: self.clock.clone(),
+            archive: self.archive.clone(),
             measure_memory: || None,
             metrics: Arc::default(),
         };
@@ -217,6 +224,12 @@ impl Cluster {
         let peers = 0..self.nodes.len();
         self.blocked_links
             .extend(peers.flat_map(|peer| [(node, peer), (peer, node)]));
+    }
+
+    pub fn commit_checkpoint(&mut self, epoch: Epoch) {
+        let holders = Vec::new();
+        self.view.committed_checkpoint = Some(CommittedCheckpoint { epoch, holders });
+        self.publish_view();
     }
 
     pub fn publish_view(&mut self) {

@@ -4,20 +4,20 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gyre_cluster::Settings;
-use gyre_cluster::control::{CommittedCheckpoint, InputSnapshot};
+use gyre_cluster::control::InputSnapshot;
 use gyre_cluster::input::*;
 
 use crate::cluster::Cluster;
 use crate::workload::create_batch;
 
-fn create_manual_settings() -> Settings {
+pub fn create_manual_settings() -> Settings {
     Settings {
         epoch_interval: Duration::ZERO,
         ..Settings::default()
     }
 }
 
-fn read_batches(
+pub fn read_batches(
     cluster: &mut Cluster,
     mut request: ReadRequest,
 ) -> Result<Vec<SavedBatch>, LogError> {
@@ -34,7 +34,7 @@ fn read_batches(
     }
 }
 
-fn create_read(from_epoch: u64, to_epoch: u64) -> ReadRequest {
+pub fn create_read(from_epoch: u64, to_epoch: u64) -> ReadRequest {
     ReadRequest {
         partition: 0,
         from_epoch,
@@ -44,7 +44,7 @@ fn create_read(from_epoch: u64, to_epoch: u64) -> ReadRequest {
 }
 
 /// Fills epochs `1..=epoch_count` of partition 0 with three 200 kB batches each.
-fn fill_epochs(cluster: &mut Cluster, epoch_count: u64) {
+pub fn fill_epochs(cluster: &mut Cluster, epoch_count: u64) {
     for sequence in 0..3 * epoch_count {
         let mut payload = sequence.to_le_bytes().to_vec();
         payload.resize(200_000, 0);
@@ -370,11 +370,7 @@ fn pruning_frees_segments_and_new_replicas_get_the_rest() {
         next_epoch: 125,
         ..InputSnapshot::default()
     });
-    cluster.view.committed_checkpoint = Some(CommittedCheckpoint {
-        epoch: 119,
-        holders: Vec::new(),
-    });
-    cluster.publish_view();
+    cluster.commit_checkpoint(119);
     cluster.run_for(1000);
     assert!((1..=2).contains(&count_segments(&cluster)));
 

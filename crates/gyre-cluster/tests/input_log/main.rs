@@ -1,10 +1,12 @@
 //! Runs Log services alone, on simulated disks and a simulated network, with the test standing in
 //! for the controller, the workers and the clients.
 
+mod archive;
 mod cluster;
 mod contract;
 mod faults;
 mod history;
+mod producers;
 mod random_faults;
 mod whole_epochs;
 mod workload;

@@ -94,6 +94,8 @@ pub fn run_schedule(seed: u64) {
     let settings = Settings {
         epoch_interval: Duration::from_millis(if seed % 4 == 3 { 0 } else { 100 }),
         max_pending_bytes: 400_000,
+        archive_url: (if seed % 5 < 2 { "memory" } else { "" }).into(),
+        archive_object_bytes: 100_000,
         ..Settings::default()
     };
     let node_count = 3 + (seed % 3) as usize;
@@ -129,6 +131,12 @@ pub fn run_schedule(seed: u64) {
                     cluster.start_node(victim);
                 }
                 _ => inject_transient_fault(&mut cluster),
+            }
+            if let Some(epoch) = cluster
+                .complete_epoch()
+                .filter(|_| cluster.archive.is_some())
+            {
+                cluster.commit_checkpoint(epoch);
             }
             let max_pause = *[5, 100, 1500].choose(&mut cluster.random).unwrap();
             let pause = cluster.random.random_range(0..max_pause);

@@ -280,6 +280,7 @@ impl Cluster {
             settings: self.settings.clone(),
             file_system: Arc::new(self.disks[address.node.0 as usize].clone()),
             clock: Arc::new(StoppedClock),
+            archive: None,
             measure_memory: || None,
             metrics: self.metrics[address.node.0 as usize].clone(),
         };

@@ -95,15 +95,6 @@ pub(super) fn admit_batch(
             "the disk of node {node} is nearly full; free space on it or prune old epochs"
         )));
     }
-    let is_new_producer = request
-        .producer
-        .as_ref()
-        .is_some_and(|producer| producer.sequence == 0);
-    if is_new_producer && state.count_producers() >= MAX_PRODUCER_COUNT {
-        return Err(LogError::Refused(format!(
-            "the partition already has {MAX_PRODUCER_COUNT} producers; reuse a producer name"
-        )));
-    }
 
     let check_limit = |name: &str, value: u64, limit: u64, retry_millis| {
         if value < limit {
@@ -134,4 +125,23 @@ pub(super) fn admit_batch(
         MAX_UNCOMMITTED_BYTES as u64,
         50,
     )
+}
+
+/// Returns the producer that `state` must forget in order to take `request`, if there is one.
+pub(super) fn admit_producer(
+    state: &PartitionState,
+    request: &AppendRequest,
+    current_minute: u32,
+) -> Result<Option<String>, LogError> {
+    let producer = request.producer.as_ref();
+    let is_new_producer = producer.is_some_and(|producer| producer.sequence == 0);
+    if !is_new_producer || state.count_producers() < MAX_PRODUCER_COUNT {
+        return Ok(None);
+    }
+    match state.find_expired_producer(current_minute) {
+        Some(name) => Ok(Some(name.to_owned())),
+        None => Err(LogError::Refused(format!(
+            "the partition has {MAX_PRODUCER_COUNT} producers, and none has expired; reuse a producer name"
+        ))),
+    }
 }

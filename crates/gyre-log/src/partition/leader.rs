@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::admission::{Environment, Load, PartitionsConfig, admit_batch};
+use super::admission::{Environment, Load, PartitionsConfig, admit_batch, admit_producer};
 use super::reader::read_page;
 use super::record::{Header, Source};
 use super::{
-    AppendRequest, LogError, Outcome, PartitionRequest, PartitionResponse, PartitionState, Receipt,
-    RecordRange, RequestOrigin, Seal,
+    AppendRequest, LogError, ObjectId, Outcome, PartitionRequest, PartitionResponse,
+    PartitionState, Receipt, RecordRange, RequestOrigin, Seal,
 };
 use crate::{Epoch, Groups, ReadError};
 
@@ -230,10 +230,12 @@ impl<Ticket> Leader<Ticket> {
         request: AppendRequest,
         context: &mut Context<Ticket>,
     ) -> Result<Receipt, LogError> {
+        let current_minute = (context.environment.unix_time_millis / 60_000) as u32;
         let source = match &request.producer {
             Some(producer) => Source::Producer {
                 producer: producer.clone(),
                 payload_hash: xxhash_rust::xxh3::xxh3_64(&request.payload),
+                saved_at_minute: current_minute,
             },
             None => Source::Anonymous(origin),
         };
@@ -260,6 +262,7 @@ impl<Ticket> Leader<Ticket> {
             first_incomplete_epoch: environment.first_incomplete_epoch,
         };
         admit_batch(&context.config, &load, &request)?;
+        let expired_producer = admit_producer(state, &request, current_minute)?;
 
         let receipt = Receipt {
             epoch: open_epoch,
@@ -273,6 +276,14 @@ impl<Ticket> Leader<Ticket> {
             event_count: receipt.event_count,
             source,
         };
+        if let Some(name) = expired_producer {
+            let epoch = receipt.epoch;
+            self.propose(
+                Header::ProducerExpired { epoch, name },
+                &Bytes::new(),
+                context,
+            );
+        }
         self.propose(header, &request.payload, context);
         Ok(receipt)
     }
@@ -302,6 +313,19 @@ impl<Ticket> Leader<Ticket> {
                 }
             }
             self.propose(Header::Seal(seal), &Bytes::new(), context);
+        }
+    }
+
+    /// Returns the last archived object, counting those that are not committed yet.
+    pub fn archive_head(&self) -> Option<ObjectId> {
+        self.projected_state.archive_head()
+    }
+
+    /// Proposes `object` as the head of the archive, unless it does not follow the current one.
+    pub fn commit_object(&mut self, object: ObjectId, context: &mut Context<Ticket>) {
+        if self.archive_head().map_or(0, |head| head.hash) == object.previous_hash {
+            let epoch = self.open_epoch();
+            self.propose(Header::Archived { epoch, object }, &Bytes::new(), context);
         }
     }
 
@@ -389,7 +413,7 @@ impl<Ticket> Leader<Ticket> {
         });
         for (ticket, range, _) in due_reads {
             let outcome = match read_page(&context.groups, self.partition, range) {
-                Ok(page) => Outcome::Answered(Ok(PartitionResponse::Records(page))),
+                Ok(response) => Outcome::Answered(Ok(response)),
                 Err(ReadError::Pruned) => {
                     let epoch = range.from_epoch;
                     Outcome::Answered(Err(LogError::Pruned { epoch }))

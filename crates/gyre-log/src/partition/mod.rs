@@ -8,6 +8,7 @@
 
 mod admission;
 mod leader;
+mod offload;
 mod partitions;
 mod protocol;
 mod reader;
@@ -16,10 +17,14 @@ mod state;
 mod types;
 
 pub use admission::{Environment, PartitionsConfig};
+pub use offload::{ArchivePage, LogPosition, ObjectBuilder, ObjectId};
 pub use partitions::Partitions;
 pub use protocol::{
-    Outcome, PartitionRequest, PartitionResponse, RecordPage, RecordRange, RequestOrigin,
-    SavedRecord, Seal,
+    ArchivedRange, Outcome, PartitionRequest, PartitionResponse, RecordPage, RecordRange,
+    RequestOrigin, SavedRecord, Seal,
 };
 pub use state::PartitionState;
 pub use types::*;
+
+/// The Raft index from which a log that was never pruned holds its records.
+const FIRST_RECORD_INDEX: u64 = crate::storage::Position::INITIAL.index + 1;

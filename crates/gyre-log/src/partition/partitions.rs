@@ -7,7 +7,8 @@ use std::time::Duration;
 use super::leader::{Context, Leader};
 use super::reader::find_seal;
 use super::{
-    Environment, Outcome, PartitionRequest, PartitionState, PartitionsConfig, RequestOrigin,
+    Environment, ObjectId, Outcome, PartitionRequest, PartitionState, PartitionsConfig,
+    RequestOrigin,
 };
 use crate::{Epoch, GroupEvent, Groups};
 
@@ -135,7 +136,12 @@ impl<Ticket> Partitions<Ticket> {
         let groups = &mut self.context.groups;
         let has_reached = |partition: &usize| {
             let state = groups.get_state(*partition);
-            epoch > 0 && state.is_some_and(|state| state.open_epoch() >= epoch)
+            // If the archive has the seal before `epoch`, the replicas have dropped more already.
+            let is_local = |state: &PartitionState| {
+                let archived_epoch = state.archive_head().map_or(0, |head| head.end.epoch);
+                archived_epoch < epoch && epoch <= state.open_epoch()
+            };
+            state.is_some_and(is_local)
         };
         for partition in groups
             .iterate_groups()
@@ -152,6 +158,35 @@ impl<Ticket> Partitions<Ticket> {
             if let Some(target @ (_, index)) = target {
                 self.pruned_epochs.insert(partition, target);
                 groups.prune(partition, index);
+            }
+        }
+    }
+
+    /// Returns each partition that this node leads, with its last archived object.
+    pub fn list_archive_heads(&self) -> Vec<(usize, Option<ObjectId>)> {
+        let leaders = self.leaders.iter();
+        leaders
+            .map(|(&partition, leader)| (partition, leader.archive_head()))
+            .collect()
+    }
+
+    /// Declares that `object` is durably stored, so that the replicas may drop its records. This
+    /// does nothing unless this node leads `partition` and `object` follows its last object.
+    pub fn commit_object(&mut self, partition: usize, object: ObjectId) {
+        if let Some(leader) = self.leaders.get_mut(&partition) {
+            leader.commit_object(object, &mut self.context);
+        }
+    }
+
+    /// Lets the local replicas delete the records of committed objects. Call it periodically.
+    pub fn prune_archived_records(&mut self) {
+        let groups = &mut self.context.groups;
+        for partition in groups.iterate_groups().collect::<Vec<_>>() {
+            if let Some(head) = groups
+                .get_state(partition)
+                .and_then(PartitionState::archive_head)
+            {
+                groups.prune(partition, head.end.index);
             }
         }
     }

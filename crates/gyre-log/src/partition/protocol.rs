@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{AppendRequest, LogError, ProducerStatus, Receipt, SavedBatch};
+use super::{AppendRequest, LogError, ObjectId, ProducerStatus, Receipt, SavedBatch};
 use crate::{Epoch, NodeId};
 
 /// A request to a partition's leader. Repeating one, to the same or a later leader, is safe.
@@ -16,7 +16,7 @@ pub enum PartitionRequest {
     GetOpenEpoch,
     /// Returns [`PartitionResponse::Producer`] for the named producer.
     GetProducer(String),
-    /// Returns [`PartitionResponse::Records`].
+    /// Returns [`PartitionResponse::Records`] or [`PartitionResponse::Archived`].
     Read(RecordRange),
 }
 
@@ -34,7 +34,7 @@ pub struct RequestOrigin {
 }
 
 /// The records of a range of sealed epochs.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordRange {
     /// The first epoch.
     pub from_epoch: Epoch,
@@ -44,6 +44,17 @@ pub struct RecordRange {
     pub cursor: Option<u64>,
     /// Whether to wait for a few seconds if `from_epoch` is not sealed yet.
     pub is_blocking: bool,
+}
+
+/// A read whose first page is no longer on the replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchivedRange {
+    /// The partition.
+    pub partition: usize,
+    /// The partition's last committed object.
+    pub head: ObjectId,
+    /// The requested range, limited to sealed epochs.
+    pub range: RecordRange,
 }
 
 /// The record that closes an epoch.
@@ -90,6 +101,8 @@ pub enum PartitionResponse {
     Producer(ProducerStatus),
     /// Saved records.
     Records(RecordPage),
+    /// The caller must read the page from the archive.
+    Archived(ArchivedRange),
 }
 
 /// How a request ended on the node that it was sent to.

@@ -1,11 +1,16 @@
 //! Reads the records of sealed epochs from a local replica.
 
+use std::io;
+
+use bytes::Bytes;
+
 use super::record::Header;
-use super::{PartitionState, RecordPage, RecordRange, SavedRecord};
-use crate::storage::Position;
+use super::{
+    ArchivedRange, FIRST_RECORD_INDEX, PartitionResponse, PartitionState, RecordPage, RecordRange,
+};
 use crate::{Epoch, Groups, ReadError};
 
-const PAGE_BYTES: u64 = 1 << 20;
+pub(super) const PAGE_BYTES: u64 = 1 << 20;
 
 /// Returns the index of the seal of `epoch`, which must be sealed.
 pub(super) fn find_seal(
@@ -24,35 +29,71 @@ pub(super) fn find_seal(
     seal.map(|(index, _)| index).ok_or(ReadError::Pruned)
 }
 
+/// Returns the first page of `range`, or where it is in the archive.
 pub(super) fn read_page(
+    groups: &Groups<PartitionState>,
+    partition: usize,
+    mut range: RecordRange,
+) -> Result<PartitionResponse, ReadError> {
+    let state = groups.get_state(partition).ok_or(ReadError::Unavailable)?;
+    let end_epoch = state.open_epoch().min(range.to_epoch.saturating_add(1));
+    if range.from_epoch >= end_epoch {
+        return Ok(PartitionResponse::Records(RecordPage {
+            records: Vec::new(),
+            cursor: range.cursor,
+            is_last: true,
+        }));
+    }
+    range.to_epoch = end_epoch - 1;
+    match (
+        read_local_page(groups, partition, range),
+        state.archive_head(),
+    ) {
+        (Err(ReadError::Pruned), Some(head)) if range.starts_before(head.end) => {
+            Ok(PartitionResponse::Archived(ArchivedRange {
+                partition,
+                head,
+                range,
+            }))
+        }
+        (result, _) => result.map(PartitionResponse::Records),
+    }
+}
+
+fn read_local_page(
     groups: &Groups<PartitionState>,
     partition: usize,
     range: RecordRange,
 ) -> Result<RecordPage, ReadError> {
-    let state = groups.get_state(partition).ok_or(ReadError::Unavailable)?;
-    let end_epoch = state.open_epoch().min(range.to_epoch.saturating_add(1));
-    let mut page = RecordPage {
-        records: Vec::new(),
-        cursor: range.cursor,
-        is_last: true,
-    };
-    if range.from_epoch >= end_epoch {
-        return Ok(page);
-    }
     let first_index = match (range.cursor, range.from_epoch) {
         (Some(cursor), _) => cursor,
-        (None, 0) => Position::INITIAL.index + 1,
+        (None, 0) => FIRST_RECORD_INDEX,
         (None, from_epoch) => find_seal(groups, partition, from_epoch - 1)? + 1,
     };
-    for (index, command) in groups.read_entries(partition, first_index, PAGE_BYTES)? {
-        let (header, payload) = Header::decode(&command).map_err(|_| ReadError::Unavailable)?;
-        if header.epoch() >= end_epoch {
+    let commands = groups.read_entries(partition, first_index, PAGE_BYTES)?;
+    build_page(first_index, commands, range.to_epoch).map_err(|_| ReadError::Unavailable)
+}
+
+/// Decodes `commands`, which are the log from `first_index` on, up to the seal of `to_epoch`.
+pub(super) fn build_page(
+    first_index: u64,
+    commands: Vec<(u64, Bytes)>,
+    to_epoch: Epoch,
+) -> io::Result<RecordPage> {
+    let mut page = RecordPage {
+        records: Vec::new(),
+        cursor: Some(first_index),
+        is_last: false,
+    };
+    for (index, command) in commands {
+        let (header, payload) = Header::decode(&command)?;
+        if header.epoch() > to_epoch {
+            page.is_last = true;
             break;
         }
-        let record = header.into_saved_record(payload);
-        page.is_last = matches!(&record, SavedRecord::Seal(seal) if seal.epoch + 1 == end_epoch);
-        page.records.push(record);
-        page.cursor = Some(index + 1);
+        page.is_last = matches!(header, Header::Seal(seal) if seal.epoch == to_epoch);
+        page.records.extend(header.into_saved_record(payload));
+        page.cursor = Some(index.saturating_add(1));
     }
     Ok(page)
 }

@@ -5,7 +5,7 @@ use std::io;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{ProducerSequence, RequestOrigin, SavedBatch, SavedRecord, Seal};
+use super::{ObjectId, ProducerSequence, RequestOrigin, SavedBatch, SavedRecord, Seal};
 use crate::Epoch;
 use crate::codec::{decode_prefix, encode_into};
 
@@ -19,6 +19,16 @@ pub(super) enum Header {
         source: Source,
     },
     Seal(Seal),
+    /// The records up to the end of `object` are in the archive.
+    Archived {
+        epoch: Epoch,
+        object: ObjectId,
+    },
+    /// Forgets the producer `name`.
+    ProducerExpired {
+        epoch: Epoch,
+        name: String,
+    },
 }
 
 /// What a retry of a batch is recognized by.
@@ -27,6 +37,8 @@ pub(super) enum Source {
     Producer {
         producer: ProducerSequence,
         payload_hash: u64,
+        /// The leader's clock, in minutes since the Unix epoch.
+        saved_at_minute: u32,
     },
     Anonymous(RequestOrigin),
 }
@@ -48,24 +60,28 @@ impl Header {
 
     pub fn epoch(&self) -> Epoch {
         match self {
-            Self::Batch { epoch, .. } | Self::Seal(Seal { epoch, .. }) => *epoch,
+            Self::Batch { epoch, .. }
+            | Self::Seal(Seal { epoch, .. })
+            | Self::Archived { epoch, .. }
+            | Self::ProducerExpired { epoch, .. } => *epoch,
         }
     }
 
-    pub fn into_saved_record(self, payload: Bytes) -> SavedRecord {
+    pub fn into_saved_record(self, payload: Bytes) -> Option<SavedRecord> {
         match self {
             Self::Batch {
                 epoch,
                 offset,
                 event_count,
                 ..
-            } => SavedRecord::Batch(SavedBatch {
+            } => Some(SavedRecord::Batch(SavedBatch {
                 epoch,
                 offset,
                 event_count,
                 payload,
-            }),
-            Self::Seal(seal) => SavedRecord::Seal(seal),
+            })),
+            Self::Seal(seal) => Some(SavedRecord::Seal(seal)),
+            Self::Archived { .. } | Self::ProducerExpired { .. } => None,
         }
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::record::{Header, Source};
-use super::{LogError, ProducerStatus, Receipt, RequestOrigin};
+use super::{LogError, ObjectId, ProducerStatus, Receipt, RequestOrigin};
 use crate::{Epoch, NodeId, StateMachine};
 
 /// The batches per producer whose retries get the original receipt.
@@ -16,6 +16,11 @@ const RETAINED_RECEIPT_COUNT: usize = 64;
 const RETAINED_SESSION_COUNT: usize = 4;
 /// The non-empty epochs whose sizes are known to admission control.
 const RETAINED_EPOCH_SIZE_COUNT: usize = 256;
+
+/// The idle minutes after which a full partition may forget a producer without a cursor.
+const MIN_IDLE_MINUTES: u32 = 60;
+/// The same for a producer with a cursor, which may be expected to resume much later.
+const MIN_IDLE_MINUTES_WITH_CURSOR: u32 = 30 * 24 * 60;
 
 /// The open epoch, the next offset and the deduplication tables of a partition.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -28,6 +33,7 @@ pub struct PartitionState {
     sessions: BTreeMap<NodeId, VecDeque<Session>>,
     /// The payload bytes of the latest non-empty stream epochs, oldest first.
     epoch_sizes: VecDeque<(Epoch, u64)>,
+    archive_head: Option<ObjectId>,
 }
 
 /// A [`Receipt`] without its partition.
@@ -52,6 +58,8 @@ impl BatchPosition {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Producer {
     status: ProducerStatus,
+    /// When the last batch was saved, in minutes since the Unix epoch.
+    saved_at_minute: u32,
     /// The position and payload hash of the latest batches, oldest first.
     batches: VecDeque<(BatchPosition, u64)>,
 }
@@ -82,6 +90,23 @@ impl PartitionState {
         self.producers.len()
     }
 
+    pub(super) fn archive_head(&self) -> Option<ObjectId> {
+        self.archive_head
+    }
+
+    /// Returns the name of the producer whose idle time passed its limit first, if any has.
+    pub(super) fn find_expired_producer(&self, current_minute: u32) -> Option<&str> {
+        let expiries = self.producers.iter().map(|(name, producer)| {
+            let idle_minutes = match producer.status.cursor {
+                Some(_) => MIN_IDLE_MINUTES_WITH_CURSOR,
+                None => MIN_IDLE_MINUTES,
+            };
+            (producer.saved_at_minute.saturating_add(idle_minutes), name)
+        });
+        let (expiry_minute, name) = expiries.min()?;
+        (expiry_minute < current_minute).then_some(name)
+    }
+
     pub(super) fn get_producer_status(&self, name: &str) -> ProducerStatus {
         let producer = self.producers.get(name);
         producer.map_or_else(ProducerStatus::default, |producer| producer.status.clone())
@@ -100,6 +125,7 @@ impl PartitionState {
             Source::Producer {
                 producer,
                 payload_hash,
+                ..
             } => self.find_producer_batch(&producer.name, producer.sequence, *payload_hash),
             Source::Anonymous(origin) => self.find_anonymous_batch(origin),
         }
@@ -162,6 +188,8 @@ impl PartitionState {
                 self.open_epoch += 1;
                 self.last_sealed_at = seal.sealed_at;
             }
+            Header::Archived { object, .. } => self.archive_head = Some(object),
+            Header::ProducerExpired { name, .. } => drop(self.producers.remove(&name)),
             Header::Batch {
                 epoch,
                 offset,
@@ -200,8 +228,13 @@ impl PartitionState {
             Source::Producer {
                 producer,
                 payload_hash,
+                saved_at_minute,
             } => {
-                let Producer { status, batches } = self.producers.entry(producer.name).or_default();
+                let entry = self.producers.entry(producer.name).or_default();
+                entry.saved_at_minute = saved_at_minute;
+                let Producer {
+                    status, batches, ..
+                } = entry;
                 status.next_sequence = producer.sequence + 1;
                 status.cursor = producer.cursor.or(status.cursor.take());
                 push_bounded(batches, (position, payload_hash), RETAINED_RECEIPT_COUNT);

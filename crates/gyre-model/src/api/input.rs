@@ -18,6 +18,22 @@ pub struct Receipt {
     pub event_count: u32,
 }
 
+/// The reply to `POST /v1/events/validate`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ValidationReply {
+    /// The invalid lines, in order.
+    pub invalid_lines: Vec<InvalidLine>,
+}
+
+/// A line that `POST /v1/events` would reject.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct InvalidLine {
+    /// The line's number, counted from 1, blank lines included.
+    pub line: usize,
+    /// What is wrong.
+    pub reason: String,
+}
+
 /// The reply to `GET /v1/producers/{name}`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ProducerReply {

@@ -6,6 +6,7 @@ mod monitoring;
 mod retention;
 mod subscribe;
 mod summaries;
+mod validation;
 
 use std::sync::Arc;
 
@@ -102,6 +103,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
     let (router, mut description) =
         OpenApiRouter::with_openapi(openapi::BaseDescription::openapi())
             .routes(routes!(input::append_events))
+            .routes(routes!(validation::validate_events))
             .routes(routes!(input::get_producer))
             .routes(routes!(input::seal_epoch))
             .routes(routes!(summaries::get_summary))

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use gyre_archive::Archive;
 use gyre_cluster::{
     Clock, ClusterConfig, ClusterId, Fatal, Instant, NodeDescriptor, NodeId, PERMANENT_SERVICES,
     ServiceContext, ServiceId,
@@ -68,6 +69,7 @@ pub struct World {
     pub oldest_epoch: Epoch,
     /// The machines whose process has stopped with an error and has not been started again.
     pub failed_machines: BTreeSet<MachineIndex>,
+    archive: Option<Arc<Archive>>,
     job: Arc<dyn Job>,
     /// Whether a client's future has been woken since the clients last ran.
     has_woken_client: bool,
@@ -111,7 +113,7 @@ impl World {
             idle_until: Duration::ZERO,
             oldest_epoch: 0,
             failed_machines: BTreeSet::new(),
-
+            archive: (scenario.has_archive).then(|| Arc::new(Archive::create_in_memory())),
             job,
             has_woken_client: false,
         };
@@ -156,6 +158,7 @@ impl World {
             settings: Arc::new(self.scenario.settings.clone()),
             file_system: Arc::new(machine.disk.clone()),
             clock: clock.clone(),
+            archive: self.archive.clone(),
             measure_memory: || None,
             metrics: Arc::default(),
         };

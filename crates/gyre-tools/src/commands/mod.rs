@@ -26,6 +26,9 @@ pub enum SocialCommand {
     Send(send::SendArgs),
     /// Load an edge list, seeds or a synthetic graph
     Load(load::LoadArgs),
+    /// Copy a Kafka topic into the cluster, exactly once
+    #[cfg(feature = "kafka")]
+    Kafka(crate::kafka::KafkaArgs),
     /// Show the epochs, the nodes and what completion waits for
     Status(status::StatusArgs),
     /// Follow iterations as they converge and epochs as they complete
@@ -54,6 +57,8 @@ impl SocialCommand {
         let result = match self {
             Self::Send(args) => args.run(EventFormat::Social).await,
             Self::Load(args) => args.run().await,
+            #[cfg(feature = "kafka")]
+            Self::Kafka(args) => args.run().await,
             Self::Status(args) => args.run().await,
             Self::Watch(args) => args.run().await,
             Self::Query(args) => args.run().await,

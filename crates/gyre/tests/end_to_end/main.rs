@@ -1,9 +1,12 @@
 //! Tests that run the `gyre` binary as separate processes and use it over HTTP.
 
 mod access;
+mod archive;
 mod command_line;
 mod history;
 mod input;
+#[cfg(feature = "kafka")]
+mod kafka;
 mod membership;
 mod memory;
 mod monitoring;

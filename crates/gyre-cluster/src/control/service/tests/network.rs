@@ -100,6 +100,7 @@ impl Network {
             settings: Arc::new(Settings::default()),
             file_system: Arc::new(disk.clone()),
             clock: Arc::new(StartClock),
+            archive: None,
             measure_memory: || None,
             metrics: Arc::default(),
         };

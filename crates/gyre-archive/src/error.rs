@@ -1,0 +1,52 @@
+//! Errors whose text is safe to log and to show to clients.
+
+/// Why an operation on the archive failed. The text holds no credentials.
+#[derive(Debug, thiserror::Error)]
+pub enum ArchiveError {
+    /// The URL or the environment is invalid.
+    #[error("{0}")]
+    InvalidConfig(String),
+    /// The store is unreachable or has refused a request.
+    #[error("{0}")]
+    Store(String),
+    /// The store lacks an object, because it was pruned, lost or stored elsewhere.
+    #[error("the store lacks an object of {0}; check that all nodes have the same archive_url")]
+    Missing(String),
+    /// An object differs from what was uploaded.
+    #[error("object {0} is corrupt")]
+    Corrupt(String),
+    /// A task timed out or could not run, or an object has an unknown format version.
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}
+
+impl From<object_store::Error> for ArchiveError {
+    fn from(error: object_store::Error) -> Self {
+        match error {
+            object_store::Error::NotFound { path, .. } => Self::Missing(path),
+            error => Self::Store(remove_response_body(&error.to_string())),
+        }
+    }
+}
+
+/// Replaces an XML body in `message` with its error code. For a wrong signature, S3 repeats the
+/// access key id and the session token in that body.
+fn remove_response_body(message: &str) -> String {
+    let start = message.split('<').next().unwrap_or_default();
+    let after_tag = message.split_once("<Code>").map_or("", |(_, rest)| rest);
+    let code = after_tag.split('<').next().unwrap_or_default();
+    format!("{start}{code}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_code_of_a_response_body_is_kept() {
+        let message = "403: <?xml version=\"1.0\"?>\n<Error><Code>SignatureDoesNotMatch</Code>\
+            <AWSAccessKeyId>KEY</AWSAccessKeyId><CanonicalRequest>TOKEN</CanonicalRequest></Error>";
+        assert_eq!(remove_response_body(message), "403: SignatureDoesNotMatch");
+        assert_eq!(remove_response_body("timed out"), "timed out");
+    }
+}

@@ -1,0 +1,122 @@
+//! The names and the format of objects.
+//!
+//! An object is a directory and then its pages, each compressed with LZ4. The directory has the
+//! hash of each page, and the object's name has the hash of the directory, so one page can be read
+//! and verified alone.
+
+use std::ops::Range;
+
+use gyre_log::partition::{ArchivePage, LogPosition, ObjectId};
+use gyre_storage::FileFormat;
+use gyre_storage::frame::{append_frame_with, split_frame};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::ArchiveError;
+
+const FORMAT: FileFormat = FileFormat {
+    magic: *b"GYRE_OBJ",
+    version: 1,
+};
+
+/// The largest target length of an object. It bounds the number of pages.
+pub const MAX_OBJECT_BYTES: u64 = 64 << 20;
+/// The directory of an object of [`MAX_OBJECT_BYTES`] fits in this many bytes.
+pub(crate) const MAX_DIRECTORY_BYTES: u64 = 8 << 10;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct PageEntry {
+    pub first_index: u64,
+    pub end: LogPosition,
+    /// Counted from the end of the directory in the object, and from its start after decoding.
+    pub byte_range: Range<u64>,
+    hash: u64,
+}
+
+/// Names sort in log order.
+pub(crate) fn format_name(id: ObjectId) -> String {
+    let LogPosition { index, epoch } = id.end;
+    format!(
+        "{index:020}-{epoch}-{:016x}-{:016x}",
+        id.hash, id.previous_hash
+    )
+}
+
+pub(crate) fn parse_name(name: &str) -> Option<ObjectId> {
+    let mut parts = name.split('-');
+    let mut parse_part = |radix| u64::from_str_radix(parts.next()?, radix).ok();
+    let id = ObjectId {
+        end: LogPosition {
+            index: parse_part(10)?,
+            epoch: parse_part(10)?,
+        },
+        hash: parse_part(16)?,
+        previous_hash: parse_part(16)?,
+    };
+    (format_name(id) == name).then_some(id)
+}
+
+pub(crate) fn encode_object(previous_hash: u64, pages: Vec<ArchivePage>) -> (ObjectId, Vec<u8>) {
+    let (mut entries, mut body) = (Vec::new(), Vec::new());
+    for page in pages {
+        let bytes = lz4_flex::block::compress_prepend_size(&page.bytes);
+        entries.push(PageEntry {
+            first_index: page.first_index,
+            end: page.end,
+            byte_range: body.len() as u64..(body.len() + bytes.len()) as u64,
+            hash: xxh3_64(&bytes),
+        });
+        body.extend(bytes);
+    }
+    let mut object = Vec::new();
+    append_frame_with(&mut object, |buffer| {
+        FORMAT.append_header(buffer);
+        postcard::to_extend(&(previous_hash, &entries), buffer)
+            .expect("serializing to a Vec cannot fail");
+    });
+    assert!(
+        object.len() as u64 <= MAX_DIRECTORY_BYTES,
+        "the directory of {} pages exceeds {MAX_DIRECTORY_BYTES} bytes",
+        entries.len()
+    );
+    let id = ObjectId {
+        end: entries.last().expect("an object has a page").end,
+        hash: xxh3_64(&object),
+        previous_hash,
+    };
+    object.extend(body);
+    (id, object)
+}
+
+/// Decodes the directory from `prefix`, the first [`MAX_DIRECTORY_BYTES`] of the object `id`.
+pub(crate) fn decode_directory(
+    id: ObjectId,
+    prefix: &[u8],
+) -> Result<Vec<PageEntry>, ArchiveError> {
+    let name = format_name(id);
+    let create_error = || ArchiveError::Corrupt(name.clone());
+    let (payload, rest) = split_frame(prefix).map_err(|_| create_error())?;
+    let length = prefix.len() - rest.len();
+    if xxh3_64(&prefix[..length]) != id.hash {
+        return Err(create_error());
+    }
+    let payload = FORMAT.strip_header(name.as_ref(), payload)?;
+    let (_, mut entries): (u64, Vec<PageEntry>) =
+        postcard::from_bytes(payload).map_err(|_| create_error())?;
+    for PageEntry { byte_range, .. } in &mut entries {
+        *byte_range = byte_range.start + length as u64..byte_range.end + length as u64;
+    }
+    Ok(entries)
+}
+
+impl PageEntry {
+    /// Returns the page, unless `bytes` differ from what was stored in `byte_range`.
+    pub fn decode_page(&self, bytes: &[u8]) -> Option<ArchivePage> {
+        let bytes = (xxh3_64(bytes) == self.hash).then_some(bytes)?;
+        Some(ArchivePage {
+            first_index: self.first_index,
+            end: self.end,
+            bytes: lz4_flex::block::decompress_size_prepended(bytes).ok()?,
+        })
+    }
+}

@@ -1,0 +1,111 @@
+use gyre_log::partition::{LogPosition, SavedRecord};
+use object_store::ObjectStoreExt;
+
+use super::*;
+
+fn finish_task<T>(mut task: Task<T>) -> Result<T, ArchiveError> {
+    task.take_result().expect("a task in memory never waits")
+}
+
+/// Returns a page with only the seal of `epoch`.
+fn create_page(epoch: Epoch, sealed_at: u64) -> ArchivePage {
+    let index = epoch + 2;
+    let seal_variant = 1_u8;
+    let command = postcard::to_vec(&(seal_variant, epoch, sealed_at, false)).unwrap();
+    ArchivePage {
+        first_index: index,
+        end: LogPosition {
+            index: index + 1,
+            epoch: epoch + 1,
+        },
+        bytes: postcard::to_vec(&(index, command)).unwrap(),
+    }
+}
+
+/// Uploads `object_count` objects of two epochs each.
+fn upload_chain(archive: &Archive, object_count: u64, sealed_at: u64) -> Vec<ObjectId> {
+    let mut ids: Vec<ObjectId> = Vec::new();
+    for number in 0..object_count {
+        let pages = [2 * number, 2 * number + 1].map(|epoch| create_page(epoch, sealed_at));
+        let task = archive.upload_object(0, ids.last().copied(), 0, pages.into());
+        ids.push(finish_task(task).unwrap().0);
+    }
+    ids
+}
+
+/// Returns `sealed_at` of `epoch`.
+fn read_seal(archive: &Archive, head: ObjectId, epoch: Epoch) -> Result<u64, ArchiveError> {
+    let mut range = RecordRange {
+        from_epoch: epoch,
+        to_epoch: epoch,
+        cursor: None,
+        is_blocking: false,
+    };
+    loop {
+        let page = finish_task(archive.read_page(0, head, range))?;
+        if let [SavedRecord::Seal(seal)] = page.records[..] {
+            assert!(seal.epoch == epoch && page.is_last);
+            return Ok(seal.sealed_at);
+        }
+        range.cursor = page.cursor;
+    }
+}
+
+#[test]
+fn reads_ignore_objects_outside_the_committed_chain() {
+    let archive = Archive::create_in_memory();
+    upload_chain(&archive, 4, 1);
+    let head = upload_chain(&archive, 3, 2)[2];
+    upload_chain(&archive, 4, 3);
+    for epoch in 0..6 {
+        assert_eq!(read_seal(&archive, head, epoch).unwrap(), 2);
+    }
+    let result = read_seal(&archive, head, 6);
+    assert!(matches!(result, Err(ArchiveError::Missing(_))));
+}
+
+#[test]
+fn pruning_keeps_exactly_the_objects_that_later_epochs_need() {
+    for first_epoch in 0..8 {
+        let archive = Archive::create_in_memory();
+        let head = upload_chain(&archive, 4, 1)[3];
+        let deleted_count = finish_task(archive.prune_objects(0, first_epoch)).unwrap();
+        assert_eq!(deleted_count, first_epoch.saturating_sub(1) / 2);
+        for epoch in 0..8 {
+            let is_retained = deleted_count == 0 || epoch > 2 * deleted_count;
+            assert_eq!(read_seal(&archive, head, epoch).is_ok(), is_retained);
+        }
+    }
+}
+
+#[test]
+fn upload_to_a_store_without_the_previous_object_fails() {
+    let previous = upload_chain(&Archive::create_in_memory(), 1, 1).pop();
+    let archive = Archive::create_in_memory();
+    let upload =
+        |first_epoch| archive.upload_object(0, previous, first_epoch, vec![create_page(2, 1)]);
+    assert!(matches!(
+        finish_task(upload(2)),
+        Err(ArchiveError::Missing(_))
+    ));
+    assert!(finish_task(upload(3)).is_ok());
+}
+
+#[test]
+fn every_changed_byte_is_detected() {
+    let pages = vec![create_page(0, 1)];
+    let (id, object) = object::encode_object(0, pages);
+    for index in 0..object.len() {
+        let archive = Archive::create_in_memory();
+        let mut bytes = object.clone();
+        bytes[index] ^= 1;
+        let path = archive.get_partition(0).build_path(id);
+        let result = archive.store.put(&path, bytes.into()).now_or_never();
+        result.unwrap().unwrap();
+        let result = read_seal(&archive, id, 0);
+        assert!(
+            matches!(result, Err(ArchiveError::Corrupt(_))),
+            "byte {index}"
+        );
+    }
+}

@@ -1,0 +1,114 @@
+//! Kafka records, and their conversion to a batch of JSON Lines.
+
+use gyre_model::MAX_BATCH_BYTES;
+use gyre_model::api::InvalidLine;
+use serde::de::IgnoredAny;
+
+/// A batch ends before the record that would take it beyond this length.
+const TARGET_BATCH_BYTES: usize = 1 << 20;
+
+/// A Kafka record, or an offset that has none. An empty `value` holds no events.
+#[derive(Default)]
+pub(super) struct Record {
+    pub offset: i64,
+    /// Milliseconds since the Unix epoch.
+    pub timestamp: Option<i64>,
+    pub key: Option<Vec<u8>>,
+    pub value: Vec<u8>,
+}
+
+impl Record {
+    /// Returns the memory that the record occupies.
+    pub fn count_bytes(&self) -> usize {
+        size_of::<Self>() + self.value.len() + self.key.as_ref().map_or(0, Vec::len)
+    }
+
+    /// Returns why the server cannot even be asked about the record, if that is so.
+    pub fn check_length(&self) -> Option<String> {
+        let length = self.value.len();
+        (length >= MAX_BATCH_BYTES)
+            .then(|| format!("the value has {length} bytes, but the limit is {MAX_BATCH_BYTES}"))
+    }
+}
+
+/// The values of consecutive records.
+pub(super) struct Batch {
+    pub body: Vec<u8>,
+    /// For each record, the number of its last line, counted from 1.
+    last_lines: Vec<usize>,
+}
+
+impl Batch {
+    /// Joins the values of a prefix of `records`, which is not empty unless `records` is.
+    pub fn new<'a>(records: impl IntoIterator<Item = &'a Record>) -> Self {
+        let (mut body, mut last_lines, mut line_count) = (Vec::new(), Vec::new(), 0);
+        for Record { value, .. } in records {
+            if !last_lines.is_empty() && body.len() + value.len() >= TARGET_BATCH_BYTES {
+                break;
+            }
+            let value = value.trim_ascii_end();
+            let newline_count = memchr::memchr_iter(b'\n', value).count();
+            if newline_count > 0 && serde_json::from_slice::<IgnoredAny>(value).is_ok() {
+                // The value is one indented event. JSON has no literal newline inside a string.
+                body.extend(value.iter().filter(|&&byte| byte != b'\n'));
+            } else {
+                body.extend_from_slice(value);
+                line_count += newline_count;
+            }
+            body.push(b'\n');
+            line_count += 1;
+            last_lines.push(line_count);
+        }
+        Self { body, last_lines }
+    }
+
+    pub fn record_count(&self) -> usize {
+        self.last_lines.len()
+    }
+
+    /// Returns the index of each record with one of `invalid_lines`, and its first reason.
+    pub fn locate_records(&self, invalid_lines: Vec<InvalidLine>) -> Vec<(usize, String)> {
+        let locate = |InvalidLine { line, reason }| {
+            let index = self.last_lines.partition_point(|&last| last < line);
+            (index < self.record_count()).then_some((index, reason))
+        };
+        let mut records: Vec<_> = invalid_lines.into_iter().filter_map(locate).collect();
+        records.dedup_by_key(|(index, _)| *index);
+        records
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_record(value: &str) -> Record {
+        Record {
+            value: value.into(),
+            ..Record::default()
+        }
+    }
+
+    #[test]
+    fn invalid_lines_are_attributed_to_their_records() {
+        let records = ["{\n\"a\": 1\n}\n", "", "{}\nx\ny", "z"].map(create_record);
+        let batch = Batch::new(&records);
+        assert_eq!(batch.body, b"{\"a\": 1}\n\n{}\nx\ny\nz\n");
+        let invalid_lines = [4, 5, 6].map(|line| InvalidLine {
+            line,
+            reason: line.to_string(),
+        });
+        assert_eq!(
+            batch.locate_records(invalid_lines.into()),
+            [(2, "4".into()), (3, "6".into())]
+        );
+    }
+
+    #[test]
+    fn long_record_has_a_batch_of_its_own() {
+        let long_value = "x".repeat(2 * TARGET_BATCH_BYTES);
+        let records = ["{}", &long_value, "{}"].map(create_record);
+        assert_eq!(Batch::new(&records).record_count(), 1);
+        assert_eq!(Batch::new(&records[1..]).record_count(), 1);
+    }
+}

@@ -1,0 +1,124 @@
+//! `gyre kafka`: copies a Kafka topic into the input log, exactly once.
+//!
+//! Each Kafka partition has one Gyre producer, whose cursor is the next offset to read. The cursor
+//! is saved atomically with the events, so the bridge has no state of its own.
+
+mod batch;
+mod consumer;
+mod dead_letters;
+mod partition;
+mod progress;
+mod properties;
+mod topic;
+
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use tokio::signal::unix::{SignalKind, signal};
+
+use self::consumer::TopicConsumer;
+use self::dead_letters::DeadLetterFile;
+use self::partition::Destination;
+use self::progress::Progress;
+use self::topic::TopicReader;
+use crate::connection::ConnectionArgs;
+use crate::output::{print_json, print_line};
+
+/// The arguments of `gyre kafka`.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  gyre kafka --brokers kafka:9092 --topic events --dead-letter invalid.jsonl
+  gyre kafka --brokers kafka:9093 --topic events --config client.properties --start latest
+  gyre kafka --brokers kafka:9092 --topic backfill --until-end")]
+pub struct KafkaArgs {
+    /// Bootstrap brokers as HOST:PORT, separated by commas
+    #[arg(long, value_name = "LIST")]
+    brokers: String,
+    /// Topic whose record values are JSON events
+    #[arg(long)]
+    topic: String,
+    /// Identifies the saved offsets, together with the topic. Another name starts over
+    #[arg(long, default_value = "kafka")]
+    name: String,
+    /// Where the first run starts: earliest, latest or an RFC 3339 time
+    #[arg(long, value_name = "POSITION", default_value = "earliest")]
+    start: StartPosition,
+    /// Append invalid records to this file and continue [default: stop at the first one]
+    #[arg(long, value_name = "FILE")]
+    dead_letter: Option<PathBuf>,
+    /// Continue if Kafka has deleted records that were not read, instead of stopping
+    #[arg(long)]
+    skip_deleted: bool,
+    /// Exit once every partition has been read to its end
+    #[arg(long)]
+    until_end: bool,
+    /// File of librdkafka properties, such as those for TLS and SASL, one KEY=VALUE per line
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// One librdkafka property. It overrides the file
+    #[arg(short = 'X', long = "property", value_name = "KEY=VALUE")]
+    properties: Vec<String>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArgs,
+}
+
+/// A position in every partition of a topic.
+#[derive(Clone, Copy)]
+enum StartPosition {
+    Earliest,
+    Latest,
+    Time(jiff::Timestamp),
+}
+
+impl FromStr for StartPosition {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        Ok(match text {
+            "earliest" => Self::Earliest,
+            "latest" => Self::Latest,
+            _ => Self::Time(
+                text.parse()
+                    .ok()
+                    .context("expected earliest, latest or a time such as 2026-01-31T12:00:00Z")?,
+            ),
+        })
+    }
+}
+
+impl KafkaArgs {
+    pub(crate) async fn run(self) -> Result<()> {
+        let progress = Arc::<Progress>::default();
+        let mut terminate = signal(SignalKind::terminate())?;
+        // Stopping at any point is as safe as a crash.
+        tokio::select! {
+            result = self.copy_topic(Arc::clone(&progress)) => result?,
+            result = tokio::signal::ctrl_c() => result?,
+            _ = terminate.recv() => {}
+        }
+        let totals = progress.get_totals();
+        Ok(if self.json {
+            print_json(&totals)
+        } else {
+            print_line(totals)
+        }?)
+    }
+
+    async fn copy_topic(&self, progress: Arc<Progress>) -> Result<()> {
+        let consumer = TopicConsumer::new(&properties::build_client_config(self)?, &self.topic)?;
+        let dead_letters = self.dead_letter.as_deref().map(DeadLetterFile::open);
+        let destination = Destination {
+            dead_letters: dead_letters.transpose()?,
+            cluster: self.connection.discover_cluster().await?,
+            producer_group: format!("{}:{}", self.name, self.topic),
+            topic: self.topic.clone(),
+            progress,
+        };
+        TopicReader::new(self, consumer, destination).run().await
+    }
+}

@@ -1,0 +1,234 @@
+//! Saves the records of one Kafka partition through one producer.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use gyre_client::{ClientError, EventBatch, Producer};
+use gyre_model::api::ErrorCode;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::batch::{Batch, Record};
+use super::dead_letters::{DeadLetter, DeadLetterFile};
+use super::progress::{Progress, print_warning};
+use crate::connection::Cluster;
+use crate::output::escape_text;
+
+/// The least time between two batches that are not full. The log's cost follows the batch count.
+const BATCH_INTERVAL: Duration = Duration::from_millis(20);
+/// An idle partition saves its cursor again after this time, so that its producer never expires.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// A record, and its share of the memory for records that are not saved yet.
+pub(super) type QueuedRecord = (Record, OwnedSemaphorePermit);
+
+/// Where the records of a topic go.
+pub(super) struct Destination {
+    pub cluster: Cluster,
+    /// The producers' names without the partition.
+    pub producer_group: String,
+    pub topic: String,
+    pub dead_letters: Option<DeadLetterFile>,
+    pub progress: Arc<Progress>,
+}
+
+pub(super) struct PartitionWriter {
+    destination: Arc<Destination>,
+    partition: i32,
+    producer: Producer,
+    /// The records that follow the cursor, in order of offset.
+    pending: VecDeque<QueuedRecord>,
+}
+
+/// Evaluates a request until its result is not a transient error. An outage must not end the bridge.
+macro_rules! retry_request {
+    ($request:expr) => {
+        loop {
+            match $request.await {
+                Err(error) if ClientError::is_transient(&error) => {
+                    print_warning(format_args!("{error}; retrying"));
+                    sleep(RETRY_DELAY).await;
+                }
+                result => break result,
+            }
+        }
+    };
+}
+
+impl PartitionWriter {
+    pub async fn open(destination: Arc<Destination>, partition: i32) -> Result<Self> {
+        let (cluster, group) = (&destination.cluster, &destination.producer_group);
+        let producer = retry_request!(cluster.open_producer(group, partition as u64))?;
+        let writer = Self {
+            destination,
+            partition,
+            producer,
+            pending: VecDeque::new(),
+        };
+        writer.publish_cursor()?;
+        Ok(writer)
+    }
+
+    /// Returns the offset from which no record is saved, unless the partition has never started.
+    pub fn get_cursor(&self) -> Result<Option<i64>> {
+        let (name, cursor) = (self.producer.name(), self.producer.cursor());
+        cursor.map(str::parse).transpose().with_context(|| {
+            format!("the cursor of producer {name:?} is not an offset; pass another --name")
+        })
+    }
+
+    fn publish_cursor(&self) -> Result<()> {
+        if let Some(offset) = self.get_cursor()? {
+            let progress = &self.destination.progress;
+            progress.record_cursor(self.partition, offset);
+        }
+        Ok(())
+    }
+
+    /// Saves `start_offset` as the cursor if there is none, and returns the cursor.
+    pub async fn initialize_cursor(&mut self, start_offset: i64) -> Result<i64> {
+        loop {
+            match self.get_cursor()? {
+                Some(offset) => return Ok(offset),
+                None => {
+                    self.send_batch(&create_event_batch(Vec::new(), start_offset))
+                        .await?;
+                    // Another bridge may have saved its own, equally empty batch.
+                    self.reload_producer().await?;
+                }
+            }
+        }
+    }
+
+    /// Saves the records from `queue` until it is closed.
+    pub async fn save_records(
+        mut self,
+        mut queue: mpsc::UnboundedReceiver<QueuedRecord>,
+    ) -> Result<()> {
+        let mut next_batch_at = Instant::now();
+        loop {
+            let record = match timeout(KEEPALIVE_INTERVAL, queue.recv()).await {
+                Ok(Some(record)) => record,
+                Ok(None) => return Ok(()),
+                Err(_) => {
+                    let batch = create_event_batch(Vec::new(), self.require_cursor()?);
+                    self.send_batch(&batch).await?;
+                    continue;
+                }
+            };
+            sleep_until(next_batch_at).await;
+            next_batch_at = Instant::now() + BATCH_INTERVAL;
+            self.pending.push_back(record);
+            self.pending
+                .extend(std::iter::from_fn(|| queue.try_recv().ok()));
+            while self.discard_saved_records()? {
+                self.save_prefix().await?;
+            }
+        }
+    }
+
+    fn require_cursor(&self) -> Result<i64> {
+        let cursor = self.get_cursor()?;
+        cursor.with_context(|| format!("producer {:?} has expired", self.producer.name()))
+    }
+
+    /// Returns whether any record remains.
+    fn discard_saved_records(&mut self) -> Result<bool> {
+        let cursor = self.require_cursor()?;
+        let saved_count = (self.pending).partition_point(|(record, _)| record.offset < cursor);
+        self.pending.drain(..saved_count);
+        Ok(!self.pending.is_empty())
+    }
+
+    /// Saves a batch of the first pending records, or rejects those of them that are invalid.
+    async fn save_prefix(&mut self) -> Result<()> {
+        if let Some(reason) = self.pending[0].0.check_length() {
+            return self.reject_records(vec![(0, reason)]).await;
+        }
+        let mut batch = Batch::new(self.pending.iter().map(|(record, _)| record));
+        let next_offset = self.pending[batch.record_count() - 1].0.offset + 1;
+        let events = create_event_batch(std::mem::take(&mut batch.body), next_offset);
+        match self.send_batch(&events).await {
+            Err(error) if is_rejection(&error) => {
+                let client = self.producer.client();
+                let invalid_lines = retry_request!(client.validate_events(&events))?;
+                let invalid_records = batch.locate_records(invalid_lines);
+                if invalid_records.is_empty() {
+                    return Err(error);
+                }
+                self.reject_records(invalid_records).await
+            }
+            result => result,
+        }
+    }
+
+    /// Saves `batch`, or reloads the cursor if some other batch has taken its sequence.
+    async fn send_batch(&mut self, batch: &EventBatch) -> Result<()> {
+        use ErrorCode::{SequenceConflict, SequenceExpired};
+        match retry_request!(self.producer.send(batch)) {
+            Ok(receipt) => self.destination.progress.record_receipt(receipt),
+            Err(error) if matches!(error.code(), Some(SequenceConflict | SequenceExpired)) => {
+                print_warning(format_args!(
+                    "another process has advanced producer {:?}; continuing from its cursor",
+                    self.producer.name()
+                ));
+                // The pause lets the other process get ahead, so conflicts stay rare.
+                sleep(RETRY_DELAY).await;
+                self.reload_producer().await?;
+            }
+            Err(error) => return Err(error.into()),
+        }
+        self.publish_cursor()
+    }
+
+    async fn reload_producer(&mut self) -> Result<()> {
+        let client = self.producer.client();
+        self.producer = retry_request!(client.open_producer(self.producer.name()))?;
+        self.publish_cursor()
+    }
+
+    /// Moves the contents of the pending records with the given indexes to the dead-letter file.
+    async fn reject_records(&mut self, reasons: Vec<(usize, String)>) -> Result<()> {
+        let destination = Arc::clone(&self.destination);
+        let (topic, partition) = (&destination.topic, self.partition);
+        let Some(file) = &destination.dead_letters else {
+            let (index, reason) = &reasons[0];
+            bail!(
+                "offset {} of {topic} partition {partition} is invalid: {}; pass --dead-letter FILE to continue past such records",
+                self.pending[*index].0.offset,
+                escape_text(reason),
+            );
+        };
+        destination.progress.record_invalid_records(reasons.len());
+        let take_entry = |(index, reason): (usize, String)| {
+            let record = &mut self.pending[index].0;
+            let placeholder = Record {
+                offset: record.offset,
+                ..Record::default()
+            };
+            DeadLetter::new(
+                topic,
+                partition,
+                std::mem::replace(record, placeholder),
+                reason,
+            )
+        };
+        let entries = reasons.into_iter().map(take_entry).collect();
+        file.append_entries(entries).await
+    }
+}
+
+fn create_event_batch(body: Vec<u8>, next_offset: i64) -> EventBatch {
+    let mut batch = EventBatch::from_json_lines(body);
+    batch.cursor = Some(next_offset.to_string());
+    batch
+}
+
+/// Returns whether `error` may be the fault of individual records.
+fn is_rejection(error: &anyhow::Error) -> bool {
+    let code = error.downcast_ref().and_then(ClientError::code);
+    matches!(code, Some(ErrorCode::InvalidEvent | ErrorCode::Forbidden))
+}
