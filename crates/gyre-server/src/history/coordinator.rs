@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::cache::Cache;
-use super::placement::{find_coordinator, is_critical};
+use super::placement::find_coordinator;
 use super::protocol::{Goal, Plan, ShardStatus, Task};
 use super::runner::{Runner, Statuses};
 use super::{Environment, MAINTENANCE_INTERVAL, RECENT_EPOCH_COUNT, RebuildMethod};
@@ -117,7 +117,8 @@ impl Coordinator {
     /// Runs `task` to its end, and returns its plan and the final status of each shard. The shards
     /// stop at the next renewal unless the plan is in the cache by then.
     ///
-    /// If the memory is insufficient, it tries again without the unpinned replicas and on all nodes.
+    /// If the memory is insufficient, it tries again without the unpinned replicas, and then on all
+    /// nodes.
     pub async fn run_task(
         &self,
         runner: &mut Runner,
@@ -126,23 +127,20 @@ impl Coordinator {
     ) -> Result<(Arc<Plan>, Vec<ShardStatus>), ApiError> {
         let mut avoids_critical = true;
         loop {
-            let view = self.get_view()?;
+            self.get_view()?;
             let plan = Arc::new(runner.create_plan(task.clone(), avoids_critical).await?);
             let error = match self.run_plan(runner, &plan, &report_progress).await {
                 Ok(statuses) => return Ok((plan, statuses)),
                 Err(error) => error,
             };
+            // A former coordinator's renewal would stop its successor's shards.
+            self.get_view()?;
             self.renew_replicas(runner, None).await;
-            if error.code() != ErrorCode::InsufficientMemory {
+            if error.code() != ErrorCode::InsufficientMemory || !avoids_critical {
                 return Err(error);
             }
             report_progress(RebuildProgress::new(task.summary.epoch));
-            if !self.evict_replicas(runner).await? {
-                if !avoids_critical || plan.hosts.iter().any(|&host| is_critical(&view, host)) {
-                    return Err(error);
-                }
-                avoids_critical = false;
-            }
+            avoids_critical = self.evict_replicas(runner).await?;
             sleep(MEMORY_RELEASE_DELAY).await;
         }
     }
@@ -217,7 +215,6 @@ impl Coordinator {
     async fn maintain_replicas(self: Arc<Self>) {
         loop {
             sleep(MAINTENANCE_INTERVAL).await;
-            // A former coordinator's renewal would stop its successor's shards.
             let Ok(view) = self.get_view() else {
                 let mut cache = self.cache.lock();
                 for plan in cache.list_replicas() {

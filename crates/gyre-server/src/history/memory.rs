@@ -11,6 +11,11 @@ use crate::ApiError;
 /// A measurement reads several files.
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
+/// Returns the most resident memory at which a node keeps replicas, just short of refusing input.
+fn compute_max_bytes(usage: MemoryUsage) -> u64 {
+    usage.threshold_bytes() / 20 * 19
+}
+
 /// Returns the bytes by which a new rebuild may raise the resident memory of `node`.
 pub(super) fn measure_budget(node: &NodeHandle) -> u64 {
     compute_budget(node, node.measure_memory())
@@ -19,7 +24,7 @@ pub(super) fn measure_budget(node: &NodeHandle) -> u64 {
 /// A quarter of the spare memory is left for what a shard allocates between two checks.
 fn compute_budget(node: &NodeHandle, usage: Option<MemoryUsage>) -> u64 {
     let spare_bytes = usage.map_or(u64::MAX, |usage| {
-        usage.threshold_bytes().saturating_sub(usage.resident_bytes)
+        compute_max_bytes(usage).saturating_sub(usage.resident_bytes)
     });
     match node.settings().max_rebuild_bytes {
         0 => spare_bytes / 4 * 3,
@@ -30,7 +35,7 @@ fn compute_budget(node: &NodeHandle, usage: Option<MemoryUsage>) -> u64 {
 /// Returns whether `node` is so close to refusing input that it must drop its shards.
 pub(super) fn is_memory_short(node: &NodeHandle) -> bool {
     (node.measure_memory())
-        .is_some_and(|usage| usage.resident_bytes > usage.threshold_bytes() / 20 * 19)
+        .is_some_and(|usage| usage.resident_bytes > compute_max_bytes(usage))
 }
 
 /// Fails a rebuild once the node's resident memory has grown by more than its budget.
