@@ -1,6 +1,7 @@
 //! Runs users' binaries as clusters of real processes.
 
 mod failures;
+mod history;
 mod identity;
 mod results;
 

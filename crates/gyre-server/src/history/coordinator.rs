@@ -23,7 +23,7 @@ const MIN_EVICTION_IDLE_TIME: Duration = Duration::from_secs(5);
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The time that hosts take to return the memory of stopped shards to the operating system.
-const MEMORY_RELEASE_DELAY: Duration = Duration::from_secs(3);
+const MEMORY_RELEASE_DELAY: Duration = Duration::from_secs(2);
 
 pub(super) struct Coordinator {
     pub environment: Arc<Environment>,

@@ -34,8 +34,7 @@ fn compute_budget(node: &NodeHandle, usage: Option<MemoryUsage>) -> u64 {
 
 /// Returns whether `node` is so close to refusing input that it must drop its shards.
 pub(super) fn is_memory_short(node: &NodeHandle) -> bool {
-    (node.measure_memory())
-        .is_some_and(|usage| usage.resident_bytes > compute_max_bytes(usage))
+    (node.measure_memory()).is_some_and(|usage| usage.resident_bytes > compute_max_bytes(usage))
 }
 
 /// Fails a rebuild once the node's resident memory has grown by more than its budget.

@@ -48,10 +48,12 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 const LOCATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What all roles of one node share.
-struct Environment {
-    node: NodeHandle,
-    epochs: EpochTracker,
-    method: RebuildMethod,
+pub(crate) struct Environment {
+    pub node: NodeHandle,
+    pub epochs: EpochTracker,
+    pub method: RebuildMethod,
+    /// See [`ServerConfig::release_memory`](crate::ServerConfig::release_memory).
+    pub release_memory: fn(),
 }
 
 /// One node's access to all retained epochs.
@@ -64,24 +66,18 @@ pub struct History {
 }
 
 impl History {
-    /// Spawns the tasks that rebuild epochs by `method`, keep pins ready, prune epochs older than
+    /// Spawns the tasks that rebuild epochs, keep pins ready, prune epochs older than
     /// `max_age`, and write snapshots.
     ///
     /// # Panics
     ///
     /// Panics outside a Tokio runtime.
     pub(crate) fn start(
-        node: NodeHandle,
-        epochs: EpochTracker,
+        environment: Environment,
         calls: &CallRouter,
-        method: RebuildMethod,
         max_age: Option<Duration>,
     ) -> Arc<Self> {
-        let environment = Arc::new(Environment {
-            node: node.clone(),
-            epochs,
-            method,
-        });
+        let (node, environment) = (environment.node.clone(), Arc::new(environment));
         let history = Arc::new(Self {
             node: node.clone(),
             coordinator: Coordinator::start(Arc::clone(&environment)),

@@ -27,6 +27,7 @@ use utoipa_axum::routes;
 pub use self::membership::ClusterDescription;
 use crate::body::BodyBudget;
 use crate::calls::CallRouter;
+use crate::history::Environment;
 use crate::metrics::{self, ServerMetrics};
 use crate::results::ResultsApi;
 use crate::social::SocialFolding;
@@ -40,6 +41,8 @@ pub struct ServerConfig {
     pub access: AccessConfig,
     /// The text of the job file, which is passed on to joining nodes.
     pub job_file: String,
+    /// Returns the allocator's free memory to the operating system. It is called after a rebuild.
+    pub release_memory: fn(),
 }
 
 struct Server {
@@ -73,9 +76,14 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
     } else {
         RebuildMethod::Replay(job.clone())
     };
-    let max_age = job.settings().retention.max_age;
+    let environment = Environment {
+        node: node.clone(),
+        epochs: epochs.clone(),
+        method,
+        release_memory: config.release_memory,
+    };
     let context = JobContext {
-        history: History::start(node.clone(), epochs.clone(), &calls, method, max_age),
+        history: History::start(environment, &calls, job.settings().retention.max_age),
         calls,
         node: node.clone(),
         epochs: epochs.clone(),

@@ -149,6 +149,7 @@ impl NodeCommand {
         let mut config = ServerConfig {
             access: server.access,
             job_file: directory.job_file().to_owned(),
+            release_memory: || mimalloc::collect(true),
         };
         let origins = self
             .runtime

@@ -76,7 +76,9 @@ impl ShardHandle {
                 // It fails only if the priority is lower already.
                 _ = rustix::process::setpriority_process(None, NICENESS);
             }
+            let release_memory = shard.environment.release_memory;
             runtime.block_on(shard.run_until_stopped(queries));
+            release_memory();
         };
         let builder = std::thread::Builder::new().name("history".to_owned());
         if let Err(error) = builder.spawn(run) {
@@ -168,6 +170,7 @@ impl Shard {
         mut worker: Worker,
         mut queries: mpsc::UnboundedReceiver<PendingQuery>,
     ) {
+        (self.environment.release_memory)();
         let idle_time = Duration::ZERO;
         self.status.send_replace(ShardStatus::Ready { idle_time });
         while let Some((query, reply)) = queries.recv().await {
