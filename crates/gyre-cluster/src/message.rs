@@ -9,7 +9,7 @@ use crate::checkpoint::StoreMessage;
 use crate::control::{ClusterView, ControlMessage, ControlResult};
 use crate::execution::{WorkerMessage, WorkerReply};
 use crate::input::{LogMessage, LogReply};
-use crate::{Address, NodeId};
+use crate::{Address, NodeId, ServiceId};
 
 /// Matches a [`Reply`] to its request. It is unique per requesting service, across restarts too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -77,7 +77,7 @@ pub enum Notice {
     View(Arc<ClusterView>),
     /// The members have changed. The view may be stale, so only the transport may act on it.
     Members(Arc<ClusterView>),
-    /// Every epoch up to this one is complete. Epochs may be skipped.
+    /// Every epoch up to this one is complete. Epochs may be skipped. Only the Log service gets it.
     Complete(u64),
     /// A connection to the node was established. It precedes every message on that connection.
     PeerConnected(NodeId),
@@ -89,4 +89,11 @@ pub enum Notice {
     /// A message from this service was dropped because the address's node does not run that
     /// worker service, which happens while the two nodes have different views.
     Undeliverable(Address),
+}
+
+impl Notice {
+    /// Returns whether `service` needs the notice. A delivery wakes the service's thread.
+    pub fn concerns(&self, service: ServiceId) -> bool {
+        !matches!(self, Self::Complete(_)) || service == ServiceId::Log
+    }
 }

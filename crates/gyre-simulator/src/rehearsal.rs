@@ -12,7 +12,7 @@ use gyre_cluster::NodeId;
 
 use crate::faults::record_fault;
 use crate::handle::WorldHandle;
-use crate::operator::{wait_for_health, wait_for_progress};
+use crate::operator::{wait_for_health, wait_for_progress, wait_until};
 use crate::world::{Shutdown, Traffic, Volume};
 use crate::{Report, Scenario, Violation, readers, run_alongside, run_world, writers};
 
@@ -122,6 +122,18 @@ async fn run_phases(handle: &WorldHandle, phases: &RefCell<Vec<Phase>>) -> Resul
     ];
     run_alongside(select_all(clients).map(|(result, ..)| result), async {
         wait_for_health(handle).await?;
+        // The holders of the first checkpoint open the connections that a failover needs.
+        let get_checkpoint = async || {
+            Ok(handle
+                .world()
+                .checker
+                .view
+                .as_ref()
+                .and_then(|view| view.checkpoint_epoch()))
+        };
+        wait_until(handle, "a checkpoint", get_checkpoint).await?;
+        let contact_delay = handle.world().scenario.max_first_contact_delay;
+        handle.sleep(contact_delay).await;
         finish_phase("load")?;
         handle.sleep(STEADY_DURATION).await;
         finish_phase("steady epochs")?;

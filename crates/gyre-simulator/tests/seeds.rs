@@ -1,6 +1,6 @@
 //! A fixed set of seeds that is quick enough for every commit.
 
-use gyre_simulator::{Scenario, run_simulation, run_simulations};
+use gyre_simulator::{Scenario, run_rehearsal, run_simulation, run_simulations};
 
 #[test]
 fn fixed_seeds_keep_every_promise() {
@@ -23,4 +23,13 @@ fn seed_determines_the_whole_run() {
         };
         assert_eq!(run_simulation(&scenario), run_simulation(&scenario));
     }
+}
+
+#[test]
+fn staggered_start_and_slow_first_contacts_cause_no_failover() {
+    let (report, phases) = run_rehearsal(&Scenario::for_rehearsal(1, 60, 6));
+    assert!(report.violation.is_none(), "{report}");
+    assert_eq!((phases.len(), report.faults.len()), (5, 2));
+    let message_rate = phases[2].get_max_message_rate("control");
+    assert!((100.0..400.0).contains(&message_rate), "{}", phases[2]);
 }

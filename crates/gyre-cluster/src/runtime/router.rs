@@ -121,7 +121,7 @@ impl Dispatcher {
     /// Sends `notice` to every running service except `publisher`.
     pub fn publish(&mut self, publisher: Option<ServiceId>, notice: &Notice) {
         for (&service, mailbox) in self.router.mailboxes.read().iter() {
-            if Some(service) != publisher {
+            if Some(service) != publisher && notice.concerns(service) {
                 self.wakeups
                     .deliver(mailbox, Delivery::Notice(notice.clone()), 0);
             }

@@ -167,8 +167,7 @@ impl Supervisor {
         let running_workers = self.router.list_workers();
         for index in view.hosted_workers(self.router.node_id) {
             if !running_workers.contains(&index) {
-                let mut notices = vec![Notice::View(Arc::clone(view))];
-                notices.extend(self.complete_epoch.borrow().map(Notice::Complete));
+                let notices = vec![Notice::View(Arc::clone(view))];
                 let service = ServiceId::Worker(index);
                 self.spawn_service(service, self.router.open_mailbox(service, notices))?;
             }

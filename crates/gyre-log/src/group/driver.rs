@@ -14,6 +14,9 @@ use super::{GroupEvent, GroupMessage, GroupsConfig, HEARTBEAT_TICKS, Placement, 
 use crate::storage::{DiskActivity, Record, Wal};
 use crate::{GroupId, NodeId};
 
+/// A node without replicas has only obsolete files to delete, so it wakes less often.
+const SKIPPED_IDLE_TICKS: u32 = 9;
+
 /// The replicas that one node holds of any number of Raft groups.
 ///
 /// Feed it with [`Groups::handle_message`] and proposals, call [`Groups::poll`], handle
@@ -234,6 +237,8 @@ impl<S: StateMachine> Groups<S> {
             || self.replicas.values().any(Replica::has_work);
         if has_work {
             Duration::ZERO
+        } else if self.replicas.is_empty() {
+            self.next_tick_at + self.tick_interval * SKIPPED_IDLE_TICKS
         } else {
             self.next_tick_at
         }

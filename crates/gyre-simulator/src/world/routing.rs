@@ -189,7 +189,10 @@ impl World {
         notice: &Notice,
     ) {
         let services: Vec<_> = self.get_process(index).threads.keys().copied().collect();
-        for id in services.into_iter().filter(|&id| Some(id) != publisher) {
+        for id in services
+            .into_iter()
+            .filter(|&id| Some(id) != publisher && notice.concerns(id))
+        {
             self.enqueue(index, id, Delivery::Notice(notice.clone()));
         }
     }
@@ -248,14 +251,8 @@ impl World {
             if placement.is_hosted_on(node_id) {
                 if let Entry::Vacant(entry) = process.threads.entry(id) {
                     entry.insert(ServiceThread::default());
-                    let completion = process.complete_epoch.map(Notice::Complete);
                     self.checker.observe_worker_start(Address::new(node_id, id));
-                    for notice in [Notice::View(Arc::clone(view))]
-                        .into_iter()
-                        .chain(completion)
-                    {
-                        self.enqueue(index, id, Delivery::Notice(notice));
-                    }
+                    self.enqueue(index, id, Delivery::Notice(Notice::View(Arc::clone(view))));
                 }
             } else if let Some(mut thread) = process.threads.remove(&id) {
                 if let Err(error) =
