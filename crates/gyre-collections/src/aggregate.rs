@@ -1,11 +1,11 @@
-//! Common reductions of whole records.
+//! The stateful operators on whole records.
 
 use crate::collection::Partitioning;
 use crate::reduce::build_reduce;
 use crate::{Arrangement, Collection, Data, Diff, Keyed, Time, hash_key};
 
-/// [`Collection::top_k`] first selects within this many buckets per worker. Buckets are assigned
-/// by hash, so one each would leave a third of the workers idle.
+/// Records without a key are spread over this many buckets per worker. Buckets are assigned by
+/// hash, so one each would leave a third of the workers idle.
 const BUCKETS_PER_WORKER: u64 = 4;
 
 impl<T: Data, L: Time> Collection<T, L> {
@@ -47,14 +47,38 @@ impl<T: Data, L: Time> Collection<T, L> {
     /// assert_eq!(results, [['a'], ['b']]);
     /// ```
     pub fn top_k(&self, limit: usize) -> Self {
+        let (buckets, _) = self.assign_buckets();
+        let candidates = buckets.top_k_per_key(limit).map(|(_, record)| ((), record));
+        candidates.top_k_per_key(limit).map(|((), record)| record)
+    }
+
+    /// Pairs each record with each record of `small`, such as a total. `small` is replicated to
+    /// all workers.
+    ///
+    /// ```
+    /// # use gyre_collections::{Collection, testing::evaluate};
+    /// let program = |amounts: Collection<i64>| {
+    ///     let total = amounts.map(|amount| ((), amount)).sum();
+    ///     amounts.cross_join(&total).map(|(amount, ((), total))| 100 * amount / total)
+    /// };
+    /// assert_eq!(evaluate(program, [vec![(1, 1), (3, 1)]]), [[25, 75]]);
+    /// ```
+    pub fn cross_join<U: Data>(&self, small: &Collection<U, L>) -> Collection<(T, U), L> {
+        let (buckets, bucket_count) = self.assign_buckets();
+        let replicas =
+            small.flat_map(move |record| (0..bucket_count).zip(std::iter::repeat(record)));
+        buckets.join_map(&replicas, |_, left, right| (left.clone(), right.clone()))
+    }
+
+    /// Returns each record with its bucket as the key, and the number of buckets.
+    fn assign_buckets(&self) -> (Collection<(u64, T), L>, u64) {
         let partitioner = self.updates.scope().partitioner();
         let bucket_count = BUCKETS_PER_WORKER * partitioner.worker_count() as u64;
         let buckets = self.map(move |record| {
             let hash = partitioner.hash(hash_key(&partitioner, &record));
             (hash % bucket_count, record)
         });
-        let candidates = buckets.top_k_per_key(limit).map(|(_, record)| ((), record));
-        candidates.top_k_per_key(limit).map(|((), record)| record)
+        (buckets, bucket_count)
     }
 
     fn count_as(&self, name: &str) -> Arrangement<T, Diff, L> {

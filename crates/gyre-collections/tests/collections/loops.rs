@@ -1,0 +1,116 @@
+//! Loops that run to a fixed point.
+
+use std::collections::BTreeSet;
+
+use gyre_collections::testing::{create_job, encode_input, evaluate};
+use gyre_collections::{Collection, Keyed};
+use gyre_dataflow::Grid;
+use gyre_dataflow::testing::TestCluster;
+use proptest::prelude::*;
+
+use crate::fixture::{Multiset, Pair, assert_matches_reference, generate_epochs};
+
+/// Returns the ends of all paths, each with whether the path's length is odd.
+fn list_paths(edges: &Multiset<Pair>) -> BTreeSet<(Pair, bool)> {
+    let mut paths = BTreeSet::new();
+    let mut worklist: Vec<_> = edges.iter().map(|&(edge, _)| (edge, true)).collect();
+    while let Some(path @ ((start, end), is_odd)) = worklist.pop() {
+        if paths.insert(path) {
+            let successors = edges.iter().filter(|((source, _), _)| *source == end);
+            worklist.extend(successors.map(|&((_, target), _)| ((start, target), !is_odd)));
+        }
+    }
+    paths
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn mutual_recursion_finds_paths_of_even_length(epochs in generate_epochs(9), seed: u64) {
+        let program = |edges: Collection<Pair>| {
+            let scope = edges.new_loop("parity");
+            let (odd, even) = (scope.new_variable(), scope.new_variable());
+            let edges = edges.arrange().enter(&scope);
+            let prepend_edge = |paths: &Collection<Pair, _>| {
+                let predecessors = edges.map(|(source, target)| (target, source));
+                paths.join_map(&predecessors, |_, &end, &start| (start, end))
+            };
+            let next_odd = prepend_edge(&even).concat(&edges).distinct();
+            let next_even = prepend_edge(&odd).distinct();
+            odd.set(&next_odd);
+            even.set(&next_even);
+            next_even.leave(&scope)
+        };
+        let reference = |edges: &Multiset<Pair>| {
+            let even = list_paths(edges).into_iter().filter(|(_, is_odd)| !is_odd);
+            even.map(|(path, _)| (path, 1)).collect()
+        };
+        assert_matches_reference(program, reference, &epochs, seed);
+    }
+
+    #[test]
+    fn delayed_labels_reach_the_same_fixed_point(epochs in generate_epochs(12), seed: u64) {
+        let program = |edges: Collection<Pair>| {
+            let scope = edges.new_loop("labels");
+            let proposals = scope.new_variable();
+            let first_hops = edges.map(|(source, target)| (target, source));
+            let delayed = first_hops.enter_at(&scope, |&(_, label)| u32::from(label % 4) * 3);
+            let labels = proposals.concat(&delayed).min();
+            let edges = edges.arrange().enter(&scope);
+            proposals.set(&labels.join_map(&edges, |_, &label, &target| (target, label)));
+            labels.leave(&scope)
+        };
+        let reference = |edges: &Multiset<Pair>| {
+            let paths = list_paths(edges);
+            let find_label = |vertex| paths.iter().find(|((_, end), _)| *end == vertex);
+            (0..12).filter_map(find_label).map(|&((start, end), _)| ((end, start), 1)).collect()
+        };
+        assert_matches_reference(program, reference, &epochs, seed);
+    }
+}
+
+#[test]
+fn nested_loops_without_a_keyed_operator_terminate() {
+    let program = |numbers: Collection<u32>| {
+        numbers.iterate("outer", |_, numbers| {
+            let odd = numbers.iterate("inner", |_, numbers| {
+                numbers.map(|number| if number % 2 == 0 { number / 2 } else { number })
+            });
+            odd.map(|number| if number > 1 { 3 * number + 1 } else { 1 })
+        })
+    };
+    let results = evaluate(program, [vec![(7, 1), (12, 1)], vec![(7, -1)]]);
+    assert_eq!(results, [vec![1, 1], vec![1]]);
+}
+
+#[test]
+fn rounds_follow_the_change_and_not_the_depth_of_the_loop() {
+    let program = |edges: Collection<(u32, u32)>| {
+        let scope = edges.new_loop("reach");
+        let proposals = scope.new_variable();
+        let start = edges.filter(|edge| edge.0 == 0).map_values(|_| ());
+        let reached = proposals.concat(&start.enter(&scope)).min();
+        let edges = edges.arrange().enter(&scope);
+        proposals.set(&reached.join_map(&edges, |_, (), &target| (target, ())));
+        reached.leave(&scope)
+    };
+    let mut cluster = TestCluster::new(create_job(program), Grid::new(&[3]), 1);
+    let path: Vec<_> = (0..500_u32).map(|index| ((index, index + 1), 1)).collect();
+    cluster.push_epoch(encode_input(&path, 3));
+    cluster.push_epoch(encode_input(&[((400_u32, 1000_u32), 1)], 3));
+    cluster.run_until_complete();
+    assert!((500..510).contains(&cluster.count_rounds(0)));
+    assert!(cluster.count_rounds(1) < 8);
+}
+
+#[test]
+#[should_panic(expected = "every call of enter must precede")]
+fn entering_a_loop_after_leaving_it_panics() {
+    let program = |numbers: Collection<u32>| {
+        let scope = numbers.new_loop("reentered");
+        let left = numbers.enter(&scope).leave(&scope);
+        left.enter(&scope).leave(&scope)
+    };
+    evaluate(program, []);
+}

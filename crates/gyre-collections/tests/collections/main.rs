@@ -1,0 +1,7 @@
+//! Compares collections with from-scratch computation under seeded schedules and worker failures.
+
+mod fixture;
+mod interpreter;
+mod loops;
+mod random_programs;
+mod state;
