@@ -20,6 +20,7 @@ enum Command {
     Batch(Batch),
     Query(Query),
     Report(Sender<ThreadedReport>),
+    Spin,
     Stop,
 }
 
@@ -79,6 +80,15 @@ impl ThreadedCluster {
             threads,
             outputs,
             next_epoch: 0,
+        }
+    }
+
+    /// Makes idle workers poll for batches instead of sleeping, for comparison with an engine that
+    /// does. It saves a wake-up per round, but occupies one core per worker, so it is off by
+    /// default. See `journal/collections-speed.md`.
+    pub fn enable_spinning(&self) {
+        for mailbox in &self.mailboxes {
+            mailbox.send(Command::Spin).expect("a worker has panicked");
         }
     }
 
@@ -180,8 +190,18 @@ struct Driver {
 }
 
 impl Driver {
+    fn poll_command(&self) -> Command {
+        loop {
+            match self.commands.try_recv() {
+                Ok(command) => return command,
+                Err(_) => std::thread::yield_now(),
+            }
+        }
+    }
+
     fn run(self, mut worker: Worker) -> ThreadedReport {
         let mut checkpoint_bytes = 0;
+        let mut is_spinning = false;
         let mut queries: Vec<Query> = Vec::new();
         loop {
             let is_busy = worker.step().unwrap_or_else(|error| panic!("{error}"));
@@ -208,6 +228,8 @@ impl Driver {
             }
             let first_command = if is_busy {
                 None
+            } else if is_spinning {
+                Some(self.poll_command())
             } else {
                 self.commands.recv().ok()
             };
@@ -225,6 +247,7 @@ impl Driver {
                     }
                     Command::Query(query) => queries.push(query),
                     Command::Report(reply) => _ = reply.send(create_report(&worker)),
+                    Command::Spin => is_spinning = true,
                     Command::Stop => return create_report(&worker),
                 }
             }
