@@ -1,9 +1,8 @@
 //! Sliding windows over epochs.
 
-use std::collections::BTreeMap;
-
-use gyre_dataflow::codec::decode;
-use gyre_dataflow::{Context, DecodeError, Epoch, Input, Iteration, Operator, Output, StateWriter};
+use gyre_dataflow::{
+    Context, DecodeError, Epoch, EpochMap, Input, Iteration, Operator, Output, StateWriter,
+};
 
 use crate::{Collection, Data, Diff, consolidate};
 
@@ -28,8 +27,7 @@ impl<T: Data> Collection<T> {
             epoch_count,
             input,
             output,
-            epochs: BTreeMap::new(),
-            dirty_epochs: Vec::new(),
+            epochs: EpochMap::default(),
         });
         self.derive(updates, self.partitioning)
     }
@@ -40,9 +38,7 @@ struct Window<T> {
     epoch_count: Epoch,
     input: Input<(T, Diff)>,
     output: Output<(T, Diff)>,
-    epochs: BTreeMap<Epoch, Box<[(T, Diff)]>>,
-    /// The epochs added or expired since the last checkpoint.
-    dirty_epochs: Vec<Epoch>,
+    epochs: EpochMap<Box<[(T, Diff)]>>,
 }
 
 impl<T: Data> Operator for Window<T> {
@@ -51,12 +47,11 @@ impl<T: Data> Operator for Window<T> {
         consolidate(&mut updates);
         if !updates.is_empty() {
             self.epochs.insert(context.epoch(), updates[..].into());
-            self.dirty_epochs.push(context.epoch());
         }
-        if let Some(expired_epoch) = context.epoch().checked_sub(self.epoch_count)
-            && let Some(expired) = self.epochs.remove(&expired_epoch)
+        if let Some(expired) = self
+            .epochs
+            .remove_expired(context.epoch(), self.epoch_count)
         {
-            self.dirty_epochs.push(expired_epoch);
             let negate = |(record, diff): (T, Diff)| (record, diff.wrapping_neg());
             updates.extend(expired.into_iter().map(negate));
         }
@@ -64,9 +59,7 @@ impl<T: Data> Operator for Window<T> {
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter<'_>) {
-        for epoch in self.dirty_epochs.drain(..) {
-            (writer.table(0)).set_encoded(&epoch.to_be_bytes(), self.epochs.get(&epoch));
-        }
+        self.epochs.checkpoint(writer.table(0));
     }
 
     fn restore(
@@ -76,7 +69,6 @@ impl<T: Data> Operator for Window<T> {
         key: &[u8],
         value: &[u8],
     ) -> Result<(), DecodeError> {
-        (self.epochs).insert(Epoch::from_be_bytes(decode(key)?), decode(value)?);
-        Ok(())
+        self.epochs.restore(key, value)
     }
 }

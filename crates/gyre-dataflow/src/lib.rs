@@ -60,8 +60,8 @@ pub use operator::{Context, Operator};
 pub use partition::Partitioner;
 pub use sorted_map::SortedMap;
 pub use state::{
-    CheckpointReader, HISTORY_EPOCHS, History, RecordVisitor, StateDelta, StateMap, StateWriter,
-    TableDelta, TableId,
+    CheckpointReader, EpochMap, HISTORY_EPOCHS, History, RecordVisitor, StateDelta, StateMap,
+    StateWriter, TableDelta, TableId,
 };
 pub use timestamp::{Epoch, Iteration, MAX_LOOP_DEPTH, Timestamp};
 pub use worker::{

@@ -1,10 +1,6 @@
 //! The previous values that let an operator answer queries about recent epochs.
 
-use std::collections::BTreeMap;
-use std::ops::Bound;
-
-use crate::codec::{DecodeError, decode};
-use crate::{Epoch, MAX_EPOCHS_IN_FLIGHT, Record, TableDelta};
+use crate::{DecodeError, Epoch, EpochMap, MAX_EPOCHS_IN_FLIGHT, Record, TableDelta};
 
 /// How many epochs before the newest epoch in flight a query can ask about: 300 complete epochs,
 /// however many are in flight.
@@ -17,16 +13,13 @@ pub const HISTORY_EPOCHS: Epoch = 300 + MAX_EPOCHS_IN_FLIGHT as Epoch;
 #[derive(Clone, Debug)]
 pub struct History<K, V> {
     /// Each epoch's entries, sorted by key.
-    epochs: BTreeMap<Epoch, Box<[(K, V)]>>,
-    /// Epochs recorded or expired since the last checkpoint.
-    dirty_epochs: Vec<Epoch>,
+    epochs: EpochMap<Box<[(K, V)]>>,
 }
 
 impl<K, V> Default for History<K, V> {
     fn default() -> Self {
         Self {
-            epochs: BTreeMap::new(),
-            dirty_epochs: Vec::new(),
+            epochs: EpochMap::default(),
         }
     }
 }
@@ -36,18 +29,13 @@ impl<K: Record + Ord, V: Record> History<K, V> {
     ///
     /// If a key repeats within an epoch, in one call or several, its first value is kept.
     pub fn record(&mut self, epoch: Epoch, mut previous_values: Vec<(K, V)>) {
-        while let Some(oldest) = self.epochs.first_entry()
-            && oldest.key() + HISTORY_EPOCHS <= epoch
-        {
-            self.dirty_epochs.push(oldest.remove_entry().0);
-        }
+        while self.epochs.remove_expired(epoch, HISTORY_EPOCHS).is_some() {}
         // No query asks about the state before epoch 0.
         if previous_values.is_empty() || epoch == 0 {
             return;
         }
-        match self.epochs.remove(&epoch) {
-            Some(earlier_values) => drop(previous_values.splice(..0, earlier_values)),
-            None => self.dirty_epochs.push(epoch),
+        if let Some(earlier_values) = self.epochs.remove(epoch) {
+            previous_values.splice(..0, earlier_values);
         }
         previous_values.sort_by(|left, right| left.0.cmp(&right.0));
         previous_values.dedup_by(|later, first| later.0 == first.0);
@@ -65,22 +53,16 @@ impl<K: Record + Ord, V: Record> History<K, V> {
     /// Returns the entries of each epoch after `epoch`, oldest epoch first, each sorted by key.
     /// A key's first entry holds its value as of `epoch`.
     pub fn iterate_after(&self, epoch: Epoch) -> impl DoubleEndedIterator<Item = &[(K, V)]> {
-        self.epochs
-            .range((Bound::Excluded(epoch), Bound::Unbounded))
-            .map(|(_, entries)| &entries[..])
+        self.epochs.iterate_after(epoch).map(|entries| &entries[..])
     }
 
     /// Writes the epochs that were recorded or expired since the last call.
     pub fn checkpoint(&mut self, table: &mut TableDelta) {
-        for epoch in self.dirty_epochs.drain(..) {
-            table.set_encoded(&epoch.to_be_bytes(), self.epochs.get(&epoch));
-        }
+        self.epochs.checkpoint(table);
     }
 
     /// Loads one record that [`Self::checkpoint`] wrote.
     pub fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
-        self.epochs
-            .insert(Epoch::from_be_bytes(decode(key)?), decode(value)?);
-        Ok(())
+        self.epochs.restore(key, value)
     }
 }

@@ -1,9 +1,11 @@
 //! Checkpointed operator state: tables of key-value records, and containers that maintain them.
 
 mod delta;
+mod epoch_map;
 mod history;
 mod map;
 
 pub use delta::{CheckpointReader, RecordVisitor, StateDelta, StateWriter, TableDelta, TableId};
+pub use epoch_map::EpochMap;
 pub use history::{HISTORY_EPOCHS, History};
 pub use map::StateMap;

@@ -1,0 +1,67 @@
+//! A map from recent epochs to values, checkpointed as one record per epoch.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use crate::codec::{DecodeError, decode};
+use crate::{Epoch, Record, TableDelta};
+
+/// One value per epoch, for a window or an undo log. A checkpoint writes only the epochs that were
+/// inserted or removed.
+#[derive(Clone, Debug)]
+pub struct EpochMap<T> {
+    values: BTreeMap<Epoch, T>,
+    /// The epochs changed since the last checkpoint. They can repeat.
+    dirty_epochs: Vec<Epoch>,
+}
+
+impl<T> Default for EpochMap<T> {
+    fn default() -> Self {
+        Self {
+            values: BTreeMap::new(),
+            dirty_epochs: Vec::new(),
+        }
+    }
+}
+
+impl<T: Record> EpochMap<T> {
+    /// Sets the value of `epoch`.
+    pub fn insert(&mut self, epoch: Epoch, value: T) {
+        self.values.insert(epoch, value);
+        self.dirty_epochs.push(epoch);
+    }
+
+    /// Removes and returns the value of `epoch`.
+    pub fn remove(&mut self, epoch: Epoch) -> Option<T> {
+        let value = self.values.remove(&epoch)?;
+        self.dirty_epochs.push(epoch);
+        Some(value)
+    }
+
+    /// Removes and returns the oldest value, if its epoch is at least `age` before `epoch`.
+    pub fn remove_expired(&mut self, epoch: Epoch, age: Epoch) -> Option<T> {
+        let (&oldest_epoch, _) = self.values.first_key_value()?;
+        (oldest_epoch <= epoch.checked_sub(age)?).then(|| self.remove(oldest_epoch))?
+    }
+
+    /// Returns the values of the epochs after `epoch`, oldest first.
+    pub fn iterate_after(&self, epoch: Epoch) -> impl DoubleEndedIterator<Item = &T> {
+        let later_epochs = (Bound::Excluded(epoch), Bound::Unbounded);
+        self.values.range(later_epochs).map(|(_, value)| value)
+    }
+
+    /// Writes the epochs that changed since the last call.
+    pub fn checkpoint(&mut self, table: &mut TableDelta) {
+        self.dirty_epochs.sort_unstable();
+        self.dirty_epochs.dedup();
+        for epoch in self.dirty_epochs.drain(..) {
+            table.set_encoded(&epoch.to_be_bytes(), self.values.get(&epoch));
+        }
+    }
+
+    /// Loads one record that [`Self::checkpoint`] wrote.
+    pub fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
+        (self.values).insert(Epoch::from_be_bytes(decode(key)?), decode(value)?);
+        Ok(())
+    }
+}
