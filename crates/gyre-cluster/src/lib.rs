@@ -26,7 +26,7 @@ pub use config::{ClusterConfig, ClusterId, JobMismatch, NodeDescriptor, Settings
 pub use credentials::{CertificateAuthority, Credentials, CredentialsError};
 pub use directory::{DataDirectory, DirectoryError, NodeConfig};
 pub use factory::{PERMANENT_SERVICES, create_service};
-pub use memory::MemoryReading;
+pub use memory::{GuardedAllocator, MemoryReading};
 pub use message::{Message, Notice, Reply, RequestId};
 pub use runtime::{IncomingCall, JoinRequest, Node, NodeHandle, StartError};
 pub use service::{Delivery, Envelope, Fatal, Lane, Outbox, Output, Service, ServiceContext};

@@ -68,6 +68,8 @@ pub struct EncodedBatch {
     pub event_count: u32,
     /// The scope that a token needs in order to send these events.
     pub required_scope: Scope,
+    /// Whether every event removes data, so that the batch is accepted while memory is short.
+    pub is_removal: bool,
 }
 
 /// Produces the data of one subscriber's events, each as JSON on one line.

@@ -174,6 +174,7 @@ fn prepare_batch(
     let request = AppendRequest {
         producer,
         is_initial: false,
+        is_removal: false,
         seal_epoch: None,
         event_count: batch.event_count,
         payload: batch.payload,

@@ -52,4 +52,5 @@ pub use gyre_model::AccountId;
 
 #[cfg(feature = "global-allocator")]
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: gyre_cluster::GuardedAllocator<mimalloc::MiMalloc> =
+    gyre_cluster::GuardedAllocator(mimalloc::MiMalloc);

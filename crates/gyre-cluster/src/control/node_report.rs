@@ -71,6 +71,21 @@ impl MemoryUsage {
         self.limit_bytes / 5 * 4
     }
 
+    /// Returns the usage that pending input may lead to. The rest is for a table that doubles.
+    pub fn max_planned_bytes(self) -> u64 {
+        self.limit_bytes / 100 * 85
+    }
+
+    /// Returns the usage at which the node's workers pause.
+    fn pause_level_bytes(self) -> u64 {
+        self.limit_bytes / 100 * 93
+    }
+
+    /// Returns whether the node's workers must pause.
+    pub fn is_at_pause_level(self) -> bool {
+        self.resident_bytes >= self.pause_level_bytes()
+    }
+
     /// Returns the usage by the time that a refusal would take effect.
     pub fn projected_bytes(self) -> u64 {
         self.resident_bytes + self.growth_bytes

@@ -46,6 +46,9 @@ pub struct ClusterView {
     pub host_failures: Option<HostFailures>,
     /// While this is set, every partition refuses new input.
     pub memory_shortage: Option<MemoryShortage>,
+    /// The payload bytes of incomplete epochs per partition that the workers' free memory can take,
+    /// if that is less than the setting of this name.
+    pub max_pending_bytes: Option<u64>,
 }
 
 /// The nodes that failed while one epoch was the oldest incomplete one.
@@ -73,7 +76,7 @@ impl fmt::Display for MemoryShortage {
         write!(
             formatter,
             "node {} is near its memory limit: it needs {} MiB of {} MiB; \
-             raise memory_limit_bytes, add memory or add nodes",
+             raise memory_limit_bytes, add memory or nodes, or remove data",
             self.node,
             self.needed_bytes >> 20,
             self.limit_bytes >> 20

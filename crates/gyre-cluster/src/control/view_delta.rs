@@ -28,6 +28,7 @@ pub struct ViewDelta {
     workers: Vec<(usize, WorkerPlacement)>,
     partitions: Vec<(usize, PartitionPlacement)>,
     memory_shortage: Option<MemoryShortage>,
+    max_pending_bytes: Option<u64>,
     host_failures: Option<HostFailures>,
     checkpoint_epoch: Option<Epoch>,
     replay_epoch: Option<Epoch>,
@@ -65,6 +66,7 @@ impl ViewDelta {
             workers: list_changed_elements(&base.workers, &next.workers),
             partitions: list_changed_elements(&base.partitions, &next.partitions),
             memory_shortage: next.memory_shortage,
+            max_pending_bytes: next.max_pending_bytes,
             host_failures: next.host_failures.clone(),
             checkpoint_epoch: next.checkpoint_epoch(),
             replay_epoch: next.replay_epoch,
@@ -101,6 +103,7 @@ impl ViewDelta {
         replace_elements(&mut view.workers, &self.workers);
         replace_elements(&mut view.partitions, &self.partitions);
         view.memory_shortage = self.memory_shortage;
+        view.max_pending_bytes = self.max_pending_bytes;
         view.host_failures.clone_from(&self.host_failures);
         view.replay_epoch = self.replay_epoch;
         let previous_checkpoint = view.committed_checkpoint.take();

@@ -9,7 +9,7 @@ use super::ClusterView;
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYREVIEW",
-    version: 2,
+    version: 3,
 };
 const FILE_NAME: &str = "view";
 

@@ -13,6 +13,7 @@ use super::{WorkerMessage, WorkerReply};
 use crate::checkpoint::{RunInfo, StoreClient, StoreEvent};
 use crate::control::{ClusterView, ControlMessage, WorkerReport};
 use crate::input::LogMessage;
+use crate::memory::{self, MemoryGuard, MemoryLimit};
 use crate::{Address, Fatal, Instant, Message, Notice, Outbox, Service, ServiceContext, ServiceId};
 
 /// The time between reports to the Control service, and between retries.
@@ -31,6 +32,8 @@ pub struct WorkerService {
     failures: FailureState,
     queries: QueryQueue,
     report_time: Instant,
+    memory_limit: MemoryLimit,
+    memory_guard: MemoryGuard,
 }
 
 impl WorkerService {
@@ -38,6 +41,8 @@ impl WorkerService {
     pub fn new(context: ServiceContext, index: usize, job: Arc<dyn Job>) -> Result<Self, Fatal> {
         Ok(Self {
             store: StoreClient::new(context.node_id, index, 0, context.random_seed),
+            memory_limit: MemoryLimit::new(&context, &ClusterView::default()),
+            memory_guard: MemoryGuard::default(),
             context,
             index,
             job,
@@ -83,6 +88,7 @@ impl WorkerService {
 
     fn adopt_view(&mut self, view: Arc<ClusterView>, outbox: &mut Outbox) -> Result<(), Fatal> {
         let previous = std::mem::replace(&mut self.view, view);
+        self.memory_limit = MemoryLimit::new(&self.context, &self.view);
         if previous.generation != self.view.generation {
             self.discard_instance(outbox);
         }
@@ -121,7 +127,7 @@ impl WorkerService {
 
     /// Returns an instance restored from `runs`, or `None` if they are outdated or corrupt.
     fn restore_instance(
-        &self,
+        &mut self,
         runs: &[RunInfo],
         outbox: &mut Outbox,
     ) -> Result<Option<Box<Instance>>, Fatal> {
@@ -130,6 +136,8 @@ impl WorkerService {
             index,
             store,
             view,
+            memory_limit,
+            memory_guard,
             ..
         } = self;
         let epoch = runs.last().map(|run| run.id.checkpoint.epoch);
@@ -146,7 +154,8 @@ impl WorkerService {
             max_epochs_in_flight: context.settings.max_epochs_in_flight,
         };
         let mut worker = Worker::new(config, &*self.job);
-        if !store.restore_worker(context, runs, &mut worker, outbox)? {
+        let restore = || store.restore_worker(context, runs, &mut worker, outbox);
+        if !memory_guard.run(*memory_limit, restore)? {
             return Ok(None);
         }
         let byte_count = runs.iter().map(|run| run.byte_count).sum();
@@ -281,14 +290,21 @@ impl Service for WorkerService {
     fn poll(&mut self, now: Instant, outbox: &mut Outbox) -> Result<Option<Instant>, Fatal> {
         self.handle_job_failure(now, outbox)?;
         let is_report_due = now >= self.report_time;
-        let (mut has_work, mut previous_epoch) = (false, None);
+        let (mut run_time, mut previous_epoch) = (None, None);
         if let Some(instance) = &mut self.instance {
             if is_report_due {
                 instance.renew_stalled_subscriptions(now);
                 instance.check_convergence();
             }
             previous_epoch = instance.get_retired_epoch();
-            has_work = instance.run(&self.view, outbox)?;
+            run_time = if self.memory_guard.must_pause(self.memory_limit) {
+                Some(now + memory::RETRY_INTERVAL)
+            } else {
+                let run = || instance.run(&self.view, outbox);
+                self.memory_guard
+                    .run(self.memory_limit, run)?
+                    .then_some(now)
+            };
             self.handle_job_failure(now, outbox)?;
         }
         if let Some(instance) = &mut self.instance {
@@ -305,10 +321,7 @@ impl Service for WorkerService {
             self.send_report(now, outbox);
             self.report_time = now + REPORT_INTERVAL;
         }
-        let deadlines = [
-            has_work.then_some(now),
-            self.queries.expire_queries(now, outbox),
-        ];
+        let deadlines = [run_time, self.queries.expire_queries(now, outbox)];
         Ok(Some(
             deadlines
                 .into_iter()

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_log::partition::{PartitionRequest, PartitionResponse, Partitions, PartitionsConfig};
+use gyre_log::partition::{
+    MemoryBudget, PartitionRequest, PartitionResponse, Partitions, PartitionsConfig,
+};
 use gyre_log::{Groups, GroupsConfig, Placement};
 
 use super::archive::{ArchiveReader, ArchiveWriter};
@@ -102,6 +104,10 @@ impl LogService {
         let environment = self.partitions.environment_mut();
         environment.is_completion_known = true;
         environment.refusal_reason = view.memory_shortage.map(|shortage| shortage.to_string());
+        environment.memory_budget = view.max_pending_bytes.map(|partition_bytes| MemoryBudget {
+            partition_bytes,
+            total_bytes: partition_bytes * view.partitions.len() as u64,
+        });
         self.view = view;
     }
 

@@ -19,6 +19,7 @@ use crate::input::{
     self, AppendRequest, LogError, LogMessage, LogReply, LogRequest, LogResponse, ProducerStatus,
     ReadPage, ReadRequest, Receipt,
 };
+use crate::memory::MemoryLimit;
 use crate::metrics::Registry;
 use crate::{
     Address, ClusterConfig, Envelope, Fatal, Lane, Message, NodeConfig, NodeDescriptor, NodeId,
@@ -86,7 +87,7 @@ impl NodeHandle {
     /// Reads the node's memory usage from the operating system, if that reports it. It blocks.
     pub fn measure_memory(&self) -> Option<MemoryUsage> {
         let view = self.get_view().unwrap_or_default();
-        MemoryUsage::measure(&self.supervisor.context, &view)
+        MemoryLimit::new(&self.supervisor.context, &view).measure_usage()
     }
 
     /// Watches the last epoch that this node knows to be complete.

@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use super::mailbox::{Closure, Mailbox};
 use super::router::{Dispatcher, Router};
 use crate::control::ClusterView;
+use crate::memory::is_any_thread_blocked;
 use crate::{Delivery, Fatal, Notice, Outbox, Output, ServiceContext, ServiceId, create_service};
 
 /// Starts and stops services, and keeps the latest notices for those that start later.
@@ -67,7 +68,9 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Waits until all service threads have ended. The node must have been stopped.
+    /// Waits until all service threads have ended, unless one is waiting for memory.
+    ///
+    /// The node must have been stopped.
     pub fn join_threads(&self) {
         loop {
             let threads = std::mem::take(&mut *self.threads.lock());
@@ -75,7 +78,9 @@ impl Supervisor {
                 return;
             }
             for thread in threads.into_values() {
-                _ = thread.join();
+                while !thread.is_finished() && !is_any_thread_blocked() {
+                    std::thread::sleep(Duration::from_millis(1));
+                }
             }
         }
     }

@@ -12,6 +12,7 @@ use crate::cluster::Cluster;
 /// Returns a stream batch of one event.
 pub fn create_batch(producer: Option<(&str, u64)>, payload: impl Into<Bytes>) -> AppendRequest {
     AppendRequest {
+        is_removal: false,
         producer: producer.map(|(name, sequence)| ProducerSequence {
             name: name.to_owned(),
             sequence,

@@ -41,8 +41,19 @@ pub struct Environment {
     pub is_completion_known: bool,
     /// The nodes whose disks are nearly full.
     pub full_nodes: Vec<NodeId>,
-    /// Why the cluster takes no new batches, if it does not.
+    /// Why the cluster takes only batches that remove data, if it does.
     pub refusal_reason: Option<String>,
+    /// The pending input that the workers have memory for, if that is the tighter limit.
+    pub memory_budget: Option<MemoryBudget>,
+}
+
+/// Payload bytes of stream epochs that may be incomplete at one time.
+#[derive(Clone, Copy, Debug)]
+pub struct MemoryBudget {
+    /// The bytes per partition.
+    pub partition_bytes: u64,
+    /// The bytes of all partitions. No batch, and no epoch that is sealed on request, may have more.
+    pub total_bytes: u64,
 }
 
 impl AppendRequest {
@@ -73,6 +84,7 @@ pub(super) struct Load<'a> {
     /// A member whose disk is nearly full.
     pub full_member: Option<NodeId>,
     pub first_incomplete_epoch: Epoch,
+    pub memory_budget: Option<MemoryBudget>,
 }
 
 /// Decides whether the partition takes `request`, which is not a duplicate.
@@ -96,6 +108,17 @@ pub(super) fn admit_batch(
         )));
     }
 
+    let memory_budget = load.memory_budget.filter(|_| !request.is_initial);
+    if let Some(MemoryBudget { total_bytes, .. }) = memory_budget
+        && request.payload.len() as u64 > total_bytes
+    {
+        return Err(LogError::Refused(format!(
+            "a node is near its memory limit: the batch has {} bytes, and {total_bytes} are sure \
+             to fit; send smaller batches, retry later, or add memory",
+            request.payload.len()
+        )));
+    }
+
     let check_limit = |name: &str, value: u64, limit: u64, retry_millis| {
         if value < limit {
             return Ok(());
@@ -110,7 +133,23 @@ pub(super) fn admit_batch(
         let open_bytes = state.count_bytes_from(state.open_epoch());
         let limit = config.max_pending_bytes.saturating_mul(MANUAL_EPOCH_FACTOR);
         check_limit("open_epoch_bytes", open_bytes, limit, 1000)?;
+        if let Some(budget) = memory_budget {
+            check_limit(
+                "near the memory limit, open_epoch_bytes",
+                open_bytes,
+                budget.total_bytes,
+                1000,
+            )?;
+        }
         pending_bytes = pending_bytes.saturating_sub(open_bytes);
+    }
+    if let Some(budget) = memory_budget {
+        check_limit(
+            "near the memory limit, pending_bytes",
+            pending_bytes,
+            budget.partition_bytes,
+            100,
+        )?;
     }
     check_limit(
         "pending_bytes",

@@ -248,7 +248,9 @@ impl<Ticket> Leader<Ticket> {
             return Err(LogError::EpochSealed { epoch, open_epoch });
         }
         let environment = &context.environment;
-        if let Some(reason) = &environment.refusal_reason {
+        if let Some(reason) = &environment.refusal_reason
+            && !request.is_removal
+        {
             return Err(LogError::Refused(reason.clone()));
         }
         let is_member = |node: &u32| {
@@ -260,6 +262,7 @@ impl<Ticket> Leader<Ticket> {
             uncommitted_bytes: self.uncommitted_bytes,
             full_member: environment.full_nodes.iter().copied().find(is_member),
             first_incomplete_epoch: environment.first_incomplete_epoch,
+            memory_budget: environment.memory_budget,
         };
         admit_batch(&context.config, &load, &request)?;
         let expired_producer = admit_producer(state, &request, current_minute)?;

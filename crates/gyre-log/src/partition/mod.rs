@@ -16,7 +16,7 @@ mod record;
 mod state;
 mod types;
 
-pub use admission::{Environment, PartitionsConfig};
+pub use admission::{Environment, MemoryBudget, PartitionsConfig};
 pub use offload::{ArchivePage, LogPosition, ObjectBuilder, ObjectId};
 pub use partitions::Partitions;
 pub use protocol::{

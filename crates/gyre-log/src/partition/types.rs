@@ -26,6 +26,8 @@ pub struct AppendRequest {
     /// The epoch that the batch ends. The batch waits until that epoch is open in its partition,
     /// and the epoch's seal follows it.
     pub seal_epoch: Option<Epoch>,
+    /// Whether every event removes data. Such a batch is accepted while memory is short.
+    pub is_removal: bool,
     /// The number of events in `payload`.
     pub event_count: u32,
     /// The encoded events. The log does not interpret them.

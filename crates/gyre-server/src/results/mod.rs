@@ -109,6 +109,7 @@ impl JobApi for ResultsApi {
             event_count: events.count_events(&body).map_err(reject_event)?,
             payload: body,
             required_scope: Scope::Write,
+            is_removal: false,
         })
     }
 

@@ -102,6 +102,7 @@ pub(super) async fn append_events(
         payload,
         event_count,
         required_scope,
+        is_removal,
     } = encode_batch(&server, media_type, body.bytes).await?;
     scope.require(required_scope, "an event of this batch")?;
     let receipt = server
@@ -109,6 +110,7 @@ pub(super) async fn append_events(
         .append(AppendRequest {
             producer,
             is_initial,
+            is_removal,
             seal_epoch,
             event_count,
             payload,

@@ -139,7 +139,11 @@ pub(crate) fn encode_batch(media_type: &str, body: Bytes) -> Result<EncodedBatch
     } else {
         Scope::Write
     };
+    let batch = Batch::new(&payload).map_err(reject_event)?;
+    let is_removal = batch.messages().len() == 0
+        && (batch.graph_events()).all(|event| matches!(event, GraphEvent::Unfollow { .. }));
     Ok(EncodedBatch {
+        is_removal,
         payload,
         event_count,
         required_scope,

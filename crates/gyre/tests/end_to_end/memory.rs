@@ -1,76 +1,143 @@
 //! A graph that outgrows the memory limit.
+//!
+//! The edges form isolated pairs of new accounts, which need the most memory per event.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use gyre_model::mix;
+use gyre_testing::{wait_for, wait_until};
 
 use crate::support::{Api, Cluster};
 
 const LIMIT_BYTES: u64 = 256 << 20;
-const EDGES_PER_BATCH: u64 = 20_000;
+const EDGES_PER_BATCH: u64 = 5_000;
+const NODE_COUNT: usize = 3;
 
-/// Returns the `index`th batch of follows, each between two new accounts.
-fn build_batch(index: u64) -> String {
+fn start_cluster() -> Cluster {
+    let options = format!("--set memory_limit_bytes={LIMIT_BYTES}");
+    Cluster::start_with_files(NODE_COUNT, &[], &options)
+}
+
+/// Returns the `index`th batch of events of `kind`.
+fn build_batch(kind: &str, index: u64) -> String {
     let edges = index * EDGES_PER_BATCH..(index + 1) * EDGES_PER_BATCH;
     let format_edge = |edge: u64| {
         let (source, target) = (mix(2 * edge), mix(2 * edge + 1));
-        format!("{{\"type\":\"follow\",\"source\":{source},\"target\":{target}}}\n")
+        format!("{{\"type\":\"{kind}\",\"source\":{source},\"target\":{target}}}\n")
     };
     edges.map(format_edge).collect()
 }
 
-fn get_resident_bytes(api: &Api) -> u64 {
-    let metrics = api.get("/metrics").expect_text();
-    let value = metrics
-        .lines()
-        .find_map(|line| line.strip_prefix("gyre_memory_resident_bytes "));
-    value.expect("the metric is exported").parse().unwrap()
+/// Sends `batch` until it is not answered with 429, and returns its epoch or the reason of a 503.
+fn send_batch(api: &Api, batch: &str) -> Result<u64, String> {
+    wait_for("the end of throttling", || {
+        let reply = api.post("/v1/events", batch);
+        match reply.status {
+            200 => Some(Ok(reply.expect_json()["epoch"].as_u64().unwrap())),
+            429 => None,
+            _ => Some(Err(reply.expect_error(503, "refused"))),
+        }
+    })
 }
 
-fn get_latest_epoch(api: &Api) -> u64 {
-    api.get("/v1/epochs/latest").expect_json()["epoch"]
+/// Sends follows from several threads until they are refused for good, and returns the indexes of
+/// the saved batches.
+fn fill_memory(api: &Api) -> Vec<u64> {
+    let next_index = AtomicU64::new(0);
+    // Fast growth is refused early and briefly, so only repeated refusals mean that memory is full.
+    let send_until_refused = || {
+        let (mut saved_indexes, mut refusal_count) = (Vec::new(), 0);
+        while refusal_count < 30 {
+            let index = next_index.fetch_add(1, Relaxed);
+            match send_batch(api, &build_batch("follow", index)) {
+                Ok(_) => {
+                    saved_indexes.push(index);
+                    refusal_count = 0;
+                }
+                Err(message) => {
+                    assert!(message.contains("near its memory limit"), "{message}");
+                    refusal_count += 1;
+                    std::thread::sleep(Duration::from_millis(100));
+                }
+            }
+            assert!(saved_indexes.len() < 1000, "input is never refused");
+        }
+        saved_indexes
+    };
+    std::thread::scope(|scope| {
+        let threads = [(); 4].map(|()| scope.spawn(send_until_refused));
+        threads.map(|thread| thread.join().unwrap()).concat()
+    })
+}
+
+/// Asserts that the processes `pids` are running and have never exceeded the limit, which
+/// is when the kernel would have killed them.
+fn assert_within_limit(pids: &[u32]) {
+    if !cfg!(target_os = "linux") {
+        return;
+    }
+    for pid in pids {
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        let line = status.lines().find(|line| line.starts_with("VmHWM:"));
+        let field = line.unwrap().split_whitespace().nth(1).unwrap();
+        let peak_bytes = field.parse::<u64>().unwrap() << 10;
+        assert!(
+            peak_bytes < LIMIT_BYTES,
+            "peak_bytes {peak_bytes} of process {pid} exceeds the limit"
+        );
+    }
+}
+
+/// Returns an epoch after all saved batches. A partition may be slightly ahead of the status.
+fn select_future_epoch(api: &Api) -> u64 {
+    api.get("/v1/status").expect_json()["open_epoch"]
         .as_u64()
         .unwrap()
+        + 5
 }
 
 #[test]
-fn input_is_refused_near_the_memory_limit_and_queries_continue() {
-    let cluster =
-        Cluster::start_with_files(3, &[], &format!("--set memory_limit_bytes={LIMIT_BYTES}"));
-    let apis = cluster.list_apis(3);
-    // Fast growth is refused early and briefly, so only repeated refusals mean that memory is full.
-    let (mut batch_count, mut refusal_count) = (0, 0);
-    while refusal_count < 30 {
-        assert!(
-            batch_count < 1000,
-            "input is still accepted after {batch_count} batches"
-        );
-        let reply = apis[0].post("/v1/events", &build_batch(batch_count));
-        let epoch = if reply.status == 200 {
-            (batch_count, refusal_count) = (batch_count + 1, 0);
-            reply.expect_json()["epoch"].as_u64().unwrap()
-        } else {
-            let message = reply.expect_error(503, "refused");
-            assert!(
-                message.contains("near its memory limit") && message.contains("of 256 MiB"),
-                "{message}"
-            );
-            refusal_count += 1;
-            get_latest_epoch(&apis[0]) + 1
-        };
-        apis[0].wait_for_summary(epoch);
-    }
+fn flood_is_refused_while_queries_and_unfollows_continue() {
+    let cluster = start_cluster();
+    let pids: Vec<_> = (0..NODE_COUNT).map(|node| cluster.get_pid(node)).collect();
+    let api = cluster.get_api(0);
+    let saved_indexes = fill_memory(&api);
+    let epoch = select_future_epoch(&api);
+    let edge_count = saved_indexes.len() as u64 * EDGES_PER_BATCH;
+    assert_eq!(api.wait_for_summary(epoch)["edge_count"], edge_count);
+    let account = mix(2 * saved_indexes[0] * EDGES_PER_BATCH);
+    let account = api.get_with_retries(&format!("/v1/epochs/latest/accounts/{account}"));
+    assert_eq!(account.expect_json()["community_size"], 2);
 
-    let epoch = get_latest_epoch(&apis[0]);
-    for api in &apis {
-        assert_eq!(
-            api.wait_for_summary(epoch)["edge_count"],
-            batch_count * EDGES_PER_BATCH
-        );
-        let account = api.get_with_retries(&format!("/v1/epochs/latest/accounts/{}", mix(0)));
-        assert_eq!(account.expect_json()["community_size"], 2);
-        let resident_bytes = get_resident_bytes(api);
-        assert!(
-            resident_bytes < LIMIT_BYTES,
-            "resident_bytes {resident_bytes} exceeds the limit"
-        );
-    }
+    let unfollows = build_batch("unfollow", saved_indexes[0]);
+    let unfollow = unfollows.lines().next().unwrap();
+    let epoch = wait_for("an accepted unfollow", || send_batch(&api, unfollow).ok());
+    assert_eq!(api.wait_for_summary(epoch)["edge_count"], edge_count - 1);
+    assert_within_limit(&pids);
+}
+
+#[test]
+fn failover_onto_full_nodes_stays_within_the_limit() {
+    let cluster = start_cluster();
+    let pids = [0, 1].map(|node| cluster.get_pid(node));
+    let api = cluster.get_api(0);
+    fill_memory(&api);
+    let epoch = select_future_epoch(&api);
+    let summary = api.wait_for_summary(epoch);
+    cluster.kill_node(2);
+
+    wait_until(
+        "a recovery, or a wait for memory that the status explains",
+        || {
+            let status = api.get_with_retries("/v1/status").expect_json();
+            status["blocked_on"]
+                .to_string()
+                .contains("memory limit of 256 MiB")
+                || status["complete_epoch"].as_u64() > Some(epoch + 50)
+        },
+    );
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(api.wait_for_summary(epoch), summary);
+    assert_within_limit(&pids);
 }

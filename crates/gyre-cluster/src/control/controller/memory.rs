@@ -5,15 +5,51 @@
 use super::draft::Draft;
 use crate::control::MemoryShortage;
 
-/// The peak memory that an event needs once it is processed. A new edge is the worst common case.
+/// The peak memory that an event needs once it is processed, in a typical graph.
 const BYTES_PER_PENDING_EVENT: u64 = 100;
 
 /// Input resumes only below this fraction of the threshold, so that it does not flap.
 const RESUME_PERCENT: u64 = 95;
 
+/// The peak memory per byte of input in the worst known case: edges between new accounts, which form
+/// pairs or one long chain, take 2,400 bytes each.
+const MAX_BYTES_PER_INPUT_BYTE: u64 = 160;
+
+pub(super) fn plan(draft: &mut Draft) {
+    update_shortage(draft);
+    update_max_pending_bytes(draft);
+}
+
+/// Limits the pending input to what every worker could process without pausing. The log's leaders
+/// apply that limit themselves, so it holds however fast input arrives. It covers removals too,
+/// because their history takes memory for some time.
+fn update_max_pending_bytes(draft: &mut Draft) {
+    let count_headroom = |&node| {
+        let usage = draft
+            .observations
+            .get_report(draft.state.now, node)?
+            .memory?;
+        let headroom = usage
+            .max_planned_bytes()
+            .saturating_sub(usage.resident_bytes);
+        headroom.checked_div(draft.get_load(node).instance_count() as u64)
+    };
+    let Some(headroom) = draft.view.nodes.keys().filter_map(count_headroom).min() else {
+        return;
+    };
+    let safe_bytes = headroom / MAX_BYTES_PER_INPUT_BYTE;
+    let configured_bytes = draft.settings.max_pending_bytes;
+    // Each change costs a view, so the limit stays while it is safe and at least half of that.
+    let current_bytes = draft.view.max_pending_bytes.unwrap_or(configured_bytes);
+    if !(safe_bytes / 2..=safe_bytes).contains(&current_bytes) {
+        let new_bytes = safe_bytes / 4 * 3;
+        draft.view.max_pending_bytes = (new_bytes < configured_bytes).then_some(new_bytes);
+    }
+}
+
 /// Sets the view's shortage while some node's memory, plus its share of the input that is saved but
 /// not yet processed, exceeds its threshold. The initial load consists entirely of such input.
-pub(super) fn plan(draft: &mut Draft) {
+fn update_shortage(draft: &mut Draft) {
     let now = draft.state.now;
     let reports = draft
         .observations

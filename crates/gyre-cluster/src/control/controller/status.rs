@@ -11,8 +11,8 @@ use crate::control::layout::{CHECKPOINT_COPY_COUNT, Layout, REPLICA_COUNT};
 use crate::control::node_report::{NodeReport, count_epochs};
 use crate::control::peer_monitor::PeerMonitor;
 use crate::control::{
-    BlockReason, BlockedOn, ClusterStatus, ClusterView, NodeRole, NodeState, NodeStatus,
-    PartitionReport, Redundancy, WaitCause, WorkerStatus, WorkerWait,
+    BlockReason, BlockedOn, ClusterStatus, ClusterView, MemoryUsage, NodeRole, NodeState,
+    NodeStatus, PartitionReport, Redundancy, WaitCause, WorkerStatus, WorkerWait,
 };
 use crate::{Epoch, Instant, NodeId, Settings};
 
@@ -320,6 +320,17 @@ pub(super) fn list_failed_instances(
     entries
 }
 
+/// Explains the wait for a worker whose node has so little `memory` left that it may have stopped.
+fn explain_memory_wait(memory: Option<MemoryUsage>) -> Option<String> {
+    let usage = memory.filter(|usage| usage.resident_bytes >= usage.threshold_bytes())?;
+    Some(format!(
+        "the node uses {} MiB of its memory limit of {} MiB, and the worker waits instead of \
+         exceeding it; restart the node with more memory, or add nodes",
+        usage.resident_bytes >> 20,
+        usage.limit_bytes >> 20
+    ))
+}
+
 /// Returns the workers at which the chains of waiting workers end.
 fn list_blocking_workers(
     now: Instant,
@@ -366,6 +377,9 @@ fn list_blocking_workers(
             entries.insert(0, entry);
             continue;
         }
+        let memory = observations
+            .get_report(now, node)
+            .and_then(|report| report.memory);
         let own_wait = instance.and_then(|instance| instance.wait.as_ref());
         let is_awaited = waits_for[worker].is_some();
         let is_suspect = links
@@ -396,7 +410,7 @@ fn list_blocking_workers(
             worker: Some(worker),
             operator: wait.and_then(|wait| wait.operator.clone()),
             iteration: wait.and_then(|wait| wait.iteration),
-            explanation: wait.and_then(|wait| wait.explanation.clone()),
+            explanation: explain_memory_wait(memory).or_else(|| wait?.explanation.clone()),
             ..describe_block(node, reason, complete_epoch, duration)
         });
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::control::ClusterView;
 use crate::control::node_report::MemoryUsage;
+use crate::memory::MemoryLimit;
 use crate::metrics::Metric;
 use crate::{Instant, ServiceContext};
 
@@ -14,31 +15,6 @@ const RELAXED_HEADROOM_BYTES: u64 = 2 << 30;
 
 /// About how long memory keeps growing after a sample has caused the input to stop.
 const GROWTH_WINDOW: Duration = Duration::from_secs(1);
-
-impl MemoryUsage {
-    /// Reads the node's usage and limit, with `growth_bytes` 0.
-    ///
-    /// Nodes on one host divide its available memory, so that together they do not exceed it.
-    pub(crate) fn measure(context: &ServiceContext, view: &ClusterView) -> Option<Self> {
-        let reading = (context.measure_memory)()?;
-        let get_host = |node| Some(view.nodes.get(node)?.peer_address.rsplit_once(':')?.0);
-        let host = get_host(&context.node_id);
-        let sharing_nodes = view
-            .nodes
-            .keys()
-            .filter(|&node| view.is_live(*node) && get_host(node) == host);
-        let mut limit_bytes =
-            reading.resident_bytes + reading.available_bytes / sharing_nodes.count().max(1) as u64;
-        if context.settings.memory_limit_bytes > 0 {
-            limit_bytes = limit_bytes.min(context.settings.memory_limit_bytes);
-        }
-        Some(Self {
-            resident_bytes: reading.resident_bytes,
-            growth_bytes: 0,
-            limit_bytes,
-        })
-    }
-}
 
 pub(super) struct MemoryMonitor {
     next_sample_at: Instant,
@@ -76,7 +52,7 @@ impl MemoryMonitor {
             return None;
         }
         self.next_sample_at = now + RELAXED_INTERVAL;
-        let usage = MemoryUsage::measure(context, view)?;
+        let usage = MemoryLimit::new(context, view).measure_usage()?;
         if usage.limit_bytes < usage.resident_bytes + RELAXED_HEADROOM_BYTES {
             self.next_sample_at = now + context.settings.heartbeat_interval / 2;
         }

@@ -35,3 +35,14 @@ fn failover_avoids_a_node_that_is_short_of_memory() {
     model.run_until_healed();
     assert_ne!(model.view.workers[3].primary, holder);
 }
+
+#[test]
+fn pending_input_is_limited_by_the_least_headroom() {
+    let mut model = Model::start(4, 0, 4);
+    let limits = [100, 120, 700, 950, 100].map(|mebibytes| {
+        model.resident_bytes.insert(NodeId(2), mebibytes << 20);
+        model.run_for_seconds(1);
+        model.view.max_pending_bytes.unwrap() >> 10
+    });
+    assert_eq!(limits, [4080, 4080, 720, 0, 3600]);
+}

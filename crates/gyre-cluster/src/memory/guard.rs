@@ -1,0 +1,190 @@
+//! Stops a worker before its allocations exceed the node's memory limit.
+//!
+//! Input is refused long before that, but the memory that an epoch needs cannot be known in
+//! advance, and a failover adds a whole worker. A stopped worker stalls completion, whereas a killed
+//! node would also lose its queries and pass the same load on to the next node.
+//!
+//! A worker that is near the limit pauses between two steps, and keeps answering queries. If a
+//! single step or a restore would exceed the limit, the thread waits inside the allocation.
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use super::MemoryLimit;
+
+/// The time between two measurements while a worker is paused or blocked.
+pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The percentage of the limit that no guarded allocation may exceed.
+const BLOCK_PERCENT: u64 = 96;
+
+/// A thread measures again after allocating this fraction of the headroom, which leaves room for
+/// the node's other threads.
+const HEADROOM_DIVISOR: u64 = 8;
+const MIN_BUDGET_BYTES: u64 = 1 << 20;
+
+thread_local! {
+    /// The bytes that the thread may allocate before it measures the memory. Frees are not counted.
+    static BUDGET_BYTES: Cell<usize> = const { Cell::new(usize::MAX) };
+    /// Set during [`MemoryGuard::run`].
+    static LIMIT: Cell<Option<MemoryLimit>> = const { Cell::new(None) };
+    /// Whether a measurement since the last [`MemoryGuard::run`] began was at the pause level.
+    static IS_NEAR_LIMIT: Cell<bool> = const { Cell::new(false) };
+}
+
+static BLOCKED_THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// Returns whether a thread is waiting for memory inside an allocation. It cannot be joined.
+pub(crate) fn is_any_thread_blocked() -> bool {
+    BLOCKED_THREAD_COUNT.load(Ordering::Relaxed) > 0
+}
+
+/// A global allocator that keeps the workers of a node within its memory limit.
+///
+/// It passes every request to `A`, and affects no other thread. Without it, a node still refuses
+/// input near its limit, but its workers never wait.
+#[derive(Debug)]
+pub struct GuardedAllocator<A>(pub A);
+
+// SAFETY: Every method passes its arguments to `A`, and returns its result. `charge_bytes` does not
+// unwind, and its own allocations are not charged.
+unsafe impl<A: GlobalAlloc> GlobalAlloc for GuardedAllocator<A> {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        charge_bytes(layout.size());
+        // SAFETY: The caller upholds the contract of `alloc`.
+        unsafe { self.0.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        charge_bytes(layout.size());
+        // SAFETY: The caller upholds the contract of `alloc_zeroed`.
+        unsafe { self.0.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: The caller upholds the contract of `dealloc`.
+        unsafe { self.0.dealloc(pointer, layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        charge_bytes(new_size);
+        // SAFETY: The caller upholds the contract of `realloc`.
+        unsafe { self.0.realloc(pointer, layout, new_size) }
+    }
+}
+
+#[inline]
+fn charge_bytes(byte_count: usize) {
+    match BUDGET_BYTES.get().checked_sub(byte_count) {
+        Some(budget_bytes) => BUDGET_BYTES.set(budget_bytes),
+        None => wait_for_memory(byte_count as u64),
+    }
+}
+
+/// Waits until `byte_count` more bytes fit in the limit, and renews the thread's budget.
+///
+/// The C ABI turns a panic into an abort, because an allocator must not unwind.
+#[cold]
+extern "C" fn wait_for_memory(byte_count: u64) {
+    BUDGET_BYTES.set(usize::MAX);
+    while let Some(usage) = LIMIT.get().and_then(MemoryLimit::measure_usage) {
+        IS_NEAR_LIMIT.set(usage.is_at_pause_level());
+        let needed_bytes = usage.resident_bytes.saturating_add(byte_count);
+        if let Some(headroom) = (usage.limit_bytes / 100 * BLOCK_PERCENT).checked_sub(needed_bytes)
+        {
+            let budget_bytes = (headroom / HEADROOM_DIVISOR).max(MIN_BUDGET_BYTES);
+            return BUDGET_BYTES.set(usize::try_from(budget_bytes).unwrap_or(usize::MAX));
+        }
+        BLOCKED_THREAD_COUNT.fetch_add(1, Ordering::Relaxed);
+        std::thread::sleep(RETRY_INTERVAL);
+        BLOCKED_THREAD_COUNT.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+/// Applies the node's memory limit to the work of one worker service.
+#[derive(Debug, Default)]
+pub(crate) struct MemoryGuard {
+    budget_bytes: usize,
+    is_near_limit: bool,
+}
+
+impl MemoryGuard {
+    /// Returns whether the worker must not take another step yet.
+    pub fn must_pause(&mut self, limit: MemoryLimit) -> bool {
+        if self.is_near_limit {
+            self.is_near_limit =
+                (limit.measure_usage()).is_some_and(|usage| usage.is_at_pause_level());
+        }
+        self.is_near_limit
+    }
+
+    /// Calls `work`, whose allocations wait while they would exceed `limit`. It must not allocate
+    /// while it holds a lock.
+    pub fn run<T>(&mut self, limit: MemoryLimit, work: impl FnOnce() -> T) -> T {
+        /// Ends the guarded section, also if `work` panics.
+        struct Section<'a>(&'a mut MemoryGuard);
+
+        impl Drop for Section<'_> {
+            fn drop(&mut self) {
+                self.0.budget_bytes = BUDGET_BYTES.replace(usize::MAX);
+                self.0.is_near_limit |= IS_NEAR_LIMIT.take();
+                LIMIT.set(None);
+            }
+        }
+
+        LIMIT.set(Some(limit));
+        BUDGET_BYTES.set(self.budget_bytes);
+        let _section = Section(self);
+        work()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicU64;
+
+    use super::*;
+    use crate::MemoryReading;
+
+    static RESIDENT_MEBIBYTES: AtomicU64 = AtomicU64::new(0);
+
+    const LIMIT: MemoryLimit = MemoryLimit {
+        configured_bytes: 1000 << 20,
+        sharing_node_count: 1,
+        measure_memory: || {
+            Some(MemoryReading {
+                resident_bytes: RESIDENT_MEBIBYTES.load(Ordering::Relaxed) << 20,
+                available_bytes: 1 << 40,
+            })
+        },
+    };
+
+    #[test]
+    fn worker_pauses_near_the_limit_and_an_allocation_beyond_it_waits() {
+        let mut guard = MemoryGuard::default();
+        for (resident_mebibytes, expected) in [(800, false), (930, true), (500, false)] {
+            RESIDENT_MEBIBYTES.store(resident_mebibytes, Ordering::Relaxed);
+            guard.run(LIMIT, || charge_bytes(25 << 20));
+            assert_eq!(
+                guard.must_pause(LIMIT),
+                expected,
+                "at {resident_mebibytes} MiB"
+            );
+        }
+
+        charge_bytes(600 << 20);
+        let thread = std::thread::spawn(move || guard.run(LIMIT, || charge_bytes(600 << 20)));
+        while !is_any_thread_blocked() {
+            assert!(!thread.is_finished(), "the allocation did not wait");
+            std::thread::yield_now();
+        }
+        RESIDENT_MEBIBYTES.store(300, Ordering::Relaxed);
+        thread.join().unwrap();
+    }
+}
