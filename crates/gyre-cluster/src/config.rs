@@ -183,6 +183,10 @@ pub struct Settings {
     /// edges per worker. It is off because it costs about 55% more processor time and memory. Turn
     /// it on if workers take many seconds to restore. See `journal/failure-handling.md`.
     pub hot_standby: bool,
+    /// Whether a node that runs no worker, but holds one's checkpoints, keeps the committed one
+    /// loaded. It costs that node a worker's memory and a restore per checkpoint, and removes the
+    /// restore from a failover. See `journal/checkpoint-cost.md`.
+    pub warm_standby: bool,
     /// Whether the batches of younger epochs wait to share a write with the oldest epoch's.
     pub shared_tick: bool,
     /// The bytes of sent batches that a worker retains in memory. The rest goes to disk.
@@ -228,6 +232,7 @@ impl Default for Settings {
             memory_limit_bytes: 0,
             move_stragglers: true,
             hot_standby: false,
+            warm_standby: true,
             shared_tick: true,
             max_resident_batch_bytes: 16 << 20,
             min_discarded_batch_bytes: 64 << 20,

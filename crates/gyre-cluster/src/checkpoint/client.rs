@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use gyre_dataflow::{CheckpointReader, RecordVisitor, StateDelta, TableId, Worker};
 use gyre_storage::File;
@@ -51,6 +52,24 @@ impl StoreClient {
         );
     }
 
+    /// Sends [`LocalRequest::FindCommitted`].
+    pub fn find_committed(&self, is_outdated: Arc<AtomicBool>, outbox: &mut Outbox) {
+        let session = self.session;
+        self.send_request(
+            LocalRequest::FindCommitted {
+                session,
+                is_outdated,
+            },
+            outbox,
+        );
+    }
+
+    /// Sends [`LocalRequest::Restored`].
+    pub fn report_restored(&self, outbox: &mut Outbox) {
+        let session = self.session;
+        self.send_request(LocalRequest::Restored { session }, outbox);
+    }
+
     /// Asks the store to save `delta`.
     pub fn save_delta(&self, delta: StateDelta, outbox: &mut Outbox) {
         self.send_request(
@@ -80,7 +99,7 @@ impl StoreClient {
     /// Loads `runs` into the new `worker`, and returns whether that succeeded.
     ///
     /// It fails if a run is corrupt or has just been merged away. The store is then told, and the
-    /// caller must discard `worker` and open another session.
+    /// caller must discard `worker` and ask again. It also fails as soon as `is_outdated` is set.
     ///
     /// # Errors
     ///
@@ -90,6 +109,7 @@ impl StoreClient {
         context: &ServiceContext,
         runs: &[RunInfo],
         worker: &mut Worker,
+        is_outdated: &AtomicBool,
         outbox: &mut Outbox,
     ) -> Result<bool, Fatal> {
         let Some(last_run) = runs.last() else {
@@ -102,19 +122,15 @@ impl StoreClient {
             self.worker,
         );
         let result = directory.open_runs(runs).and_then(|runs| {
-            let result = worker.restore(last_run.id.checkpoint.epoch, &mut MergedRuns(runs));
+            let result = worker.restore(
+                last_run.id.checkpoint.epoch,
+                &mut MergedRuns { runs, is_outdated },
+            );
             result.map_err(|error| error.downcast().unwrap_or_else(RunError::Io))
         });
         match result {
-            Ok(()) => {
-                self.send_request(
-                    LocalRequest::Restored {
-                        session: self.session,
-                    },
-                    outbox,
-                );
-                Ok(true)
-            }
+            Ok(()) => Ok(true),
+            Err(RunError::Io(_)) if is_outdated.load(Ordering::Relaxed) => Ok(false),
             Err(RunError::Corrupt { run, source }) => {
                 tracing::warn!(
                     "the restore of worker {} starts again: {source}",
@@ -144,17 +160,24 @@ impl StoreClient {
 }
 
 /// The checkpoint that consecutive runs, oldest first, add up to. Its errors wrap a [`RunError`].
-pub(super) struct MergedRuns(pub Vec<Arc<RunReader>>);
+pub(super) struct MergedRuns<'a> {
+    pub runs: Vec<Arc<RunReader>>,
+    /// Reading fails once this is set.
+    pub is_outdated: &'a AtomicBool,
+}
 
-impl CheckpointReader for MergedRuns {
+impl CheckpointReader for MergedRuns<'_> {
     fn list_tables(&self) -> Vec<TableId> {
-        list_tables(&self.0)
+        list_tables(&self.runs)
     }
 
     fn read_table(&mut self, table: &TableId, visitor: &mut RecordVisitor<'_>) -> io::Result<()> {
-        let mut merger = TableMerger::new(&self.0, table).map_err(io::Error::other)?;
+        let mut merger = TableMerger::new(&self.runs, table).map_err(io::Error::other)?;
         let mut key_buffer = Vec::new();
         while let Some(record) = merger.get_record() {
+            if self.is_outdated.load(Ordering::Relaxed) {
+                return Err(io::ErrorKind::Interrupted.into());
+            }
             if let Some(value) = record.value {
                 record
                     .key

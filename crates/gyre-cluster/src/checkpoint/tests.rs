@@ -73,7 +73,10 @@ fn visit_records(
     runs: &[RunInfo],
     mut visit: impl FnMut(u8, &[u8], &[u8]),
 ) {
-    let mut reader = MergedRuns(directory.open_runs(runs).unwrap());
+    let mut reader = MergedRuns {
+        runs: directory.open_runs(runs).unwrap(),
+        is_outdated: &false.into(),
+    };
     for id in reader.list_tables() {
         let mut visitor = |key: &[u8], value: &[u8]| {
             visit(id.table, key, value);

@@ -13,6 +13,7 @@ use super::replication::Replicator;
 use super::run::RunError;
 use super::scrub::Scrubber;
 use super::session::Session;
+use super::standby_watch::StandbyWatch;
 use super::{LocalRequest, PeerMessage, RunId, SLICE_LENGTH, StoreBody, StoreEvent};
 use crate::control::{ClusterView, StoredCheckpoints};
 use crate::execution::WorkerMessage;
@@ -30,6 +31,7 @@ pub struct WorkerStore {
     /// A session that opens once the committed checkpoint is here.
     pending_session: Option<u64>,
     session: Option<Session>,
+    standby_watch: StandbyWatch,
     replicator: Replicator,
     compaction: Option<Compaction>,
     scrubber: Scrubber,
@@ -66,6 +68,7 @@ impl WorkerStore {
             catalog,
             pending_session: None,
             session: None,
+            standby_watch: StandbyWatch::default(),
             replicator: Replicator::new(
                 context.node_id,
                 worker,
@@ -178,6 +181,10 @@ impl WorkerStore {
             LocalRequest::Close { session } if current_id == Some(session) => {
                 (self.session, self.pending_session) = (None, None);
             }
+            LocalRequest::FindCommitted {
+                session,
+                is_outdated,
+            } => self.standby_watch.handle_request(session, is_outdated),
             LocalRequest::CloseFiles(files) => drop(files),
             LocalRequest::Discard { run } => self.discard_run(run)?,
             _ => {}
@@ -200,6 +207,13 @@ impl WorkerStore {
             .scrubber
             .verify_slice(now, &self.catalog, &self.directory);
         self.recover_from_error(now, result)?;
+
+        if let Some(event) = self
+            .standby_watch
+            .poll(view.checkpoint_epoch(), &self.catalog)
+        {
+            self.send_event(event, outbox);
+        }
 
         let is_saving = self
             .session

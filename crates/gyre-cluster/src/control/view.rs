@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::InputSnapshot;
-use crate::{Epoch, NodeId};
+use crate::{Epoch, NodeId, Settings};
 
 /// Which nodes exist and what each of them runs and stores.
 ///
@@ -183,6 +183,18 @@ impl ClusterView {
     /// Returns the workers of which `node` runs the primary or the copy.
     pub fn hosted_workers(&self, node: NodeId) -> impl Iterator<Item = usize> {
         (0..self.workers.len()).filter(move |&worker| self.workers[worker].is_hosted_on(node))
+    }
+
+    /// Returns the workers for which `node` runs a Worker service: those that it hosts, or else
+    /// one whose checkpoints it holds, as its warm standby.
+    pub fn list_worker_services(&self, node: NodeId, settings: &Settings) -> Vec<usize> {
+        let mut workers: Vec<_> = self.hosted_workers(node).collect();
+        if workers.is_empty() && settings.warm_standby {
+            let is_held =
+                |placement: &WorkerPlacement| placement.checkpoint_holders.contains(&node);
+            workers.extend(self.workers.iter().position(is_held));
+        }
+        workers
     }
 
     /// Returns the partitions of which `node` should hold a replica.

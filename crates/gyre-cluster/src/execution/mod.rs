@@ -19,6 +19,7 @@ mod replay_check;
 mod retention;
 mod service;
 mod spill;
+mod standby;
 mod subscriber;
 
 pub use message::{ExchangeMessage, Fragment, Position, WorkerMessage, WorkerReply};

@@ -1,6 +1,7 @@
 //! The Worker service, which restores an instance and replaces it when it cannot continue.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use gyre_dataflow::{Epoch, Job, QueryError, Worker, WorkerConfig};
@@ -9,6 +10,7 @@ use super::failure::FailureState;
 use super::instance::Instance;
 use super::metrics::WorkerMetrics;
 use super::queries::{Query, QueryQueue};
+use super::standby::Standby;
 use super::{WorkerMessage, WorkerReply};
 use crate::checkpoint::{RunInfo, StoreClient, StoreEvent};
 use crate::control::{ClusterView, ControlMessage, WorkerReport};
@@ -19,7 +21,7 @@ use crate::{Address, Fatal, Instant, Message, Notice, Outbox, Service, ServiceCo
 /// The time between reports to the Control service, and between retries.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Hosts this node's instance of one logical worker.
+/// Hosts this node's instance of one logical worker, or its warm standby.
 pub struct WorkerService {
     context: ServiceContext,
     index: usize,
@@ -29,6 +31,7 @@ pub struct WorkerService {
     store: StoreClient,
     /// `None` while the service waits for its checkpoint.
     instance: Option<Box<Instance>>,
+    standby: Standby,
     failures: FailureState,
     queries: QueryQueue,
     report_time: Instant,
@@ -48,10 +51,17 @@ impl WorkerService {
             job,
             view: Arc::default(),
             instance: None,
+            standby: Standby::default(),
             failures: FailureState::default(),
             queries: QueryQueue::default(),
             report_time: Instant::ZERO,
         })
+    }
+
+    /// Returns whether the view runs the worker here. Otherwise the service is its standby.
+    fn is_hosted(&self) -> bool {
+        let placement = self.view.workers.get(self.index);
+        placement.is_some_and(|placement| placement.is_hosted_on(self.context.node_id))
     }
 
     /// Discards the instance. The next poll asks the store for the committed checkpoint.
@@ -67,6 +77,13 @@ impl WorkerService {
             session,
         );
         self.report_time = Instant::ZERO;
+    }
+
+    /// Stops the instance, because the view no longer runs the worker here.
+    fn end_session(&mut self, outbox: &mut Outbox) {
+        self.store.close_session(outbox);
+        self.discard_instance(outbox);
+        self.queries.refuse_all(outbox);
     }
 
     /// Discards the instance if its job has failed.
@@ -87,10 +104,19 @@ impl WorkerService {
     }
 
     fn adopt_view(&mut self, view: Arc<ClusterView>, outbox: &mut Outbox) -> Result<(), Fatal> {
+        let was_hosted = self.is_hosted();
         let previous = std::mem::replace(&mut self.view, view);
         self.memory_limit = MemoryLimit::new(&self.context, &self.view);
+        if was_hosted && !self.is_hosted() {
+            self.end_session(outbox);
+            self.failures = FailureState::default();
+        }
         if previous.generation != self.view.generation {
             self.discard_instance(outbox);
+            self.standby = Standby::default();
+        }
+        if !was_hosted {
+            self.report_time = Instant::ZERO;
         }
         match &mut self.instance {
             // The neighbors have released the batches that the instance still needs.
@@ -113,6 +139,9 @@ impl WorkerService {
                     None => self.discard_instance(outbox),
                 }
             }
+            (StoreEvent::Committed { session, runs }, None) if session == current => {
+                self.load_standby(&runs, outbox)?;
+            }
             (StoreEvent::Saved { session }, Some(instance)) if session == current => {
                 instance.handle_saved_checkpoint();
             }
@@ -125,39 +154,70 @@ impl WorkerService {
         Ok(())
     }
 
+    /// Returns a worker restored from `runs`, or `None` if they are corrupt or `is_outdated` is set.
+    fn restore_worker(
+        &mut self,
+        runs: &[RunInfo],
+        is_outdated: &AtomicBool,
+        outbox: &mut Outbox,
+    ) -> Result<Option<Worker>, Fatal> {
+        let context = &self.context;
+        let config = WorkerConfig {
+            index: self.index,
+            grid: context.cluster.grid.clone(),
+            seed: context.cluster.seed,
+            max_epochs_in_flight: context.settings.max_epochs_in_flight,
+        };
+        let mut worker = Worker::new(config, &*self.job);
+        let restore = || {
+            self.store
+                .restore_worker(context, runs, &mut worker, is_outdated, outbox)
+        };
+        Ok(self
+            .memory_guard
+            .run(self.memory_limit, restore)?
+            .then_some(worker))
+    }
+
+    /// Loads `runs` into the standby, unless the worker has been placed here in the meantime.
+    fn load_standby(&mut self, runs: &[RunInfo], outbox: &mut Outbox) -> Result<(), Fatal> {
+        if self.is_hosted() || !self.standby.prepare_load(runs) {
+            return Ok(());
+        }
+        let is_outdated = Arc::clone(&self.standby.is_outdated);
+        if let Some(worker) = self.restore_worker(runs, &is_outdated, outbox)? {
+            self.standby.keep_worker(runs, worker);
+        }
+        Ok(())
+    }
+
     /// Returns an instance restored from `runs`, or `None` if they are outdated or corrupt.
     fn restore_instance(
         &mut self,
         runs: &[RunInfo],
         outbox: &mut Outbox,
     ) -> Result<Option<Box<Instance>>, Fatal> {
+        let epoch = runs.last().map(|run| run.id.checkpoint.epoch);
+        if epoch < self.view.checkpoint_epoch() {
+            return Ok(None);
+        }
+        let start_time = self.context.clock.now();
+        let worker = match self.standby.take_worker(runs) {
+            None => self.restore_worker(runs, &AtomicBool::new(false), outbox)?,
+            worker => worker,
+        };
+        let Some(worker) = worker else {
+            return Ok(None);
+        };
         let Self {
             context,
             index,
             store,
             view,
-            memory_limit,
-            memory_guard,
             ..
         } = self;
-        let epoch = runs.last().map(|run| run.id.checkpoint.epoch);
-        if epoch < view.checkpoint_epoch() {
-            return Ok(None);
-        }
-        let start_time = context.clock.now();
-        let grid = context.cluster.grid.clone();
-        let neighbors = grid.neighbors(*index);
-        let config = WorkerConfig {
-            index: *index,
-            grid,
-            seed: context.cluster.seed,
-            max_epochs_in_flight: context.settings.max_epochs_in_flight,
-        };
-        let mut worker = Worker::new(config, &*self.job);
-        let restore = || store.restore_worker(context, runs, &mut worker, outbox);
-        if !memory_guard.run(*memory_limit, restore)? {
-            return Ok(None);
-        }
+        store.report_restored(outbox);
+        let neighbors = context.cluster.grid.neighbors(*index);
         let byte_count = runs.iter().map(|run| run.byte_count).sum();
         let metrics = WorkerMetrics::new(&context.metrics, *index);
         if let Some(epoch) = epoch {
@@ -290,6 +350,18 @@ impl Service for WorkerService {
     fn poll(&mut self, now: Instant, outbox: &mut Outbox) -> Result<Option<Instant>, Fatal> {
         self.handle_job_failure(now, outbox)?;
         let is_report_due = now >= self.report_time;
+        if !self.is_hosted() {
+            self.queries.refuse_all(outbox);
+            if is_report_due {
+                (self.standby).request_checkpoint(
+                    self.view.checkpoint_epoch(),
+                    &self.store,
+                    outbox,
+                );
+                self.report_time = now + REPORT_INTERVAL;
+            }
+            return Ok(Some(self.report_time));
+        }
         let (mut run_time, mut previous_epoch) = (None, None);
         if let Some(instance) = &mut self.instance {
             if is_report_due {
@@ -331,9 +403,7 @@ impl Service for WorkerService {
     }
 
     fn stop(&mut self, _: Instant, outbox: &mut Outbox) -> Result<(), Fatal> {
-        self.store.close_session(outbox);
-        self.discard_instance(outbox);
-        self.queries.refuse_all(outbox);
+        self.end_session(outbox);
         Ok(())
     }
 }

@@ -139,7 +139,8 @@ impl Cluster {
         for &node in view.nodes.keys().filter(|&&node| view.is_live(node)) {
             expected.push(Address::store(node));
             expected.extend(
-                view.hosted_workers(node)
+                view.list_worker_services(node, &self.settings)
+                    .into_iter()
                     .map(|worker| Address::worker(node, worker)),
             );
         }

@@ -102,6 +102,25 @@ fn failover_restores_only_the_failed_worker() {
 }
 
 #[test]
+fn warm_standby_takes_over_without_reading_its_runs() {
+    for seed in 0..5 {
+        let mut cluster = create_cluster(4, SMALL, seed);
+        cluster.commit_epochs(11);
+        cluster.commit_epochs(10);
+        cluster.run_for(Duration::from_secs(1));
+        for path in list_runs(&cluster, 4, 3) {
+            cluster.disks[4].remove_file(&path).unwrap();
+        }
+        cluster.crash_node(NodeId(3));
+        cluster.view.workers[3].primary = NodeId(4);
+        cluster.view.workers[3].checkpoint_holders = vec![NodeId(4)];
+        cluster.publish_view();
+        cluster.complete_epochs(2);
+        assert_eq!(cluster.get_metric(4, "worker_restores"), 1);
+    }
+}
+
+#[test]
 fn replay_exceeds_the_window_and_reads_spilled_batches() {
     for seed in [5, 6] {
         let mut cluster = create_cluster(2, LARGE, seed);

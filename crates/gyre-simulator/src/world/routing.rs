@@ -243,12 +243,17 @@ impl World {
         view: &Arc<ClusterView>,
     ) -> Result<(), Violation> {
         let (node_id, now) = (self.machines[index].node_id, self.scheduler.now());
+        let workers = view.list_worker_services(node_id, &self.scenario.settings);
         for (worker, placement) in view.workers.iter().enumerate() {
+            if !placement.is_hosted_on(node_id) {
+                self.checker
+                    .observe_worker_start(Address::worker(node_id, worker));
+            }
             let id = ServiceId::Worker(worker);
             let Some(process) = &mut self.machines[index].process else {
                 break;
             };
-            if placement.is_hosted_on(node_id) {
+            if workers.contains(&worker) {
                 if let Entry::Vacant(entry) = process.threads.entry(id) {
                     entry.insert(ServiceThread::default());
                     self.checker.observe_worker_start(Address::new(node_id, id));
