@@ -111,7 +111,7 @@ All runs were first merged when the deltas reached 75% of the base, chosen for l
 32 one-core machines the same worker's checkpoint then measured 90 to 140 MB, and each megabyte that
 a spare fetches takes over 20 ms. The threshold is now 30%, which by calculation caps that
 checkpoint near 105 MB and rewrites about twice as many bytes per changed byte. The figures above
-were measured at 75%.
+were measured at 75%. It has since become 50%; see [the cost of a checkpoint](checkpoint-cost.md).
 
 ## Where a restore spends its time
 

@@ -26,3 +26,30 @@ The report, the commit and the epochs in flight take about half a second, and me
 That workload filled three nodes with only about 280,000 edges. Isolated pairs of new accounts that
 arrive as a stream cost far more than 100 bytes each, so the estimate for pending input is not an upper
 bound.
+
+## Bounding the overshoot
+
+Measured peaks, in one flood of 600,000 edges on three nodes: 2,200 bytes per edge for isolated pairs, and 2,400
+for one chain. The standard graph needs 70. No single estimate serves both, so there are three layers.
+
+**A budget in the view.** The controller's verdict arrives too late for a flood. The view now carries the pending
+bytes per partition that fit in the smallest headroom at the worst known cost, and each leader enforces it at
+once. That is harmless for a stream, which only gets 429 until its epochs complete. It cannot apply to the
+initial load, which would be limited to a thirtieth of what fits.
+
+**A pause between steps,** because a paused worker still answers queries.
+
+**A wait inside the allocator.** One step of a load can allocate a large part of the state, and an allocator may
+neither fail nor unwind. A worker's thread therefore counts its allocations, measures the process after an eighth
+of the headroom, and sleeps while a request does not fit. It also covers restores. File-backed memory would have
+degraded instead of stalling, but one random access per page at disk speed is a stall too.
+
+**A wrong guess: that unfollows free memory.** My first version let them through with a minimum budget. Removing
+130,000 of 290,000 pairs then took a node from 162 to 249 MiB of 256, because each removal adds history for 364
+epochs. The worker paused, so the history never expired. Removals now obey the budget, which can reach zero, and
+it aims at 85% so that a doubling hash table rarely reaches the pause.
+
+Under a limit of 256 MiB, an initial load of random edges was refused at 4.2 million and peaked at 234 MiB. One of
+600,000 pairs stalled in epoch 0 with an explanation, after a peak of 269 MiB on one node (with the wait at 97%):
+capacity that was granted earlier is touched later, unseen. The tests compare each process's peak resident size
+with the limit; they do not run in a control group.
