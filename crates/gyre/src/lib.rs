@@ -32,6 +32,7 @@
 //! [`testing::TestJob`] runs an application inside a test, and [`dataflow`] has the low-level
 //! operators. The default feature `global-allocator` makes mimalloc the binary's allocator.
 
+mod allocator;
 mod bundle;
 mod command_line;
 mod files;

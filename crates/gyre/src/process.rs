@@ -1,7 +1,6 @@
-//! Process-wide setup: the async runtime, signals, resource limits, logging and the allocator.
+//! Process-wide setup: the async runtime, signals, resource limits and logging.
 
 use std::io::{self, IsTerminal};
-use std::time::Duration;
 
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
@@ -85,20 +84,5 @@ pub fn start_logging(format: LogFormat) {
             .flatten_event(true)
             .with_thread_names(true)
             .init(),
-    }
-}
-
-/// The time between two returns of free memory to the operating system.
-const MEMORY_PURGE_INTERVAL: Duration = Duration::from_secs(2);
-
-/// Returns the allocator's free memory to the operating system, periodically and forever.
-///
-/// By default mimalloc purges only whole huge pages, and only while memory is being freed, so a
-/// node would keep much of a bulk load's peak. See `journal/memory.md`.
-pub async fn purge_free_memory() {
-    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, 64);
-    loop {
-        tokio::time::sleep(MEMORY_PURGE_INTERVAL).await;
-        _ = tokio::task::spawn_blocking(|| mimalloc::collect(true)).await;
     }
 }

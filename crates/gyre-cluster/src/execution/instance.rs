@@ -12,7 +12,7 @@ use super::batch_log::BatchLog;
 use super::failure::JobFailure;
 use super::feed::InputFeed;
 use super::metrics::WorkerMetrics;
-use super::publisher::{InstanceId, Publisher};
+use super::publisher::{InstanceId, Publisher, Tick};
 use super::replay_check::{ExpectedDigests, ReceivedDigests};
 use super::retention::Retention;
 use super::spill::SpillFiles;
@@ -23,8 +23,13 @@ use crate::control::{ClusterView, ControlMessage, Summary, WaitCause, WorkerRepo
 use crate::input::InputDelivery;
 use crate::{Address, Fatal, Instant, NodeId, Outbox, ServiceContext};
 
-/// The time after which a poll stops running operators, so that its batches and replies leave.
+/// The time after which a poll stops running operators, so that its replies leave.
 const MAX_RUN_TIME: Duration = Duration::from_millis(10);
+
+/// The longest computation for which the oldest epoch's batches wait for those of younger epochs.
+///
+/// A younger epoch that misses the write on any one worker loses a whole round on all of them.
+const MAX_TICK_DELAY: Duration = Duration::from_millis(100);
 
 /// The same limit in steps, for a simulated clock that stands still during a poll.
 const MAX_STEP_COUNT: usize = 4096;
@@ -37,6 +42,15 @@ const MIN_REPORTED_LOOP_TIME: Duration = Duration::from_secs(2);
 
 /// The unsaved checkpoints at which the instance stops taking input, which bounds their memory.
 const MAX_UNSAVED_CHECKPOINTS: usize = 2;
+
+/// Why a poll stopped running the dataflow.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RunOutcome {
+    /// It reached [`MAX_RUN_TIME`].
+    Interrupted,
+    /// No epoch can advance without a message.
+    Waiting { has_idle_work: bool },
+}
 
 /// One instance of a worker, from its restore until it is stopped or restored again.
 pub struct Instance {
@@ -58,6 +72,8 @@ pub struct Instance {
     position: (Position, Instant),
     /// When the oldest epoch in flight became the oldest.
     epoch_started_at: Instant,
+    /// The start of the computation for which the tick is postponed.
+    busy_since: Option<Instant>,
     unsaved_checkpoint_count: usize,
     restored_byte_count: u64,
     activity: Activity,
@@ -111,6 +127,7 @@ impl Instance {
             rounds: BTreeMap::new(),
             position: (Position::start_of(first_epoch), context.clock.now()),
             epoch_started_at: context.clock.now(),
+            busy_since: None,
             unsaved_checkpoint_count: 0,
             restored_byte_count,
             activity: Activity::default(),
@@ -251,21 +268,11 @@ impl Instance {
     /// Runs the dataflow for a bounded time and sends what is due. Returns whether work remains.
     pub fn run(&mut self, view: &ClusterView, outbox: &mut Outbox) -> Result<bool, Fatal> {
         let start_time = self.context.clock.now();
-        let mut end_time = start_time;
-        let mut has_work = true;
-        for _ in 0..MAX_STEP_COUNT {
-            has_work = match self.worker.step() {
-                Ok(has_work) => has_work,
-                Err(error) => return self.record_error(error).map(|()| false),
-            };
-            if !has_work {
-                break;
-            }
-            end_time = self.context.clock.now();
-            if end_time - start_time >= MAX_RUN_TIME {
-                break;
-            }
-        }
+        let outcome = match self.run_dataflow(start_time) {
+            Ok(outcome) => outcome,
+            Err(error) => return self.record_error(error).map(|()| false),
+        };
+        let end_time = self.context.clock.now();
         // No summary or checkpoint leaves before the batches that precede it have been checked.
         let mut deferred_events = Vec::new();
         while let Some(event) = self.worker.poll_event() {
@@ -303,16 +310,27 @@ impl Instance {
         }
         self.subscriber
             .send_subscriptions(position, &self.received_digests, outbox);
-        let tick_epoch = self.context.settings.shared_tick.then_some(epoch);
+        let busy_since = self.busy_since.take().unwrap_or(start_time);
+        let tick = if !self.context.settings.shared_tick {
+            Tick::Always
+        } else if outcome == RunOutcome::Interrupted && end_time - busy_since < MAX_TICK_DELAY {
+            self.busy_since = Some(busy_since);
+            Tick::Postponed
+        } else {
+            Tick::WithEpoch(epoch)
+        };
         self.metrics
             .sent_bytes
-            .add(self.publisher.send_batches(tick_epoch, outbox)?);
+            .add(self.publisher.send_batches(tick, outbox)?);
         self.publisher.reclaim_space(position, false)?;
         let removed_files = self.publisher.retention_mut().log.take_removed_files();
         if !removed_files.is_empty() {
             self.store.close_files(removed_files, outbox);
         }
-        Ok(has_work)
+        Ok(outcome
+            != RunOutcome::Waiting {
+                has_idle_work: false,
+            })
     }
 
     /// Repeats the subscriptions to the neighbors that the oldest epoch has long been waiting for.
@@ -363,6 +381,25 @@ impl Instance {
             neighbor_waits: self.activity.list_neighbor_waits(),
             wait: Some(self.describe_wait(now)),
         }
+    }
+
+    /// Advances the epochs in flight for a bounded time, or else does one unit of idle work.
+    fn run_dataflow(&mut self, start_time: Instant) -> Result<RunOutcome, WorkerError> {
+        let mut step_count = 0;
+        while self.worker.advance_epochs()? {
+            step_count += 1;
+            if step_count == MAX_STEP_COUNT || self.context.clock.now() - start_time >= MAX_RUN_TIME
+            {
+                return Ok(RunOutcome::Interrupted);
+            }
+        }
+        // Idle work waits for a poll that has no batches to send.
+        let has_idle_work = if step_count == 0 && self.busy_since.is_none() {
+            self.worker.do_idle_work()
+        } else {
+            self.worker.has_idle_work()
+        };
+        Ok(RunOutcome::Waiting { has_idle_work })
     }
 
     fn describe_wait(&self, now: Instant) -> WorkerWait {

@@ -24,6 +24,28 @@ const MESSAGE_LENGTH: usize = 256 << 10;
 /// An instance of a worker: the worker's index and the instance's node.
 pub type InstanceId = (usize, NodeId);
 
+/// When the queued batches for a worker on another node leave.
+#[derive(Clone, Copy, Debug)]
+pub enum Tick {
+    /// At once.
+    Always,
+    /// As soon as one of them belongs to this epoch or an earlier one. With the oldest epoch in
+    /// flight, all epochs share one write per neighbor and hop.
+    WithEpoch(Epoch),
+    /// Later, because the worker is still computing batches for the same write.
+    Postponed,
+}
+
+impl Tick {
+    fn is_due(self, oldest_queued_epoch: Epoch) -> bool {
+        match self {
+            Self::Always => true,
+            Self::WithEpoch(epoch) => oldest_queued_epoch <= epoch,
+            Self::Postponed => false,
+        }
+    }
+}
+
 struct Subscription {
     session: u64,
     /// The subscriber needs no batch before this position.
@@ -159,22 +181,14 @@ impl Publisher {
     }
 
     /// Sends queued batches, oldest first, and returns the payload bytes that left the node.
-    ///
-    /// With `tick_epoch`, the batches for another node wait until one of them belongs to that
-    /// epoch or an earlier one. The caller passes its oldest epoch in flight, so all epochs in
-    /// flight share one write per neighbor and hop. The oldest epoch in the cluster never waits.
-    pub fn send_batches(
-        &mut self,
-        tick_epoch: Option<Epoch>,
-        outbox: &mut Outbox,
-    ) -> io::Result<u64> {
+    pub fn send_batches(&mut self, tick: Tick, outbox: &mut Outbox) -> io::Result<u64> {
         let mut remote_byte_count = 0;
         for (&(worker, node), subscription) in &mut self.subscriptions {
             let Some(first) = subscription.get_first_unsent() else {
                 continue;
             };
             let is_remote = node != self.node;
-            if is_remote && tick_epoch.is_some_and(|epoch| first.epoch > epoch) {
+            if is_remote && !tick.is_due(first.epoch) {
                 continue;
             }
             let mut fragments = Vec::new();
@@ -277,12 +291,9 @@ mod tests {
     }
 
     /// Returns the epoch and round of each batch sent, and whether credit was requested.
-    fn send_batches(
-        publisher: &mut Publisher,
-        tick_epoch: Option<Epoch>,
-    ) -> (Vec<(Epoch, u32)>, bool) {
+    fn send_batches(publisher: &mut Publisher, tick: Tick) -> (Vec<(Epoch, u32)>, bool) {
         let mut outbox = Outbox::default();
-        publisher.send_batches(tick_epoch, &mut outbox).unwrap();
+        publisher.send_batches(tick, &mut outbox).unwrap();
         let (mut sent, mut has_requested_credit) = (Vec::new(), false);
         for output in outbox.drain() {
             if let Output::Send(envelope) = output
@@ -305,17 +316,18 @@ mod tests {
         let mut publisher = create_publisher();
         publish(&mut publisher, 1, 0, 8);
         publish(&mut publisher, 2, 0, 8);
-        assert_eq!(send_batches(&mut publisher, Some(0)).0, []);
+        assert_eq!(send_batches(&mut publisher, Tick::WithEpoch(0)).0, []);
 
         publish(&mut publisher, 0, 5, 8);
+        assert_eq!(send_batches(&mut publisher, Tick::Postponed).0, []);
         assert_eq!(
-            send_batches(&mut publisher, Some(0)).0,
+            send_batches(&mut publisher, Tick::WithEpoch(0)).0,
             [(0, 5), (1, 0), (2, 0)]
         );
 
         publish(&mut publisher, 1, 1, 8);
-        assert_eq!(send_batches(&mut publisher, Some(0)).0, []);
-        assert_eq!(send_batches(&mut publisher, Some(1)).0, [(1, 1)]);
+        assert_eq!(send_batches(&mut publisher, Tick::WithEpoch(0)).0, []);
+        assert_eq!(send_batches(&mut publisher, Tick::WithEpoch(1)).0, [(1, 1)]);
     }
 
     #[test]
@@ -323,22 +335,28 @@ mod tests {
         let mut publisher = create_publisher();
         publish(&mut publisher, 1, 0, WINDOW_BYTES);
         publish(&mut publisher, 2, 0, 8);
-        assert_eq!(send_batches(&mut publisher, None), (vec![(1, 0)], true));
+        assert_eq!(
+            send_batches(&mut publisher, Tick::Always),
+            (vec![(1, 0)], true)
+        );
 
         (0..4).for_each(|round| publish(&mut publisher, 0, round, 8));
         assert_eq!(
-            send_batches(&mut publisher, None),
+            send_batches(&mut publisher, Tick::Always),
             (vec![(0, 0), (0, 1)], false)
         );
 
         publisher.subscribe(SUBSCRIBER, 0, Position { epoch: 0, round: 2 });
         assert_eq!(
-            send_batches(&mut publisher, None),
+            send_batches(&mut publisher, Tick::Always),
             (vec![(0, 2), (0, 3)], true)
         );
 
         publisher.subscribe(SUBSCRIBER, 0, Position { epoch: 1, round: 1 });
-        assert_eq!(send_batches(&mut publisher, None), (vec![(2, 0)], false));
+        assert_eq!(
+            send_batches(&mut publisher, Tick::Always),
+            (vec![(2, 0)], false)
+        );
     }
 
     #[test]
@@ -347,7 +365,7 @@ mod tests {
         for round in 0..40 {
             publish(&mut publisher, 0, round, WINDOW_BYTES / 8);
             assert_eq!(
-                send_batches(&mut publisher, None),
+                send_batches(&mut publisher, Tick::Always),
                 (vec![(0, round)], false)
             );
             publisher.acknowledge_round(SUBSCRIBER, Position { epoch: 0, round });

@@ -100,12 +100,19 @@ impl TestCluster {
 
     /// Takes up to `action_count` random scheduling actions, and returns whether work may remain.
     pub fn run_actions(&mut self, action_count: usize) -> bool {
-        (0..action_count).all(|_| self.run_action())
+        (0..action_count).all(|_| self.run_action(|slot| slot.weight))
+    }
+
+    /// Lets one worker take one step or one message. Returns `false` if none can.
+    ///
+    /// Unlike [`Self::run_actions`], it lets the caller observe every intermediate state.
+    pub fn run_single_step(&mut self) -> bool {
+        self.run_action(|_| 1)
     }
 
     /// Runs until every worker has retired and checkpointed every pushed epoch.
     pub fn run_until_complete(&mut self) {
-        while self.run_action() {}
+        while self.run_action(|slot| slot.weight) {}
         for (index, slot) in self.slots.iter().enumerate() {
             let worker = slot.worker.borrow();
             assert!(
@@ -199,14 +206,14 @@ impl TestCluster {
         xxh3_64_with_seed(&self.draw_count.to_le_bytes(), self.seed) % bound
     }
 
-    /// Lets one worker act, starting the search at a random one. Returns `false` if none can.
-    fn run_action(&mut self) -> bool {
+    /// Lets a random worker act up to `get_max_length` times. Returns `false` if none can.
+    fn run_action(&mut self, get_max_length: impl Fn(&Slot) -> u64) -> bool {
         let worker_count = self.slots.len();
         let first = self.draw_below(worker_count as u64) as usize;
         (first..first + worker_count)
             .map(|index| index % worker_count)
             .any(|index| {
-                let action_count = 1 + self.draw_below(self.slots[index].weight);
+                let action_count = 1 + self.draw_below(get_max_length(&self.slots[index]));
                 (0..action_count)
                     .take_while(|_| self.act_on_worker(index))
                     .count()

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use crate::graph::Vertex;
-use crate::progress::Location;
+use crate::progress::{Location, Pointstamp};
 use crate::{CheckpointReader, Epoch, Iteration, StateDelta, StateWriter, Timestamp};
 
 struct Stage {
@@ -114,20 +114,33 @@ impl Stages {
         }
     }
 
-    /// Writes one more stage of the oldest open checkpoint, whose epoch must be retired, or
-    /// returns that checkpoint if it is whole.
-    pub(super) fn write_next(&mut self, vertices: &mut [Vertex]) -> Option<StateDelta> {
-        let delta = self.open_checkpoints.front_mut()?;
-        let next_stage = self
-            .dirty_stages
-            .extract_if(.., |_, epoch| *epoch <= delta.epoch)
-            .next();
-        if let Some(((location, iteration), _)) = next_stage {
-            write_stage(&mut vertices[location], iteration, delta);
-            return None;
-        }
+    /// Returns the stages that ran at or before `epoch` and have not been written since.
+    pub(super) fn list_unwritten(&self, epoch: Epoch) -> impl Iterator<Item = Pointstamp> {
+        (self.dirty_stages.iter())
+            .filter(move |&(_, &last_epoch)| last_epoch <= epoch)
+            .map(|(&(location, iteration), _)| Pointstamp {
+                iteration,
+                location,
+            })
+    }
+
+    /// Writes `stage` to the oldest open checkpoint, which must have passed it.
+    pub(super) fn write_early(&mut self, stage: Pointstamp, vertices: &mut [Vertex]) {
+        let delta = self.open_checkpoints.front_mut();
+        self.dirty_stages.remove(&(stage.location, stage.iteration));
+        let vertex = &mut vertices[stage.location];
+        write_stage(
+            vertex,
+            stage.iteration,
+            delta.expect("a checkpoint is open"),
+        );
+    }
+
+    /// Returns the oldest open checkpoint, whose stages must all be written.
+    pub(super) fn close_checkpoint(&mut self) -> StateDelta {
+        let mut delta = (self.open_checkpoints.pop_front()).expect("a checkpoint is open");
         delta.previous_epoch = self.newest_checkpoint.replace(delta.epoch);
-        self.open_checkpoints.pop_front()
+        delta
     }
 
     pub(super) fn restore(

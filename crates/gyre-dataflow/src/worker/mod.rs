@@ -228,6 +228,24 @@ impl Worker {
 
     /// Does one unit of work, such as one operator run, and returns whether there was any.
     pub fn step(&mut self) -> Result<bool, WorkerError> {
+        Ok(self.advance_epochs()? || self.do_idle_work())
+    }
+
+    /// Does one unit of the work that no neighbor waits for, and returns whether there was any.
+    ///
+    /// A driver that minimizes latency calls this instead of [`Self::step`], and only after it has
+    /// sent the batches of [`Self::advance_epochs`].
+    pub fn do_idle_work(&mut self) -> bool {
+        self.advance_checkpoint(Epoch::MAX)
+    }
+
+    /// Returns whether [`Self::do_idle_work`] may have something to do.
+    pub fn has_idle_work(&self) -> bool {
+        self.stages.oldest_open_checkpoint().is_some()
+    }
+
+    /// Does one unit of work for an epoch in flight, and returns whether there was any.
+    pub fn advance_epochs(&mut self) -> Result<bool, WorkerError> {
         if self
             .epochs
             .front()
@@ -248,7 +266,7 @@ impl Worker {
             }
             self.epochs[index].is_stalled = true;
         }
-        Ok(self.start_epoch() || self.advance_checkpoint(self.oldest_epoch))
+        Ok(self.start_epoch())
     }
 
     /// Returns the next event for the driver.
@@ -466,20 +484,26 @@ impl Worker {
         self.events.push_back(WorkerEvent::Retired(epoch));
     }
 
-    /// Writes part of a checkpoint before `end_epoch`, and returns whether one was unfinished.
+    /// Writes part of the oldest checkpoint before `end_epoch`, and returns whether it could.
+    ///
+    /// A stage is ready as soon as a later epoch could run it. Writing it then, and not when that
+    /// epoch arrives, keeps the work out of the rounds.
     fn advance_checkpoint(&mut self, end_epoch: Epoch) -> bool {
-        if self
-            .stages
-            .oldest_open_checkpoint()
-            .is_none_or(|epoch| epoch >= end_epoch)
-        {
+        let epoch = self.stages.oldest_open_checkpoint();
+        let Some(epoch) = epoch.filter(|&epoch| epoch < end_epoch) else {
             return false;
+        };
+        let unretired_count = (epoch + 1).saturating_sub(self.oldest_epoch) as usize;
+        let ready_stage = (self.stages.list_unwritten(epoch))
+            .find(|stage| self.find_blocking_epoch(unretired_count, stage).is_none());
+        match ready_stage {
+            Some(stage) => self.stages.write_early(stage, &mut self.vertices),
+            None if unretired_count > 0 => return false,
+            None => {
+                let delta = self.stages.close_checkpoint();
+                self.events.push_back(WorkerEvent::Checkpoint(delta));
+            }
         }
-        self.events.extend(
-            self.stages
-                .write_next(&mut self.vertices)
-                .map(WorkerEvent::Checkpoint),
-        );
         true
     }
 }

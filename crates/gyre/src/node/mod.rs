@@ -197,7 +197,7 @@ impl NodeCommand {
         }
         let router = create_router(node.handle(), config, job);
         tokio::spawn(serve(http_listener, tls, router));
-        tokio::spawn(crate::process::purge_free_memory());
+        tokio::spawn(crate::allocator::manage_pages(node.handle()));
         Err(node.wait_for_failure().await.into())
     }
 

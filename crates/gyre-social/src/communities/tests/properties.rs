@@ -188,7 +188,7 @@ fn provisional_results_converge_by_iteration() {
     fixture.push_epoch(&edges, &[]);
 
     let (mut estimates, mut account_estimates) = (Vec::new(), Vec::new());
-    while fixture.cluster.run_actions(1) {
+    while fixture.cluster.run_single_step() {
         for result in block_on(get_provisional(&fixture.cluster)).unwrap() {
             let ProvisionalResult::Communities { top_communities } = result.value else {
                 panic!("{result:?} is not a communities result");

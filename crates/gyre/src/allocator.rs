@@ -1,0 +1,151 @@
+//! When a node returns free memory to the operating system, and when it takes huge pages.
+//!
+//! On a virtual machine the first touch of a page can cost 10 ms per MiB, and a huge page blocks
+//! the core for all of its 2 MiB. Every round waits for the slowest worker, so while epochs flow a
+//! node keeps its free memory and grows in small pages. See `journal/memory.md`.
+
+use std::time::{Duration, Instant};
+
+use gyre_cluster::NodeHandle;
+use gyre_cluster::control::MemoryUsage;
+use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The time without a complete epoch from which a node is taken to do bulk work, such as a load.
+const STALL_TIME: Duration = Duration::from_secs(2);
+
+/// The growth per [`POLL_INTERVAL`] from which huge pages are used although epochs complete.
+const BULK_GROWTH_BYTES: u64 = 16 << 20;
+
+const MAX_PURGE_INTERVAL: Duration = Duration::from_secs(120);
+
+/// What to do after one observation.
+#[derive(Debug, PartialEq, Eq)]
+struct Decision {
+    must_purge: bool,
+    uses_huge_pages: bool,
+}
+
+/// Decides from a node's progress and resident memory.
+struct PurgePolicy {
+    completion_time: Option<Instant>,
+    purge_deadline: Instant,
+    previous_bytes: u64,
+    /// The resident bytes at the first observation after the last purge.
+    purged_bytes: Option<u64>,
+}
+
+impl PurgePolicy {
+    fn new(now: Instant) -> Self {
+        Self {
+            completion_time: None,
+            purge_deadline: now + MAX_PURGE_INTERVAL,
+            previous_bytes: 0,
+            purged_bytes: None,
+        }
+    }
+
+    fn is_stalled(&self, now: Instant) -> bool {
+        (self.completion_time).is_none_or(|time| now - time >= STALL_TIME)
+    }
+
+    /// Takes the node's `usage`, and whether an epoch has completed since the last call.
+    fn observe(&mut self, now: Instant, usage: MemoryUsage, has_completed: bool) -> Decision {
+        if has_completed {
+            if self.is_stalled(now) {
+                self.purge_deadline = self.purge_deadline.min(now + STALL_TIME);
+            }
+            self.completion_time = Some(now);
+        }
+        let resident_bytes = usage.resident_bytes;
+        let purged_bytes = *self.purged_bytes.get_or_insert(resident_bytes);
+        let previous_bytes = std::mem::replace(&mut self.previous_bytes, resident_bytes);
+        let is_bulk = self.is_stalled(now) || resident_bytes >= previous_bytes + BULK_GROWTH_BYTES;
+        let must_purge = now >= self.purge_deadline
+            || resident_bytes >= usage.threshold_bytes() / 4 * 3
+            || (!is_bulk && resident_bytes > purged_bytes + purged_bytes / 8);
+        if must_purge {
+            self.purge_deadline = now + MAX_PURGE_INTERVAL;
+            self.purged_bytes = None;
+        }
+        Decision {
+            must_purge,
+            uses_huge_pages: is_bulk,
+        }
+    }
+}
+
+/// Applies the [`PurgePolicy`] to the process of `node`, forever.
+pub async fn manage_pages(node: NodeHandle) {
+    // By default mimalloc purges only whole huge pages, and on a timer of its own.
+    mimalloc::option_set(mi_option_arena_purge_min_size, 64);
+    mimalloc::option_set(mi_option_purge_delay, MAX_PURGE_INTERVAL.as_millis() as _);
+    let mut policy = PurgePolicy::new(Instant::now());
+    let mut complete_epoch = node.watch_complete();
+    while let Ok(has_completed) = complete_epoch.has_changed() {
+        complete_epoch.mark_unchanged();
+        if let Some(usage) = node.measure_memory() {
+            let decision = policy.observe(Instant::now(), usage, has_completed);
+            allow_huge_pages(decision.uses_huge_pages);
+            if decision.must_purge {
+                _ = tokio::task::spawn_blocking(|| mimalloc::collect(true)).await;
+            }
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Sets whether a page fault may take a transparent huge page. Existing ones stay.
+#[cfg(target_os = "linux")]
+fn allow_huge_pages(is_allowed: bool) {
+    let (flag, unused) = (libc::c_ulong::from(!is_allowed), 0 as libc::c_ulong);
+    // SAFETY: This option takes no pointers, and only changes how pages are allocated.
+    unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, flag, unused, unused, unused) };
+}
+
+#[cfg(not(target_os = "linux"))]
+fn allow_huge_pages(_: bool) {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Observes each `(resident_mebibytes, has_completed)` a second apart, under a 1,000 MiB limit.
+    /// Returns the indexes of the purges, and those of the observations that allow huge pages.
+    fn run_policy(observations: &[(u64, bool)]) -> (Vec<u64>, Vec<u64>) {
+        let start = Instant::now();
+        let mut policy = PurgePolicy::new(start);
+        let (mut purges, mut huge_pages) = (Vec::new(), Vec::new());
+        for (&(mebibytes, has_completed), index) in observations.iter().zip(0..) {
+            let usage = MemoryUsage {
+                resident_bytes: mebibytes << 20,
+                growth_bytes: 0,
+                limit_bytes: 1000 << 20,
+            };
+            let decision = policy.observe(start + Duration::from_secs(index), usage, has_completed);
+            purges.extend(decision.must_purge.then_some(index));
+            huge_pages.extend(decision.uses_huge_pages.then_some(index));
+        }
+        (purges, huge_pages)
+    }
+
+    #[test]
+    fn load_uses_huge_pages_and_is_purged_once_after_it_ends() {
+        let load = [(10, false), (300, false), (500, false), (500, true)];
+        let observations = [&load[..], &[(300, true); 20]].concat();
+        assert_eq!(run_policy(&observations), (vec![3], vec![0, 1, 2]));
+    }
+
+    #[test]
+    fn memory_freed_by_a_long_epoch_is_purged() {
+        let observations = [[(300, true); 5], [(300, false); 5], [(300, true); 5]].concat();
+        assert_eq!(run_policy(&observations).0, [2, 12]);
+    }
+
+    #[test]
+    fn node_near_its_limit_purges_during_bulk_work() {
+        let observations = [(500, false), (700, false), (700, false)];
+        assert_eq!(run_policy(&observations).0, [1, 2]);
+    }
+}
