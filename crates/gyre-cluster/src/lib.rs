@@ -35,3 +35,10 @@ pub use transport::{Packet, Priority};
 
 /// The number of an input epoch.
 pub type Epoch = u64;
+
+/// Entry points that let a fuzzer reach the private decoders.
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing {
+    pub use crate::checkpoint::read_run;
+    pub use crate::transport::fuzzing::{decode_frames, decode_packet};
+}

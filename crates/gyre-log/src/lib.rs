@@ -59,6 +59,8 @@ pub use group::{
     GroupEvent, GroupMessage, GroupStatus, Groups, GroupsConfig, NotLeader, Placement, ReadError,
     StateMachine,
 };
+#[cfg(feature = "fuzzing")]
+pub use storage::fuzzing;
 pub use storage::{DiskActivity, Membership};
 
 /// The number of an input epoch.

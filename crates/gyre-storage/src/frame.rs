@@ -102,6 +102,10 @@ fn parse_header(&[l0, l1, l2, l3, c0, c1, c2, c3]: &[u8; HEADER_LENGTH]) -> (usi
 }
 
 fn compute_checksum(payload: &[u8]) -> u32 {
+    // A fuzzer cannot guess a checksum.
+    if cfg!(fuzzing) {
+        return 0;
+    }
     let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
     digest.update(&(payload.len() as u32).to_le_bytes());
     digest.update(payload);

@@ -28,6 +28,8 @@ mod worker_store;
 pub(crate) use client::StoreClient;
 pub use id::{CheckpointId, RunId, RunInfo};
 pub use message::{LocalRequest, PeerMessage, StoreBody, StoreEvent, StoreMessage};
+#[cfg(feature = "fuzzing")]
+pub use run::fuzzing::read_run;
 pub use service::StoreService;
 
 /// The bytes that one task processes in one poll, which takes a fraction of a millisecond.

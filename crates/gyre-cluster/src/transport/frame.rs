@@ -23,7 +23,7 @@ pub const MAX_RECORD_BYTES: usize = 64 << 20;
 /// The limit on a frame's payload, and about the most that an urgent record waits behind.
 const MAX_FRAME_BYTES: usize = 256 << 10;
 
-const MAGIC: [u8; 4] = *b"GYRE";
+pub const MAGIC: [u8; 4] = *b"GYRE";
 const PREAMBLE_BYTES: usize = 8;
 const HEADER_BYTES: usize = 8;
 const LENGTH_BYTES: usize = 4;
@@ -259,6 +259,10 @@ fn split_record(stream: &mut BytesMut, limit: usize) -> Result<Option<BytesMut>,
 }
 
 fn compute_checksum(descriptor: u32, payload: &[u8]) -> u32 {
+    // A fuzzer cannot guess a checksum.
+    if cfg!(fuzzing) {
+        return 0;
+    }
     crc_fast::crc32_iscsi(payload) ^ descriptor
 }
 

@@ -5,6 +5,8 @@
 //! would block it: connecting, reading, and writing what did not fit.
 
 mod frame;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod link;
 mod packet;
 mod reactor;

@@ -15,7 +15,7 @@ impl<S: StateMachine> Groups<S> {
         records: Vec<Record>,
         create_wal_error: impl Fn() -> Option<io::Error>,
     ) -> io::Result<()> {
-        for (group, recovered) in replay_records(records) {
+        for (group, recovered) in replay_records(records)? {
             let membership = recovered.snapshot.membership.clone();
             if let Some(error) = create_wal_error() {
                 tolerate_damage(group, &membership, error)?;

@@ -5,6 +5,8 @@
 //! the write-ahead log, whose size is bounded.
 
 mod archive;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod recovery;
 mod repair;
 mod replica_log;

@@ -1,6 +1,7 @@
 //! Rebuilds the replicas' durable state from the records of the write-ahead log.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use super::{Entry, HardState, LogImage, Record, Snapshot};
 use crate::GroupId;
@@ -15,7 +16,9 @@ pub(crate) struct RecoveredReplica {
     pub entries: Vec<Entry>,
 }
 
-pub(crate) fn replay_records(records: Vec<Record>) -> BTreeMap<GroupId, RecoveredReplica> {
+pub(crate) fn replay_records(
+    records: Vec<Record>,
+) -> io::Result<BTreeMap<GroupId, RecoveredReplica>> {
     let mut replicas = BTreeMap::new();
     for record in records {
         match record {
@@ -40,10 +43,17 @@ pub(crate) fn replay_records(records: Vec<Record>) -> BTreeMap<GroupId, Recovere
                 first_index,
                 entries,
             } => {
-                let replica = replicas
-                    .get_mut(&group)
-                    .unwrap_or_else(|| panic!("group {group} has an Append but no Open record"));
-                let kept_count = first_index - replica.log.archive.last_index - 1;
+                let create_error = || {
+                    let message = format!(
+                        "the write-ahead log appends at index {first_index}, which does not continue group {group}"
+                    );
+                    io::Error::new(io::ErrorKind::InvalidData, message)
+                };
+                let replica = replicas.get_mut(&group).ok_or_else(create_error)?;
+                let kept_count = (first_index.checked_sub(replica.log.archive.last_index))
+                    .and_then(|distance| distance.checked_sub(1))
+                    .filter(|&count| count <= replica.entries.len() as u64)
+                    .ok_or_else(create_error)?;
                 replica.entries.truncate(kept_count as usize);
                 replica.entries.extend(entries);
                 replica.hard_state = hard_state;
@@ -53,5 +63,5 @@ pub(crate) fn replay_records(records: Vec<Record>) -> BTreeMap<GroupId, Recovere
             }
         }
     }
-    replicas
+    Ok(replicas)
 }

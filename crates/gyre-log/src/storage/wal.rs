@@ -171,9 +171,7 @@ impl Wal {
         let counter = (self.generation >> 32) + 1;
         let salt = xxhash_rust::xxh3::xxh3_64_with_seed(&counter.to_le_bytes(), self.random_seed);
         let generation = counter << 32 | salt >> 32;
-        let mut frame = Vec::new();
-        append_generation_frame(&mut frame, generation, |buffer| {
-            FORMAT.append_header(buffer);
+        let frame = encode_first_frame(generation, |buffer| {
             checkpoint.for_each(|record| encode_into(buffer, &record));
         });
 
@@ -252,6 +250,19 @@ fn scan_file(mut remaining: &[u8]) -> FileScan<'_> {
         payloads,
         generation_after_end,
     }
+}
+
+/// Returns the frame that starts `generation`, with the records that `write_records` appends.
+pub(super) fn encode_first_frame(
+    generation: u64,
+    write_records: impl FnOnce(&mut Vec<u8>),
+) -> Vec<u8> {
+    let mut frame = Vec::new();
+    append_generation_frame(&mut frame, generation, |buffer| {
+        FORMAT.append_header(buffer);
+        write_records(buffer);
+    });
+    frame
 }
 
 fn append_generation_frame(

@@ -7,6 +7,7 @@ mod history;
 mod input;
 #[cfg(feature = "kafka")]
 mod kafka;
+mod limits;
 mod membership;
 mod memory;
 mod monitoring;

@@ -7,6 +7,8 @@
 //! 3. the [`Directory`], encoded with `postcard`;
 //! 4. the offset of the directory's frame, little-endian.
 
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod merge;
 mod reader;
 mod record;

@@ -1,0 +1,94 @@
+//! Feeds arbitrary bytes to the decoder that the environment variable `DECODER` names.
+//!
+//! A decoder may reject its input, but must not panic, hang or allocate without bound.
+
+#![no_main]
+
+use std::sync::LazyLock;
+
+use gyre_dataflow::testing::job_from_fn;
+use gyre_dataflow::{EpochInput, Grid, InputBatch, Job, Worker, WorkerConfig, WorkerEvent};
+use gyre_model::{Batch, Event, parse_json_lines};
+
+type Decoder = fn(&[u8]);
+
+const DECODERS: [(&str, Decoder); 9] = [
+    ("json-lines", check_json_lines),
+    ("event-batch", check_event_batch),
+    ("worker-batch", check_worker_batch),
+    ("wire-frames", gyre_cluster::fuzzing::decode_frames),
+    ("wire-packet", gyre_cluster::fuzzing::decode_packet),
+    ("checkpoint-run", gyre_cluster::fuzzing::read_run),
+    ("wal", gyre_log::fuzzing::replay_wal),
+    ("segment", gyre_log::fuzzing::read_segment),
+    ("archive-page", gyre_log::fuzzing::read_archive_page),
+];
+
+static SELECTED_DECODER: LazyLock<Decoder> = LazyLock::new(|| {
+    let name = std::env::var("DECODER").unwrap_or_default();
+    match DECODERS.iter().find(|decoder| decoder.0 == name) {
+        Some(decoder) => decoder.1,
+        None => panic!("DECODER must be one of {:?}", DECODERS.map(|entry| entry.0)),
+    }
+});
+
+libfuzzer_sys::fuzz_target!(|data: &[u8]| SELECTED_DECODER(data));
+
+/// The fast path must agree with the general parser, which an unknown first field forces.
+fn check_json_lines(data: &[u8]) {
+    let encode = |text: &[u8]| parse_json_lines(text).ok().map(|writer| writer.finish());
+    let payload = encode(data);
+    if let Some(rest) = data.strip_prefix(b"{\"") {
+        assert_eq!(payload, encode(&[b"{\"unknown\":0,\"", rest].concat()));
+    }
+    if let Some(payload) = payload {
+        Batch::validate(&payload).expect("a parsed batch is valid");
+    }
+}
+
+/// A valid batch must hold only events that JSON can express.
+fn check_event_batch(data: &[u8]) {
+    let Ok(batch) = Batch::validate(data) else {
+        return;
+    };
+    let events: Vec<Event> = batch.events().collect();
+    assert_eq!(events.len(), batch.event_count());
+    let format_line = |event| serde_json::to_string(event).unwrap() + "\n";
+    let text: String = events.iter().map(format_line).collect();
+    let payload = parse_json_lines(text.as_bytes()).unwrap().finish();
+    assert!(Batch::validate(&payload).unwrap().events().eq(events));
+}
+
+/// Replaces the payload of the first batch between two workers.
+fn check_worker_batch(data: &[u8]) {
+    let job = job_from_fn(|dataflow| {
+        let bytes = dataflow.input().flat_map(|batch| batch.payload);
+        drop(bytes.map(|byte| (byte, byte.to_string())).broadcast());
+    });
+    let mut sender = start_worker(&*job, 0);
+    while sender.step().unwrap() {}
+    let Some(WorkerEvent::Send(mut batch)) = sender.poll_event() else {
+        panic!("the first event must be a batch");
+    };
+    batch.payload = data.to_vec().into();
+    let mut receiver = start_worker(&*job, 1);
+    if receiver.handle_batch(batch).is_ok() {
+        while receiver.step() == Ok(true) {}
+    }
+}
+
+fn start_worker(job: &dyn Job, index: usize) -> Worker {
+    let config = WorkerConfig {
+        index,
+        grid: Grid::new(&[2]),
+        seed: 1,
+        max_epochs_in_flight: 4,
+    };
+    let mut worker = Worker::new(config, job);
+    worker.push_input(EpochInput {
+        epoch: 0,
+        batches: vec![InputBatch::new(0, 1, vec![7])],
+        checkpoint: false,
+    });
+    worker
+}
