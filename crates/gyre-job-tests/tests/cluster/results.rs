@@ -92,6 +92,16 @@ fn routes_and_commands_serve_a_job_with_its_own_events() {
             .expect_error(400, "invalid_event")
             .contains("line 2: invalid event: missing field `key`")
     );
+    let reply = api
+        .post("/v1/events/validate", "\n{\"type\":\"set\"}\n\n7")
+        .expect_json();
+    let [first, second] = [0, 1].map(|index| &reply["invalid_lines"][index]);
+    assert_eq!([&first["line"], &second["line"]], [2, 4]);
+    let reason = first["reason"].as_str().unwrap();
+    assert!(
+        reason.starts_with("invalid event: missing field `key`"),
+        "{reason}"
+    );
     assert_eq!(
         api.get("/v1/job").expect_json()["parameters"],
         json!({"scale": 10})

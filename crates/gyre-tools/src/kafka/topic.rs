@@ -108,6 +108,7 @@ impl<'a> TopicReader<'a> {
                 return Ok(self.args.until_end && partitions.all(|other| other.has_reached_end));
             }
             ConsumerEvent::OffsetOutOfRange => {
+                self.check_partition_lengths().await?;
                 let has_skipped = self.assign_partitions().await?;
                 ensure!(
                     has_skipped || self.args.skip_deleted,
@@ -180,22 +181,32 @@ impl<'a> TopicReader<'a> {
         Ok(())
     }
 
+    /// Fails if a partition ends before its next offset.
+    async fn check_partition_lengths(&self) -> Result<()> {
+        let (topic, indexes) = (&self.args.topic, self.partitions.keys().copied());
+        let end_offsets = (self.consumer.fetch_offsets(indexes, StartPosition::Latest)).await?;
+        for (&index, Partition { next_offset, .. }) in &self.partitions {
+            let end_offset = get_offset(&end_offsets, index)?;
+            ensure!(
+                next_offset <= end_offset,
+                "{topic} partition {index} ends at offset {end_offset}, but offset {next_offset} is next; if the topic was recreated, pass another --name"
+            );
+        }
+        Ok(())
+    }
+
     /// Checks that Kafka still has each partition's next offset, and fetches from there. Returns
     /// whether deleted records were skipped.
     async fn assign_partitions(&mut self) -> Result<bool> {
         let (topic, indexes) = (&self.args.topic, 0..self.partitions.len() as i32);
-        let fetch_offsets = |position| self.consumer.fetch_offsets(indexes.clone(), position);
-        let first_offsets = fetch_offsets(StartPosition::Earliest).await?;
-        let end_offsets = fetch_offsets(StartPosition::Latest).await?;
+        let first_offsets = (self
+            .consumer
+            .fetch_offsets(indexes.clone(), StartPosition::Earliest))
+        .await?;
         let (mut next_offsets, mut has_skipped) = (Offsets::new(), false);
         for index in indexes {
             let offset = self.get_partition(index)?.next_offset;
             let first_offset = *get_offset(&first_offsets, index)?;
-            let end_offset = *get_offset(&end_offsets, index)?;
-            ensure!(
-                offset <= end_offset,
-                "{topic} partition {index} ends at offset {end_offset}, but offset {offset} is next; if the topic was recreated, pass another --name"
-            );
             if offset < first_offset {
                 let loss = format!(
                     "Kafka deleted offsets {offset} to {} of {topic} partition {index} before they were read",

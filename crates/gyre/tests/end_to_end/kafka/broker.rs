@@ -1,12 +1,15 @@
 //! Kafka-protocol brokers on loopback, and a producer for them.
 
-use std::net::TcpStream;
-
+use gyre_cluster::{CertificateAuthority, Credentials};
+use gyre_server::create_tls_acceptor;
 use rdkafka::ClientConfig;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::client::DefaultClientContext;
 use rdkafka::mocking::MockCluster;
 use rdkafka::producer::{BaseProducer, BaseRecord, DefaultProducerContext, Producer};
+use tempfile::TempDir;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Runtime;
 
 use crate::support::{PortRange, Process, TIMEOUT, find_test_program, wait_until};
 
@@ -18,50 +21,108 @@ pub type MockBroker = MockCluster<'static, DefaultProducerContext>;
 pub fn start_mock_broker(partition_count: i32) -> (MockBroker, Topic) {
     let broker = MockCluster::new(1).unwrap();
     broker.create_topic(TOPIC, partition_count, 1).unwrap();
-    let topic = Topic::new(broker.bootstrap_servers());
+    let topic = Topic::new(broker.bootstrap_servers(), Vec::new());
     (broker, topic)
 }
 
-/// Starts the Tansu broker that `GYRE_TEST_TANSU` names.
-pub fn start_tansu(partition_count: i32) -> Option<((Process, PortRange), Topic)> {
+/// The broker that `GYRE_TEST_TANSU` names. It has no TLS, so a proxy in front of it adds that.
+pub struct Tansu {
+    _process: Process,
+    _proxy: Runtime,
+    _ports: PortRange,
+    _directory: TempDir,
+}
+
+pub fn start_tansu(partition_count: i32) -> Option<(Tansu, Topic)> {
     let program = find_test_program("GYRE_TEST_TANSU")?;
-    let ports = PortRange::reserve();
-    let address = ports.get_address(0);
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
+    let (address, tls_address) = (ports.get_address(0), ports.get_address(1));
     let arguments = format!(
-        "broker --silent --listener-url tcp://{address} --advertised-listener-url tcp://{address}"
+        "broker --silent --listener-url tcp://{address} --advertised-listener-url tcp://{tls_address}"
     );
-    let process = Process::spawn_program(&program, &std::env::temp_dir(), &arguments);
-    wait_until("the broker", || TcpStream::connect(&address).is_ok());
-    let mut config = ClientConfig::new();
-    let admin: AdminClient<DefaultClientContext> =
-        config.set("bootstrap.servers", &address).create().unwrap();
+    let process = Process::spawn_program(&program, directory.path(), &arguments);
+    wait_until("the broker", || {
+        std::net::TcpStream::connect(&address).is_ok()
+    });
+
+    let authority = CertificateAuthority::generate().unwrap();
+    let credentials = authority.issue_credentials(&["127.0.0.1"]).unwrap();
+    let ca_path = directory.path().join("ca.pem");
+    std::fs::write(&ca_path, &credentials.authority_certificate).unwrap();
+    let proxy = start_tls_proxy(&credentials, &tls_address, address);
+    let properties = vec![
+        ("security.protocol", "SSL".to_owned()),
+        ("ssl.ca.location", ca_path.display().to_string()),
+    ];
+    let topic = Topic::new(tls_address, properties);
+    let admin: AdminClient<DefaultClientContext> = topic.config.create().unwrap();
     let topics = [NewTopic::new(
         TOPIC,
         partition_count,
         TopicReplication::Fixed(1),
     )];
     let request = admin.create_topics(&topics, &AdminOptions::new());
-    futures::executor::block_on(request)
-        .unwrap()
-        .remove(0)
-        .unwrap();
-    Some(((process, ports), Topic::new(address)))
+    proxy.block_on(request).unwrap().remove(0).unwrap();
+    let broker = Tansu {
+        _process: process,
+        _proxy: proxy,
+        _ports: ports,
+        _directory: directory,
+    };
+    Some((broker, topic))
+}
+
+fn start_tls_proxy(credentials: &Credentials, address: &str, target: String) -> Runtime {
+    let (runtime, acceptor) = (
+        Runtime::new().unwrap(),
+        create_tls_acceptor(credentials).unwrap(),
+    );
+    let listener = runtime.block_on(TcpListener::bind(address)).unwrap();
+    runtime.spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            let (handshake, connection) =
+                (acceptor.accept(socket), TcpStream::connect(target.clone()));
+            tokio::spawn(async {
+                tokio::io::copy_bidirectional(&mut handshake.await?, &mut connection.await?).await
+            });
+        }
+    });
+    runtime
 }
 
 pub struct Topic {
-    pub brokers: String,
-    producer: BaseProducer,
+    /// The options with which `gyre kafka` reaches the topic.
+    pub options: String,
+    config: ClientConfig,
+    pub producer: BaseProducer,
 }
 
 impl Topic {
-    pub fn new(brokers: String) -> Self {
+    fn new(brokers: String, properties: Vec<(&str, String)>) -> Self {
+        let mut options = format!("--brokers {brokers} --topic {TOPIC}");
         let mut config = ClientConfig::new();
         config
-            .set("bootstrap.servers", &brokers)
+            .set("bootstrap.servers", brokers)
             .set("compression.codec", "zstd")
             .set("max.in.flight", "1");
+        for (key, value) in properties {
+            options += &format!(" -X {key}={value}");
+            config.set(key, value);
+        }
         let producer = config.create().unwrap();
-        Self { brokers, producer }
+        Self {
+            options,
+            config,
+            producer,
+        }
+    }
+
+    /// Replaces the producer with one that has the additional `properties`.
+    pub fn reconnect_producer(&mut self, properties: &[(&str, &str)]) {
+        for &(key, value) in properties {
+            self.config.set(key, value);
+        }
+        self.producer = self.config.create().unwrap();
     }
 
     /// Appends records with `values` to `partition`. An empty value is a tombstone.

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use gyre_model::mix;
+use rdkafka::producer::Producer;
 use serde_json::{Value, json};
 
 use self::broker::{TOPIC, Topic, start_mock_broker, start_tansu};
@@ -15,8 +16,8 @@ use crate::support::*;
 const PARTITION_COUNT: i32 = 3;
 
 fn format_command(cluster: &Cluster, topic: &Topic, options: &str) -> String {
-    let (brokers, url) = (&topic.brokers, cluster.ports.get_address(0));
-    format!("kafka --brokers {brokers} --topic {TOPIC} --url {url} {options}")
+    let url = cluster.ports.get_address(0);
+    format!("kafka {} --url {url} {options}", topic.options)
 }
 
 fn run_to_end(cluster: &Cluster, topic: &Topic, options: &str) -> Result<String, String> {
@@ -185,7 +186,7 @@ fn invalid_records_stop_the_bridge_or_become_dead_letters() {
 
 #[test]
 fn start_applies_once_and_a_broker_outage_is_survived() {
-    let (broker, topic) = start_mock_broker(1);
+    let (broker, mut topic) = start_mock_broker(1);
     let cluster = Cluster::start("");
     produce_events(&topic, 0, 0..5);
     run_to_end(&cluster, &topic, "--start latest").unwrap();
@@ -197,7 +198,8 @@ fn start_applies_once_and_a_broker_outage_is_survived() {
     bridge.wait_for_output("brokers are down");
     broker.broker_up(1).unwrap();
     // Child processes have inherited the broker's end of the old producer's connection.
-    produce_events(&Topic::new(topic.brokers), 0, 10..15);
+    topic.reconnect_producer(&[]);
+    produce_events(&topic, 0, 10..15);
     bridge.wait_for_output("lag 0 records");
     wait_for_cursor(&cluster, 0, 15);
     assert!(bridge.stop(libc::SIGTERM).success());
@@ -251,4 +253,48 @@ fn deleted_records_stop_the_bridge_unless_they_may_be_skipped() {
     let offsets = &read_saved_offsets(&cluster)[&0];
     assert!(offsets.is_sorted_by(|left, right| left < right) && offsets.len() < 40);
     assert!(offsets.ends_with(&[46, 47, 48, 49, 50]), "{offsets:?}");
+}
+
+#[test]
+fn cursor_passes_transaction_markers_and_a_wrong_checksum_stops_the_bridge() {
+    let (_broker, mut topic) = start_mock_broker(1);
+    let cluster = Cluster::start("");
+    topic.reconnect_producer(&[("transactional.id", "test")]);
+    topic.producer.init_transactions(TIMEOUT).unwrap();
+    // The mock broker writes its markers without a checksum.
+    let options = "-X check.crcs=false";
+    for offsets in [0..2, 3..5] {
+        topic.producer.begin_transaction().unwrap();
+        produce_events(&topic, 0, offsets.clone());
+        topic.producer.commit_transaction(TIMEOUT).unwrap();
+        run_to_end(&cluster, &topic, options).unwrap();
+        wait_for_cursor(&cluster, 0, offsets.end + 1);
+    }
+    assert_eq!(read_saved_offsets(&cluster)[&0], [0, 1, 3, 4]);
+    let error = run_to_end(&cluster, &topic, "--name other").unwrap_err();
+    assert!(error.contains("failed CRC32C check"), "{error}");
+}
+
+#[test]
+fn start_time_selects_the_later_records_and_a_wrong_authority_is_named() {
+    let Some((_broker, topic)) = start_tansu(1) else {
+        return;
+    };
+    let cluster = Cluster::start("");
+    produce_events(&topic, 0, 0..3);
+    std::thread::sleep(Duration::from_millis(1100));
+    let start_time = humantime::format_rfc3339_millis(std::time::SystemTime::now());
+    std::thread::sleep(Duration::from_millis(1100));
+    produce_events(&topic, 0, 3..5);
+    run_to_end(&cluster, &topic, &format!("--start {start_time}")).unwrap();
+    assert_eq!(read_saved_offsets(&cluster), [(0, vec![3, 4])].into());
+
+    let authority = gyre_cluster::CertificateAuthority::generate().unwrap();
+    let certificate = authority
+        .issue_credentials(&[])
+        .unwrap()
+        .authority_certificate;
+    std::fs::write(cluster.path().join("other.pem"), certificate).unwrap();
+    let error = run_to_end(&cluster, &topic, "-X ssl.ca.location=other.pem").unwrap_err();
+    assert!(error.contains("certificate verify failed"), "{error}");
 }
