@@ -31,7 +31,9 @@ class Api:
         self.url = f"http://127.0.0.1:{port}/v1"
 
     def get_json(self, path: str, method: str = "GET") -> Any:
-        with urllib.request.urlopen(urllib.request.Request(self.url + path, method=method)) as reply:
+        with urllib.request.urlopen(
+            urllib.request.Request(self.url + path, method=method)
+        ) as reply:
             return json.load(reply)
 
     def download(self, path: str, body: bytes | None = None) -> None:
@@ -92,7 +94,8 @@ def run_phases(gyre: str, api: Api, edges: str, directory: Path) -> None:
             origin = time.monotonic()
             time.sleep(WARMUP_SECONDS)
             for label, action, min_seconds in list_phases(api):
-                start, durations = time.monotonic(), []
+                start = time.monotonic()
+                durations: list[float] = []
                 while not durations or sum(durations) < min_seconds:
                     action_start = time.monotonic()
                     action()
@@ -126,7 +129,9 @@ def main() -> None:
         (directory / "job.toml").write_text("[trending]\nwindow_epochs = 300\n")
         up = f"up --nodes {arguments.nodes} --workers-per-node 1 --port {port}"
         up += " --job job.toml --await-load"
-        with subprocess.Popen([gyre, *up.split()], cwd=directory, stdout=subprocess.PIPE) as cluster:
+        with subprocess.Popen(
+            [gyre, *up.split()], cwd=directory, stdout=subprocess.PIPE
+        ) as cluster:
             try:
                 if not any(line.startswith(b"Awaiting") for line in cluster.stdout or ()):
                     raise RuntimeError("gyre up ended before the cluster was ready")
