@@ -89,4 +89,5 @@ interface Rebuild {
   epoch: number;
   phase: string;
   replayed_epoch: number | null;
+  replayed_bytes: number;
 }

@@ -59,9 +59,10 @@ export async function loadAccount({ epoch, account: id }) {
 }
 
 /** @param {Rebuild} rebuild */
-function createRebuildNotice({ epoch, phase, replayed_epoch }) {
+function createRebuildNotice({ epoch, phase, replayed_epoch, replayed_bytes }) {
   const position = replayed_epoch === null ? "" : `, replayed to epoch ${replayed_epoch}`;
-  return createPlaceholder(`Rebuilding epoch ${epoch} from the input log: ${phase}${position}`);
+  const volume = `, ${Math.round(replayed_bytes / 2 ** 20)} MiB read`;
+  return createPlaceholder(`Rebuilding epoch ${epoch} from the input log: ${phase}${volume}${position}`);
 }
 
 /** Returns a row per loop in flight. Estimates are optional, so a failure gives none. @param {string} id @param {AbortSignal} signal */

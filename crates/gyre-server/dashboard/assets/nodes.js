@@ -9,7 +9,19 @@ const MAX_LISTED_IDS = 8;
 const RECOVERY_REASONS = new Set(["restoring", "replaying"]);
 
 /** The conditions of a node, most urgent first. */
-const CONDITIONS = ["down", "recovering", "slow", "blocking", "draining", "drained", "removed", "up", "compute", "storage", "spare"];
+const CONDITIONS = [
+  "down",
+  "recovering",
+  "slow",
+  "blocking",
+  "draining",
+  "drained",
+  "removed",
+  "up",
+  "compute",
+  "storage",
+  "spare",
+];
 
 const filterInput = getElement("node-filter", HTMLInputElement);
 
