@@ -20,6 +20,9 @@ const BULK_GROWTH_BYTES: u64 = 16 << 20;
 
 const MAX_PURGE_INTERVAL: Duration = Duration::from_secs(120);
 
+/// Keeps mimalloc's own timer from purging. Turning the timer off would disable forced purges too.
+const ALLOCATOR_PURGE_DELAY: Duration = Duration::from_hours(24);
+
 /// What to do after one observation.
 #[derive(Debug, PartialEq, Eq)]
 struct Decision {
@@ -63,7 +66,7 @@ impl PurgePolicy {
         let previous_bytes = std::mem::replace(&mut self.previous_bytes, resident_bytes);
         let is_bulk = self.is_stalled(now) || resident_bytes >= previous_bytes + BULK_GROWTH_BYTES;
         let must_purge = now >= self.purge_deadline
-            || resident_bytes >= usage.threshold_bytes() / 4 * 3
+            || is_near_limit(usage)
             || (!is_bulk && resident_bytes > purged_bytes + purged_bytes / 8);
         if must_purge {
             self.purge_deadline = now + MAX_PURGE_INTERVAL;
@@ -74,19 +77,47 @@ impl PurgePolicy {
             uses_huge_pages: is_bulk,
         }
     }
+
+    /// Like [`Self::observe`] for a warm standby. It frees and refills a worker's memory after each
+    /// checkpoint, so it keeps its free pages, and no round waits for its page faults.
+    fn observe_standby(&mut self, now: Instant, usage: MemoryUsage) -> Decision {
+        *self = Self::new(now);
+        Decision {
+            must_purge: is_near_limit(usage),
+            uses_huge_pages: true,
+        }
+    }
+}
+
+fn is_near_limit(usage: MemoryUsage) -> bool {
+    usage.resident_bytes >= usage.threshold_bytes() / 4 * 3
+}
+
+fn is_warm_standby(node: &NodeHandle) -> bool {
+    node.get_view().is_some_and(|view| {
+        view.hosted_workers(node.node_id()).next().is_none()
+            && !(view.list_worker_services(node.node_id(), node.settings())).is_empty()
+    })
 }
 
 /// Applies the [`PurgePolicy`] to the process of `node`, forever.
 pub async fn manage_pages(node: NodeHandle) {
     // By default mimalloc purges only whole huge pages, and on a timer of its own.
     mimalloc::option_set(mi_option_arena_purge_min_size, 64);
-    mimalloc::option_set(mi_option_purge_delay, MAX_PURGE_INTERVAL.as_millis() as _);
+    mimalloc::option_set(
+        mi_option_purge_delay,
+        ALLOCATOR_PURGE_DELAY.as_millis() as _,
+    );
     let mut policy = PurgePolicy::new(Instant::now());
     let mut complete_epoch = node.watch_complete();
     while let Ok(has_completed) = complete_epoch.has_changed() {
         complete_epoch.mark_unchanged();
         if let Some(usage) = node.measure_memory() {
-            let decision = policy.observe(Instant::now(), usage, has_completed);
+            let decision = if is_warm_standby(&node) {
+                policy.observe_standby(Instant::now(), usage)
+            } else {
+                policy.observe(Instant::now(), usage, has_completed)
+            };
             allow_huge_pages(decision.uses_huge_pages);
             if decision.must_purge {
                 _ = tokio::task::spawn_blocking(|| mimalloc::collect(true)).await;
