@@ -1,0 +1,45 @@
+# Point queries at the full load
+
+## Problem
+
+At 2 billion edges, 590 and 66 of 330,000 point queries failed in two runs without a fault, and p99 was 53 and 69 ms
+against a required 50. The report did not say why a query had failed.
+
+## The failures
+
+I expected 503s from workers. But the client retries those for 5 s. The benchmark itself counted a query as failed,
+without sending it, whenever 256 were in flight. At 1,000 per second that takes a stall of 256 ms, and the first
+checkpoint after a load stalled workers for longer. The old binary reproduced failures at the same 16 million edges per
+worker: 20 in one of two runs, all in the warmup, since the longest query after it took 62 ms. The two large runs kept
+no causes, so for them this remains an inference.
+
+The benchmark now waits for a free slot, which counts toward the latency, and reports real failures by error code.
+
+## The latency
+
+A query is a confirmed read of `latest`, then the workers. Three things were found:
+
+| Cause | Change |
+|---|---|
+| A checkpoint held the worker's thread for 62 ms every 3 s. That is 2% of the time, so it was the p99, and it matches the 53 and 69 ms. | Fixed in the checkpoint code, which now takes 7 ms in steps of at most 2 ms |
+| Rank and community were two requests to the same worker | One request: 2 packets on the worker's machine instead of up to 4. Only a small community's size needs a second worker. |
+| One provisional subscriber sampled 32 workers with pauses down to 5 ms | The pause is at least 1 ms per worker of the cluster, up to 250 ms |
+
+4 nodes on 8 cores, 64 million edges, 1,000 queries per second, 20 s after the warmup, alternating. The new binary has
+all three changes and unrelated ones; they were not measured separately. The rest of the machine was busy.
+
+| Binary | p50 | p99 | Failed |
+|---|---|---|---|
+| Old | 2.7 and 6.6 ms | 22.7 and 39.2 ms | 20 and 0 |
+| New | 2.5 and 2.9 ms | 10.8 and 11.6 ms | 0 and 0 |
+
+At 5 million edges per worker, where checkpoints are short, p99 was 10.6 ms before and 9.2 ms with the last two
+changes, one run each, and p50 was 2.0 and 3.0 ms. So the checkpoint is most of the gain on one machine, where packets
+are cheap.
+
+## Rejected, by reasoning
+
+- **Query the worker while `latest` is being confirmed.** It would save the shorter of the two waits, except when a new
+  epoch arrives in between. That is 5% to 15% of queries, and the slow ones, so p99 would stay.
+- **Let the worker vouch for `latest`,** since no epoch completes without it. A replaying or replaced instance would
+  vouch for an old epoch, so it needs a lease, and nothing else in the system relies on clocks for safety.
