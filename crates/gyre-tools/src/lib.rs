@@ -18,3 +18,4 @@ pub use commands::load::load_initial;
 pub use commands::{JobCommand, SocialCommand};
 pub use connection::ConnectionArgs;
 pub use demo::{load_demo_graph, run_demo_load};
+pub use input::{EdgeListArgs, read_job_settings, read_text};

@@ -15,7 +15,16 @@ use gyre_tools::{JobCommand, SocialCommand};
 use crate::{init, membership, node, process, prune, up};
 
 /// The options of `up` and `init` that load the social job's graph.
-const SOCIAL_OPTIONS: [&str; 4] = ["edges", "seeds", "demo", "await_load"];
+const SOCIAL_OPTIONS: [&str; 8] = [
+    "edges",
+    "seeds",
+    "demo",
+    "await_load",
+    "source_column",
+    "target_column",
+    "seed_column",
+    "undirected",
+];
 
 const JOB_EXAMPLES: &str = "Examples:
   gyre up                         Start three nodes on this machine

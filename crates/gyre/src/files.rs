@@ -10,6 +10,7 @@ use gyre_cluster::ClusterConfig;
 use gyre_dataflow::Job;
 use gyre_job::{Application, ConfiguredJob};
 use gyre_model::JobSettings;
+use gyre_tools::{read_job_settings, read_text};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -20,11 +21,6 @@ struct Versioned<T> {
     format_version: u32,
     #[serde(flatten)]
     content: T,
-}
-
-/// Reads the text file at `path`.
-pub fn read_text(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Replaces the file at `path` atomically and durably, creating its directory if necessary.
@@ -77,12 +73,11 @@ pub fn write_json(path: &Path, content: &impl Serialize) -> Result<()> {
 
 /// Configures `application` with the job file at `path`, or with the default settings.
 pub fn configure_job(application: &Application, path: Option<&Path>) -> Result<Arc<ConfiguredJob>> {
-    let Some(path) = path else {
-        return Ok(application.configure(JobSettings::default())?);
-    };
-    let text = read_text(path)?;
-    let configure = || anyhow::Ok(application.configure(JobSettings::from_toml(&text)?)?);
-    configure().with_context(|| format!("job file {} is invalid", path.display()))
+    let job = application.configure(read_job_settings(path)?);
+    match path {
+        Some(path) => job.with_context(|| format!("job file {} is invalid", path.display())),
+        None => Ok(job?),
+    }
 }
 
 /// Configures `application` with the stored `job_file` of `cluster`, and checks that it is the

@@ -113,7 +113,7 @@ impl FromStr for NodeAddress {
 pub fn parse_hosts(text: &str) -> Result<Vec<NodeAddress>> {
     let mut addresses = Vec::new();
     let mut used_ports = HashSet::new();
-    for (line, line_number) in text.trim_start_matches('\u{feff}').lines().zip(1..) {
+    for (line, line_number) in text.lines().zip(1..) {
         let entry = line.split('#').next().unwrap_or_default().trim();
         if entry.is_empty() {
             continue;
@@ -142,7 +142,8 @@ mod tests {
 
     #[test]
     fn hosts_file_accepts_names_addresses_and_comments() {
-        let text = "\u{feff}# rack 1\r\nAlpha.example\r\n\r\n 10.0.0.2:7500 # second\n::1\n[::1]:9000\n[fd00::2]";
+        let text =
+            "# rack 1\r\nAlpha.example\r\n\r\n 10.0.0.2:7500 # second\n::1\n[::1]:9000\n[fd00::2]";
         let addresses: Vec<_> = parse_hosts(text)
             .unwrap()
             .iter()

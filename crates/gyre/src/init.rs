@@ -9,9 +9,10 @@ use gyre_cluster::{CertificateAuthority, ClusterConfig, NodeId};
 use gyre_dataflow::{Grid, Job};
 use gyre_job::Application;
 use gyre_server::{AccessConfig, Scope, Tokens};
+use gyre_tools::read_text;
 
 use crate::bundle::{Blueprint, Bundle};
-use crate::files::{configure_job, read_text, write_text};
+use crate::files::{configure_job, write_text};
 use crate::hosts::{NodeAddress, parse_hosts};
 use crate::node::{ServerFile, check_load_options, choose_workers_per_node};
 use crate::process::get_program_name;

@@ -153,7 +153,13 @@ fn parse_id_field(name: &str, value: Option<&RawValue>) -> Result<AccountId, Str
     let json = require_field(name, value)?;
     parse_account_id(parse_string(json).as_deref().unwrap_or(json)).ok_or_else(|| {
         let excerpt = Excerpt(json);
-        format!("\"{name}\" must be an unsigned 64-bit integer, got {excerpt}")
+        let number = json.trim_matches('"');
+        let remedy = if number.contains(['e', 'E']) && number.parse::<f64>().is_ok() {
+            "; a spreadsheet or a floating-point number has rounded this id, so send the original digits"
+        } else {
+            ""
+        };
+        format!("\"{name}\" must be an unsigned 64-bit integer, got {excerpt}{remedy}")
     })
 }
 

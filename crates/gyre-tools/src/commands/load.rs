@@ -123,12 +123,10 @@ pub async fn load_initial(
     urls: &[String],
     edges: Option<&Path>,
     seeds: Option<&Path>,
+    args: EdgeListArgs,
 ) -> Result<()> {
     let loader = Loader::for_local_cluster(urls).await?;
-    loader
-        .load_files(edges, seeds, EdgeListArgs::default())
-        .await
-        .map(drop)
+    loader.load_files(edges, seeds, args).await.map(drop)
 }
 
 /// Spreads batches over all partitions: batch `b` belongs to producer `b` modulo the producer
@@ -203,7 +201,9 @@ impl Loader {
             !(edges.is_some_and(is_standard_input) && seeds.is_some_and(is_standard_input)),
             "only one of the edge list and --seeds can be standard input",
         );
-        let seeds = self.open_file(seeds, Table::open_seeds).await?;
+        let seed_args = args.clone();
+        let open_seeds = move |path: &Path| Table::open_seeds(path, &seed_args);
+        let seeds = self.open_file(seeds, open_seeds).await?;
         let edges = self
             .open_file(edges, move |path| Table::open_edges(path, &args))
             .await?;

@@ -1,12 +1,12 @@
 //! `gyre reference`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
-use gyre_model::{Batch, Epoch, JobSettings};
+use anyhow::{Result, ensure};
+use gyre_model::{Batch, Epoch};
 use gyre_reference::Reference;
 
-use crate::input::{EdgeListArgs, Table, is_standard_input, read_event_batches};
+use crate::input::{EdgeListArgs, Table, is_standard_input, read_event_batches, read_job_settings};
 use crate::output::print_json;
 
 /// The arguments of `gyre reference`.
@@ -52,18 +52,13 @@ impl ReferenceArgs {
             "--epoch {last_epoch} exceeds the number of epoch files, {file_count}"
         );
 
-        let settings = self
-            .job
-            .as_deref()
-            .map(read_job_file)
-            .transpose()?
-            .unwrap_or_default();
+        let settings = read_job_settings(self.job.as_deref())?;
         let mut reference = Reference::new(&settings);
         for path in &self.edges {
             apply_table(&mut reference, Table::open_edges(path, &self.edge_list)?)?;
         }
         if let Some(path) = &self.seeds {
-            apply_table(&mut reference, Table::open_seeds(path)?)?;
+            apply_table(&mut reference, Table::open_seeds(path, &self.edge_list)?)?;
         }
         self.finish_epoch(&mut reference)?;
         for path in &self.epoch_files[..last_epoch as usize] {
@@ -94,9 +89,4 @@ fn apply_table<const N: usize>(reference: &mut Reference, table: Table<N>) -> Re
             .for_each(|event| reference.apply_event(&event.into()));
     }
     Ok(())
-}
-
-fn read_job_file(path: &Path) -> Result<JobSettings> {
-    let read = || anyhow::Ok(JobSettings::from_toml(&std::fs::read_to_string(path)?)?);
-    read().with_context(|| format!("cannot read the job file {}", path.display()))
 }

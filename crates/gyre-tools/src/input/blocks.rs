@@ -142,7 +142,7 @@ impl Iterator for BlockReader {
     }
 }
 
-fn open_text(path: &Path) -> io::Result<Box<dyn Read + Send>> {
+pub(super) fn open_text(path: &Path) -> io::Result<Box<dyn Read + Send>> {
     let source: Box<dyn Read + Send> = if is_standard_input(path) {
         Box::new(io::stdin())
     } else {

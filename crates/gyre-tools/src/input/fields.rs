@@ -1,11 +1,19 @@
 //! Rows, fields and account ids in delimited text.
 
+use std::collections::BTreeSet;
+
 use gyre_model::AccountId;
 
 /// Error values of spreadsheets, without their `#`. They stand for an id, not for a comment.
 const SPREADSHEET_ERRORS: [&[u8]; 8] = [
     b"N/A", b"REF!", b"VALUE!", b"DIV/0!", b"NAME?", b"NUM!", b"NULL!", b"SPILL!",
 ];
+
+/// The significant digits that a spreadsheet keeps of a number.
+const SPREADSHEET_DIGIT_COUNT: u32 = 15;
+
+/// Random ids end in this many zeros in total with a probability of one in a thousand.
+const MIN_SUSPICIOUS_ZERO_COUNT: u32 = 3;
 
 /// What separates the fields of a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -170,12 +178,48 @@ pub(super) fn is_numeric(field: &[u8]) -> bool {
             .is_ok()
 }
 
+/// Returns whether `text` is one number with grouped digits or a decimal comma and an exponent, such
+/// as `1,234,567` or `1,23E+18`, which a separator would cut into smaller numbers.
+pub(super) fn is_formatted_number(text: &[u8]) -> bool {
+    let is_grouped = |separator: &str| {
+        let text = String::from_utf8_lossy(text);
+        let groups: Vec<_> = text.split(separator).collect();
+        let is_digits = |group: &&str| group.bytes().all(|byte| byte.is_ascii_digit());
+        matches!(&groups[..], [first, rest @ ..] if (1..=3).contains(&first.len())
+            && !rest.is_empty()
+            && rest.iter().all(|group| group.len() == 3))
+            && groups.iter().all(is_digits)
+    };
+    let has_exponent = matches!(text, [b'1'..=b'9', b',', rest @ ..]
+        if is_numeric(rest) && !rest.contains(&b',') && rest.iter().any(|byte| b"eE".contains(byte)));
+    has_exponent
+        || [",", ".", " ", "'", "\u{a0}", "\u{202f}"]
+            .into_iter()
+            .any(is_grouped)
+}
+
+/// Returns one of `ids` if all that exceed a spreadsheet's precision end in zeros there, too many to
+/// be chance.
+pub(super) fn find_rounded_id(ids: impl Iterator<Item = AccountId>) -> Option<AccountId> {
+    let count_excess_digits =
+        |id: AccountId| (id.ilog10() + 1).saturating_sub(SPREADSHEET_DIGIT_COUNT);
+    let long_ids: BTreeSet<_> = ids
+        .filter(|&id| id > 0 && count_excess_digits(id) > 0)
+        .collect();
+    let is_rounded = |&id: &AccountId| id.is_multiple_of(10_u64.pow(count_excess_digits(id)));
+    let zero_count: u32 = long_ids.iter().map(|&id| count_excess_digits(id)).sum();
+    let is_suspicious = zero_count >= MIN_SUSPICIOUS_ZERO_COUNT && long_ids.iter().all(is_rounded);
+    long_ids.first().copied().filter(|_| is_suspicious)
+}
+
 /// Explains why `field` of the column `column_name` is not an id.
 pub(super) fn describe_invalid_id(column_name: &str, field: &[u8]) -> String {
     let excerpt: String = String::from_utf8_lossy(field).chars().take(40).collect();
     let is_rounded = is_numeric(field) && (excerpt.contains(['e', 'E']) || excerpt.ends_with(".0"));
     let remedy = if is_rounded {
         "; a spreadsheet or a floating-point column has rounded this id, so export the original ids as text"
+    } else if is_formatted_number(field) {
+        "; export the ids without digit grouping, or select the column if these are several"
     } else if field.contains(&0) {
         "; the file is binary, or UTF-16 without a byte order mark"
     } else {

@@ -3,7 +3,9 @@
 use gyre_model::AccountId;
 
 use super::columns::{Column, ColumnSelector};
-use super::fields::{Row, Separator, describe_invalid_id, is_numeric, parse_id, split_rows};
+use super::fields::{
+    Row, Separator, describe_invalid_id, is_formatted_number, is_numeric, parse_id, split_rows,
+};
 
 /// The number of title and header rows after which a file is taken to hold no ids.
 const MAX_PREAMBLE_ROWS: usize = 10;
@@ -19,6 +21,8 @@ pub(super) struct Layout<const N: usize> {
     separator: Separator,
     indexes: [usize; N],
     names: [&'static str; N],
+    /// Whether a row may be one id alone, so that a comma or a space may be part of a number.
+    may_have_one_column: bool,
     /// The position of the first data row in the first block.
     pub data_offset: usize,
     /// Whether the file declares that each row stands for both directions.
@@ -40,6 +44,7 @@ impl<const N: usize> Layout<N> {
                 _ => index,
             }),
             names: columns.each_ref().map(|column| column.name),
+            may_have_one_column: N == 1 && columns[0].selector.is_none(),
             data_offset: text.len(),
             is_symmetric: declaration.is_symmetric,
             skipped_offsets: Vec::new(),
@@ -55,9 +60,10 @@ impl<const N: usize> Layout<N> {
             let header = row
                 .get_comment()
                 .map_or(Some(row.text), |comment| missing_name.and(Some(comment)));
-            if let Some((separator, indexes)) =
-                header.and_then(|header| match_header(header, columns))
+            if let Some(header) = header
+                && let Some((separator, indexes)) = match_header(header, columns)
             {
+                layout.may_have_one_column = separator.split(header).count() == 1;
                 (layout.separator, layout.indexes, missing_name) = (separator, indexes, None);
                 has_header = true;
                 preamble.clear();
@@ -99,6 +105,13 @@ impl<const N: usize> Layout<N> {
             );
             return Err(RowError { offset: 0, reason });
         }
+        // A header with unknown names shows the number of columns too.
+        if let Some(row) = preamble
+            .last()
+            .filter(|_| layout.separator != Separator::Whitespace)
+        {
+            layout.may_have_one_column &= layout.separator.split(row.text).count() == 1;
+        }
         layout.skipped_offsets = preamble.iter().map(|row| row.offset).collect();
         Ok(layout)
     }
@@ -135,6 +148,13 @@ impl<const N: usize> Layout<N> {
 
     /// Returns the ids of a data row. A row that lacks the file's separator may use another.
     pub fn parse_row(&self, row: Row) -> Result<[AccountId; N], RowError> {
+        let text = row.text.trim_ascii();
+        if self.may_have_one_column && is_formatted_number(text) {
+            return Err(RowError {
+                offset: row.offset,
+                reason: describe_invalid_id(self.names[0], text),
+            });
+        }
         self.parse_fields(self.separator, row)
             .or_else(|(column, field)| {
                 let lacks_separator = !row

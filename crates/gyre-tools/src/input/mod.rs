@@ -2,6 +2,7 @@
 
 mod blocks;
 mod columns;
+mod configuration;
 mod events;
 mod fields;
 mod layout;
@@ -10,5 +11,7 @@ mod table;
 mod tests;
 
 pub(crate) use blocks::{can_read_twice, is_standard_input};
+pub use configuration::{read_job_settings, read_text};
 pub(crate) use events::{read_batches_to_send, read_event_batches};
-pub(crate) use table::{EdgeListArgs, Table};
+pub use table::EdgeListArgs;
+pub(crate) use table::Table;

@@ -7,23 +7,26 @@ use gyre_model::{AccountId, GraphEvent};
 
 use super::blocks::{Block, BlockReader, Framing};
 use super::columns::{Column, ColumnSelector};
-use super::fields::split_rows;
+use super::fields::{find_rounded_id, split_rows};
 use super::layout::{Layout, RowError};
 use crate::parallel::map_in_parallel;
 
-/// How to read an edge list.
+/// How to read an edge list and a seeds file.
 #[derive(Clone, Default, clap::Args)]
-#[command(next_help_heading = "Edge list")]
-pub(crate) struct EdgeListArgs {
+#[command(next_help_heading = "Edge list and seeds")]
+pub struct EdgeListArgs {
     /// Column of the follower: a header, or an index from 1
     #[arg(long, value_name = "COLUMN")]
-    pub source_column: Option<ColumnSelector>,
+    pub(crate) source_column: Option<ColumnSelector>,
     /// Column of the followed account: a header, or an index from 1
     #[arg(long, value_name = "COLUMN")]
-    pub target_column: Option<ColumnSelector>,
+    pub(crate) target_column: Option<ColumnSelector>,
     /// Add each row in both directions
     #[arg(long)]
-    pub undirected: bool,
+    pub(crate) undirected: bool,
+    /// Column of the seeds file: a header, or an index from 1
+    #[arg(long, value_name = "COLUMN")]
+    pub(crate) seed_column: Option<ColumnSelector>,
 }
 
 /// An open file with `N` account ids per row.
@@ -75,11 +78,11 @@ impl Table<2> {
 
 impl Table<1> {
     /// Opens a seeds file, whose rows become `add_seed` events.
-    pub fn open_seeds(path: &Path) -> Result<Self> {
+    pub fn open_seeds(path: &Path, args: &EdgeListArgs) -> Result<Self> {
         let column = Column {
             name: "seed",
             usual_headers: &["seed", "account", "user", "id"],
-            selector: None,
+            selector: args.seed_column.clone(),
         };
         Self::open(path, &[column], |[source], events| {
             events.push(GraphEvent::AddSeed { source })
@@ -108,7 +111,8 @@ impl<const N: usize> Table<N> {
         })
     }
 
-    /// Returns messages about skipped rows, which may have been meant as data, and a lack of data.
+    /// Returns messages about skipped rows, which may have been meant as data, a lack of data,
+    /// and ids that look rounded.
     pub fn list_warnings(&self) -> Vec<String> {
         let (name, block) = (&self.blocks.name, &self.first_block);
         let describe_row = |&offset| {
@@ -125,6 +129,14 @@ impl<const N: usize> Table<N> {
             .collect();
         if self.layout.data_offset == block.text.len() {
             warnings.push(format!("{name}: no row of ids was found"));
+        }
+        let data_rows = split_rows(&block.text[self.layout.data_offset..]);
+        let ids = data_rows.filter_map(|row| self.layout.parse_row(row).ok());
+        if let Some(id) = find_rounded_id(ids.flatten()) {
+            warnings.push(format!(
+                "{name}: the long ids, such as {id}, all end in zeros after 15 digits; if a \
+                 spreadsheet has rounded them, export the original ids as text"
+            ));
         }
         warnings
     }

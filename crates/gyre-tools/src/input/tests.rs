@@ -3,7 +3,7 @@ use std::io::Write;
 use gyre_model::GraphEvent;
 use tempfile::NamedTempFile;
 
-use super::{EdgeListArgs, Table, read_event_batches};
+use super::{EdgeListArgs, Table, read_event_batches, read_job_settings};
 
 const EDGES: [(u64, u64); 2] = [(1, 2), (u64::MAX, 30)];
 
@@ -14,7 +14,7 @@ fn create_file(content: impl AsRef<[u8]>) -> NamedTempFile {
 }
 
 /// Returns the edges, or the error without the file's name. `MAX` stands for 2^64 - 1.
-fn read_text(text: &str, args: &EdgeListArgs) -> Result<Vec<(u64, u64)>, String> {
+fn read_edges(text: &str, args: &EdgeListArgs) -> Result<Vec<(u64, u64)>, String> {
     read_bytes(text.replace("MAX", &u64::MAX.to_string()).as_bytes(), args)
 }
 
@@ -34,7 +34,7 @@ fn select_columns(source: &str, target: &str) -> EdgeListArgs {
     EdgeListArgs {
         source_column: source.parse().ok(),
         target_column: target.parse().ok(),
-        undirected: false,
+        ..EdgeListArgs::default()
     }
 }
 
@@ -59,14 +59,14 @@ fn common_formats_give_the_same_edges() {
         "note,source,target\n\"a, \"\"b\"\"\n3,4\",1,2\n5\" disk,MAX,30\n",
     ] {
         assert_eq!(
-            read_text(text, &EdgeListArgs::default()),
+            read_edges(text, &EdgeListArgs::default()),
             Ok(EDGES.into()),
             "{text:?}"
         );
     }
     for text in ["", "\n", "source,target\n", "a,b\n", "# nothing\n"] {
         assert_eq!(
-            read_text(text, &EdgeListArgs::default()),
+            read_edges(text, &EdgeListArgs::default()),
             Ok(Vec::new()),
             "{text:?}"
         );
@@ -104,19 +104,19 @@ fn columns_are_selected_by_name_or_index() {
         select_columns("3", "2"),
         select_columns("3", "to user"),
     ] {
-        assert_eq!(read_text(text, &args), Ok(EDGES.into()));
+        assert_eq!(read_edges(text, &args), Ok(EDGES.into()));
     }
     assert_eq!(
-        read_text("# b a\n2 1\n30 MAX\n", &select_columns("a", "b")),
+        read_edges("# b a\n2 1\n30 MAX\n", &select_columns("a", "b")),
         Ok(EDGES.into())
     );
     assert!(
-        read_text(text, &select_columns("nobody", "2"))
+        read_edges(text, &select_columns("nobody", "2"))
             .unwrap_err()
             .contains("\"nobody\"")
     );
     assert!(
-        read_text(text, &select_columns("2", "2"))
+        read_edges(text, &select_columns("2", "2"))
             .unwrap_err()
             .contains("both select column 2")
     );
@@ -129,13 +129,13 @@ fn undirected_rows_give_both_directions() {
         undirected: true,
         ..EdgeListArgs::default()
     };
-    assert_eq!(read_text("2 1\n3 3\n", &args), expected_edges);
+    assert_eq!(read_edges("2 1\n3 3\n", &args), expected_edges);
     for declaration in [
         "%%MatrixMarket matrix coordinate pattern symmetric\n3 3 2",
         "% sym unweighted",
     ] {
         assert_eq!(
-            read_text(
+            read_edges(
                 &format!("{declaration}\n2 1\n3 3\n"),
                 &EdgeListArgs::default()
             ),
@@ -168,7 +168,7 @@ fn errors_name_the_line_and_the_cause() {
             "coordinate",
         ),
     ] {
-        let error = read_text(text, &EdgeListArgs::default()).unwrap_err();
+        let error = read_edges(text, &EdgeListArgs::default()).unwrap_err();
         assert!(
             error.starts_with(expected_prefix) && error.contains(expected_cause),
             "{text:?}: {error}"
@@ -191,10 +191,10 @@ fn rows_and_line_numbers_survive_block_boundaries() {
             .map(|(source, target)| format!("{source},{target}{suffix}"))
             .collect();
         assert!(
-            read_text(&text, &EdgeListArgs::default()).unwrap() == expected_edges,
+            read_edges(&text, &EdgeListArgs::default()).unwrap() == expected_edges,
             "{suffix:?}"
         );
-        let error = read_text(&(text + "1,x"), &EdgeListArgs::default()).unwrap_err();
+        let error = read_edges(&(text + "1,x"), &EdgeListArgs::default()).unwrap_err();
         assert!(
             error.starts_with(&format!(":{}: target", 100_000 * lines_per_row + 1)),
             "{error}"
@@ -211,7 +211,9 @@ fn seeds_files_take_a_header_and_extra_columns() {
         "7 Ada\n8 Bo\n",
     ] {
         let file = create_file(text);
-        let blocks = Table::open_seeds(file.path()).unwrap().read_events();
+        let blocks = Table::open_seeds(file.path(), &EdgeListArgs::default())
+            .unwrap()
+            .read_events();
         let events: Vec<_> = blocks.flat_map(Result::unwrap).collect();
         assert_eq!(
             events,
@@ -234,7 +236,9 @@ fn unrecognized_rows_and_empty_files_cause_warnings() {
             .map(|suffix| format!("{}{suffix}", file.path().display()))
             .collect();
         assert_eq!(
-            Table::open_seeds(file.path()).unwrap().list_warnings(),
+            Table::open_seeds(file.path(), &EdgeListArgs::default())
+                .unwrap()
+                .list_warnings(),
             expected_warnings
         );
     }
@@ -253,5 +257,78 @@ fn event_errors_name_the_line_of_the_file() {
     assert!(
         error.contains(":50001: ") && error.contains("source"),
         "{error}"
+    );
+}
+
+/// Returns the seeds of `text`, or the error.
+fn read_seeds(text: &str, column: Option<&str>) -> Result<Vec<u64>, String> {
+    let args = EdgeListArgs {
+        seed_column: column.map(|column| column.parse().unwrap()),
+        ..EdgeListArgs::default()
+    };
+    let file = create_file(text);
+    let blocks = Table::open_seeds(file.path(), &args)
+        .and_then(|table| table.read_events().collect::<anyhow::Result<Vec<_>>>());
+    let get_seed = |event| match event {
+        GraphEvent::AddSeed { source } => source,
+        _ => panic!("unexpected {event:?}"),
+    };
+    Ok(blocks
+        .map_err(|error| error.to_string())?
+        .into_iter()
+        .flatten()
+        .map(get_seed)
+        .collect())
+}
+
+#[test]
+fn formatted_seed_is_never_cut_into_a_smaller_id() {
+    for (text, expected_error) in [
+        ("1,23E+18\n", "has rounded this id"),
+        ("5\n1,23E+18\n", "has rounded this id"),
+        ("seed\n1,23E+18\n", "has rounded this id"),
+        ("5\n1.23E+18\n", "has rounded this id"),
+        ("1,234,567\n", "digit grouping"),
+        ("people\n1 234\n", "digit grouping"),
+    ] {
+        let error = read_seeds(text, None).unwrap_err();
+        assert!(error.contains(expected_error), "{text:?}: {error}");
+    }
+    for (text, column) in [
+        ("seed,weight\n5,100\n", None),
+        ("who,weight\n5,100\n", None),
+        ("5,100\n", Some("1")),
+        ("5,10\n", None),
+        ("id;Trusted Account\n1;5\n", Some("trusted account")),
+    ] {
+        assert_eq!(read_seeds(text, column), Ok(vec![5]), "{text:?}");
+    }
+}
+
+#[test]
+fn ids_that_are_all_rounded_to_15_digits_cause_a_warning() {
+    for (text, warning_count) in [
+        ("1234567890123450000 7\n", 1),
+        ("1234567890123450000 1234567890123456789\n", 0),
+        ("1234567890123450 1000000\n", 0),
+    ] {
+        let file = create_file(text);
+        let table = Table::open_edges(file.path(), &EdgeListArgs::default()).unwrap();
+        assert_eq!(table.list_warnings().len(), warning_count, "{text:?}");
+    }
+}
+
+#[test]
+fn job_file_can_be_utf_16_with_any_line_end() {
+    let text = "\u{feff}# job\r[rank]\r\niterations = 5\r";
+    let file = create_file(Vec::from_iter(
+        text.encode_utf16().flat_map(u16::to_le_bytes),
+    ));
+    assert_eq!(
+        read_job_settings(Some(file.path()))
+            .unwrap()
+            .rank
+            .iterations,
+        5
     );
 }

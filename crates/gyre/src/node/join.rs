@@ -9,11 +9,12 @@ use gyre_cluster::{ClusterConfig, NodeConfig};
 use gyre_job::Application;
 use gyre_model::api::MembershipReply;
 use gyre_server::{ClusterDescription, Scope};
+use gyre_tools::read_text;
 
 use super::directory::{ServerFile, check_no_leftover_data, create_data_directory};
 use super::{bind_listener, parse_directory_index};
 use crate::bundle::Bundle;
-use crate::files::{configure_stored_job, read_text};
+use crate::files::configure_stored_job;
 use crate::hosts::{NodeAddress, PEER_PORT_OFFSET};
 
 #[derive(clap::Args)]

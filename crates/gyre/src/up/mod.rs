@@ -66,6 +66,8 @@ pub struct UpCommand {
     await_load: bool,
     #[command(flatten)]
     runtime: RuntimeOptions,
+    #[command(flatten)]
+    edge_list: gyre_tools::EdgeListArgs,
 }
 
 impl UpCommand {
@@ -210,7 +212,8 @@ impl UpCommand {
         if self.demo {
             gyre_tools::load_demo_graph(urls).await
         } else {
-            gyre_tools::load_initial(urls, self.edges.as_deref(), self.seeds.as_deref()).await
+            let (edges, seeds) = (self.edges.as_deref(), self.seeds.as_deref());
+            gyre_tools::load_initial(urls, edges, seeds, self.edge_list.clone()).await
         }
     }
 

@@ -1,0 +1,22 @@
+# Input files as people save them
+
+I generated 291 variants of ten sample files (edge lists in five formats, seeds, events, hosts and a job file) with other
+encodings, line ends, separators, titles and number formats, and ran each through the real commands.
+
+| Finding | Change |
+|---|---|
+| A hosts or job file with CR line ends was refused, with a misleading message for hosts | All hand-written files go through the edge lists' decoder, which also gives them UTF-16 |
+| `1,234,567` was refused without a remedy | The message names digit grouping |
+| Topics in NFD count separately from NFC | None: topics are compared as bytes, by contract |
+| Terminal color codes before `%%MatrixMarket` turn it into a title, so a symmetric file loads in one direction | None: no tool writes that, and the skipped row causes a warning |
+
+The variants missed the one real misread, because their seeds file had two columns. In a file of one column, a
+spreadsheet with a decimal comma writes `1,23E+18`. The reader tried the comma as a separator and took account 1; it did
+the same to `1,234,567`. A row that is one formatted number is now an error, unless a header or `--seed-column` shows
+that there are several columns.
+
+An id that was rounded to 15 digits and written in full looks valid. If all long ids of the first block end in zeros
+there, and those are at least three digits in total, the reader warns. It is not an error, because some id schemes do end
+in zeros.
+
+`gyre up --edges` lacked the column options and `--undirected`, which only `load` and `reference` had.
