@@ -25,6 +25,7 @@ interface Summary {
   community_count: number;
   top_ranks: RankRow[];
   top_communities: Community[];
+  results?: Record<string, { row_count: number; digest: string }>;
 }
 
 interface Account extends RankRow {
@@ -82,7 +83,8 @@ interface Status {
 }
 
 interface Job {
-  rank: { iterations: number };
+  /** Absent if the job has its own events. Its summaries then lack the graph's fields. */
+  rank?: { iterations: number };
 }
 /** The body of a 202 reply. */
 interface Rebuild {

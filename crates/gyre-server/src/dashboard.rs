@@ -31,7 +31,7 @@ const ASSETS: &[Asset] = embed_assets! {
     "image/svg+xml": ["icon.svg"],
     "text/javascript": [
         "account.js", "api.js", "charts.js", "communities.js", "dom.js", "feed.js", "format.js",
-        "frontier.js", "main.js", "nodes.js", "overview.js", "ranks.js", "selection.js",
+        "frontier.js", "main.js", "nodes.js", "overview.js", "ranks.js", "results.js", "selection.js",
         "timeline.js", "token.js"
     ],
 };

@@ -10,6 +10,7 @@ import { renderFrontier } from "./frontier.js";
 import { bindNodeControls, renderHealth, renderNodes } from "./nodes.js";
 import { renderCharts, renderGraph } from "./overview.js";
 import { renderRanks } from "./ranks.js";
+import { renderNamedResults } from "./results.js";
 import { readSelection } from "./selection.js";
 import { Timeline } from "./timeline.js";
 import { bindTokenControls } from "./token.js";
@@ -39,6 +40,8 @@ let isFrontierStale = false;
 function renderResults() {
   const summary = timeline.isFollowingLatest ? feed.latest : timeline.summary;
   timeline.render(summary, status?.oldest_epoch ?? 0, feed.latest?.epoch ?? 0);
+  renderNamedResults(summary);
+  if (!job?.rank) return;
   renderGraph(summary);
   renderRanks(summary, timeline.isFollowingLatest ? feed : undefined);
   renderCommunities(summary);
@@ -54,6 +57,7 @@ function renderConnection() {
 /** @param {AbortSignal} signal */
 async function pollStatus(signal) {
   job ??= await fetchJson("job", signal);
+  document.body.classList.toggle("own-events", !job?.rank);
   /** @type {Status} */
   const reply = await fetchJson("status", signal);
   status = reply;
@@ -120,7 +124,7 @@ provisionalCheckbox.addEventListener("change", reconnect);
 document.addEventListener("visibilitychange", reconnect);
 addEventListener("hashchange", loadSelection);
 setInterval(() => {
-  if (!isActive() || !isFrontierStale || !job) return;
+  if (!isActive() || !isFrontierStale || !job?.rank) return;
   isFrontierStale = false;
   renderFrontier(feed, status?.open_epoch ?? 0, job.rank.iterations);
 }, FRONTIER_INTERVAL_MS);

@@ -103,8 +103,8 @@ export class Cluster {
   }
 
   /** @param {string[]} commandArguments */
-  start(commandArguments) {
-    this.#process = spawn(GYRE_BINARY, commandArguments, {
+  start(commandArguments, binary = GYRE_BINARY) {
+    this.#process = spawn(binary, commandArguments, {
       cwd: this.directory,
       env: { ...process.env, GYRE_LOG: "error" },
       stdio: ["ignore", "ignore", "inherit"],
