@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::executor::block_on;
+use gyre_collections::{Collection, Keyed};
 use gyre_dataflow::testing::TestCluster;
 use gyre_dataflow::{Context, Grid, InputBatch, Job, Stream};
 use gyre_job::testing::{TestJob, TestOptions};
@@ -150,6 +151,38 @@ fn social_streams_follow_the_built_in_semantics() {
         [vec![(1, ())], vec![]]
     );
     assert_eq!(job.get_rows("messages", 2), [(4, vec!["é".to_owned()])]);
+}
+
+#[test]
+fn provisional_value_follows_the_iterations_of_a_collection_loop() {
+    let mut job = TestJob::new(Application::new("test", |updates: Stream<Update>, job| {
+        let limits = Collection::from(updates);
+        let minimums = limits.iterate("descent", |_, values| {
+            let smaller = values.map_values(|value| (value - 2).max(value % 2));
+            smaller.min().into_collection()
+        });
+        job.publish("minimums", &minimums);
+    }));
+    for (updates, expected_value) in [
+        (vec![((1, 40), 1)], 0),
+        (vec![((1, 40), -1), ((1, 41), 1)], 1),
+    ] {
+        job.push_epoch(updates);
+        let mut estimates = Vec::new();
+        while job.run_actions(1) {
+            estimates.push(job.get_provisional::<i16>("minimums", "1"));
+        }
+        estimates.dedup();
+        assert!(
+            estimates.iter().all(|values| values.len() <= 1),
+            "{estimates:?}"
+        );
+        assert!(
+            estimates.contains(&vec![10 + expected_value]),
+            "{estimates:?}"
+        );
+        assert_eq!(estimates.last(), Some(&vec![expected_value]));
+    }
 }
 
 #[test]

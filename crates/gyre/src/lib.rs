@@ -29,8 +29,24 @@
 //! $ curl localhost:7400/v1/epochs/latest/results/temperature/7
 //! ```
 //!
-//! [`testing::TestJob`] runs an application inside a test, and [`dataflow`] has the low-level
-//! operators. The default feature `global-allocator` makes mimalloc the binary's allocator.
+//! An application can also add results to the built-in social job, and run inside a test:
+//!
+//! ```
+//! use gyre::testing::TestJob;
+//! use gyre::{Application, Collection};
+//! use serde_json::json;
+//!
+//! let mut job = TestJob::new(Application::extend_social("social-plus", |social, job| {
+//!     let topics = social.messages().flat_map(|(_, topics)| topics).map(|topic| (topic, 1));
+//!     job.publish("topic_counts", &Collection::from(topics).window(600).count());
+//! }));
+//! let epoch = job.push_epoch([json!({"type": "message", "source": 1, "topics": ["rust"]})]);
+//! job.fail_worker(0);
+//! assert_eq!(job.get_rows("topic_counts", epoch), [("rust".to_owned(), 1)]);
+//! ```
+//!
+//! [`collections`] has the incremental operators, and [`dataflow`] the low-level ones. The default
+//! feature `global-allocator` makes mimalloc the binary's allocator.
 
 mod allocator;
 mod bundle;
