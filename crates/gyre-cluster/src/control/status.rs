@@ -142,8 +142,8 @@ pub enum BlockReason {
     Iterating,
     /// A loop has exceeded `max_rounds_per_epoch`, and the worker has stopped.
     NotConverged,
-    /// An operator has panicked twice, and the worker has stopped.
-    OperatorPanicked,
+    /// An operator has twice panicked or sent records that cannot be decoded, and the worker has stopped.
+    OperatorFailed,
     /// Two runs of the worker sent different batches, and it has stopped.
     Nondeterministic,
     /// The worker's neighbors are not receiving its batches.

@@ -5,8 +5,8 @@
 
 use gyre_dataflow::{Epoch, EpochProgress, WorkerError};
 
+use crate::Instant;
 use crate::control::{BlockReason, WaitCause, WorkerWait};
-use crate::{Fatal, Instant};
 
 /// Why an instance cannot finish an epoch.
 #[derive(Clone, Debug)]
@@ -17,27 +17,29 @@ pub struct JobFailure {
     pub message: String,
 }
 
-impl JobFailure {
-    /// Returns the failure that `error` describes, or an error if the job is not its cause.
-    pub fn from_error(error: WorkerError) -> Result<Self, Fatal> {
+impl From<WorkerError> for JobFailure {
+    fn from(error: WorkerError) -> Self {
         let message = error.to_string();
         let (reason, operator, epoch) = match error {
             WorkerError::Panicked {
                 operator, epoch, ..
-            } => (BlockReason::OperatorPanicked, operator, epoch),
+            } => (BlockReason::OperatorFailed, Some(operator), epoch),
+            // Frames are checksummed, so the likely cause is a record type that the codec cannot read.
+            WorkerError::InvalidBatch { epoch, .. } => (BlockReason::OperatorFailed, None, epoch),
             WorkerError::Nondeterministic {
                 operator, epoch, ..
-            } => (BlockReason::Nondeterministic, operator, epoch),
-            WorkerError::InvalidBatch { .. } => return Err(Fatal::new(message)),
+            } => (BlockReason::Nondeterministic, Some(operator), epoch),
         };
-        Ok(Self {
+        Self {
             reason,
-            operator: Some(operator),
+            operator,
             epoch,
             message,
-        })
+        }
     }
+}
 
+impl JobFailure {
     /// Returns a failure if the epoch of `progress` has passed `max_round_count`.
     pub fn check_convergence(progress: &EpochProgress, max_round_count: u32) -> Option<Self> {
         let element = progress
@@ -62,7 +64,7 @@ pub enum FailureState {
     /// No instance has failed.
     #[default]
     Healthy,
-    /// An operator panicked in this epoch. One restore rules out a fault of the hardware.
+    /// An operator failed in this epoch. One restore rules out a fault of the hardware.
     Retrying(Epoch),
     /// The worker stays before the failure's epoch, from this time until the node restarts.
     Stopped(JobFailure, Instant),
@@ -81,7 +83,7 @@ impl FailureState {
             Self::Retrying(epoch) => retired_epoch >= Some(epoch),
             Self::Stopped(..) => false,
         };
-        *self = if is_first && failure.reason == BlockReason::OperatorPanicked {
+        *self = if is_first && failure.reason == BlockReason::OperatorFailed {
             Self::Retrying(failure.epoch)
         } else {
             Self::Stopped(failure, now)

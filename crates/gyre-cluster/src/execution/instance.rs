@@ -245,7 +245,7 @@ impl Instance {
                         payload,
                     };
                     if let Err(error) = self.worker.handle_batch(batch) {
-                        self.record_error(error)?;
+                        self.failure.get_or_insert(error.into());
                     }
                 }
             }
@@ -270,7 +270,10 @@ impl Instance {
         let start_time = self.context.clock.now();
         let outcome = match self.run_dataflow(start_time) {
             Ok(outcome) => outcome,
-            Err(error) => return self.record_error(error).map(|()| false),
+            Err(error) => {
+                self.failure = Some(error.into());
+                return Ok(false);
+            }
         };
         let end_time = self.context.clock.now();
         // No summary or checkpoint leaves before the batches that precede it have been checked.
@@ -283,7 +286,8 @@ impl Instance {
         }
         let log = &mut self.publisher.retention_mut().log;
         if let Some(error) = self.expected_digests.find_difference(&self.worker, log)? {
-            return self.record_error(error).map(|()| false);
+            self.failure = Some(error.into());
+            return Ok(false);
         }
         for event in deferred_events {
             self.handle_event(event, outbox);
@@ -350,11 +354,6 @@ impl Instance {
         {
             self.failure.get_or_insert(failure);
         }
-    }
-
-    fn record_error(&mut self, error: WorkerError) -> Result<(), Fatal> {
-        self.failure.get_or_insert(JobFailure::from_error(error)?);
-        Ok(())
     }
 
     /// Describes the instance to the controller, and updates its metrics.

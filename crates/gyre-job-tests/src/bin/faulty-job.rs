@@ -5,7 +5,7 @@ use std::path::Path;
 use gyre::dataflow::Context;
 use gyre::{Application, JobBuilder, Stream, upsert};
 
-#[derive(Clone, serde::Deserialize)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 enum Event {
     /// Assigns or removes `key` in the result `values`.
@@ -16,6 +16,8 @@ enum Event {
     ProcessId,
     /// Panics unless the file `fixed` exists, which stands for a corrected binary.
     Poison,
+    /// Is sent to a worker, although the binary encoding cannot read a tagged enum.
+    Undecodable,
     /// Never returns.
     Hang,
 }
@@ -50,6 +52,9 @@ fn count_up(events: &Stream<Event>) -> Stream<((u64, u64), i64)> {
 }
 
 fn trigger_faults(events: &Stream<Event>) -> Stream<((u32, u32), i64)> {
+    events
+        .filter(|event| matches!(event, Event::Undecodable))
+        .broadcast();
     let mut builder = events.scope().new_operator("faults");
     let input = builder.new_input(events);
     let (output, process_ids) = builder.new_output();
@@ -60,11 +65,11 @@ fn trigger_faults(events: &Stream<Event>) -> Stream<((u32, u32), i64)> {
                 Event::ProcessId => {
                     (0..32).for_each(|key| output.send(((key, std::process::id()), 1)))
                 }
-                Event::Poison => assert!(Path::new("fixed").exists(), "cannot digest this event"),
+                Event::Poison => assert!(Path::new("fixed").exists(), "the event is poison"),
                 Event::Hang => loop {
                     std::thread::park();
                 },
-                Event::Set { .. } | Event::Count { .. } => {}
+                _ => {}
             }
         }
     });

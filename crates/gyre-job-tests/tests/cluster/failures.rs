@@ -1,6 +1,6 @@
 //! Jobs that panic, differ between runs, or never finish.
 
-use gyre_testing::{Api, Cluster, MANUAL_SEAL_JOB, wait_for};
+use gyre_testing::{Api, Cluster, MANUAL_SEAL_JOB, Process, wait_for};
 use serde_json::{Value, json};
 
 use crate::{FAULTY_JOB, set_value};
@@ -36,7 +36,7 @@ fn panic_is_reported_and_a_corrected_binary_continues() {
     let first = api.send_epoch((0..20).map(|index| set_value(&format!("{index:02}"), index)));
     let poisoned = api.send_epoch([json!({"type": "poison"}), set_value("00", 7)]);
 
-    let entry = wait_for_block(&api, "operator_panicked");
+    let entry = wait_for_block(&api, "operator_failed");
     assert_eq!(
         (&entry["operator"], &entry["epoch"]),
         (&json!("faults"), &json!(poisoned))
@@ -44,7 +44,7 @@ fn panic_is_reported_and_a_corrected_binary_continues() {
     assert!(
         cluster
             .run_client(1, "status")
-            .contains("cannot digest this event")
+            .contains("the event is poison")
     );
     assert_eq!(api.get_rows::<String, i64>("values", first).len(), 20);
     let last = api.send_epoch([set_value("01", 8)]);
@@ -78,6 +78,30 @@ fn nondeterministic_operator_is_named_when_its_worker_is_restored() {
         explanation.contains("operator faults is nondeterministic"),
         "{explanation}"
     );
+}
+
+#[test]
+fn nondeterminism_is_reported_when_the_whole_cluster_restarts() {
+    let mut cluster = start_cluster("--set checkpoint_interval=1h");
+    let api = cluster.get_api(0);
+    api.wait_for_summary(api.send_epoch([json!({"type": "process_id"})]));
+    assert_clean_shutdown(&mut cluster);
+    let mut up = Process::spawn_program(FAULTY_JOB.as_ref(), cluster.path(), &cluster.up_arguments);
+    up.wait_for_output("the job is nondeterministic");
+}
+
+#[test]
+fn record_type_that_cannot_be_decoded_is_named() {
+    let mut cluster = start_cluster("");
+    let api = cluster.get_api(0);
+    api.send_epoch([json!({"type": "undecodable"})]);
+    let entry = wait_for_block(&api, "operator_failed");
+    let explanation = entry["explanation"].as_str().unwrap();
+    assert!(
+        explanation.contains("cannot decode faulty_job::Event"),
+        "{explanation}"
+    );
+    assert_clean_shutdown(&mut cluster);
 }
 
 #[test]
