@@ -36,6 +36,7 @@ pub mod codec;
 mod digest;
 mod graph;
 mod grid;
+pub mod growth;
 mod job;
 mod operator;
 mod partition;

@@ -4,11 +4,15 @@
 //! the core for all of its 2 MiB. Every round waits for the slowest worker, so while epochs flow a
 //! node keeps its free memory and grows in small pages. See `journal/memory.md`.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use gyre_cluster::NodeHandle;
 use gyre_cluster::control::MemoryUsage;
-use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
+use gyre_dataflow::growth::{MIN_HOOKED_BYTES, set_reallocation_hook};
+use mimalloc::sys::{
+    mi_option_arena_purge_min_size, mi_option_purge_delay, mi_option_remap_threshold,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -22,6 +26,11 @@ const MAX_PURGE_INTERVAL: Duration = Duration::from_secs(120);
 
 /// Keeps mimalloc's own timer from purging. Turning the timer off would disable forced purges too.
 const ALLOCATOR_PURGE_DELAY: Duration = Duration::from_hours(24);
+
+/// The size in KiB from which mimalloc gives any reallocated block its own address space by default.
+const DEFAULT_REMAP_KIBIBYTES: usize = 32 << 10;
+
+static IS_WARM_STANDBY: AtomicBool = AtomicBool::new(false);
 
 /// What to do after one observation.
 #[derive(Debug, PartialEq, Eq)]
@@ -100,6 +109,22 @@ fn is_warm_standby(node: &NodeHandle) -> bool {
     })
 }
 
+/// Gives the long-lived array of `reallocate` its own address space, in which it grows without a copy.
+///
+/// Such pages return to the system when they are freed, so a warm standby takes none. The option is
+/// global, but a race with another thread only costs one block a copy or new pages.
+fn remap_array(reallocate: &mut dyn FnMut()) {
+    let is_enabled = !IS_WARM_STANDBY.load(Ordering::Relaxed);
+    let kibibytes = if is_enabled {
+        MIN_HOOKED_BYTES >> 10
+    } else {
+        0
+    };
+    mimalloc::option_set(mi_option_remap_threshold, kibibytes as _);
+    reallocate();
+    mimalloc::option_set(mi_option_remap_threshold, DEFAULT_REMAP_KIBIBYTES as _);
+}
+
 /// Applies the [`PurgePolicy`] to the process of `node`, forever.
 pub async fn manage_pages(node: NodeHandle) {
     // By default mimalloc purges only whole huge pages, and on a timer of its own.
@@ -108,12 +133,15 @@ pub async fn manage_pages(node: NodeHandle) {
         mi_option_purge_delay,
         ALLOCATOR_PURGE_DELAY.as_millis() as _,
     );
+    set_reallocation_hook(remap_array);
     let mut policy = PurgePolicy::new(Instant::now());
     let mut complete_epoch = node.watch_complete();
     while let Ok(has_completed) = complete_epoch.has_changed() {
         complete_epoch.mark_unchanged();
         if let Some(usage) = node.measure_memory() {
-            let decision = if is_warm_standby(&node) {
+            let is_standby = is_warm_standby(&node);
+            IS_WARM_STANDBY.store(is_standby, Ordering::Relaxed);
+            let decision = if is_standby {
                 policy.observe_standby(Instant::now(), usage)
             } else {
                 policy.observe(Instant::now(), usage, has_completed)
@@ -140,7 +168,24 @@ fn allow_huge_pages(_: bool) {}
 
 #[cfg(test)]
 mod tests {
+    use gyre_dataflow::growth::reserve_array;
+
     use super::*;
+
+    #[test]
+    #[cfg(all(target_os = "linux", feature = "global-allocator"))]
+    fn long_lived_array_grows_in_place() {
+        set_reallocation_hook(remap_array);
+        let mut arrays = [(); 4].map(|()| Vec::<u32>::new());
+        for array in &mut arrays {
+            reserve_array(array, 600_000);
+        }
+        for array in &mut arrays {
+            let address = array.as_ptr();
+            reserve_array(array, 1_100_000);
+            assert_eq!(array.as_ptr(), address);
+        }
+    }
 
     /// Observes each `(resident_mebibytes, has_completed)` a second apart, under a 1,000 MiB limit.
     /// Returns the indexes of the purges, and those of the observations that allow huge pages.

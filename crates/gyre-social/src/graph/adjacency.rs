@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use gyre_dataflow::growth::reserve_array;
 use hashbrown::HashMap;
 
 use super::changes::ChangeLink;
@@ -198,7 +199,7 @@ impl Adjacency {
     pub fn reserve_totals(&mut self, list_count: usize, neighbor_count: usize) {
         fn reserve<T>(array: &mut Vec<T>, length: usize) {
             if array.capacity() < length + length / 16 {
-                array.reserve_exact(length + length / 4 - array.len());
+                reserve_array(array, length + length / 4);
             }
         }
         reserve(&mut self.headers, list_count);
@@ -219,8 +220,8 @@ impl Adjacency {
     /// Grows the array once if `addition_count` neighbors would make it grow several times.
     pub fn prepare_additions(&mut self, addition_count: usize) {
         if addition_count > self.slots.capacity() / 8 {
-            self.slots
-                .reserve_exact(addition_count + addition_count / 8);
+            let capacity = self.slots.len() + addition_count + addition_count / 8;
+            reserve_array(&mut self.slots, capacity);
         }
     }
 
@@ -283,7 +284,8 @@ impl Adjacency {
             return;
         }
         let used_length = self.slots.len() - self.free_length;
-        let mut slots = Vec::with_capacity(used_length + used_length / 16);
+        let mut slots = Vec::new();
+        reserve_array(&mut slots, used_length + used_length / 16);
         for index in 0..self.headers.len() {
             let (slot, _) = self.neighbor_parts(index as u32);
             if !slot.is_empty() {

@@ -1,5 +1,6 @@
 //! The masses of one worker's accounts at one iteration.
 
+use gyre_dataflow::growth::reserve_array;
 use gyre_dataflow::{DecodeError, TableDelta};
 use hashbrown::HashMap;
 
@@ -205,7 +206,9 @@ impl MassColumn {
     ) -> Result<(), DecodeError> {
         let cells = &mut self.cells;
         match self.snapshot.restore(key, value)? {
-            SnapshotRecord::Progress => cells.cells.reserve_exact(index_count + index_count / 16),
+            SnapshotRecord::Progress => {
+                reserve_array(&mut cells.cells, index_count + index_count / 8)
+            }
             SnapshotRecord::Block(number) => cells.load_block(number, &MassBlock::decode(value)?),
             SnapshotRecord::Log(scope) => MassLog::decode(value, |index, difference| {
                 if scope.contains(index as usize / BLOCK_LENGTH) {
