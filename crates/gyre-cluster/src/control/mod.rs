@@ -13,11 +13,9 @@
 //! | `controller` | The planner: liveness, stragglers, speeds, workers, checkpoints, replicas |
 //! | `tree`, `feed`, `reads`, `offers` | The fan-out tree and what travels along it |
 //! | `peer_monitor`, `node_report` | What a node observes and tells the controller |
-//! | `fallback_peers` | The connections that are opened ahead of a failure |
 //! | `service` | [`ControlService`], which ties these together |
 
 mod controller;
-mod fallback_peers;
 mod feed;
 mod layout;
 mod message;

@@ -226,11 +226,21 @@ fn choose_backup(draft: &Draft, worker: usize) -> Option<NodeId> {
         (
             draft.is_compute_only(node),
             !placement.checkpoint_holders.contains(&node),
-            (draft.layout.has_dedicated_roles).then(|| draft.get_storage_cost(node)),
+            (draft.layout.has_dedicated_roles).then(|| get_backup_cost(draft, node)),
             draft.is_spare(node),
             draft.get_load(node).checkpoint_count,
             !replicas.contains(&node),
             !neighbor_nodes.contains(&node),
         )
     })
+}
+
+/// Orders the storage nodes that could hold another checkpoint. Its upkeep would delay the seals of
+/// a node with a log, so a node without one comes first even if it then backs up two compute nodes.
+fn get_backup_cost(draft: &Draft, node: NodeId) -> impl Ord + use<> {
+    let load = draft.get_load(node);
+    let is_suitable = load.replica_count == 0
+        && load.checkpoint_count < 2 * draft.layout.nominal_worker_count
+        && !draft.view.metadata_replicas.contains(&node);
+    (!is_suitable, draft.get_storage_cost(node))
 }

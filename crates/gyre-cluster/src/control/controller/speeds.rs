@@ -112,16 +112,22 @@ impl SpeedPlanner {
         let slowest = slowdowns
             .into_iter()
             .max_by(|left, right| left.1.total_cmp(&right.1));
-        let (Some((source, slowdown)), Some(&(_, target))) =
-            (slowest, list_candidates(draft).first())
-        else {
+        let Some((source, slowdown)) = slowest else {
             return;
         };
-        if slowdown < MIN_RUNNING_RATIO * draft.get_slowdown(target).max(1.0) {
+        let workers: Vec<_> = draft.view.hosted_workers(source).collect();
+        let mut candidates = list_candidates(draft)
+            .into_iter()
+            .map(|(_, node)| node)
+            .filter(|&node| slowdown >= MIN_RUNNING_RATIO * draft.get_slowdown(node).max(1.0));
+        // The holder of the checkpoint need not fetch it.
+        let holders = draft.view.committed_holders(workers[0]);
+        let holder = candidates.clone().find(|node| holders.contains(node));
+        let Some(target) = holder.or_else(|| candidates.next()) else {
             return;
-        }
+        };
         tracing::info!(%source, slowdown, %target, "moving workers to a faster node");
-        for worker in draft.view.hosted_workers(source).collect::<Vec<_>>() {
+        for worker in workers {
             self.moved_at.insert(worker, draft.state.now);
             draft.place_worker(worker, source, Some(target));
         }

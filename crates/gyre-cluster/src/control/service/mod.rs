@@ -1,6 +1,7 @@
 //! The Control service, which runs on every node.
 
 mod commit_latency;
+mod fallback_peers;
 mod history_guard;
 mod leadership;
 mod memory_monitor;
@@ -21,7 +22,6 @@ use self::memory_monitor::MemoryMonitor;
 use self::publisher::Publisher;
 use self::requests::{Origin, Reader, Requests};
 use self::speed_monitor::SpeedMonitor;
-use super::fallback_peers::list_fallback_peers;
 use super::feed::Feed;
 use super::layout::{Layout, build_initial_view};
 use super::metadata::MetadataReplica;
@@ -271,41 +271,6 @@ impl ControlService {
                 .probe_candidates(now, self.feed.view(), &mut self.monitor);
         }
         self.next_tick_at = now + self.get_tick_interval();
-    }
-
-    /// Times the reference computation if the node could be given workers and delays no one by it.
-    fn sample_speed(&mut self, now: Instant) {
-        let (node, view) = (self.context.node_id, self.feed.view());
-        if self.layout.has_dedicated_roles
-            && self.speed_monitor.is_sample_due(now)
-            && !self.reporter.is_computing()
-            && !view.metadata_replicas.contains(&node)
-            && view.hosted_partitions(node).next().is_none()
-            && let Some(duration) = self.speed_monitor.take_sample(now, &*self.context.clock)
-        {
-            self.reporter.record_reference_time(duration);
-        }
-    }
-
-    /// Opens the connections that a failure would need, once per view.
-    fn connect_to_fallback_peers(&mut self, outbox: &mut Outbox) {
-        let view = self.feed.view();
-        if !self.publisher.is_confirmed()
-            || self.prepared_view_version.replace(view.version) == Some(view.version)
-        {
-            return;
-        }
-        for peer in list_fallback_peers(view, &self.layout, self.context.node_id) {
-            if !self.monitor.is_connected(peer) {
-                send_to_peer(
-                    outbox,
-                    peer,
-                    PeerMessage::Ping {
-                        stale_view_version: None,
-                    },
-                );
-            }
-        }
     }
 
     fn get_tick_interval(&self) -> Duration {

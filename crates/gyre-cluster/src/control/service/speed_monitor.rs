@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::ControlService;
 use crate::{Clock, Instant};
 
 /// A result covers this many of the latest samples, and at least a fifth of them.
@@ -22,14 +23,10 @@ pub(super) struct SpeedMonitor {
 }
 
 impl SpeedMonitor {
-    pub fn is_sample_due(&self, now: Instant) -> bool {
-        now >= self.next_sample_at
-    }
-
     /// Takes a sample, and returns the 90th percentile of the window once there are enough.
     ///
     /// A round waits for the slowest of many machines, so the tail matters more than the mean.
-    pub fn take_sample(&mut self, now: Instant, clock: &dyn Clock) -> Option<Duration> {
+    fn take_sample(&mut self, now: Instant, clock: &dyn Clock) -> Option<Duration> {
         self.sample_count += 1;
         let is_initial = self.sample_count < INITIAL_SAMPLE_COUNT;
         self.next_sample_at = now
@@ -45,5 +42,28 @@ impl SpeedMonitor {
         let mut samples = Vec::from(self.samples.clone());
         samples.sort_unstable();
         (samples.len() >= WINDOW_LENGTH / 5).then(|| samples[(samples.len() - 1) * 9 / 10])
+    }
+}
+
+impl ControlService {
+    /// Times the reference computation if the node could be given workers, and runs nothing that
+    /// would be delayed or would distort the sample. Otherwise its last result stands.
+    pub(super) fn sample_speed(&mut self, now: Instant) {
+        if !self.layout.has_dedicated_roles || now < self.speed_monitor.next_sample_at {
+            return;
+        }
+        let (node, view) = (self.context.node_id, self.feed.view());
+        let is_busy = self.reporter.is_computing()
+            || view.metadata_replicas.contains(&node)
+            || view.hosted_partitions(node).next().is_some()
+            || (view.committed_checkpoint.is_some()
+                && !view
+                    .list_worker_services(node, &self.context.settings)
+                    .is_empty());
+        if is_busy {
+            self.speed_monitor.next_sample_at = now + STEADY_INTERVAL;
+        } else if let Some(duration) = self.speed_monitor.take_sample(now, &*self.context.clock) {
+            self.reporter.record_reference_time(duration);
+        }
     }
 }

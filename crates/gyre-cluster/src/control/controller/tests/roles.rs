@@ -56,6 +56,8 @@ fn backup_holder_takes_over_for_good() {
             model.run_for_seconds(30);
             assert!(are_roles_separate(&model.view));
             assert_eq!(model.count_primaries(backup), workers_per_node);
+            let next_backup = model.view.workers[4 * workers_per_node].checkpoint_holders[1];
+            assert!(storage_count < 20 || model.view.hosted_partitions(next_backup).count() == 0);
             assert_eq!(model.started_instances.len(), workers_per_node);
         }
     }
