@@ -66,13 +66,27 @@ is published only after a linearizable read, and the stored one feeds only the a
 
 ## An idle cluster
 
-Three nodes with one worker each and a 1 ms epoch interval completed 112,000 empty epochs. Anonymous
-resident memory stayed between 27 and 32 MiB per node, and a node's directory grew by 23 bytes per
-epoch toward the end.
+Three nodes with one worker each and a 1 ms epoch interval completed 130,000 empty epochs. Anonymous
+resident memory was 31 to 33 MiB per node after 19,000 epochs, and 30 to 31 MiB at the end.
 
-Processor time misses its target of 2% of a core. At ten epochs a second, on a heavily shared virtual
-machine, a node used about 3.5%: log 1.2, control 1.0, network 0.5, worker 0.4, store 0.2, HTTP 0.2.
-That was before the change to the timers in `failure-handling.md`. No thread dominates; each wakeup cost
-about 100 µs, and an empty epoch still takes a replicated seal per partition and a replicated summary.
-Reaching the target probably means sealing and committing runs of empty epochs together, which I did
-not build.
+Processor time is wakeups, at about 100 µs each on these virtual machines; `perf` found two thirds of it in
+system calls and no function of ours above 1%. An empty epoch takes a replicated seal per partition, a round and a
+replicated summary, which is about 25 wakeups per node. Five nodes with TLS, in percent of a core, 10 s each
+on a busy machine:
+
+| Change | Metadata leader | Metadata follower | Other node |
+|---|---|---|---|
+| None (under `perf`) | 6.6 | 5.4 | 4.4 |
+| Seal four empty epochs at a time | 3.2 | 2.4 | 1.9 |
+| Tell only the Log service of a completion | 3.1 | 2.3 | 1.8 |
+
+With dedicated roles (17 nodes) a compute node uses 1.0, a storage node 0.5 to 1.5, and the metadata leader 2.4. There a
+node without replicas also skips its Raft ticks.
+
+Sealing less often was not an option, because the trending window is counted in epochs. Runs keep the rate, and the
+only protocol is that the timer must learn of the first batch. Every Log message carries the last epoch known to have one, and a
+leader speaks up only if that is 20 to 40 epochs old. The threshold differs by node, so under load a few reports suppress the rest.
+
+The metadata replicas of a small cluster still miss 2%. What remains is mostly timers: two Raft groups that tick 20 times a
+second, and heartbeats. By extrapolation, runs of eight would leave the leader at 2.5, and their 800 ms between announcements would
+look like a stall.

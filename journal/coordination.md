@@ -76,5 +76,5 @@ writes per round instead of 15 and wait for the slowest of 40 hosts, so packets 
 - Give the worker thread priority over the log and HTTP threads on one core.
 - Epochs right after a load or a restart are slow for 10 to 15 s. The cause is not known; page faults are
   the first suspect.
-- Not built: UDP, and naive progress broadcast for comparison. Progress headers were 0.5% to 1.3% of the
+- Not built: UDP. Progress headers were 0.5% to 1.3% of the
   data bytes with the cold load included.

@@ -137,6 +137,40 @@ followed. They are tested in the model and the simulator, and their separate gai
   the backlog is near its limit.
 - A slow machine took 21 s to get back under 1 s of freshness. The evidence needed fell from 4 s to 3 s.
 
+## Findings of the 100-fault run
+
+**No checkpoint committed during a move.** A commit lets senders drop batches that the copy still needs, so it waited
+for the copy. Two faults during a move then replayed much more, for gaps of 6.2 and 6.7 s.
+
+| Option | Verdict |
+|---|---|
+| Report `degraded` during every move | Honest, but a real fault does not wait for `full` |
+| Commit while the copy is still fetching, and wait only for its replay | Shortens the window. A commit just after the fetch wastes a restore. |
+| **Commit, but release the batches later** | One more epoch number in the view |
+
+The catch is that a primary that restores from the new checkpoint cannot regenerate the older batches. The controller
+then releases them, and the copy starts again. `degraded` remains for a move onto the only other holder, which stores
+no new checkpoint until it has caught up.
+
+**Two nodes were marked slow without cause.** I did not reproduce it. The likely cause is the catch-up after a fault:
+for ten seconds every worker computes flat out, so the slowest of machines that differ threefold is waited for,
+although it keeps up with the input. Loads are now ignored until that backlog is gone, for at most 15 s.
+
+**A worker that kills its host** was restarted on one node after another, because every instance meets the same input.
+The view now lists the nodes that failed under each worker since the last completion. The limit is three, not two, since a
+second failure during a recovery is within what the cluster should handle unaided.
+
+## Slow first contacts
+
+On the test network, the first packet between two machines can take seconds. A failover is all first contacts: the new
+host has never talked to the worker's neighbors, nor the leader to the new host. A probe reported a node after 200 ms, so
+each failover could have caused the next. A probe without a connection is now no evidence for 5 s. Detection loses nothing,
+because a node's parent and its grid neighbors are always connected to it.
+
+That leaves the delay itself in the gap, so a checkpoint holder connects to those peers in advance. In the simulator, with
+a quarter of first contacts taking up to 4 s, a failure before those connections were open cost 1.3 to 4.4 s in seven runs, and
+afterwards 1.1 to 1.4 s in three. A spare of a cluster with mixed roles cannot know its worker, and still pays.
+
 ## A replica that awaited nobody
 
 One simulator seed in 200 stalled with a metadata follower that never became healthy. The trace showed

@@ -44,6 +44,27 @@ included, and a union of frontiers tolerates the duplicate paths. Rejected on pa
 sums does not tolerate them, and the alternative of gather plus broadcast puts one more round on rank's
 critical path. A cluster picks a worker count that factors, and the remaining machines are spares.
 
+## Against a naive broadcast
+
+`experiments/progress` runs the social job on real workers in lockstep, on 5 million edges with 375 events per worker
+and epoch. Beside our protocol it runs the naive one: after each round, every worker sends the changes of its
+pointstamps to every other, and each keeps counts, which are checked against our frontier. Per worker and epoch of 34 rounds:
+
+| Workers | Batches, which travel anyway | Their data | Our headers | Broadcast packets | Broadcast bytes |
+|---|---|---|---|---|---|
+| 8 | 238 | 35 kB | 2.4 kB | 238 | 4.3 kB |
+| 30 | 306 | 52 kB | 3.1 kB | 986 | 17 kB |
+| 132 | 714 | 58 kB | 7.6 kB | 4,454 | 82 kB |
+| 400 | 680 | 65 kB | 7.0 kB | 13,566 | 239 kB |
+| 1,000 | 918 | 67 kB | 9.4 kB | 33,966 | 569 kB |
+
+This flatters the broadcast. It sends only minimal pointstamps, once per round, in about 18 bytes without framing, where
+`timely` was measured at 304 bytes per pair and iteration. At 150 µs a packet and ten epochs a second, it would still need 6.7
+cores per worker at 132 workers and 20 at 400.
+
+I expected our headers to be negligible, and they are not: about 10 bytes per batch is 7% to 14% of the data at this load, now
+that records are bit-packed. The share falls with more events per worker.
+
 ## Three refinements, each worth rounds
 
 1. **Local and remote paths are summarized separately.** With one could-result-in relation, an operator
