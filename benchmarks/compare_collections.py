@@ -27,14 +27,14 @@ class Case(NamedTuple):
 CASES = [
     Case("shortest-paths", "uniform", 20_000, 10, 1000, 1),
     Case("shortest-paths", "uniform", 20_000, 10, 1000, 8),
-    Case("shortest-paths", "uniform", 2_000_000, 1000, 100, 1),
+    Case("shortest-paths", "uniform", 1_000_000, 1000, 48, 1),
     Case("shortest-paths", "uniform", 2_000_000, 1000, 100, 8),
-    Case("shortest-paths", "social", 5_000_000, 1000, 300, 8),
-    Case("shortest-paths", "social", 50_000_000, 10_000, 100, 8),
+    Case("shortest-paths", "social", 2_000_000, 1000, 300, 8),
+    Case("shortest-paths", "social", 20_000_000, 10_000, 64, 8),
     Case("strong-components", "uniform", 20_000, 10, 100, 1),
     Case("strong-components", "uniform", 20_000, 10, 100, 8),
-    Case("strong-components", "uniform", 2_000_000, 1000, 32, 8),
-    Case("strong-components", "social", 5_000_000, 1000, 32, 8),
+    Case("strong-components", "uniform", 1_000_000, 1000, 32, 8),
+    Case("strong-components", "social", 2_000_000, 1000, 32, 8),
 ]
 
 # The peer runs two formulations, and the better one counts.

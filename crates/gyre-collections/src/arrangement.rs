@@ -71,6 +71,7 @@ impl<K: Data, V: Data, L: Time> Arrangement<K, V, L> {
         let mut grouper = Grouper::default();
         Self::build(builder, move |context, writer| {
             let mut groups = grouper.group_updates(writer.index, input.take(context));
+            writer.reserve(groups.changes.len(), groups.slots.len());
             let mut start = 0;
             for (position, (&slot, &end)) in groups.slots.iter().zip(&groups.ends).enumerate() {
                 writer.index.prefetch_ahead(&groups.slots, position);
@@ -130,6 +131,17 @@ pub(crate) struct IndexWriter<'a, K, V, L> {
 }
 
 impl<K: Data, V: Data, L: Time> IndexWriter<'_, K, V, L> {
+    /// Allocates for up to `change_count` changes to `slot_count` keys, which spares a large batch
+    /// the copies of repeated growth.
+    pub(crate) fn reserve(&mut self, change_count: usize, slot_count: usize) {
+        if let Some(updates) = &mut self.updates {
+            updates.reserve(change_count);
+        }
+        if let Some(changed_slots) = &mut self.changed_slots {
+            changed_slots.reserve(slot_count);
+        }
+    }
+
     /// Adds the consolidated `changes` to the key in `slot`. Call it once per key and run.
     #[inline]
     pub(crate) fn write(&mut self, slot: SlotId, changes: &[(V, Diff)]) {

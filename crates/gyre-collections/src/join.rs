@@ -73,10 +73,15 @@ impl<T: Data, L: Time> Matches<'_, T, L> {
         excluded: &Batch<K, W>,
         combine: impl Fn(&K, &V, &W) -> I,
     ) {
+        if batch.is_empty() {
+            return;
+        }
         let excluded: HashMap<&K, &Batch<K, W>> = split_by_key(excluded).collect();
-        let (groups, slots): (Vec<_>, Vec<_>) = split_by_key(batch)
-            .filter_map(|(key, group)| Some((group, index.find_slot(key)?)))
-            .unzip();
+        let (mut groups, mut slots) = (Vec::new(), Vec::new());
+        index.find_slots(split_by_key(batch), |group, slot| {
+            groups.push(group);
+            slots.push(slot);
+        });
         for (position, (group, &slot)) in groups.into_iter().zip(&slots).enumerate() {
             index.prefetch_ahead(&slots, position);
             let key = &group[0].0.0;

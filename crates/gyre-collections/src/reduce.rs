@@ -79,9 +79,10 @@ pub(crate) fn build_reduce<K: Data, V: Data, W: Data, L: Time, Origin: Time>(
             slots.extend(delayed_slots);
             slot_set.remove_duplicates(&mut slots, index.slot_count());
         }
-        let output_slots: Vec<SlotId> = (slots.iter())
-            .map(|&slot| writer.index.ensure_slot(index.get_key(slot)))
-            .collect();
+        let output_slots = writer
+            .index
+            .ensure_slots(&slots, |&slot| index.get_key(slot));
+        writer.reserve(slots.len(), slots.len());
         for (position, (&slot, &output_slot)) in slots.iter().zip(&output_slots).enumerate() {
             index.prefetch_ahead(&slots, position);
             writer.index.prefetch_ahead(&output_slots, position);

@@ -31,9 +31,7 @@ impl Grouper {
             "update_count {update_count} of one timestamp and worker exceeds 2^32 - 1",
         );
         // Each pass does one thing, so that the processor overlaps its cache misses.
-        let update_slots: Vec<SlotId> = (updates.iter())
-            .map(|((key, _), _)| index.ensure_slot(key))
-            .collect();
+        let update_slots = index.ensure_slots(&updates, |((key, _), _)| key);
         self.counters.resize(index.slot_count(), 0);
         let counters = &mut self.counters[..];
 

@@ -1,25 +1,35 @@
 //! The state of an arrangement: each key's updates, summed over epochs and kept per iteration.
 
+mod buckets;
 mod entries;
 mod grouping;
 
+use std::hash::BuildHasher;
+
+use buckets::Buckets;
 pub(crate) use entries::Cursor;
 use entries::{EntryList, Run};
 pub(crate) use grouping::Grouper;
 use gyre_dataflow::codec::decode;
 use gyre_dataflow::prefetch::prefetch;
 use gyre_dataflow::{DecodeError, TableDelta};
-use hashbrown::HashMap;
+use hashbrown::DefaultHashBuilder;
+use smallvec::SmallVec;
 
 use crate::{Data, Diff, Time};
 
 /// How many slots ahead [`Index::prefetch_ahead`] loads entries. It loads slots twice as far ahead.
 const ENTRY_PREFETCH_DISTANCE: usize = 8;
 
+/// The number of keys whose cache misses a lookup overlaps.
+const LOOKUP_BLOCK_LENGTH: usize = 32;
+
 /// The position of a key in an [`Index`]. It is stable within an epoch. A restore renumbers slots,
 /// so their order must never reach an output.
 pub(crate) type SlotId = u32;
 
+/// `key` comes first, so that a lookup prefetches one cache line.
+#[repr(C)]
 struct Slot<K, V, L> {
     key: K,
     entries: EntryList<V, L>,
@@ -30,7 +40,9 @@ struct Slot<K, V, L> {
 ///
 /// Its operator runs serially, so no reader needs an earlier epoch, and entries carry no epoch.
 pub(crate) struct Index<K, V, L> {
-    slot_ids: HashMap<K, SlotId>,
+    /// Randomly seeded, so that chosen keys cannot collide.
+    hasher: DefaultHashBuilder,
+    buckets: Buckets,
     slots: Vec<Slot<K, V, L>>,
     /// The slots created or changed since the last checkpoint.
     dirty_slots: Vec<SlotId>,
@@ -40,7 +52,8 @@ pub(crate) struct Index<K, V, L> {
 impl<K: Data, V: Data, L: Time> Index<K, V, L> {
     pub(crate) fn new() -> Self {
         Self {
-            slot_ids: HashMap::new(),
+            hasher: DefaultHashBuilder::default(),
+            buckets: Buckets::new(),
             slots: Vec::new(),
             dirty_slots: Vec::new(),
             free_slots: Vec::new(),
@@ -52,20 +65,43 @@ impl<K: Data, V: Data, L: Time> Index<K, V, L> {
         self.slots.len()
     }
 
-    #[inline]
-    pub(crate) fn find_slot(&self, key: &K) -> Option<SlotId> {
-        self.slot_ids.get(key).copied()
+    /// Passes each of `items` whose key has a slot to `visit`, with that slot.
+    pub(crate) fn find_slots<'a, T: Copy>(
+        &self,
+        mut items: impl Iterator<Item = (&'a K, T)>,
+        mut visit: impl FnMut(T, SlotId),
+    ) {
+        let mut block = SmallVec::<[_; LOOKUP_BLOCK_LENGTH]>::new();
+        loop {
+            block.clear();
+            block.extend(items.by_ref().take(LOOKUP_BLOCK_LENGTH));
+            for (&(key, item), hash) in block.iter().zip(self.prefetch_keys(&block, |it| it.0)) {
+                if let Some(slot) = self.find_slot(key, hash) {
+                    visit(item, slot);
+                }
+            }
+            if block.len() < LOOKUP_BLOCK_LENGTH {
+                return;
+            }
+        }
     }
 
-    /// Returns the slot of `key`, which is created if it is absent.
-    #[inline]
-    pub(crate) fn ensure_slot(&mut self, key: &K) -> SlotId {
-        self.find_slot(key).unwrap_or_else(|| {
-            // Dirty, so that the next checkpoint frees it if it stays empty.
-            let slot = self.create_slot(key, true);
-            self.dirty_slots.push(slot);
-            slot
-        })
+    /// Returns the slot of the key of each of `items`, and creates the missing ones.
+    pub(crate) fn ensure_slots<'a, T>(
+        &mut self,
+        items: &'a [T],
+        get_key: impl Fn(&'a T) -> &'a K,
+    ) -> Vec<SlotId> {
+        let mut slots = Vec::with_capacity(items.len());
+        for block in items.chunks(LOOKUP_BLOCK_LENGTH) {
+            for (item, hash) in block.iter().zip(self.prefetch_keys(block, &get_key)) {
+                let key = get_key(item);
+                // A new slot is dirty, so that the next checkpoint frees it if it stays empty.
+                let slot = self.find_slot(key, hash);
+                slots.push(slot.unwrap_or_else(|| self.create_slot(key, hash, true)));
+            }
+        }
+        slots
     }
 
     #[inline]
@@ -120,7 +156,7 @@ impl<K: Data, V: Data, L: Time> Index<K, V, L> {
             entries.checkpoint(|chunk_id, run| table.set_encoded(&(&*key, chunk_id), run));
             if entries.is_empty() {
                 *entries = EntryList::new();
-                self.slot_ids.remove(key);
+                self.buckets.remove(hash_key(&self.hasher, key), slot);
                 self.free_slots.push(slot);
             }
         }
@@ -133,13 +169,38 @@ impl<K: Data, V: Data, L: Time> Index<K, V, L> {
         if entries.is_empty() {
             return Err(DecodeError::new(format!("chunk {chunk_id} has no entries")));
         }
-        let slot = (self.find_slot(&key)).unwrap_or_else(|| self.create_slot(&key, false));
+        let hash = hash_key(&self.hasher, &key);
+        let slot = self.find_slot(&key, hash);
+        let slot = slot.unwrap_or_else(|| self.create_slot(&key, hash, false));
         self.slots[slot as usize].entries.restore(chunk_id, entries);
         Ok(key)
     }
 
     pub(crate) fn finish_restore(&mut self) {
         (self.slots.iter_mut()).for_each(|slot| slot.entries.finish_restore());
+    }
+
+    /// Prefetches the buckets and then the slots of the keys of `block`, and returns their hashes.
+    #[inline]
+    fn prefetch_keys<'a, T>(
+        &self,
+        block: &'a [T],
+        get_key: impl Fn(&'a T) -> &'a K,
+    ) -> [u32; LOOKUP_BLOCK_LENGTH] {
+        let mut hashes = [0; LOOKUP_BLOCK_LENGTH];
+        for (item, hash) in block.iter().zip(&mut hashes) {
+            *hash = hash_key(&self.hasher, get_key(item));
+            self.buckets.prefetch(*hash);
+        }
+        for &hash in &hashes[..block.len()] {
+            prefetch(&self.slots, self.buckets.guess_slot(hash) as usize);
+        }
+        hashes
+    }
+
+    #[inline]
+    fn find_slot(&self, key: &K, hash: u32) -> Option<SlotId> {
+        self.buckets.find(hash, |slot| self.get_key(slot) == key)
     }
 
     #[inline]
@@ -149,8 +210,8 @@ impl<K: Data, V: Data, L: Time> Index<K, V, L> {
         prefetch(&self.slots, slot as usize + 1);
     }
 
-    #[inline(never)]
-    fn create_slot(&mut self, key: &K, is_dirty: bool) -> SlotId {
+    #[inline]
+    fn create_slot(&mut self, key: &K, hash: u32, is_dirty: bool) -> SlotId {
         let created = Slot {
             key: key.clone(),
             entries: EntryList::new(),
@@ -161,9 +222,17 @@ impl<K: Data, V: Data, L: Time> Index<K, V, L> {
             slot
         } else {
             self.slots.push(created);
-            SlotId::try_from(self.slots.len() - 1).expect("an index has under 2^32 keys per worker")
+            (self.slots.len() - 1) as SlotId
         };
-        self.slot_ids.insert(key.clone(), slot);
+        self.buckets.insert(hash, slot);
+        if is_dirty {
+            self.dirty_slots.push(slot);
+        }
         slot
     }
+}
+
+#[inline]
+fn hash_key(hasher: &DefaultHashBuilder, key: &impl Data) -> u32 {
+    (hasher.hash_one(key) >> u32::BITS) as u32
 }

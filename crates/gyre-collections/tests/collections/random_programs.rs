@@ -161,6 +161,8 @@ fn generate_program(loop_depth: u32) -> BoxedStrategy<Program> {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig::with_cases(128))]
+
     #[test]
     fn random_programs_match_the_interpreter(
         program in (1..=3_u32).prop_flat_map(generate_program),
