@@ -10,7 +10,7 @@ use crate::{communities, graph, rank, summary, trending};
 
 /// The version of the operators' checkpoint tables and exchanged records, and of the thresholds
 /// that determine them. A node refuses a cluster that was created with another version.
-const STATE_FORMAT_VERSION: u32 = 4;
+const STATE_FORMAT_VERSION: u32 = 5;
 
 /// The job that keeps communities, rank and trending topics exact for every epoch.
 ///

@@ -12,7 +12,7 @@ use hashbrown::{DefaultHashBuilder, HashTable};
 use super::mentions::Mention;
 use super::topic::Topic;
 use super::window::Window;
-use crate::communities::{Communities, CommunityIndex, Group, GroupChange};
+use crate::communities::{Communities, CommunityIndex, DEFAULT_GROUP, Group, GroupChange};
 
 /// A change of the number of mentions of `topic` in `group`.
 #[derive(Clone, Debug)]
@@ -22,21 +22,31 @@ pub(super) struct CountChange {
     pub difference: i64,
 }
 
+/// The encoding is the topic, a signed varint that holds the difference and in its low bit whether
+/// the group is other than [`DEFAULT_GROUP`], and then such a group.
 impl Message for CountChange {
     #[inline]
     fn encode(&self, bytes: &mut Vec<u8>) {
         self.topic.write_to(bytes);
-        codec::encode_into(&(self.group, self.difference), bytes);
+        let has_group = self.group != DEFAULT_GROUP;
+        codec::encode_into(&(self.difference << 1 | i64::from(has_group)), bytes);
+        if has_group {
+            codec::encode_into(&self.group, bytes);
+        }
     }
 
     #[inline]
     fn decode(bytes: &mut &[u8]) -> Result<Self, DecodeError> {
         let topic = Topic::read_from(bytes)?;
-        let (group, difference) = codec::decode_next(bytes)?;
+        let head: i64 = codec::decode_next(bytes)?;
+        let group = match head & 1 {
+            0 => DEFAULT_GROUP,
+            _ => codec::decode_next(bytes)?,
+        };
         Ok(Self {
             group,
             topic,
-            difference,
+            difference: head >> 1,
         })
     }
 }

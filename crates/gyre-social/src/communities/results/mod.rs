@@ -16,6 +16,7 @@ use gyre_model::AccountId;
 
 pub(super) use self::clusters::ClusterFact;
 use self::provisional::Progress;
+pub(crate) use self::state::DEFAULT_GROUP;
 pub(super) use self::state::Page;
 use self::state::ResultState;
 pub use self::summary::CommunitySummary;

@@ -19,7 +19,7 @@ use crate::graph::{Direction, SharedGraph};
 
 /// The group of an account with edges unless another is stored. On a social graph it holds nearly
 /// all accounts.
-const DEFAULT_GROUP: Group = Group::Large(ClusterId::for_core(0));
+pub(crate) const DEFAULT_GROUP: Group = Group::Large(ClusterId::for_core(0));
 
 // Each versioned map takes two tables.
 const GROUP_TABLES: u8 = 0;
