@@ -1,6 +1,7 @@
 //! A restored worker, connected to its input, its neighbors and its store.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use gyre_dataflow::{
@@ -31,7 +32,11 @@ const MAX_RUN_TIME: Duration = Duration::from_millis(10);
 /// A younger epoch that misses the write on any one worker loses a whole round on all of them.
 const MAX_TICK_DELAY: Duration = Duration::from_millis(100);
 
-/// The same limit in steps, for a simulated clock that stands still during a poll.
+/// The limit of a poll if all nodes share a machine. Packets cost little there, so it pays to let
+/// neighbors start on one epoch while this worker computes the next.
+const MAX_LOOPBACK_RUN_TIME: Duration = Duration::from_micros(200);
+
+/// The limit of a poll in steps, for a simulated clock that stands still during a poll.
 const MAX_STEP_COUNT: usize = 4096;
 
 /// The wait for a neighbor after which the subscription is repeated, in case it was lost.
@@ -74,6 +79,8 @@ pub struct Instance {
     epoch_started_at: Instant,
     /// The start of the computation for which the tick is postponed.
     busy_since: Option<Instant>,
+    /// Whether this node listens on a loopback address, so that all nodes share its machine.
+    is_loopback: bool,
     unsaved_checkpoint_count: usize,
     restored_byte_count: u64,
     activity: Activity,
@@ -128,6 +135,9 @@ impl Instance {
             position: (Position::start_of(first_epoch), context.clock.now()),
             epoch_started_at: context.clock.now(),
             busy_since: None,
+            is_loopback: (view.nodes.get(&context.node_id))
+                .and_then(|node| node.peer_address.parse::<SocketAddr>().ok())
+                .is_some_and(|address| address.ip().is_loopback()),
             unsaved_checkpoint_count: 0,
             restored_byte_count,
             activity: Activity::default(),
@@ -317,7 +327,10 @@ impl Instance {
         let busy_since = self.busy_since.take().unwrap_or(start_time);
         let tick = if !self.context.settings.shared_tick {
             Tick::Always
-        } else if outcome == RunOutcome::Interrupted && end_time - busy_since < MAX_TICK_DELAY {
+        } else if outcome == RunOutcome::Interrupted
+            && !self.is_loopback
+            && end_time - busy_since < MAX_TICK_DELAY
+        {
             self.busy_since = Some(busy_since);
             Tick::Postponed
         } else {
@@ -384,10 +397,15 @@ impl Instance {
 
     /// Advances the epochs in flight for a bounded time, or else does one unit of idle work.
     fn run_dataflow(&mut self, start_time: Instant) -> Result<RunOutcome, WorkerError> {
+        let max_run_time = if self.is_loopback {
+            MAX_LOOPBACK_RUN_TIME
+        } else {
+            MAX_RUN_TIME
+        };
         let mut step_count = 0;
         while self.worker.advance_epochs()? {
             step_count += 1;
-            if step_count == MAX_STEP_COUNT || self.context.clock.now() - start_time >= MAX_RUN_TIME
+            if step_count == MAX_STEP_COUNT || self.context.clock.now() - start_time >= max_run_time
             {
                 return Ok(RunOutcome::Interrupted);
             }
