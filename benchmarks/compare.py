@@ -24,13 +24,14 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
 PEER_DIRECTORY = ROOT / "benchmarks/peer"
-STANDARD_CASES = ["5M:375:3000", "40M:3000:1200", "40M:30000:300", "200M:15000:300"]
+# Gyre runs each for about 10 s or more, which spans three checkpoints.
+STANDARD_CASES = ["5M:375:4000", "40M:3000:2200", "40M:30000:550", "200M:15000:500"]
 START_TIMEOUT_SECONDS = 30
 LOAD_TIMEOUT_SECONDS = 1800
 HEADER = (
     "| Edges | Events per epoch | System | Events/s | p50 ms | p99 ms "
-    "| Load s | Bytes per edge | Speedup |\n"
-    "|---|---|---|---|---|---|---|---|---|"
+    "| Load s | Bytes per edge | Checkpoints | Speedup |\n"
+    "|---|---|---|---|---|---|---|---|---|---|"
 )
 
 
@@ -59,6 +60,7 @@ class Measurement:
     load_seconds: float
     resident_bytes: int
     digests: dict[str, str]
+    checkpoint_count: int = 0
 
 
 def pin_command(cores: list[int], *command: object) -> list[str]:
@@ -164,6 +166,7 @@ def measure_gyre(case: Case, options: argparse.Namespace) -> Measurement:
             p50_ms=report["freshness_ms"]["p50"],
             p99_ms=report["freshness_ms"]["p99"],
             load_seconds=load_seconds,
+            checkpoint_count=report["checkpoint_count"],
             resident_bytes=sum(read_resident_bytes(node["pid"]) for node in nodes),
             digests=fetch_json(f"{url}/v1/epochs/{case.epoch_count}", START_TIMEOUT_SECONDS)[
                 "digests"
@@ -189,7 +192,8 @@ def print_row(case: Case, system: str, measurement: Measurement, speedup: str) -
         f"| {case.edge_count:,} | {case.events_per_epoch:,} | {system} "
         f"| {measurement.events_per_second:,.0f} "
         f"| {measurement.p50_ms:.0f} | {measurement.p99_ms:.0f} | {measurement.load_seconds:.1f} "
-        f"| {measurement.resident_bytes / case.edge_count:.0f} | {speedup} |",
+        f"| {measurement.resident_bytes / case.edge_count:.0f} "
+        f"| {measurement.checkpoint_count} | {speedup} |",
         flush=True,
     )
 
@@ -231,7 +235,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--cores", type=int, default=8, help="cores of the measured system (8)")
     parser.add_argument("--nodes", type=int, default=2, help="Gyre's processes (2)")
     parser.add_argument("--workers", type=int, help="Gyre's workers over all nodes (one per core)")
-    parser.add_argument("--producers", type=int, help="batches per epoch (one per worker)")
+    parser.add_argument("--producers", type=int, help="generated streams (one per worker)")
     parser.add_argument(
         "--set", action="append", default=[], metavar="KEY=VALUE", help="a setting of `gyre up`"
     )

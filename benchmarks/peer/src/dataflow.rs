@@ -14,6 +14,7 @@ use timely::dataflow::ProbeHandle;
 use timely::dataflow::operators::vec::Map;
 use timely::order::Product;
 
+use crate::combine::sum_locally;
 use crate::input::TopicIndex;
 use crate::top::select_least;
 
@@ -131,11 +132,10 @@ fn compute_labels<'scope>(
     let initial_labels = accounts
         .distinct_total_core::<i64>()
         .map(|account| (account, mix(account)));
-    outer.scoped::<Product<Time, usize>, _, _>("Labels", |scope| {
+    outer.scoped::<Product<Time, u32>, _, _>("Labels", |scope| {
         // Labels enter in order of magnitude, so that few propagate before the least one.
-        let initial_labels = initial_labels.enter_at(scope, |(_, label)| {
-            256 * (64 - label.leading_zeros() as usize)
-        });
+        let initial_labels =
+            initial_labels.enter_at(scope, |(_, label)| 256 * (64 - label.leading_zeros()));
         let (variable, proposals) = Variable::new(scope, Product::new(0, 1));
         let labels = proposals
             .concat(initial_labels)
@@ -148,7 +148,7 @@ fn compute_labels<'scope>(
                 Some((neighbor, label))
             })
         });
-        variable.set(forward.concat(backward));
+        variable.set(sum_locally(forward.concat(backward)));
         labels
             .as_collection(|&account, &label| (account, label))
             .leave(outer)
@@ -182,7 +182,7 @@ fn compute_rank<'scope>(
             .flat_map(|(account, time, (mass, _))| (mass != 0).then_some((account, time, mass)));
         levels.push(masses.as_collection());
         let shares = accounts.threshold_total(compute_share).arrange_by_self();
-        messages = shares.join_core(edges.clone(), |_, (), &target| Some(target));
+        messages = sum_locally(shares.join_core(edges.clone(), |_, (), &target| Some(target)));
     }
     messages.concatenate(levels)
 }

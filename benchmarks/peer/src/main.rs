@@ -1,5 +1,6 @@
 //! Runs the social job on differential dataflow, in a closed loop, and prints a JSON report.
 
+mod combine;
 mod dataflow;
 mod input;
 mod top;
@@ -15,6 +16,7 @@ use differential_dataflow::input::Input as _;
 use gyre_model::JobSettings;
 use gyre_workload::{Workload, WorkloadConfig};
 use input::{EpochChanges, generate_input};
+use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
 use timely::dataflow::ProbeHandle;
 use timely::worker::Worker;
 
@@ -68,7 +70,9 @@ struct Timings {
     resident_bytes: u64,
 }
 
+/// Returns the resident bytes after returning free memory to the system, as Gyre's nodes do.
 fn read_resident_bytes() -> u64 {
+    mimalloc::collect(true);
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let kibibytes = status
         .lines()
@@ -170,6 +174,12 @@ fn run_worker(worker: &mut Worker, run: &Run) -> Timings {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments = Arguments::parse();
+    // As in Gyre, free pages stay mapped, since faulting them in again is slow on a virtual machine.
+    mimalloc::option_set(mi_option_arena_purge_min_size, 64);
+    mimalloc::option_set(
+        mi_option_purge_delay,
+        Duration::from_hours(24).as_millis() as _,
+    );
     let workload = Workload::new(WorkloadConfig {
         events_per_second: 10 * arguments.events_per_epoch,
         seed_count: arguments.seed_count,
