@@ -33,9 +33,9 @@ def find_free_port() -> int:
 
 
 @contextmanager
-def run_gyre(directory: Path, arguments: str) -> Iterator[None]:
-    assert GYRE_BINARY.exists(), f"{GYRE_BINARY} does not exist: run cargo build or set GYRE_BINARY"
-    with subprocess.Popen([GYRE_BINARY, *arguments.split()], cwd=directory) as process:
+def run_gyre(directory: Path, arguments: str, binary: Path = GYRE_BINARY) -> Iterator[None]:
+    assert binary.exists(), f"{binary} does not exist: run cargo build or set GYRE_BINARY"
+    with subprocess.Popen([binary, *arguments.split()], cwd=directory) as process:
         try:
             yield
         finally:
@@ -43,14 +43,17 @@ def run_gyre(directory: Path, arguments: str) -> Iterator[None]:
 
 
 @contextmanager
-def run_cluster(directory: Path, interval_ms: int) -> Iterator[list[str]]:
+def run_cluster(
+    directory: Path, interval_ms: int, binary: Path = GYRE_BINARY
+) -> Iterator[list[str]]:
     """Yields the URLs of a new cluster once it can survive a failure."""
     port = find_free_port()
     urls = [f"http://127.0.0.1:{port + index}" for index in range(CLUSTER_SIZE)]
     (directory / "job.toml").write_text(f"[epochs]\ninterval_ms = {interval_ms}\n")
-    with run_gyre(directory, f"up --workers-per-node 1 --port {port} --job job.toml"):
+    with run_gyre(directory, f"up --workers-per-node 1 --port {port} --job job.toml", binary):
         with gyre.Client(urls) as client:
-            client.wait_for_epoch(0)
+            # Unlike `wait_for_epoch`, this waits for an epoch of any job.
+            client.get_result("any", 0)
             wait_until(lambda: client.get_status().redundancy == "full")
         yield urls
 

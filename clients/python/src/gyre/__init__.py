@@ -2,7 +2,8 @@
 
 from gyre.client import Client
 from gyre.errors import ApiError, GyreError, UnavailableError
-from gyre.events import AddSeed, Event, Follow, Message, RemoveSeed, Unfollow
+from gyre.events import AddSeed, Event, Follow, JsonEvent, Message, RemoveSeed, Unfollow
+from gyre.named_result import NamedResult
 from gyre.producer import Producer
 from gyre.results import (
     Account,
@@ -37,7 +38,9 @@ __all__ = [
     "Event",
     "Follow",
     "GyreError",
+    "JsonEvent",
     "Message",
+    "NamedResult",
     "NodeStatus",
     "Producer",
     "Rank",

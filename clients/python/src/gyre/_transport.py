@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any, TypeVar
+from urllib.parse import quote
 
 import httpx
 import msgspec
@@ -19,6 +20,7 @@ T = TypeVar("T")
 Parameters = Mapping[str, str | int | None]
 
 CONNECT_TIMEOUT = 3.0
+MAX_ROWS_PER_REQUEST = 10_000
 MIN_BACKOFF = 0.02
 MAX_BACKOFF = 1.0
 
@@ -46,6 +48,11 @@ class _ErrorDetail(msgspec.Struct):
 
 class _ErrorReply(msgspec.Struct):
     error: _ErrorDetail
+
+
+def encode_path_segment(text: str) -> str:
+    """Also escapes dots, so that "." and ".." are not resolved as relative paths."""
+    return quote(text, safe="").replace(".", "%2E")
 
 
 def decode_json(content: bytes, reply_type: type[T]) -> T:
@@ -136,6 +143,16 @@ class Transport:
             body=body,
             content_type=content_type,
         )
+
+    def iter_pages(self, path: str, field: str, filters: Parameters | None = None) -> Iterator[Any]:
+        """Yields the entries in `field` of every page of `path`."""
+        parameters = {**(filters or {}), "limit": MAX_ROWS_PER_REQUEST}
+        while True:
+            page = self.request(path, dict[str, Any], parameters)
+            yield from page[field]
+            if page["next_after"] is None:
+                return
+            parameters["after"] = page["next_after"]
 
     def download(
         self,

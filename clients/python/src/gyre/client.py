@@ -10,9 +10,10 @@ from typing import Literal, Self, overload
 import msgspec
 
 from gyre._streams import stream_events, stream_results
-from gyre._transport import Attempts, Transport, decode_json
+from gyre._transport import Attempts, T, Transport, decode_json
 from gyre.errors import ApiError
 from gyre.events import validate_id
+from gyre.named_result import NamedResult
 from gyre.producer import Producer
 from gyre.results import Estimate, Receipt, SavedEvent, Status, Summary
 from gyre.snapshot import Snapshot
@@ -23,7 +24,7 @@ DEFAULT_URL = "http://127.0.0.1:7400"
 MAX_POLL_DURATION = 2.0
 
 
-class _SealedEpoch(msgspec.Struct):
+class _EpochReply(msgspec.Struct):
     epoch: int
 
 
@@ -85,9 +86,7 @@ class Client:
 
         Without `epoch`, a retry after a lost reply seals one more epoch.
         """
-        return self._transport.request(
-            "epochs/seal", _SealedEpoch, {"epoch": epoch}, body=b""
-        ).epoch
+        return self._transport.request("epochs/seal", _EpochReply, {"epoch": epoch}, body=b"").epoch
 
     def get_snapshot(self, epoch: int | datetime | None = None) -> Snapshot:
         """Returns a complete epoch: by number, the last one sealed by a time, or the latest.
@@ -107,6 +106,22 @@ class Client:
 
         After `timeout` seconds, raises `TimeoutError`, or `UnavailableError` if no node answers.
         """
+        return Snapshot(self._transport, self._wait_for_summary(epoch, timeout, Summary))
+
+    def get_result(
+        self, name: str, epoch: int | Receipt | None = None, *, timeout: float = 60
+    ) -> NamedResult:
+        """Returns the result `name` of a user-defined job, by default of the latest epoch.
+
+        It waits for a given `epoch` as `wait_for_epoch` does.
+        """
+        if epoch is None:
+            reply = self._transport.request("epochs/latest", _EpochReply)
+        else:
+            reply = self._wait_for_summary(epoch, timeout, _EpochReply)
+        return NamedResult(self._transport, name, reply.epoch)
+
+    def _wait_for_summary(self, epoch: int | Receipt, timeout: float, reply_type: type[T]) -> T:
         epoch = epoch.epoch if isinstance(epoch, Receipt) else validate_id("epoch", epoch)
         deadline = time.monotonic() + timeout
         attempts = Attempts(self._transport, deadline)
@@ -121,7 +136,7 @@ class Client:
                         timeout=duration + self._transport.request_timeout,
                     ) as response,
                 ):
-                    return Snapshot(self._transport, decode_json(response.read(), Summary))
+                    return decode_json(response.read(), reply_type)
             except ApiError as error:
                 if error.code != "epoch_not_complete":
                     raise

@@ -2,6 +2,7 @@
 
 import operator
 from collections.abc import Sequence
+from typing import Any
 
 from msgspec import Struct
 
@@ -75,3 +76,6 @@ class Message(_AccountEvent, tag="message"):
 
 
 Event = Follow | Unfollow | Message | AddSeed | RemoveSeed
+
+JsonEvent = dict[str, Any]
+"""An event of a user-defined job. Only the cluster validates it."""

@@ -3,12 +3,11 @@
 import threading
 from collections.abc import Iterable
 from typing import Self
-from urllib.parse import quote
 
 import msgspec
 
-from gyre._transport import Transport
-from gyre.events import Event
+from gyre._transport import Transport, encode_path_segment
+from gyre.events import Event, JsonEvent
 from gyre.results import Receipt
 
 MAX_BATCH_BYTES = 16 * 2**20
@@ -40,9 +39,7 @@ class Producer:
             raise ValueError(f"name must have 1 to {MAX_NAME_BYTES} bytes, got {name!r}")
         if not 1 <= batch_bytes <= MAX_BATCH_BYTES:
             raise ValueError(f"batch_bytes must be 1 to {MAX_BATCH_BYTES}, got {batch_bytes}")
-        # Dots are escaped so that the names "." and ".." are not resolved as path segments.
-        path_segment = quote(name, safe="").replace(".", "%2E")
-        position = transport.request(f"producers/{path_segment}", _Position)
+        position = transport.request(f"producers/{encode_path_segment(name)}", _Position)
         self.name = name
         self.cursor = position.cursor
         self._transport = transport
@@ -63,11 +60,11 @@ class Producer:
         )
         self._thread.start()
 
-    def send(self, event: Event) -> None:
+    def send(self, event: Event | JsonEvent) -> None:
         """Queues `event`. Blocks while a full batch is waiting."""
         self._enqueue(_encode_event(event), None)
 
-    def send_all(self, events: Iterable[Event]) -> None:
+    def send_all(self, events: Iterable[Event | JsonEvent]) -> None:
         """Queues any number of `events`, in as many batches as they need."""
         lines = bytearray()
         for event in events:
@@ -79,7 +76,9 @@ class Producer:
         if lines:
             self._enqueue(lines, None)
 
-    def send_atomically(self, events: Iterable[Event], cursor: str | None = None) -> None:
+    def send_atomically(
+        self, events: Iterable[Event | JsonEvent], cursor: str | None = None
+    ) -> None:
         """Queues up to 16 MiB of `events`, which are saved together with `cursor` or not at all."""
         if cursor is not None and (byte_count := len(cursor.encode())) > MAX_CURSOR_BYTES:
             raise ValueError(f"cursor must have at most {MAX_CURSOR_BYTES} bytes, got {byte_count}")
@@ -175,7 +174,9 @@ class Producer:
         return True
 
 
-def _encode_event(event: Event) -> bytes:
-    if not isinstance(event, Event):
-        raise TypeError(f"event must be a gyre.Event, such as gyre.Follow, got {event!r}")
+def _encode_event(event: Event | JsonEvent) -> bytes:
+    if not isinstance(event, Event | dict):
+        raise TypeError(
+            f"event must be a gyre.Event, such as gyre.Follow, or a dict, got {event!r}"
+        )
     return _encoder.encode(event) + b"\n"

@@ -6,14 +6,12 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from gyre._transport import Parameters, Transport
+from gyre._transport import MAX_ROWS_PER_REQUEST, Parameters, Transport
 from gyre.events import validate_id
 from gyre.results import Account, Community, CommunitySize, Summary
 
 if TYPE_CHECKING:
     import pandas as pd
-
-MAX_ROWS_PER_REQUEST = 10_000
 
 
 class _Accounts(msgspec.Struct):
@@ -111,10 +109,4 @@ class Snapshot:
         self, parent_path: str, field: str, filters: Parameters | None = None
     ) -> Iterator[Any]:
         """Yields the rows in `field` of every page of `parent_path`/`field`."""
-        parameters = {**(filters or {}), "limit": MAX_ROWS_PER_REQUEST}
-        while True:
-            page = self._transport.request(f"{parent_path}/{field}", dict[str, Any], parameters)
-            yield from page[field]
-            if page["next_after"] is None:
-                return
-            parameters["after"] = page["next_after"]
+        return self._transport.iter_pages(f"{parent_path}/{field}", field, filters)

@@ -1,0 +1,27 @@
+"""A job with its own events and results."""
+
+from pathlib import Path
+
+import pytest
+from support import GYRE_BINARY, run_cluster
+
+import gyre
+
+JOB_BINARY = GYRE_BINARY.with_name("faulty-job")
+
+
+@pytest.mark.skipif(not JOB_BINARY.exists(), reason="needs cargo build -p gyre-job-tests")
+def test_events_and_results_of_a_user_defined_job(tmp_path: Path) -> None:
+    rows = sorted((f"a/{index} é", index) for index in range(12_000))
+    with run_cluster(tmp_path, 100, JOB_BINARY) as urls, gyre.Client(urls) as client:
+        with client.create_producer() as producer:
+            producer.send_all({"type": "set", "key": key, "value": value} for key, value in rows)
+            producer.send({"type": "count", "key": 2**64 - 1, "limit": 3})
+            receipt = producer.flush()
+        values = client.get_result("values", receipt)
+        assert list(values.iter_rows()) == rows
+        assert [values.get_values(key) for key in ("a/7 é", "..")] == [[7], []]
+        assert client.get_result("counters").get_values(2**64 - 1) == [3]
+        assert list(client.get_result("values", 0).iter_rows()) == []
+        with pytest.raises(gyre.ApiError, match="counters"):
+            client.get_result("other").get_values(1)
