@@ -67,3 +67,17 @@ about 1.1 ms per batch, for three syncs and four socket writes, and over 70% of 
   wait for each receipt.
 - Sending to the second follower only with the seal. It would save a third of the syncs and half the
   packets, but a commit would wait for one particular follower instead of the faster of two.
+
+## Producer names
+
+A partition refused new producers for ever once it had 20,000, and each `gyre send` made one. Expiry after a fixed time, as
+in Kafka, would turn an idle source's restart into silent duplicates, because an unknown producer has no cursor. So a name is
+forgotten only when the table is full, after an hour without a cursor or 30 days with one. Generated names now save no
+cursor, and the Kafka bridge saves its own once a day.
+
+## Starting on a full disk
+
+Opening the write-ahead log wrote a checkpoint at once, and failed without space. A reserved file to delete at the start
+would work only once. Instead the first checkpoint is retried like any other write, and the replicas are silent until then.
+What was read is synced first, which needs no space. On a full tmpfs, three nodes restarted, served status and refused input;
+6 s after space was freed, redundancy was full and `gyre verify` passed.

@@ -77,6 +77,9 @@ impl SocialCommand {
 pub enum JobCommand {
     /// Send a file of events, in order and exactly once
     Send(send::SendArgs),
+    /// Copy a Kafka topic into the cluster, exactly once
+    #[cfg(feature = "kafka")]
+    Kafka(crate::kafka::KafkaArgs),
     /// Show the epochs, the nodes and what completion waits for
     Status(status::StatusArgs),
     /// Follow epochs as they complete, and keys as they converge
@@ -90,6 +93,8 @@ impl JobCommand {
     pub async fn run(self, events: JsonEvents) -> Result<()> {
         let result = match self {
             Self::Send(args) => args.run(EventFormat::Json(events)).await,
+            #[cfg(feature = "kafka")]
+            Self::Kafka(args) => args.run().await,
             Self::Status(args) => args.run().await,
             Self::Watch(args) => args.run().await,
             Self::Query(args) => args.run().await,

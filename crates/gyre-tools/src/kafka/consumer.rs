@@ -15,6 +15,9 @@ use super::progress::print_warning;
 use crate::parallel::run_blocking;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A new partition, or one whose leader is changing, briefly has no offsets.
+const LIST_OFFSETS_RETRY_COUNT: usize = 5;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// An offset for each partition.
 pub(super) type Offsets = BTreeMap<i32, i64>;
@@ -88,6 +91,8 @@ impl TopicConsumer {
                     Code::BrokerTransportFailure
                     | Code::AllBrokersDown
                     | Code::Resolve
+                    | Code::SSL
+                    | Code::Authentication
                     | Code::OperationTimedOut
                     | Code::GroupAuthorizationFailed,
                 )) => {}
@@ -129,8 +134,19 @@ impl TopicConsumer {
             StartPosition::Time(time) => Offset::Offset(time.as_millisecond().max(0)),
         };
         let list = self.build_list(partitions.into_iter().map(|index| (index, timestamp)))?;
-        let list = run_blocking(move || self.consumer.offsets_for_times(list, REQUEST_TIMEOUT));
-        let offsets = list.await.and_then(|list| read_list(&list));
+        let send_request = || {
+            let list = list.clone();
+            run_blocking(move || {
+                read_list(&self.consumer.offsets_for_times(list, REQUEST_TIMEOUT)?)
+            })
+        };
+        let mut offsets = send_request().await;
+        for _ in 0..LIST_OFFSETS_RETRY_COUNT {
+            if offsets.is_err() {
+                tokio::time::sleep(RETRY_DELAY).await;
+                offsets = send_request().await;
+            }
+        }
         offsets.with_context(|| format!("cannot list the offsets of topic {}", self.topic))
     }
 

@@ -298,3 +298,29 @@ fn start_time_selects_the_later_records_and_a_wrong_authority_is_named() {
     let error = run_to_end(&cluster, &topic, "-X ssl.ca.location=other.pem").unwrap_err();
     assert!(error.contains("certificate verify failed"), "{error}");
 }
+
+#[test]
+fn running_bridge_reads_a_new_partition_from_its_start() {
+    // Neither broker can add a partition, so one with two takes over from one with an empty topic.
+    let [(old_broker, old_topic), (new_broker, mut topic)] = [1, 2].map(start_mock_broker);
+    new_broker.broker_down(1).unwrap();
+    let cluster = Cluster::start("");
+    let brokers = [&old_broker, &new_broker].map(|broker| broker.bootstrap_servers());
+    let options = format!("--start latest -X bootstrap.servers={}", brokers.join(","));
+    let mut bridge = Process::spawn(
+        cluster.path(),
+        &format_command(&cluster, &old_topic, &options),
+    );
+    bridge.wait_for_output("reading 1 partitions");
+    pause_process(bridge.pid());
+    old_broker.broker_down(1).unwrap();
+    new_broker.broker_up(1).unwrap();
+    topic.reconnect_producer(&[]);
+    (0..2).for_each(|partition| produce_events(&topic, partition, 0..3));
+    send_signal(bridge.pid(), libc::SIGCONT);
+    wait_for_cursor(&cluster, 1, 3);
+    produce_events(&topic, 0, 3..5);
+    wait_for_cursor(&cluster, 0, 5);
+    let expected = [(0, vec![0, 1, 2, 3, 4]), (1, vec![0, 1, 2])];
+    assert_eq!(read_saved_offsets(&cluster), expected.into());
+}
