@@ -10,14 +10,14 @@ use rand::seq::SliceRandom;
 use crate::cluster::Cluster;
 use crate::workload::create_batch;
 
-const NODE_COUNT: usize = 5;
+const CLUSTER_SIZE: usize = 5;
 
 fn start_cluster(seed: u64) -> Cluster {
     let settings = Settings {
         epoch_interval: Duration::ZERO,
         ..Settings::default()
     };
-    Cluster::start(seed, NODE_COUNT, 4, settings)
+    Cluster::start(seed, CLUSTER_SIZE, 4, settings)
 }
 
 /// Returns the batch of `epoch`. Each producer sends three consecutive epochs.
@@ -38,16 +38,16 @@ fn pipelined_epochs_keep_their_batches_while_nodes_crash() {
         for attempt in 0..10 {
             unsaved_epochs.shuffle(&mut cluster.random);
             let mut send_epoch = |&epoch| {
-                let node = cluster.random.random_range(0..NODE_COUNT);
+                let node = cluster.random.random_range(0..CLUSTER_SIZE);
                 cluster.send_request(node, LogRequest::Append(create_epoch_batch(epoch)))
             };
             let request_ids: Vec<_> = unsaved_epochs.iter().map(&mut send_epoch).collect();
             if attempt < 3 {
                 let (delay, node) = (cluster.random.random_range(0..25), seed as usize + attempt);
                 cluster.run_for(delay);
-                cluster.crash_node(node % NODE_COUNT);
+                cluster.crash_node(node % CLUSTER_SIZE);
                 cluster.run_for(1_500);
-                cluster.start_node(node % NODE_COUNT);
+                cluster.start_node(node % CLUSTER_SIZE);
             }
             cluster.run_for(500);
             let mut replies = request_ids.into_iter().map(|id| cluster.take_reply(id));
