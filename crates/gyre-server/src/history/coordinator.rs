@@ -83,8 +83,8 @@ impl Coordinator {
         match self.run_task(&mut runner, task, report_progress).await {
             Ok((plan, _)) => {
                 let (duration, shard_count) = (started_at.elapsed(), plan.hosts.len());
-                tracing::info!(epoch, ?duration, shard_count, "rebuilt an epoch");
                 self.cache.lock().record_outcome(epoch, Ok(plan));
+                tracing::info!(epoch, ?duration, shard_count, "rebuilt an epoch");
             }
             Err(error) if is_retryable(&error) => {
                 tracing::info!(epoch, %error, "a rebuild was interrupted");

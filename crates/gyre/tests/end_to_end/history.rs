@@ -112,7 +112,7 @@ fn collect_answers(api: &Api, epoch: u64) -> Vec<Vec<String>> {
 
 #[test]
 fn old_epochs_give_their_original_answers_after_a_restart() {
-    let mut cluster = start_cluster("");
+    let mut cluster = start_cluster("GYRE_LOG=info");
     let api = cluster.get_api(0);
     (1..=6).for_each(|epoch| complete_busy_epoch(&api, epoch));
     let epochs = [0, 1, 2, 3, 4, 6];
@@ -122,9 +122,13 @@ fn old_epochs_give_their_original_answers_after_a_restart() {
     let get_page = |query: &str| get_after_rebuild(&api, &format!("{followers_path}?{query}"));
     let mut expected_followers = get_page("").expect_json()["followers"].take();
     let live_cursor = get_page("limit=1").expect_json()["next_after"].take();
+    send_request(&api, Method::PUT, "/v1/pins/3").expect_json();
     complete_idle_epochs(&api, 7, EXPIRY_EPOCH_COUNT);
     restart_cluster(&mut cluster);
 
+    // The pin becomes ready without a query.
+    cluster.up.wait_for_output("rebuilt an epoch epoch=3");
+    api.get_with_retries("/v1/epochs/3/seeds").expect_json();
     let reply = api.get_with_retries("/v1/epochs/4/seeds");
     assert_eq!(reply.status, 202, "{}", reply.text);
     assert_eq!(reply.headers["retry-after"], "1");
