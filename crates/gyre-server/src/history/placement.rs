@@ -25,7 +25,7 @@ pub(super) struct Candidate {
 
 /// Returns at most `max_count` of `candidates`, so that equal shares of a rebuild fit best.
 ///
-/// With `avoids_critical`, critical nodes are omitted if that leaves half of the capacity.
+/// With `avoids_critical`, critical nodes are omitted if that leaves a quarter of the capacity.
 pub(super) fn choose_hosts(
     mut candidates: Vec<Candidate>,
     max_count: usize,
@@ -35,7 +35,7 @@ pub(super) fn choose_hosts(
     let (total_capacity, all_hosts) = select_prefix(&candidates, max_count);
     candidates.retain(|candidate| !candidate.is_critical);
     match select_prefix(&candidates, max_count) {
-        (capacity, hosts) if avoids_critical && 2 * capacity >= total_capacity => hosts,
+        (capacity, hosts) if avoids_critical && 4 * capacity >= total_capacity => hosts,
         _ => all_hosts,
     }
 }
@@ -68,10 +68,11 @@ mod tests {
     }
 
     #[test]
-    fn critical_nodes_are_omitted_if_the_others_have_half_of_the_capacity() {
+    fn critical_nodes_are_omitted_if_the_others_have_a_quarter_of_the_capacity() {
         assert_eq!(choose(&[8, 8, 10, 10], 2, true), [2, 3]);
         assert_eq!(choose(&[8, 8, 10, 10], 2, false), [0, 1, 2, 3]);
-        assert_eq!(choose(&[8, 8, 8, 10], 3, true), [0, 1, 2, 3]);
+        assert_eq!(choose(&[8, 8, 8, 8], 3, true), [3]);
+        assert_eq!(choose(&[8, 8, 8, 5], 3, true), [0, 1, 2]);
     }
 
     #[test]
