@@ -47,5 +47,6 @@ puts that body in its error text, so only the body's error code is kept.
 ## Testing
 
 The store's futures run inline when it is in memory, so the simulator and the log's own fault tests archive
-deterministically, in a third and two fifths of their seeds. They found no fault in it. The figures are in
+deterministically, in a third and two fifths of their seeds. They found no fault in it, in 150 further log seeds with
+5,269 reads from the archive. The simulator's fixed seeds make only 43 such reads, because its logs seldom fill a block. The figures are in
 `docs/performance.md`.
