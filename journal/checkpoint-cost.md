@@ -77,6 +77,21 @@ has at least the failure detection as a head start. If a restore takes longer th
 wait for an outdated one first and be slower than with no standby, so the store interrupts it through a flag.
 Hot standby would also remove the replay, but it doubles the packets of every round.
 
+With two workers of 16 million edges and a frozen node, the gap was 1.4, 1.5, 1.6 and 3.8 s with it, and 2.7, 2.9
+and 4.0 s without. Detection took 1.0 s, the standby's "restore" 25 microseconds, and the replay about 0.5 s. The
+3.8 s run had the same instant restore; I kept no timeline of it, and the machine was heavily loaded. One more pair of
+runs did not finish within its timeout at a load average near 200.
+
+A standby must not return its pages between two restores, so the allocator's policy exempts it.
+
+## Growing arrays
+
+A reallocation of the neighbor array stalled a real worker for 250 to 320 ms, and the arrays by account would all
+have moved within a few epochs of each other. An array type on `mmap` would have escaped the memory guard and
+the standby's reuse of pages. A low `remap_threshold` for all of mimalloc would have sent every growing
+temporary buffer to fresh pages. `reserve_array` therefore lowers that threshold only around the reallocations
+that operators mark. A test shows that the address stays the same; the stall itself was not measured again.
+
 ## The seconds after a load
 
 Freshness was up to 9 s for 10 to 15 s after a load of 2 billion edges. With four pinned nodes on loopback the

@@ -208,10 +208,11 @@ impl WorkerStore {
             .verify_slice(now, &self.catalog, &self.directory);
         self.recover_from_error(now, result)?;
 
-        if let Some(event) = self
-            .standby_watch
-            .poll(view.checkpoint_epoch(), &self.catalog)
-        {
+        // A node that takes over another worker needs the standby's processor and memory at once.
+        let is_displaced = !view.workers[self.worker].is_hosted_on(self.node)
+            && view.hosted_workers(self.node).next().is_some();
+        let standby_epoch = view.checkpoint_epoch().filter(|_| !is_displaced);
+        if let Some(event) = self.standby_watch.poll(standby_epoch, &self.catalog) {
             self.send_event(event, outbox);
         }
 

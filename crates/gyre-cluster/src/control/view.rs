@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 use super::InputSnapshot;
 use crate::{Epoch, NodeId, Settings};
 
+/// The workers of which one node is the warm standby at most. Each takes a good part of a core.
+const MAX_STANDBY_COUNT: usize = 2;
+
 /// Which nodes exist and what each of them runs and stores.
 ///
 /// Every node receives every view in order of `version`, possibly skipping
@@ -186,13 +189,16 @@ impl ClusterView {
     }
 
     /// Returns the workers for which `node` runs a Worker service: those that it hosts, or else
-    /// one whose checkpoints it holds, as its warm standby.
+    /// the first few whose checkpoints it holds, as their warm standby.
     pub fn list_worker_services(&self, node: NodeId, settings: &Settings) -> Vec<usize> {
         let mut workers: Vec<_> = self.hosted_workers(node).collect();
         if workers.is_empty() && settings.warm_standby {
-            let is_held =
-                |placement: &WorkerPlacement| placement.checkpoint_holders.contains(&node);
-            workers.extend(self.workers.iter().position(is_held));
+            let is_held = |&worker: &usize| self.workers[worker].checkpoint_holders.contains(&node);
+            workers.extend(
+                (0..self.workers.len())
+                    .filter(is_held)
+                    .take(MAX_STANDBY_COUNT),
+            );
         }
         workers
     }

@@ -181,7 +181,19 @@ impl WorkerService {
 
     /// Loads `runs` into the standby, unless the worker has been placed here in the meantime.
     fn load_standby(&mut self, runs: &[RunInfo], outbox: &mut Outbox) -> Result<(), Fatal> {
-        if self.is_hosted() || !self.standby.prepare_load(runs) {
+        let ServiceContext {
+            node_id, settings, ..
+        } = &self.context;
+        let service_count = self
+            .view
+            .list_worker_services(*node_id, settings)
+            .len()
+            .max(1);
+        let usage = self.memory_limit.measure_usage();
+        let max_memory_bytes = usage.map_or(u64::MAX, |usage| {
+            usage.threshold_bytes() / service_count as u64
+        });
+        if self.is_hosted() || !self.standby.prepare_load(runs, max_memory_bytes) {
             return Ok(());
         }
         let is_outdated = Arc::clone(&self.standby.is_outdated);

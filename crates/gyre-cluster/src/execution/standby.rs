@@ -15,6 +15,9 @@ use crate::checkpoint::{CheckpointId, RunInfo, StoreClient};
 /// which keeps an idle cluster idle. The previous state stays, so a restore can reuse its pages.
 const IDLE_RATIO: u64 = 10_000;
 
+/// A generous estimate of a worker's memory per byte of its checkpoint.
+const MEMORY_PER_STORED_BYTE: u64 = 5;
+
 /// The state of a warm standby.
 #[derive(Default)]
 pub struct Standby {
@@ -39,8 +42,9 @@ impl Standby {
         }
     }
 
-    /// Returns whether `runs` should be loaded, and if so frees the previous state.
-    pub fn prepare_load(&mut self, runs: &[RunInfo]) -> bool {
+    /// Returns whether `runs` should be loaded, and if so frees the previous state. A state that
+    /// might need more than `max_memory_bytes` is not loaded.
+    pub fn prepare_load(&mut self, runs: &[RunInfo], max_memory_bytes: u64) -> bool {
         let Some(last_run) = runs.last() else {
             return false;
         };
@@ -54,7 +58,11 @@ impl Standby {
             return false;
         }
         self.loaded = None;
-        true
+        let fits = byte_count.saturating_mul(MEMORY_PER_STORED_BYTE) <= max_memory_bytes;
+        if !fits {
+            self.handled_epoch = epoch;
+        }
+        fits
     }
 
     /// Keeps `worker`, which was restored from `runs`.

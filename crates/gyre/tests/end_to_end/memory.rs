@@ -12,11 +12,11 @@ use crate::support::{Api, Cluster};
 
 const LIMIT_BYTES: u64 = 256 << 20;
 const EDGES_PER_BATCH: u64 = 5_000;
-const NODE_COUNT: usize = 3;
+const CLUSTER_SIZE: usize = 3;
 
 fn start_cluster() -> Cluster {
     let options = format!("--set memory_limit_bytes={LIMIT_BYTES}");
-    Cluster::start_with_files(NODE_COUNT, &[], &options)
+    Cluster::start_with_files(CLUSTER_SIZE, &[], &options)
 }
 
 /// Returns the `index`th batch of events of `kind`.
@@ -100,7 +100,9 @@ fn select_future_epoch(api: &Api) -> u64 {
 #[test]
 fn flood_is_refused_while_queries_and_unfollows_continue() {
     let cluster = start_cluster();
-    let pids: Vec<_> = (0..NODE_COUNT).map(|node| cluster.get_pid(node)).collect();
+    let pids: Vec<_> = (0..CLUSTER_SIZE)
+        .map(|node| cluster.get_pid(node))
+        .collect();
     let api = cluster.get_api(0);
     let saved_indexes = fill_memory(&api);
     let epoch = select_future_epoch(&api);
