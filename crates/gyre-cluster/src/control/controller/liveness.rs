@@ -3,7 +3,7 @@
 //! Declaring a running node down is safe, because its replacement sends the same batches. It only
 //! costs a recovery, so the rules trade that cost against the time for which completion stalls.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::draft::Draft;
@@ -16,8 +16,14 @@ const MIN_STARTUP_GRACE_IN_TIMEOUTS: u32 = 10;
 const MAX_STARTUP_GRACE_IN_TIMEOUTS: u32 = 45;
 
 /// The factor on all timeouts while epoch 0 is loading, which saturates links and processors,
-/// while over a third of the nodes seem to have failed at once, and for a link that nothing waits on.
+/// while over a third of the nodes seem to have failed at once, during a series of failures, and
+/// for a link that nothing waits on.
 const CAUTION_FACTOR: u32 = 8;
+
+/// This many verdicts within this many failure timeouts suggest an overload, which every further
+/// recovery would make worse.
+const SERIES_LENGTH: usize = 3;
+const SERIES_WINDOW_IN_TIMEOUTS: u32 = 10;
 
 /// A node that goes down again within this time of its return must stay healthy twice as long.
 const FLAP_WINDOW: Duration = Duration::from_secs(30);
@@ -45,8 +51,10 @@ struct NodeHistory {
 pub(super) struct LivenessPlanner {
     has_started: bool,
     histories: BTreeMap<NodeId, NodeHistory>,
-    /// Since when a link between two running nodes has been broken.
-    partitioned_since: Option<Instant>,
+    /// Since when each link between two running nodes has been broken, smaller id first.
+    broken_since: BTreeMap<(NodeId, NodeId), Instant>,
+    /// When nodes were marked down within the window of a series, oldest first.
+    failure_times: VecDeque<Instant>,
 }
 
 impl LivenessPlanner {
@@ -54,7 +62,8 @@ impl LivenessPlanner {
         Self {
             has_started,
             histories: BTreeMap::new(),
-            partitioned_since: None,
+            broken_since: BTreeMap::new(),
+            failure_times: VecDeque::new(),
         }
     }
 
@@ -84,7 +93,7 @@ impl LivenessPlanner {
                 is_leader_isolated: false,
             };
         }
-        evict_unresponsive_nodes(draft, &suspects, &links);
+        evict_unresponsive_nodes(draft, &suspects, &links, self.is_failure_series());
         let is_leader_isolated = self.resolve_partial_partition(draft, &links);
         self.record_transitions(draft);
         LivenessVerdict {
@@ -93,8 +102,14 @@ impl LivenessPlanner {
         }
     }
 
+    fn is_failure_series(&self) -> bool {
+        self.failure_times.len() >= SERIES_LENGTH
+    }
+
     fn record_transitions(&mut self, draft: &Draft) {
         let now = draft.state.now;
+        let window = draft.settings.failure_timeout * SERIES_WINDOW_IN_TIMEOUTS;
+        self.failure_times.retain(|&time| now - time < window);
         self.histories
             .retain(|node, _| draft.view.nodes.contains_key(node));
         for (&node, info) in &draft.view.nodes {
@@ -110,6 +125,7 @@ impl LivenessPlanner {
                 continue;
             }
             if !is_live {
+                self.failure_times.push_back(now);
                 let is_flapping = history.has_returned && now - history.changed_at < FLAP_WINDOW;
                 history.flap_count = if is_flapping {
                     MAX_FLAP_COUNT.min(history.flap_count + 1)
@@ -151,7 +167,8 @@ impl LivenessPlanner {
     ///
     /// Returns whether that end is the leader itself.
     fn resolve_partial_partition(&mut self, draft: &mut Draft, links: &[(NodeId, NodeId)]) -> bool {
-        let (now, timeout) = (draft.state.now, get_effective_timeout(draft));
+        let is_cautious = draft.state.complete_epoch.is_none() || self.is_failure_series();
+        let (now, timeout) = (draft.state.now, get_effective_timeout(draft, is_cautious));
         let is_running = |node| {
             draft.view.is_live(node) && draft.observations.get_silence(now, node) < timeout * 3 / 2
         };
@@ -159,35 +176,36 @@ impl LivenessPlanner {
             .filter(|&&(source, target)| is_running(source) && is_running(target))
             .map(|&(source, target)| (source.min(target), source.max(target)))
             .collect();
+        self.broken_since = (links.into_iter())
+            .map(|link| (link, self.broken_since.get(&link).copied().unwrap_or(now)))
+            .collect();
+        let nodes = self
+            .broken_since
+            .keys()
+            .flat_map(|&link| <[NodeId; 2]>::from(link));
         let mut link_counts = BTreeMap::<NodeId, usize>::new();
-        for node in links.into_iter().flat_map(<[NodeId; 2]>::from) {
+        for node in nodes {
             *link_counts.entry(node).or_default() += 1;
         }
-        if link_counts.is_empty() {
-            self.partitioned_since = None;
-            return false;
-        }
-        let mut reports = link_counts
-            .keys()
-            .filter_map(|&node| draft.observations.get_report(now, node));
-        let is_stalled = reports.any(|report| {
-            report
-                .instances
-                .iter()
-                .any(|instance| instance.wait.is_some())
-        });
+        let reports =
+            (link_counts.keys()).filter_map(|&node| draft.observations.get_report(now, node));
+        let is_stalled = reports
+            .flat_map(|report| &report.instances)
+            .any(|instance| instance.wait.is_some());
         let delay = if is_stalled {
             timeout * 3 / 2
         } else {
             timeout * CAUTION_FACTOR
         };
-        if now - *self.partitioned_since.get_or_insert(now) < delay {
-            return false;
-        }
+        // In a large cluster some link is often late for a moment, so each has its own timer.
+        let lasting_links = (self.broken_since.iter()).filter(|&(_, &since)| now - since >= delay);
+        let candidates = lasting_links.flat_map(|(&link, _)| <[NodeId; 2]>::from(link));
         let leader = draft.state.leader;
-        let (victim, _) = (link_counts.into_iter())
-            .max_by_key(|&(node, link_count)| (link_count, node != leader))
-            .expect("link_counts is not empty");
+        let Some(victim) =
+            candidates.max_by_key(|&node| (link_counts[&node], node != leader, node))
+        else {
+            return false;
+        };
         if victim != leader {
             draft.set_state(victim, NodeState::Down, "other nodes cannot reach it");
         }
@@ -195,9 +213,8 @@ impl LivenessPlanner {
     }
 }
 
-fn get_effective_timeout(draft: &Draft) -> Duration {
-    let is_loading = draft.state.complete_epoch.is_none();
-    draft.settings.failure_timeout * if is_loading { CAUTION_FACTOR } else { 1 }
+fn get_effective_timeout(draft: &Draft, is_cautious: bool) -> Duration {
+    draft.settings.failure_timeout * if is_cautious { CAUTION_FACTOR } else { 1 }
 }
 
 /// Returns whether every live node has reported, or the rest are not worth waiting for.
@@ -228,7 +245,12 @@ fn list_suspects(draft: &Draft, links: &[(NodeId, NodeId)]) -> Vec<NodeId> {
 }
 
 /// Marks the suspects that do not answer the leader's probes as down.
-fn evict_unresponsive_nodes(draft: &mut Draft, suspects: &[NodeId], links: &[(NodeId, NodeId)]) {
+fn evict_unresponsive_nodes(
+    draft: &mut Draft,
+    suspects: &[NodeId],
+    links: &[(NodeId, NodeId)],
+    is_series: bool,
+) {
     let (now, leader, monitor) = (draft.state.now, draft.state.leader, draft.state.monitor);
     let unresponsive_nodes: Vec<_> = suspects
         .iter()
@@ -248,7 +270,7 @@ fn evict_unresponsive_nodes(draft: &mut Draft, suspects: &[NodeId], links: &[(No
         return;
     }
     let is_cautious = is_mass_failure || draft.state.complete_epoch.is_none();
-    let timeout = draft.settings.failure_timeout * if is_cautious { CAUTION_FACTOR } else { 1 };
+    let timeout = get_effective_timeout(draft, is_cautious || is_series);
     for node in unresponsive_nodes {
         let has_witness = links
             .iter()

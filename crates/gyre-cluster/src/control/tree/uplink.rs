@@ -12,7 +12,8 @@ use crate::{Instant, NodeId, Settings};
 const MAX_DEPTH: u8 = 10;
 
 /// Nodes without a path to the leader take turns to ask the metadata replicas, about this many per
-/// failure timeout. All at once, their handshakes would keep the replicas from electing a leader.
+/// failure timeout, or a fifth as many if their parents are searching for them. All at once, their
+/// handshakes would keep the replicas from electing a leader.
 const SEARCHES_PER_TIMEOUT: u32 = 50;
 
 /// No node searches before it has been without a path for this many failure timeouts.
@@ -138,19 +139,22 @@ impl Uplink {
         if is_connected {
             self.connected_at = now;
         }
-        let timeout_count =
-            MIN_SEARCH_DELAY_IN_TIMEOUTS.max(view.nodes.len() as u32 / SEARCHES_PER_TIMEOUT);
-        let search_interval = self.failure_timeout * timeout_count;
-        let search_delay =
-            self.failure_timeout * MIN_SEARCH_DELAY_IN_TIMEOUTS.max(self.node.0 % timeout_count);
-        let has_waited_long = now - self.connected_at >= search_delay;
-        let is_search_due = has_waited_long
-            && (self.searched_at <= self.connected_at || now - self.searched_at >= search_interval);
         // While the leader is being replaced, only the top level looks for the new one.
         let is_parent_searching = self.is_parent_responsive(now)
             && self
                 .parent()
                 .is_some_and(|parent| self.ancestors.contains(&parent));
+        let search_rate = match is_parent_searching {
+            true => SEARCHES_PER_TIMEOUT / 5,
+            false => SEARCHES_PER_TIMEOUT,
+        };
+        let turn_count = (view.nodes.len() as u32 / search_rate).max(1);
+        let search_interval = self.failure_timeout * MIN_SEARCH_DELAY_IN_TIMEOUTS.max(turn_count);
+        let search_delay =
+            self.failure_timeout * (MIN_SEARCH_DELAY_IN_TIMEOUTS + self.node.0 % turn_count);
+        let has_waited_long = now - self.connected_at >= search_delay;
+        let is_search_due = has_waited_long
+            && (self.searched_at <= self.connected_at || now - self.searched_at >= search_interval);
         let is_replica = self.metadata_replicas.contains(&self.node);
         let count = if is_search_due {
             self.searched_at = now;

@@ -357,3 +357,29 @@ fn log_replicas_are_replaced_later_while_the_job_has_a_backlog() {
         assert_eq!(elapsed, Duration::from_secs(expected_seconds));
     }
 }
+
+#[test]
+fn links_that_break_briefly_one_after_another_evict_no_node() {
+    let mut model = Model::start(25, 0, 25);
+    for id in 5..20 {
+        model.broken_links = vec![(NodeId(id), NodeId(id + 1))];
+        model.run_for_seconds(1);
+        assert!(model.view.nodes.keys().all(|&node| model.view.is_up(node)));
+    }
+}
+
+#[test]
+fn fourth_failure_in_a_row_gets_a_longer_timeout() {
+    let mut model = Model::start(25, 6, 25);
+    let durations = [3, 9, 15, 21].map(NodeId).map(|node| {
+        model.stopped_nodes.insert(node);
+        model.run_until(|model| !model.view.is_live(node))
+    });
+    assert!(
+        durations[..3]
+            .iter()
+            .all(|duration| duration.as_millis() <= 1000),
+        "{durations:?}"
+    );
+    assert_eq!(durations[3].as_secs(), 4);
+}
