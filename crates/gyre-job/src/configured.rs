@@ -10,7 +10,8 @@ use gyre_social::SocialJob;
 use crate::results::{self, ResultHandler};
 use crate::{Application, JobBuilder, ResultReader};
 
-/// The version of this crate's checkpoint tables, exchanged records and summary payload.
+/// The version of the checkpoint tables and exchanged records of this crate and of
+/// `gyre-collections`, and of the summary payload.
 const RESULT_FORMAT_VERSION: u32 = 1;
 
 /// An application or its job file is invalid.

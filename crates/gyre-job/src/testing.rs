@@ -26,8 +26,9 @@ pub struct TestOptions<'a> {
     pub seed: u64,
     /// The text of the job file.
     pub job_file: &'a str,
-    /// The test fails when a loop passes this iteration, 10,000 by default.
-    pub max_iteration: u32,
+    /// The test fails when an epoch takes more rounds than this, 10,000 by default. An iteration
+    /// of a loop takes one round per exchange.
+    pub max_round_count: u32,
 }
 
 impl Default for TestOptions<'_> {
@@ -36,7 +37,7 @@ impl Default for TestOptions<'_> {
             worker_count: 4,
             seed: 0,
             job_file: "",
-            max_iteration: 10_000,
+            max_round_count: 10_000,
         }
     }
 }
@@ -64,7 +65,7 @@ pub struct TestJob {
     cluster: TestCluster,
     /// The number of events in each partition.
     offsets: Vec<u64>,
-    max_iteration: u32,
+    max_round_count: u32,
 }
 
 impl TestJob {
@@ -84,7 +85,7 @@ impl TestJob {
             cluster: TestCluster::new(job.clone(), grid, options.seed),
             job,
             offsets: vec![0; options.worker_count],
-            max_iteration: options.max_iteration,
+            max_round_count: options.max_round_count,
         }
     }
 
@@ -123,13 +124,13 @@ impl TestJob {
         for progress in self.cluster.get_progress(0) {
             for element in &progress.frontier {
                 assert!(
-                    (element.iteration.counters().iter())
-                        .all(|&counter| counter <= self.max_iteration),
-                    "loop {} does not converge: epoch {} is at iteration {:?}, beyond max_iteration {}",
+                    progress.round <= self.max_round_count || element.loop_name.is_empty(),
+                    "loop {} does not converge: epoch {} is at iteration {:?} and has exceeded \
+                     max_round_count {}",
                     element.loop_name,
                     progress.epoch,
                     element.iteration,
-                    self.max_iteration,
+                    self.max_round_count,
                 );
             }
         }

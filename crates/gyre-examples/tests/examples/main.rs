@@ -70,11 +70,12 @@ fn assert_rows_match(actual: &[(u64, u64)], expected: &Rows, tolerance: f64, des
 /// where components and cores form and dissolve.
 fn generate_epochs(example: &Example, account_count: u64, seed: u64) -> Vec<(Vec<Value>, Rows)> {
     let mut random = StdRng::seed_from_u64(seed);
-    let mut draw_account = || random.random_range(0..account_count);
+    // Ids of all magnitudes, because `enter_at` orders labels by magnitude.
+    let mut draw_account = || random.random_range(0..account_count).pow(8);
     let mut candidates: Vec<_> = (0..4 * account_count)
         .map(|_| (draw_account(), draw_account()))
         .collect();
-    candidates.extend((0..4).map(|account| (account, account)));
+    candidates.extend([0, 1, 2, 3_u64].map(|index| (index.pow(8), index.pow(8))));
     let mut graph = Graph::default();
     let mut generate_epoch = |event_count: u64| {
         let mut toggle = |_| {
@@ -94,7 +95,6 @@ fn check_in_process(example: &Example) {
         let options = TestOptions {
             worker_count: 1 + seed as usize % 3,
             seed,
-            max_iteration: 100_000,
             ..TestOptions::default()
         };
         let mut job = TestJob::with_options((example.define)(), options);
