@@ -69,6 +69,11 @@ or after 200 ms if its parent was slow to connect. The replicas spent their time
 and were repeated. The simulator did show the cause, as 1,633 messages a second on one replica at 1,000 nodes, which
 I had read as harmless. Nodes now wait for their ancestors and take turns, which halved that figure.
 
+That did not make 400 processes on one shared machine start promptly. In three more starts, at a load average over
+200, a lasting leader took 15 to 26 s. In the last, with the final rates, the first election took 3 s and the replicas'
+network threads used under a tenth of a core each, but the leader lost its quorum again. I attribute that to the
+scheduler, since threads waited for a core about 20 times as long as they ran, and could not test it on a quiet machine.
+
 ## More workers than cores
 
 Eight processes on eight cores of a busy machine, 5 million edges, 3,750 events/s, 15 s, one run each. Every run's last
@@ -81,3 +86,7 @@ epoch equals the reference, and no node was marked down or slow.
 | 256 | 3.9 s | 5.1 s |
 
 At 256 the cores cannot carry ten epochs a second, so epochs become longer, and no input is refused.
+
+On about 24 contended cores, 320 workers in 40 processes and 132 workers in 400 processes also loaded, lost a process and
+matched the reference. So did 1,000 workers in 40 processes, but that run collapsed for over a minute, with 101 changes of
+a node's state. `failure-handling.md` has the cause; the run was not repeated after the fix.

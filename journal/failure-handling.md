@@ -171,6 +171,14 @@ That leaves the delay itself in the gap, so a checkpoint holder connects to thos
 a quarter of first contacts taking up to 4 s, a failure before those connections were open cost 1.3 to 4.4 s in seven runs, and
 afterwards 1.1 to 1.4 s in three. A spare of a cluster with mixed roles cannot know its worker, and still pays.
 
+## A series of evictions under overload
+
+With 1,000 workers on two dozen contended cores, nodes were marked down about once a second, mostly because "other nodes
+cannot reach it". One timer measured how long *any* link had been broken. With 32 nodes that is the same as one link, but among
+hundreds of links some probe is always 200 ms late, so the timer never reset, and every planning step evicted whoever was
+late just then. Each link now has its own timer. Since every recovery adds load, three verdicts within ten seconds also
+lengthen the timeouts eightfold; refused connections still count at once.
+
 ## A replica that awaited nobody
 
 One simulator seed in 200 stalled with a metadata follower that never became healthy. The trace showed
