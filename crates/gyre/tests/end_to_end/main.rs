@@ -13,6 +13,7 @@ mod memory;
 mod monitoring;
 mod queries;
 mod recovery;
+mod scenarios;
 mod subscriptions;
 mod support;
 mod tools;

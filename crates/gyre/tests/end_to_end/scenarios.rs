@@ -1,0 +1,43 @@
+//! The workload's difficult traffic, on processes that are killed meanwhile.
+
+use gyre_workload::{Scenario, Workload, WorkloadConfig};
+
+use crate::support::{Cluster, MANUAL_SEAL_JOB, send_signal};
+
+/// Returns the first 30 s of `scenario` as JSON Lines. Most scenarios have built their graph
+/// by then, and have not yet removed it.
+fn generate_events(scenario: Scenario) -> String {
+    let config = WorkloadConfig {
+        scenario: Some(scenario),
+        scenario_size_percent: 1,
+        events_per_second: 20,
+        ..WorkloadConfig::standard(20_000)
+    };
+    let workload = Workload::new(config).unwrap();
+    let events = (1..=300).flat_map(|epoch| workload.generate_epoch(epoch));
+    events
+        .map(|event| serde_json::to_string(&event).unwrap() + "\n")
+        .collect()
+}
+
+#[test]
+fn node_killed_during_each_scenario_changes_no_digest() {
+    let cluster = Cluster::start_awaiting_load(MANUAL_SEAL_JOB);
+    cluster.run_client(0, "load --initial --generate 20k --finish");
+    let (api, mut restarted_nodes) = (cluster.get_api(0), Vec::new());
+    for (epoch, &scenario) in (1..).zip(Scenario::ALL) {
+        api.wait_until_healthy(3);
+        let victim = 1 + epoch as usize % 2;
+        let pid = cluster.get_pid(victim);
+        let path = format!("/v1/events?seal_epoch={epoch}");
+        api.post(&path, &generate_events(scenario)).expect_json();
+        send_signal(pid, libc::SIGKILL);
+        api.wait_for_summary(epoch);
+        restarted_nodes.push(cluster.spawn_node(victim, ""));
+        cluster.get_api(victim).wait_until_ready();
+    }
+    let epochs: Vec<_> = (1..=Scenario::ALL.len()).map(|it| it.to_string()).collect();
+    let verdicts = cluster.run_client(0, &format!("verify --epoch {}", epochs.join(",")));
+    let match_count = verdicts.matches("matches the reference").count();
+    assert_eq!(match_count, Scenario::ALL.len(), "{verdicts}");
+}
