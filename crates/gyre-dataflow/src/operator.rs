@@ -71,6 +71,7 @@ pub struct Context {
     pub(crate) notifications: Vec<Iteration>,
     pub(crate) resumes: bool,
     pub(crate) explanation: Option<String>,
+    pub(crate) refusal_reason: Option<String>,
 }
 
 impl Context {
@@ -82,6 +83,7 @@ impl Context {
             notifications: Vec::new(),
             resumes: false,
             explanation: None,
+            refusal_reason: None,
         }
     }
 
@@ -140,6 +142,14 @@ impl Context {
     /// Explains why this epoch will take long. Status reports show `explanation` until it ends.
     pub fn explain_delay(&mut self, explanation: String) {
         self.explanation = Some(explanation);
+    }
+
+    /// Asks the cluster to refuse new input, other than removals, until the operator next runs on
+    /// this worker without this call. Clients see `reason`, which should not vary between runs.
+    ///
+    /// Input that is already saved still arrives, so call this well before a limit is reached.
+    pub fn refuse_input(&mut self, reason: String) {
+        self.refusal_reason = Some(reason);
     }
 }
 

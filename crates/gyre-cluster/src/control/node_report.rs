@@ -105,6 +105,7 @@ pub struct InstanceReport {
     pub is_restoring: bool,
     pub is_caught_up: bool,
     pub has_discarded_batches: bool,
+    pub refusal_reason: Option<String>,
     pub retired_epoch: Option<Epoch>,
     pub restored_byte_count: u64,
     pub load: WorkerLoad,
@@ -222,6 +223,7 @@ impl Reporter {
         self.has_significant_change |= previous.is_restoring != report.is_restoring
             || previous.is_caught_up != is_caught_up
             || previous.has_discarded_batches != report.has_discarded_batches
+            || previous.refusal_reason != report.refusal_reason
             || previous.wait.is_some() != wait.is_some()
             || stored_epochs
                 .any(|epoch| previous.retired_epoch < epoch && epoch <= report.retired_epoch);
@@ -231,6 +233,7 @@ impl Reporter {
             is_restoring: report.is_restoring,
             is_caught_up,
             has_discarded_batches: report.has_discarded_batches,
+            refusal_reason: report.refusal_reason.clone(),
             retired_epoch: report.retired_epoch,
             restored_byte_count: report.restored_byte_count,
             load,

@@ -25,6 +25,8 @@ pub struct WorkerReport {
     /// Whether the instance lacked the disk space to retain its batches since the committed
     /// checkpoint, so that it restarts if a new instance of a neighbor subscribes.
     pub has_discarded_batches: bool,
+    /// Why the job asks the cluster to refuse input, if it does.
+    pub refusal_reason: Option<String>,
     /// The last epoch that the instance has retired or restored.
     pub retired_epoch: Option<Epoch>,
     /// Bytes of checkpoint that the instance has loaded.

@@ -49,6 +49,8 @@ pub struct ClusterView {
     pub host_failures: Option<HostFailures>,
     /// While this is set, every partition refuses new input.
     pub memory_shortage: Option<MemoryShortage>,
+    /// The same, for a limit of the job's own.
+    pub job_refusal_reason: Option<String>,
     /// The payload bytes of incomplete epochs per partition that the workers' free memory can take,
     /// if that is less than the setting of this name.
     pub max_pending_bytes: Option<u64>,

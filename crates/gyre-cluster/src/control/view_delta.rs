@@ -28,6 +28,7 @@ pub struct ViewDelta {
     workers: Vec<(usize, WorkerPlacement)>,
     partitions: Vec<(usize, PartitionPlacement)>,
     memory_shortage: Option<MemoryShortage>,
+    job_refusal_reason: Option<String>,
     max_pending_bytes: Option<u64>,
     host_failures: Option<HostFailures>,
     checkpoint_epoch: Option<Epoch>,
@@ -66,6 +67,7 @@ impl ViewDelta {
             workers: list_changed_elements(&base.workers, &next.workers),
             partitions: list_changed_elements(&base.partitions, &next.partitions),
             memory_shortage: next.memory_shortage,
+            job_refusal_reason: next.job_refusal_reason.clone(),
             max_pending_bytes: next.max_pending_bytes,
             host_failures: next.host_failures.clone(),
             checkpoint_epoch: next.checkpoint_epoch(),
@@ -103,6 +105,7 @@ impl ViewDelta {
         replace_elements(&mut view.workers, &self.workers);
         replace_elements(&mut view.partitions, &self.partitions);
         view.memory_shortage = self.memory_shortage;
+        view.job_refusal_reason = self.job_refusal_reason.clone();
         view.max_pending_bytes = self.max_pending_bytes;
         view.host_failures.clone_from(&self.host_failures);
         view.replay_epoch = self.replay_epoch;

@@ -386,6 +386,7 @@ impl Instance {
             generation,
             is_restoring: false,
             has_discarded_batches: !self.publisher.retention_mut().is_complete(),
+            refusal_reason: self.worker.refusal_reason().map(str::to_owned),
             retired_epoch: self.get_retired_epoch(),
             restored_byte_count: self.restored_byte_count,
             busy_time: self.activity.busy_time(),

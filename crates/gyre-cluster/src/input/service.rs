@@ -103,7 +103,8 @@ impl LogService {
         // The control service announces the last complete epoch before its first view.
         let environment = self.partitions.environment_mut();
         environment.is_completion_known = true;
-        environment.refusal_reason = view.memory_shortage.map(|shortage| shortage.to_string());
+        let memory_reason = view.memory_shortage.map(|shortage| shortage.to_string());
+        environment.refusal_reason = memory_reason.or_else(|| view.job_refusal_reason.clone());
         environment.memory_budget = view.max_pending_bytes.map(|partition_bytes| MemoryBudget {
             partition_bytes,
             total_bytes: partition_bytes * view.partitions.len() as u64,

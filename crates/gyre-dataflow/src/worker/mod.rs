@@ -124,6 +124,8 @@ pub struct Worker {
     stages: Stages,
     events: VecDeque<WorkerEvent>,
     statistics: WorkerStatistics,
+    /// By operator, what its last run passed to [`Context::refuse_input`].
+    refusal_reasons: BTreeMap<Location, String>,
 }
 
 impl Worker {
@@ -174,6 +176,7 @@ impl Worker {
             inbox: Inbox::default(),
             events: VecDeque::new(),
             statistics: WorkerStatistics::default(),
+            refusal_reasons: BTreeMap::new(),
         }
     }
 
@@ -424,6 +427,10 @@ impl Worker {
         if context.explanation.is_some() {
             state.explanation = context.explanation;
         }
+        match context.refusal_reason {
+            Some(reason) => self.refusal_reasons.insert(location, reason),
+            None => self.refusal_reasons.remove(&location),
+        };
         for iteration in context.notifications {
             state.add_pending(
                 Pointstamp {

@@ -75,6 +75,11 @@ impl Worker {
         self.statistics
     }
 
+    /// Returns why an operator [refuses input](crate::Context::refuse_input), if one does.
+    pub fn refusal_reason(&self) -> Option<&str> {
+        self.refusal_reasons.values().next().map(String::as_str)
+    }
+
     /// Describes the epochs in flight, oldest first.
     pub fn progress(&self) -> Vec<EpochProgress> {
         let describe = |(index, state): (usize, &super::EpochState)| EpochProgress {

@@ -20,6 +20,8 @@ enum Event {
     Undecodable,
     /// Never returns.
     Hang,
+    /// Makes the job refuse further input.
+    Full,
 }
 
 fn build(events: Stream<Event>, job: &mut JobBuilder) {
@@ -69,6 +71,7 @@ fn trigger_faults(events: &Stream<Event>) -> Stream<((u32, u32), i64)> {
                 Event::Hang => loop {
                     std::thread::park();
                 },
+                Event::Full => context.refuse_input("the job is full".to_owned()),
                 _ => {}
             }
         }

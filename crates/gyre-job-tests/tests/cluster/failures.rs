@@ -57,6 +57,23 @@ fn panic_is_reported_and_a_corrected_binary_continues() {
 }
 
 #[test]
+fn job_that_refuses_input_keeps_its_results() {
+    let cluster = start_cluster("");
+    let api = cluster.get_api(0);
+    let epoch = api.send_epoch([json!({"type": "full"}), set_value("key", 7)]);
+    let refusal = wait_for("a refusal", || {
+        let reply = api.post("/v1/events", &set_value("key", 8).to_string());
+        (reply.status != 200).then_some(reply)
+    });
+    assert!(
+        refusal
+            .expect_error(503, "refused")
+            .contains("the job is full")
+    );
+    assert_eq!(api.get_rows("values", epoch), [("key".to_owned(), 7)]);
+}
+
+#[test]
 fn nondeterministic_operator_is_named_when_its_worker_is_restored() {
     // A checkpoint after the event would leave nothing to replay.
     let cluster = start_cluster("--set checkpoint_interval=1h");

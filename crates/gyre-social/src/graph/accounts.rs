@@ -43,6 +43,11 @@ impl AccountDirectory {
         self.ids.len()
     }
 
+    /// Returns the number of assigned indexes.
+    pub fn account_count(&self) -> usize {
+        self.indexes.len()
+    }
+
     /// Returns the ids by index. The element of an unassigned index is unspecified.
     #[inline]
     pub fn ids(&self) -> &[u64] {

@@ -7,6 +7,7 @@
 
 mod accounts;
 mod adjacency;
+mod capacity;
 mod changes;
 mod checkpoint;
 mod decode;

@@ -7,6 +7,8 @@ use gyre_dataflow::{
 use gyre_model::AccountId;
 
 use super::accounts::AccountDirectory;
+use super::adjacency::Adjacency;
+use super::capacity::check_capacity;
 use super::decode::{Endpoint, read_endpoints};
 use super::packet::Packet;
 use super::{Graph, SharedGraph};
@@ -174,6 +176,19 @@ impl Operator for Resolve {
         self.neighbor_output
             .send_all(self.encode_neighbors(&endpoints));
         self.endpoint_output.send_all(endpoints);
+
+        let neighbor_count = graph
+            .adjacency
+            .iter()
+            .map(Adjacency::neighbor_count)
+            .fold(0, usize::max);
+        if let Err(reason) = check_capacity(
+            graph.space(),
+            graph.accounts.account_count(),
+            neighbor_count,
+        ) {
+            context.refuse_input(reason);
+        }
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter) {

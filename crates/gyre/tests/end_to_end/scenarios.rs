@@ -1,8 +1,10 @@
 //! The workload's difficult traffic, on processes that are killed meanwhile.
 
+use std::net::TcpStream;
+
 use gyre_workload::{Scenario, Workload, WorkloadConfig};
 
-use crate::support::{Cluster, MANUAL_SEAL_JOB, send_signal};
+use crate::support::{Cluster, MANUAL_SEAL_JOB, send_signal, wait_until};
 
 /// Returns the first 30 s of `scenario` as JSON Lines. Most scenarios have built their graph
 /// by then, and have not yet removed it.
@@ -32,9 +34,12 @@ fn node_killed_during_each_scenario_changes_no_digest() {
         let path = format!("/v1/events?seal_epoch={epoch}");
         api.post(&path, &generate_events(scenario)).expect_json();
         send_signal(pid, libc::SIGKILL);
-        api.wait_for_summary(epoch);
+        wait_until("the exit", || {
+            TcpStream::connect(cluster.ports.get_address(victim)).is_err()
+        });
         restarted_nodes.push(cluster.spawn_node(victim, ""));
         cluster.get_api(victim).wait_until_ready();
+        api.wait_for_summary(epoch);
     }
     let epochs: Vec<_> = (1..=Scenario::ALL.len()).map(|it| it.to_string()).collect();
     let verdicts = cluster.run_client(0, &format!("verify --epoch {}", epochs.join(",")));

@@ -1,4 +1,4 @@
-//! Stops the input before a node runs out of memory.
+//! Stops the input before a node runs out of memory, or the job reaches a limit of its own.
 //!
 //! Any partition's events reach every worker, so the whole cluster refuses input for one node.
 
@@ -18,6 +18,14 @@ const MAX_BYTES_PER_INPUT_BYTE: u64 = 160;
 pub(super) fn plan(draft: &mut Draft) {
     update_shortage(draft);
     update_max_pending_bytes(draft);
+    update_job_refusal(draft);
+}
+
+fn update_job_refusal(draft: &mut Draft) {
+    let reports = draft.observations.list_reports(draft.state.now);
+    draft.view.job_refusal_reason = reports
+        .flat_map(|report| &report.instances)
+        .find_map(|instance| instance.refusal_reason.clone());
 }
 
 /// Limits the pending input to what every worker could process without pausing. The log's leaders

@@ -13,7 +13,7 @@ use crate::control::view_delta::ViewDelta;
 use crate::control::{ClusterView, Summary};
 
 /// The first byte of every encoded [`Command`].
-const COMMAND_FORMAT_VERSION: u8 = 3;
+const COMMAND_FORMAT_VERSION: u8 = 4;
 
 /// An entry of the metadata log.
 ///

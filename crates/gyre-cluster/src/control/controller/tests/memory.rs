@@ -13,6 +13,17 @@ fn input_stops_at_the_threshold_and_resumes_well_below_it() {
 }
 
 #[test]
+fn input_stops_while_the_job_refuses_it_on_any_worker() {
+    let mut model = Model::start(4, 0, 4);
+    model.refusal_reasons.insert(2, "full".to_owned());
+    model.run_for_seconds(1);
+    assert_eq!(model.view.job_refusal_reason.as_deref(), Some("full"));
+    model.refusal_reasons.clear();
+    model.run_for_seconds(1);
+    assert_eq!(model.view.job_refusal_reason, None);
+}
+
+#[test]
 fn unprocessed_input_counts_before_it_takes_any_memory() {
     let mut model = Model::start(4, 0, 4);
     for (event_count, is_refused) in [(1_000_000, false), (20_000_000, true), (0, false)] {

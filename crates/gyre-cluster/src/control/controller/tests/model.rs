@@ -41,6 +41,8 @@ pub struct Model {
     pub stalled_store: Option<NodeId>,
     pub checkpoint_bytes: u64,
     pub backlog_epoch_count: u64,
+    /// Why the job refuses input, by worker.
+    pub refusal_reasons: BTreeMap<usize, String>,
     /// The memory by node, out of a limit of 1,000 MiB.
     pub resident_bytes: BTreeMap<NodeId, u64>,
     /// The unprocessed events on each node.
@@ -96,6 +98,7 @@ impl Model {
             checkpoint_bytes: 1 << 20,
             backlog_epoch_count: 4,
             resident_bytes: BTreeMap::new(),
+            refusal_reasons: BTreeMap::new(),
             pending_event_count: 0,
             incarnations: BTreeMap::new(),
             reference_times: BTreeMap::new(),
@@ -427,6 +430,7 @@ impl Model {
             is_restoring: !is_running,
             is_caught_up: is_running,
             has_discarded_batches: false,
+            refusal_reason: self.refusal_reasons.get(&worker).cloned(),
             retired_epoch: self.complete_epoch.filter(|_| is_running),
             restored_byte_count: 0,
             load: WorkerLoad {
