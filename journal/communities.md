@@ -123,6 +123,33 @@ starts a core whatever its share. That came from reasoning, and a test covers it
 - **A root election that knows the incumbent** has the same problem. Ordering by (class, seniority) needs no
   incumbent.
 
+## Two attacks that cost one edge, or one account
+
+Both became scenarios first. CPU is per worker and epoch in the job benchmark (40 million edges, 8 workers, a busy
+machine, one run each); the standard load takes about 5 ms.
+
+**`bot-tree`** toggles one edge between the root and a tree of 400,000 accounts whose degrees sit just under each
+stage's threshold.
+
+| Version | CPU, ms | Wire, kB |
+|---|---|---|
+| Fixed thresholds | 348 to 367 | 11,300 |
+| A budget of degrees per worker, stage and epoch for moves to an earlier stage | 141 to 145 | 5,070 |
+| **Such a move happens with probability 4 × support / degree** | 6.5 to 9.0 | 57 |
+
+The budget was the obvious fix, and it held the cascade. It still admitted the tree's top account, whose degree of
+201 is less than any budget that the standard load can live with. Taking that one vertex out of the contraction
+regroups 200 subtrees, each with up to a cluster's worth of accounts. The draw makes the *expected* cost
+proportional to the support instead, needs no counter, and changes nothing in the late stages, whose threshold is
+already a quarter. It is skipped in an epoch that changes a root, because a rebuild must not leave the giant
+community to the contraction. One toggle in 50 is still expensive.
+
+**`rival-hub`** gives an isolated account four times the root's followers. It took over core 0, and the giant
+community was rebuilt in core 1: 95 ms per epoch over 25 epochs, with a slowest epoch of 2.7 s. With the score classes
+capped at 65,536, seniority decides, and those epochs take 7.8 to 8.3 ms. The price is that a cluster which starts
+empty can lose its cores for good to four hubs that reach the cap before its giant community does. Before, four hubs
+could take them from any cluster at any time.
+
 ## Tests
 
 Random streams run under random thresholds, small enough that a hundred accounts have several cores, extensions and
@@ -134,6 +161,5 @@ nothing, because the election stage before it sends them all anyway.
 
 - A root that loses and regains half of its followers rebuilds its core each time (about 120 ns of CPU per edge).
   Rank's cost in such an epoch should be greater, but I did not measure the two together.
-- A tree of bot accounts with degrees tuned to each stage's threshold can make one follow of the root move about
-  two million accounts, by the product of the thresholds. The bound is constant, but it is large.
+- A tuned tree with over 1/64 of all degrees gets a core of its own, whose root can then be toggled. Not measured.
 - The contraction stores each edge four times per level, in B-trees. A packed layout might halve its memory.

@@ -30,6 +30,23 @@ a deterministic function of the input and checkpointing it removes that objectio
   "Last event wins" is restored by a stable sort on (account, neighbor, partition). For the same reason an
   unfollow of an unknown account cannot be dropped early: a follow from a lower partition may still come.
 
+## Pairing by order
+
+On real machines a byte costs CPU on both sides, and the two rounds above were 62 of the 108 bytes per edge and hop
+of a cold load, with four hash look-ups per edge.
+
+| Protocol | Bytes per edge and hop | Rounds |
+|---|---|---|
+| Both ids to both workers, then an id and a handle back | 62 | 2 |
+| Look up handles from the decoding worker, then send handles (arithmetic) | 56 | 3 |
+| Source, target, source (arithmetic; two operators would assign indexes) | 42 | 3 |
+| **Each worker gets only its own id and the peer's number; handles return in event order** | 23 | 2 |
+
+The last row relies on the runtime's ordering: two workers see their common events in the same order, so the reply
+needs no key. Together with 8-byte events in buckets of 4,096 accounts, a load of 40 million edges on a 4×2 grid went
+from 675 to 430 MB and from 8.5 to 6.3 s of CPU per worker (one run each). A real cluster's peak fell from about 90
+to 60–76 bytes per edge.
+
 ## Handle layout
 
 The worker was first in the high bits, to group a sorted list by destination. Nothing used the grouping.
@@ -69,6 +86,40 @@ In the `celebrity` scenario at 40 million edges, the hub's worker used 1.4 times
 of the excess was page faults: every move of the growing list freed enough to compact all lists. Lists above 65,536
 entries now grow in steps of a third or a half.
 Chunked lists would remove the remaining spike, at the price of a second representation for every reader.
+
+## Which hubs to split
+
+The plan was to split every hub. Measuring first showed that the direction matters. The figures are the busiest
+worker over the mean during the scenario's surge, at 40 million edges in the job benchmark.
+
+| Scenario, workers | CPU | Bytes sent | Heap at the end |
+|---|---|---|---|
+| Standard, 32 and 128 | 1.03–1.11 | 1.04–1.19 | 1.04, 1.07 |
+| `bulk-follower`, 32 | 1.55 → 1.25 | 3.67 → 1.46 | 1.10 → 1.11 |
+| `bulk-follower`, 128 | 1.49 → 1.23 | 9.39 → 2.22 | 1.42 → 1.44 |
+| `celebrity`, 32 | 1.39 → 1.47 | 2.14 → 1.76 | 1.25 → 1.25 |
+| `celebrity`, 128 | 1.43 → 1.53 | 4.46 → 2.91 | 1.98 → 1.95 |
+
+"After" includes mirrors, pairing by order and the packed rank messages, which landed together. CPU includes
+thread wake-ups, which flatter the ratio at 128 workers.
+
+An out-neighbor list is read in each of 30 iterations, so its hub got mirrors. They need no checkpoint, because the
+follower lists hold the same edges, and no extra round, because their changes travel with the edge count. A follower
+list is touched once per change. Splitting it would need every decoder to agree on the set of hubs, and every
+reader to gather a degree, for a ratio that passes 2 only in bytes and only when a worker holds 300,000 edges, a
+sixteenth of the intended size. It stays whole.
+
+## Mass deletion
+
+Deleting a fifth of the edges in five epochs took 5 s in the job benchmark and 13 s on a cluster. The operators were
+not the cause: the events take longer to arrive than they are scheduled to, the timer cuts them into up to 16 epochs, and an epoch that
+changes a few percent of the edges changes most shares in every iteration. Holding the epoch open while both it and
+the backlog are large gave 6.8 s, against a cold load of 13.5 s. The condition on the open epoch keeps the rule out
+of a recovery, where the backlog is large but the new epochs are small and should overlap it.
+
+The heap went from 27.3 to 38.8 bytes per edge and back to 31.8 once the history had expired, against 30.3 without
+the deletion: more memory for fewer edges. Rank kept the working buffers of its largest epochs. Now that it frees
+those, the heap ends at 26.1 against 27.0. (Other changes lowered both figures in between.)
 
 ## Reading as of an older epoch
 

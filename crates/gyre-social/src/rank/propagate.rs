@@ -185,6 +185,7 @@ impl Operator for Propagate {
             *phase = Phase::Idle;
         }
         if is_last_iteration {
+            self.idle_steps.retain(|step| !step.is_oversized());
             self.summary_output.send(results.finish_epoch(epoch, graph));
         } else {
             context.notify_at(context.iteration().next());

@@ -15,6 +15,9 @@ use crate::state::{Bitmap, Lookahead};
 /// A round starts no further fan-out once it has this many messages, which bounds a load's memory.
 const MAX_MESSAGES_PER_ROUND: usize = 1 << 18;
 
+/// Working memory for more touched accounts than this is freed at the end of an epoch.
+const MAX_RETAINED_ACCOUNT_COUNT: usize = 1 << 16;
+
 /// An account whose share may have changed.
 #[derive(Clone, Copy, Debug)]
 struct TouchedAccount {
@@ -98,6 +101,11 @@ pub(super) struct Step {
 }
 
 impl Step {
+    /// Returns whether a large epoch has grown the buffers beyond what is worth keeping.
+    pub fn is_oversized(&self) -> bool {
+        self.touched_accounts.capacity() > MAX_RETAINED_ACCOUNT_COUNT
+    }
+
     /// Starts an iteration. Its accounts with changed out-neighbors need no message to be visited.
     pub fn start(&mut self, context: &mut StepContext) {
         let mut lookahead = Lookahead::new(context.edge_changes.indexes());
