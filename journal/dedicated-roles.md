@@ -60,6 +60,7 @@ The simulator counts messages, sent and received, per second on the busiest node
 | 100, 30 | 326 | 194 | 96 kB | 185 | 1.1 s |
 | 400, 132 | 311 | 237 | 139 kB | 596 | 1.2 s |
 | 1,000, 324 | 286 | 281 | 145 kB | 846 | 1.4 s |
+| 400, 252, whose logs and copies share nodes | 284 | 349 | 152 kB | 479 | 1.5 s |
 
 The log's figure grows with the square root of the number of log nodes, because seals are announced in two hops.
 
@@ -89,4 +90,4 @@ At 256 the cores cannot carry ten epochs a second, so epochs become longer, and 
 
 On about 24 contended cores, 320 workers in 40 processes and 132 workers in 400 processes also loaded, lost a process and
 matched the reference. So did 1,000 workers in 40 processes, but that run collapsed for over a minute, with 101 changes of
-a node's state. `failure-handling.md` has the cause; the run was not repeated after the fix.
+a node's state. `failure-handling.md` has the cause. After the fix, the same run had one change, for the killed process.
