@@ -51,6 +51,12 @@ summary or checkpoint of the epoch leaves the worker. It does not hold back batc
 flight at the detection are not covered. After a restart of the whole cluster no neighbor has digests, and only the
 comparison with the committed summaries remains; it does not name the operator.
 
+The first version compared an epoch only after its last round, and its test failed once in five runs under load. Two
+workers of the killed node were restored together. One sent different records to the other, whose correct result
+operator then differed too, and the status named that operator first. A digest now records each channel's last round,
+so a channel is compared before its records leave, if the digests have arrived by then. The status lists only the
+earliest difference.
+
 ## Panics and endless loops
 
 A panic stopped the node. The controller then moved the worker, the same event was replayed, and the next node stopped.

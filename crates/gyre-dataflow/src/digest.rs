@@ -11,8 +11,15 @@ use crate::batch::Payload;
 pub struct BatchDigest {
     round_count: u32,
     progress_hash: u64,
-    /// The sum of the hashes of each channel's records, by channel.
-    channel_hashes: Vec<u64>,
+    channels: Vec<ChannelDigest>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct ChannelDigest {
+    /// The sum of the hashes of the channel's records.
+    hash: u64,
+    /// The round after the last one in which the channel had records.
+    end_round: u32,
 }
 
 /// A batch that names a higher channel is malformed.
@@ -38,20 +45,25 @@ impl BatchDigest {
                     "channel {channel} does not exist"
                 )));
             }
-            if self.channel_hashes.len() <= channel {
-                self.channel_hashes.resize(channel + 1, 0);
+            if self.channels.len() <= channel {
+                self.channels.resize(channel + 1, ChannelDigest::default());
             }
-            add_hash(&mut self.channel_hashes[channel], section.records);
+            add_hash(&mut self.channels[channel].hash, section.records);
+            self.channels[channel].end_round = self.round_count + 1;
         }
         self.round_count += 1;
         Ok(())
     }
 
-    /// Returns the first channel, in the order of construction, whose records differ in `other`.
-    pub(crate) fn find_different_channel(&self, other: &Self) -> Option<usize> {
-        let get_hash =
-            |digest: &Self, channel| digest.channel_hashes.get(channel).map_or(0, |&hash| hash);
-        (0..self.channel_hashes.len().max(other.channel_hashes.len()))
-            .find(|&channel| get_hash(self, channel) != get_hash(other, channel))
+    /// Returns the first channel, in the order of construction, whose records differ in `replay`.
+    ///
+    /// `replay` may cover fewer rounds. A channel is compared once `replay` covers its last records.
+    pub(crate) fn find_different_channel(&self, replay: &Self) -> Option<usize> {
+        let get_channel =
+            |digest: &Self, index| digest.channels.get(index).copied().unwrap_or_default();
+        (0..self.channels.len().max(replay.channels.len())).find(|&index| {
+            let expected: ChannelDigest = get_channel(self, index);
+            expected.end_round <= replay.round_count && expected != get_channel(replay, index)
+        })
     }
 }

@@ -82,7 +82,12 @@ pub enum WaitCause {
     /// Rounds are advancing, but a loop has not converged.
     Loop,
     /// The job has failed, and the worker has stopped.
-    Failure(super::BlockReason),
+    Failure {
+        /// The kind of failure.
+        reason: super::BlockReason,
+        /// The exchange in which two runs differ. A lower one is further upstream.
+        channel: Option<usize>,
+    },
 }
 
 /// The checkpoints that one node's Store holds durably.

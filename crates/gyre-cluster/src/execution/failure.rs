@@ -13,6 +13,7 @@ use crate::control::{BlockReason, WaitCause, WorkerWait};
 pub struct JobFailure {
     reason: BlockReason,
     operator: Option<String>,
+    channel: Option<usize>,
     epoch: Epoch,
     pub message: String,
 }
@@ -20,6 +21,10 @@ pub struct JobFailure {
 impl From<WorkerError> for JobFailure {
     fn from(error: WorkerError) -> Self {
         let message = error.to_string();
+        let channel = match error {
+            WorkerError::Nondeterministic { channel, .. } => channel,
+            _ => None,
+        };
         let (reason, operator, epoch) = match error {
             WorkerError::Panicked {
                 operator, epoch, ..
@@ -33,6 +38,7 @@ impl From<WorkerError> for JobFailure {
         Self {
             reason,
             operator,
+            channel,
             epoch,
             message,
         }
@@ -48,6 +54,7 @@ impl JobFailure {
         Some(Self {
             reason: BlockReason::NotConverged,
             operator: Some(element.operator.clone()),
+            channel: None,
             epoch: progress.epoch,
             message: format!(
                 "loop {} does not converge: epoch {} is at iteration {:?} and has exceeded \
@@ -115,7 +122,10 @@ impl FailureState {
             iteration: None,
             operator: failure.operator.clone(),
             explanation: Some(failure.message.clone()),
-            cause: WaitCause::Failure(failure.reason),
+            cause: WaitCause::Failure {
+                reason: failure.reason,
+                channel: failure.channel,
+            },
             duration: now - *since,
         })
     }

@@ -68,9 +68,15 @@ impl ReceivedDigests {
 #[derive(Default)]
 pub struct ExpectedDigests {
     /// By epoch and receiver.
-    digests: BTreeMap<(Epoch, usize), BatchDigest>,
+    comparisons: BTreeMap<(Epoch, usize), Comparison>,
     /// The session of each subscriber whose digests have been added.
     sessions: BTreeMap<InstanceId, u64>,
+}
+
+struct Comparison {
+    expected: BatchDigest,
+    /// The digest of the batches that the instance has produced so far.
+    actual: BatchDigest,
 }
 
 impl ExpectedDigests {
@@ -85,45 +91,46 @@ impl ExpectedDigests {
         if self.sessions.insert(subscriber, session) == Some(session) {
             return;
         }
-        let entries = digests
-            .into_iter()
-            .map(|(epoch, digest)| ((epoch, subscriber.0), digest));
-        self.digests.extend(entries);
+        for (epoch, expected) in digests {
+            let actual = BatchDigest::default();
+            self.comparisons
+                .insert((epoch, subscriber.0), Comparison { expected, actual });
+        }
     }
 
-    /// Checks and drops each digest for which `log` has all batches of `worker`, or never will.
-    /// Returns the first difference.
+    /// Compares the new batches of `worker` in `log`, and returns the first difference.
+    ///
+    /// A channel is checked as soon as possible, before its records spoil another restored worker.
     pub fn find_difference(
         &mut self,
         worker: &Worker,
         log: &mut BatchLog,
     ) -> Result<Option<WorkerError>, Fatal> {
-        let contains = |log: &BatchLog, receiver, position| {
-            log.list_positions(receiver, position).next() == Some(position)
-        };
-        let is_due = |&(epoch, receiver): &(Epoch, usize), digest: &mut BatchDigest| {
-            let round = digest.round_count().saturating_sub(1);
-            epoch < worker.oldest_unretired_epoch()
-                || contains(log, receiver, Position { epoch, round })
-        };
-        for ((epoch, receiver), expected) in Vec::from_iter(self.digests.extract_if(.., is_due)) {
-            // Otherwise the epoch precedes the instance's checkpoint, or has been released.
-            if !contains(log, receiver, Position::start_of(epoch)) {
-                continue;
-            }
-            let mut actual = BatchDigest::default();
-            for round in 0..expected.round_count() {
+        let is_retired = |epoch| epoch < worker.oldest_unretired_epoch();
+        let started_epochs = ..(worker.next_input_epoch(), 0);
+        for (&(epoch, receiver), Comparison { expected, actual }) in
+            self.comparisons.range_mut(started_epochs)
+        {
+            let previous_round_count = actual.round_count();
+            for round in previous_round_count..expected.round_count() {
                 let position = Position { epoch, round };
-                if !contains(log, receiver, position) {
+                if log.list_positions(receiver, position).next() != Some(position) {
                     break;
                 }
                 let (_, payload) = log.read_batch(receiver, position)?;
                 actual.add_batch(&payload).map_err(Fatal::new)?;
             }
-            if let Err(error) = worker.compare_digests(epoch, &expected, &actual) {
+            // A retired epoch without batches precedes the checkpoint, or has been released.
+            let is_due = actual.round_count() > previous_round_count
+                || is_retired(epoch) && previous_round_count > 0;
+            if is_due && let Err(error) = worker.compare_digests(epoch, expected, actual) {
                 return Ok(Some(error));
             }
         }
+        self.comparisons
+            .retain(|&(epoch, _), Comparison { expected, actual }| {
+                !is_retired(epoch) && actual.round_count() < expected.round_count()
+            });
         Ok(None)
     }
 }

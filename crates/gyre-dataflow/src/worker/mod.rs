@@ -82,6 +82,8 @@ pub enum WorkerError {
     Nondeterministic {
         /// The names of the stateful operators directly upstream of the difference.
         operator: String,
+        /// The exchange whose records differ, in the order of construction.
+        channel: Option<usize>,
         /// The worker that sent the batches.
         sender: usize,
         /// The batches' epoch.

@@ -44,17 +44,19 @@ impl Worker {
         }
     }
 
-    /// Checks that the digest of this worker's batches in `epoch` is that of an earlier run.
+    /// Checks that the digest of this worker's batches in `epoch` agrees with that of an earlier run.
+    /// Until the epoch is retired, `actual` may cover fewer rounds.
     pub fn compare_digests(
         &self,
         epoch: Epoch,
         expected: &BatchDigest,
         actual: &BatchDigest,
     ) -> Result<(), WorkerError> {
-        if expected == actual {
+        let channel = expected.find_different_channel(actual);
+        let is_final = actual.round_count() == expected.round_count() || epoch < self.oldest_epoch;
+        if channel.is_none() && (!is_final || expected == actual) {
             return Ok(());
         }
-        let channel = expected.find_different_channel(actual);
         Err(self.describe_difference(self.config.index, epoch, channel))
     }
 
@@ -71,6 +73,7 @@ impl Worker {
         };
         WorkerError::Nondeterministic {
             operator,
+            channel,
             sender,
             epoch,
         }

@@ -295,6 +295,9 @@ fn describe_block(
 }
 
 /// Returns the instances, copies included, that a failure of the job has stopped.
+///
+/// One worker's nondeterminism makes other restored workers differ too, further downstream. Only
+/// the earliest difference is listed.
 pub(super) fn list_failed_instances(
     now: Instant,
     view: &ClusterView,
@@ -305,19 +308,27 @@ pub(super) fn list_failed_instances(
         for node in placement.instances() {
             if let Some(instance) = observations.get_instance(now, view, node, worker)
                 && let Some(wait) = &instance.wait
-                && let WaitCause::Failure(reason) = wait.cause
+                && let WaitCause::Failure { reason, channel } = wait.cause
             {
-                entries.push(BlockedOn {
+                let difference = (reason == BlockReason::Nondeterministic)
+                    .then_some((wait.epoch, channel.unwrap_or(usize::MAX)));
+                let entry = BlockedOn {
                     worker: Some(worker),
                     operator: wait.operator.clone(),
                     epoch: wait.epoch,
                     explanation: wait.explanation.clone(),
                     ..describe_block(node, reason, None, wait.duration)
-                });
+                };
+                entries.push((difference, entry));
             }
         }
     }
-    entries
+    let earliest = entries
+        .iter()
+        .filter_map(|(difference, _)| *difference)
+        .min();
+    entries.retain(|(difference, _)| difference.is_none() || *difference == earliest);
+    entries.into_iter().map(|(_, entry)| entry).collect()
 }
 
 /// Explains the wait for a worker whose node has so little `memory` left that it may have stopped.
@@ -392,7 +403,7 @@ fn list_blocking_workers(
             _ if !view.is_live(node) || (is_suspect && (is_awaited || instance.is_none())) => {
                 BlockReason::NodeDown
             }
-            (_, Some(WaitCause::Failure(_))) => continue,
+            (_, Some(WaitCause::Failure { .. })) => continue,
             // A new leader has no reports yet.
             (None, _) if !is_awaited && observations.get_report(now, node).is_none() => continue,
             (None, _) => BlockReason::Restoring,
