@@ -20,3 +20,17 @@ there, and those are at least three digits in total, the reader warns. It is not
 in zeros.
 
 `gyre up --edges` lacked the column options and `--undirected`, which only `load` and `reference` had.
+
+## Large files
+
+These are processor seconds for the validating pass of a release build, three runs each. The machine was busy, so wall
+times say little. Time is linear in the size, and no format needed work.
+
+| File | Size | Processor time |
+|---|---|---|
+| 2 million edges with 19-digit ids | 80 MB | 0.26 to 0.28 |
+| 20 million edges | 800 MB | 2.5 to 2.7 |
+| The same, gzipped | 340 MB | 5.9 to 6.1 |
+| The same, quoted, with semicolons and a third column | 1,020 MB | 3.2 to 3.7 |
+| The same in UTF-16 | 1,600 MB | 3.1 to 3.5 |
+| 1.5 million events | 110 MB | 0.19 to 0.21 |
