@@ -75,3 +75,6 @@ without bound, since no checkpoint can commit, so `max_rounds_per_epoch` stops i
 A real `cargo install` is a release build of every dependency. The check shares the checkout's build directory and lock
 file, so only Gyre's own crates compile, without optimization. The tutorial is executed from its Markdown, starting at
 `cargo new`, which is also the test of a crate that depends on Gyre by git URL.
+
+A second run took half the time of the first. Cargo does not look at the modification times of files in its git cache,
+so it had installed the previous run's crates. The check now deletes what it compiled.

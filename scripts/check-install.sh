@@ -11,8 +11,16 @@ CARGO_BUILD_BUILD_DIR=$(realpath -m "${CARGO_TARGET_DIR:-$repository/target}")
 export CARGO_BUILD_BUILD_DIR
 unset CARGO_TARGET_DIR
 work_directory=$(mktemp -d)
-trap 'rm -rf "$work_directory"' EXIT
 cd "$work_directory"
+touch started
+
+# Cargo takes git checkouts for immutable, so a later run would install this run's crates again.
+remove_artifacts() {
+    find "$CARGO_BUILD_BUILD_DIR"/debug/{.fingerprint,deps} -mindepth 1 -maxdepth 1 -newer "$work_directory/started" \
+        \( -name '*gyre*' -o -name 'routes*' \) -exec rm -rf {} +
+    rm -rf "$work_directory"
+}
+trap remove_artifacts EXIT
 
 # A new repository has the uncommitted changes too, and is never a shallow clone.
 git init --quiet source
