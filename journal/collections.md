@@ -75,4 +75,8 @@ nearest thing: the same results on generic incremental operators.
 
 A generator builds random programs with up to three nested loops from all keyed operators, with negative
 multiplicities and bodies that neither converge nor are monotone. An interpreter of 150 lines evaluates each from scratch. Every
-program runs under two schedules, one with worker failures, and the hashes of all batches must be equal.
+program runs under two schedules, one with worker failures, and the hashes of all batches must be equal. A run of 1,500
+programs found nothing. Removing the call of `read_state`, so that an index may run ahead of its readers, fails three of the tests.
+
+One bug was outside the crate. `TestJob` called a loop endless once a counter passed 10,000, and `enter_at` jumps to 16,384 for a
+64-bit label. The examples' tests missed it because they had raised that limit. It now counts rounds, as the cluster does.
