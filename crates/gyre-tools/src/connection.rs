@@ -70,11 +70,14 @@ fn print_rebuild_progress(progress: RebuildProgress) {
     }
 }
 
-/// A client for all nodes, and where each log partition is.
+/// Clients for a cluster's nodes, and where each log partition is.
 #[derive(Clone)]
 pub(crate) struct Cluster {
+    /// A client for the nodes that should serve requests.
     pub client: Client,
-    /// For each partition, the index in `client.urls()` of the node that hosts its worker.
+    /// A client for all nodes.
+    pub monitoring_client: Client,
+    /// For each partition, the index in `client.urls()` of the node that leads it.
     partition_nodes: Vec<usize>,
 }
 
@@ -91,6 +94,13 @@ impl Cluster {
     async fn discover(client: Client, uses_reported_addresses: bool) -> Result<Self> {
         let mut status = client.get_status().await?;
         status.nodes.retain(|node| node.state != "removed");
+        let monitoring_client = if uses_reported_addresses && !status.nodes.is_empty() {
+            client.with_addresses(status.nodes.iter().map(|node| node.http_address.as_str()))
+        } else {
+            client.clone()
+        };
+        // Every round waits for the slowest compute node, so those get no requests.
+        status.nodes.retain(|node| node.role != "compute");
         let client = if uses_reported_addresses && !status.nodes.is_empty() {
             let first_url = &client.urls()[0];
             let first_node = status
@@ -108,7 +118,7 @@ impl Cluster {
             let host = status
                 .nodes
                 .iter()
-                .find(|node| node.workers.contains(&partition));
+                .find(|node| node.led_partitions.contains(&partition));
             host.and_then(|host| {
                 client
                     .urls()
@@ -120,6 +130,7 @@ impl Cluster {
         let partition_nodes = (0..status.worker_count.max(1)).map(find_node).collect();
         Ok(Self {
             client,
+            monitoring_client,
             partition_nodes,
         })
     }

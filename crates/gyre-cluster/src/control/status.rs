@@ -66,6 +66,8 @@ pub struct NodeStatus {
     pub workers: Vec<WorkerStatus>,
     /// The log partitions of which the node holds a replica.
     pub partitions: Vec<usize>,
+    /// The partitions of which it is the preferred leader.
+    pub led_partitions: Vec<usize>,
     /// The workers whose checkpoints the node stores.
     pub checkpoints: Vec<usize>,
 }

@@ -67,6 +67,8 @@ pub struct NodeStatus {
     pub worker_copies: Vec<u32>,
     /// The log partitions of which it holds a replica.
     pub partitions: Vec<u32>,
+    /// Those of `partitions` that it is assigned to lead. Input sent to it is not forwarded.
+    pub led_partitions: Vec<u32>,
     /// Whether it holds a replica of the metadata group.
     pub is_metadata_replica: bool,
     /// The bytes of checkpoint that its current workers loaded when they started.

@@ -93,6 +93,7 @@ fn convert_node_status(node: control::NodeStatus) -> NodeStatus {
             .filter(|worker| worker.is_copy == is_copy);
         workers.map(|worker| worker.worker as u32).collect()
     };
+    let convert_indexes = |indexes: &[usize]| indexes.iter().map(|&index| index as u32).collect();
     let is_drained = node.state == NodeState::Draining
         && node.workers.is_empty()
         && node.partitions.is_empty()
@@ -108,11 +109,8 @@ fn convert_node_status(node: control::NodeStatus) -> NodeStatus {
         role: get_variant_name(node.role),
         workers: list_workers(false),
         worker_copies: list_workers(true),
-        partitions: node
-            .partitions
-            .iter()
-            .map(|&partition| partition as u32)
-            .collect(),
+        partitions: convert_indexes(&node.partitions),
+        led_partitions: convert_indexes(&node.led_partitions),
         is_metadata_replica: node.is_metadata_replica,
         restored_bytes: node
             .workers

@@ -121,7 +121,7 @@ impl BenchArgs {
 
         // One shard measures the whole cluster.
         let fetch_metrics = async || match self.shard.index {
-            0 => Some(MetricsSample::fetch(&target.cluster.client).await),
+            0 => Some(MetricsSample::fetch(&target.cluster.monitoring_client).await),
             _ => None,
         };
         let start_metrics = fetch_metrics().await;

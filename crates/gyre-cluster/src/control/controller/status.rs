@@ -221,6 +221,7 @@ fn describe_nodes(
                 is_metadata_replica: view.metadata_replicas.contains(&id),
                 workers: Vec::new(),
                 partitions: Vec::new(),
+                led_partitions: Vec::new(),
                 checkpoints: Vec::new(),
             };
             (id, status)
@@ -258,6 +259,9 @@ fn describe_nodes(
                 .entry(replica)
                 .and_modify(|node| node.partitions.push(worker));
         }
+        nodes
+            .entry(view.partitions[worker].preferred_leader)
+            .and_modify(|node| node.led_partitions.push(worker));
     }
     let open_epochs = observations
         .list_reports(now)
