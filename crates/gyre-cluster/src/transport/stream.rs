@@ -9,8 +9,9 @@ use socket2::{SockRef, TcpKeepalive};
 use super::frame::{FrameDecoder, FrameEncoder};
 use crate::metrics::{Metric, Registry};
 
-/// The silence after which the kernel probes an idle connection.
-const KEEPALIVE_TIME: Duration = Duration::from_secs(4);
+/// The silence after which the kernel probes an idle connection. A node of a large cluster
+/// has hundreds of those, and each probe costs two packets. Failure detection does not rely on it.
+const KEEPALIVE_TIME: Duration = Duration::from_secs(20);
 
 /// Counts system calls and the bytes that they carried, TLS overhead included.
 #[derive(Clone, Debug)]
