@@ -20,7 +20,6 @@ use crate::process::get_program_name;
 /// From this many hosts on, a round is limited by the slowest worker rather than by computation, so
 /// only some hosts run workers by default.
 const MIN_DEDICATED_NODE_COUNT: usize = 48;
-const NODES_PER_COMPUTE_NODE: usize = 3;
 
 /// A host with more workers has cores enough for its share of the log too.
 const MAX_DEDICATED_WORKERS_PER_NODE: usize = 2;
@@ -43,8 +42,8 @@ pub struct InitCommand {
     #[arg(long, value_name = "N")]
     spares: Option<usize>,
     /// Run workers on only N hosts. If the others are at least half as many, and at least 4, they
-    /// hold the input log and serve the clients [default: a third of 48 or more hosts with one or
-    /// two workers each, and otherwise all]
+    /// hold the input log and serve the clients [default: up to two thirds of 48 or more hosts
+    /// with one or two workers each, and otherwise all]
     #[arg(long, value_name = "N", conflicts_with = "spares")]
     compute_nodes: Option<NonZero<usize>>,
     /// The workers on each host that runs any. The total is fixed for the cluster's lifetime
@@ -187,22 +186,16 @@ impl InitCommand {
 }
 
 /// Returns the default number of nodes with workers. In a large cluster of small machines that is
-/// the size of the nearly square grid closest to a third of them.
+/// the count with the cheapest grid between 60% and two thirds of them. With fewer, the slowest
+/// worker saturates at the standard load; see `journal/coordination.md`.
 fn choose_compute_node_count(node_count: usize, workers_per_node: usize) -> usize {
     if node_count < MIN_DEDICATED_NODE_COUNT || workers_per_node > MAX_DEDICATED_WORKERS_PER_NODE {
         return node_count;
     }
-    let target_count = node_count / NODES_PER_COMPUTE_NODE;
-    let length = target_count.isqrt();
-    let counts = [
-        length * length,
-        length * (length + 1),
-        (length + 1) * (length + 1),
-    ];
-    counts
-        .into_iter()
-        .min_by_key(|count| count.abs_diff(target_count))
-        .expect("counts is not empty")
+    (node_count * 3 / 5..=node_count * 2 / 3)
+        .rev()
+        .min_by_key(|&count| Grid::for_nodes(count, workers_per_node).round_cost())
+        .expect("the range is not empty")
 }
 
 /// Returns the founders that clients should use. With dedicated roles those are the ones that hold
@@ -237,9 +230,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_third_of_many_small_hosts_compute() {
+    fn up_to_two_thirds_of_many_small_hosts_compute() {
         let counts = [47, 48, 100, 400, 1000].map(|count| choose_compute_node_count(count, 1));
-        assert_eq!(counts, [47, 16, 30, 132, 324]);
+        assert_eq!(counts, [47, 30, 64, 252, 648]);
         assert_eq!(choose_compute_node_count(400, 8), 400);
     }
 
