@@ -24,7 +24,7 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
 PEER_DIRECTORY = ROOT / "benchmarks/peer"
-# Gyre runs each for about 10 s or more, which spans three checkpoints.
+# Gyre runs each for about 10 s or more. All but the last span three checkpoints.
 STANDARD_CASES = ["5M:375:4000", "40M:3000:2200", "40M:30000:550", "200M:15000:500"]
 START_TIMEOUT_SECONDS = 30
 LOAD_TIMEOUT_SECONDS = 1800

@@ -40,3 +40,22 @@ first attempt that is still in the network could be saved after the second was r
 names the leader's term and is valid only in it, a node's terms never decrease, and only the answer to
 the latest attempt counts. A leader serves only once its own term has a committed entry, so its refusal
 settles all earlier attempts.
+
+## A batch that seals its epoch
+
+A client that defines the epochs itself had to wait for the receipts of an epoch, then for a seal of three
+phases, before it could send the next: 6 to 9 ms per epoch, with the workers a third idle.
+
+| Option | Serial steps per epoch | Why not |
+|---|---|---|
+| Batches name their earliest epoch, and the seal stays a request | A client round trip and a commit | Still nine requests per epoch on eight partitions |
+| Each producer seals only its own partition, like a timely input | None | Partitions would drift, and every rule that relies on them sealing together would need an exception |
+| One batch with its seal, announced when proposed, like the timer's | One message | A failover could lose batch N while N + 1 is saved |
+| **One batch with its seal, announced when committed** | None within a partition; one commit at a change of partition | Chosen |
+
+The batch waits at the leader and not at the node that received it, because only leaders are sure to hear of
+every seal. One worker decodes a whole epoch, so `gyre bench` changes the partition every four epochs.
+
+On a busy machine, one run each at 40 million edges and 3,000 events per epoch, the closed loop went from 100,000 to
+225,000 events/s, together with the new wire format of rank. The log's CPU time per epoch fell from 6.9 to 2.7 ms.
+The median latency times the rate then gave 16 epochs in flight instead of 8, so the workers had become the limit.

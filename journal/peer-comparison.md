@@ -11,7 +11,7 @@ Unless stated otherwise, figures are from `benchmarks/compare.py` on an otherwis
 VM: 8 cores, 2 nodes of 4 workers, 16 epochs in flight, 100 seeds, a window of half the run. Equal runs
 differ by up to 25%, so a single run shows only large effects.
 
-## Results
+## First results
 
 Every pair had equal digests in its last epoch. Each cell lists alternating runs. The last two pairs ran
 at a load average near 20, which slows both sides: Gyre alone ran 1,147,000 events/s on the idle VM, and the
@@ -56,7 +56,7 @@ it to 61,000 (400 epochs, one run); they were not timed separately.
 The peer still loads more slowly (25 to 33 s against 16) and takes more memory (190 bytes per edge against
 145) than the earlier program, which had 1,000 seeds and was not available for a comparison.
 
-## What limits Gyre
+## What limited Gyre then
 
 At 3,000 events per epoch, the cluster uses 5.3 of its 8 cores: workers 4.2, log 0.4, HTTP and JSON 0.4,
 network 0.3. At 30,000 the workers use 5.6. The profile is flat. On a busy machine, at `6319a07`, rank had
@@ -90,9 +90,83 @@ A and B are in `2204b58` and were removed. At 3,000 events no effect exceeds the
 and C may be worth 10 to 20%, but there is one default run to compare with, and neither was tried on
 one-core machines, where packets cost the most.
 
-**Not built:** an append that names its earliest epoch, so that the next epoch's batches could travel with
-the seal. It would leave one commit per epoch. It changes the API and the log's ordering rules for the
-benefit of manual sealing only, and the one-node figure bounds its gain at 40M edges to about 1.5 times.
+An append that names its epoch was [built later](epoch-sealing.md#a-batch-that-seals-its-epoch).
+
+## Roofline
+
+The limits use 10 to 14 ns per prefetched cache line, the best that [rank's loops](rank.md) reached on this VM. The
+line counts are estimates. The measured column is from the runs in the next section.
+
+| Unit | Least work | Limit | Measured |
+|---|---|---|---|
+| Rank message, 27 per event | One line, and a sixth of a changed share's three | 15 to 21 ns | On a busy machine, about 50 ns in the operator and 28 ns per hop for the [wire format](wire-format.md) |
+| Event | 61 lines for rank, about 8 for the graph and trending, 0.1 µs of JSON | 0.8 to 1.1 µs: 7 to 10 million events/s on 8 cores | 3.8 µs of worker time and 0.7 µs of other threads, with 30,000-event epochs |
+| Round of one of 8 workers | 7 batches of about two lines from another core, at an assumed 100 ns each | 1.5 µs | 52 µs with 375-event epochs, of which 12 µs are operators |
+| Packet | One write and one read per pair of nodes and round, shared by the epochs in flight | 34 pairs per 16 epochs | The network threads take 3% of the cores |
+| Epoch of 375 events | 34 rounds and 47 events per worker | 0.1 ms | 4.3 ms |
+
+So large epochs run within a factor of five of the memory system's limit, and small ones are all overhead: 34 rounds,
+each with its own batches, retention, fingerprints and wake-ups. The peer has the opposite shape. It merges the 16 epochs
+in flight into one pass, so its fixed cost falls under load, and it pays about 2 µs for every message.
+
+## Second pass
+
+Single runs in 1,000 events/s on an otherwise idle VM, with pipelined epochs. This build had the system allocator
+by mistake, and lasted 2.5 to 5 s, so only the differences count.
+
+| Change | 5M edges, 375 | 20M, 3,000 | 20M, 30,000 | Outcome |
+|---|---|---|---|---|
+| None | 87 | 409 | 1,152 | Workers 41%, 45% and 56% busy |
+| **Send after 200 µs of running** | 87 | 464 | 1,469 | Kept, for loopback clusters only |
+| The same with `shared_tick=false` | 88 | 383 | 1,397 | Twice the network time at small epochs |
+| Yield for 500 µs before sleeping | 84 | 394 | 1,222 | |
+| One core per worker | 96 | 391 | 1,190 | |
+| Both of those | 97 | 379 | 1,219 | |
+| All four | 102 | 399 | 1,230 | |
+| Workers at `SCHED_BATCH` | 96 | 402 | 1,251 | |
+| 6 workers on the 8 cores | 99 | 403 | 1,181 | |
+| 4 workers on the 8 cores | 127 | 370 | 912 | Half as many batches per worker |
+
+Early sending had shown nothing in the first pass because the closed loop hid it. Between machines the opposite policy
+wins ([coordination](coordination.md)), hence the distinction.
+
+I expected the idle half of the workers' time to be epochs that wait for an earlier epoch's stage, and then one slow worker.
+A trace refuted both. While a worker idles, 14 of the 16 epochs wait for batches and under one waits for an earlier epoch,
+and all 8 workers are runnable for 57% to 69% of the time. The gaps are spread evenly from 0.1 to 1 ms. The likely cause is the barrier: 16
+epochs give a worker 16 rounds of slack, about 2 ms, and every preemption by the log, network or store thread beyond that stops all
+8. No scheduling knob removed it. What would is fewer barriers per epoch, by running a round of several epochs as
+one batch. That was not built: which epochs share a batch would depend on timing, and recovery needs batches that do not.
+
+B-trees had 6.6% of the samples with 3,000-event epochs, for maps of a few entries. The worker, the publisher and the batch log now use
+a sorted ring buffer, and path summaries lie in one array. That change was not timed alone.
+
+### The peer's load
+
+Over a third of the peer's load was sorting and merging one update per edge and iteration, and up to a sixth was faulting in pages
+that the allocator had just returned. It now sums a burst of updates in a hash table before it sorts them, in rank and in the
+label loop, counts iterations in 32 bits, and keeps free pages as Gyre does. At 10 million edges, one run each on an overloaded
+machine, load and 30 epochs took 65 s of CPU time instead of 87 s. The hash table in rank alone, flushed at each change of the
+frontier, had not shortened the load (8.3 s against 7.8 s).
+
+### Final results
+
+Commit `8071cd5`, three alternating runs, in 1,000 events/s. To fit the time available, up to four comparisons ran at once
+on disjoint cores of one 32-core VM. They shared its caches and memory, so both systems are slower than on an idle machine.
+
+| Edges, events per epoch, epochs, cores | Peer | The earlier program | Gyre | Ratio |
+|---|---|---|---|---|
+| 5M, 375, 2,500, 1 | 8.06, 8.22, 7.60 | 8.1 | 54, 60, 41 | 6.7, 7.3, 5.4 |
+| 5M, 375, 4,000, 8 | 45, 42, 46 | | 98, 92, 95 | 2.2, 2.2, 2.1 |
+| 40M, 3,000, 2,200, 8 | 48.2, 48.2, 46.0 | 45.6 | 326, 335, 347 | 6.8, 7.0, 7.5 |
+| 40M, 30,000, 550, 8 | 111, 111, 108 | 118 | 1,076, 1,100, 1,059 | 9.7, 9.9, 9.8 |
+| 40M, 3,000, 500, 16 | 85, 82, 82 | 77 | Not run | |
+| 200M, 15,000, 500, 8 | 66, 65, 65 | | 743, 669, 810 | 11.2, 10.3, 12.5 |
+
+The peer beats the earlier program in two rows, is within 1% of it at the median in one, and is 6% to 9% slower with 30,000-event
+epochs. Against that program's figure, the ratio there is 8.9 to 9.3. That program's latencies suggest one epoch in flight,
+while the peer has 16. Its load is still too slow: 29 to 35 s on 8 workers against 16 s, which it reaches only with 16 workers. Its
+memory rose from about 190 to 220 bytes per edge, with longer runs and the retained pages; only one thread purges before the reading.
+The changes above were not compared on an idle machine.
 
 ## More workers than cores
 
