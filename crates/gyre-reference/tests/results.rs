@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use gyre_model::{Digests, Event, JobSettings, TopicCount};
 use gyre_reference::Reference;
-use gyre_testing::read_rows;
+use gyre_testing::{GRAPHALYTICS_COMPONENT_CASES, compute_float_ranks, read_rows};
 use gyre_workload::{Workload, WorkloadConfig};
 use proptest::prelude::*;
 
@@ -135,44 +135,18 @@ fn rank_is_within_one_and_a_half_percent_of_float64() {
         .initial_edges()
         .map(|(source, target)| (indexes[&source], indexes[&target]))
         .collect();
-    let mut masses = vec![0.0; accounts.len()];
-    workload
-        .seeds()
-        .for_each(|seed| masses[indexes[&seed]] = 1.0);
-    let mut ranks = masses.clone();
-    for _ in 0..30 {
-        let mut next_masses = vec![0.0; accounts.len()];
-        for &(source, target) in &edges {
-            next_masses[target] += 0.85 * masses[source] / accounts[source].out_degree as f64;
-        }
-        masses = next_masses;
-        ranks
-            .iter_mut()
-            .zip(&masses)
-            .for_each(|(rank, mass)| *rank += mass);
-    }
-    let total_rank: f64 = ranks.iter().sum();
+    let seeds = workload.seeds().map(|seed| indexes[&seed]);
+    let ranks = compute_float_ranks(accounts.len(), &edges, seeds);
     let total_units = results.summary().content.total_rank_units as f64;
     let error: f64 = (accounts.iter().zip(&ranks))
-        .map(|(row, rank)| (row.rank_units as f64 / total_units - rank / total_rank).abs())
+        .map(|(row, rank)| (row.rank_units as f64 / total_units - rank).abs())
         .sum();
     assert!(error < 0.015, "L1 error is {error}");
 }
 
 #[test]
 fn communities_match_graphalytics() {
-    for (input, output) in [
-        ("wcc/dir-input", "wcc/dir-output"),
-        ("wcc/undir-input", "wcc/undir-output"),
-        (
-            "example/example-directed-input",
-            "example/example-directed-WCC",
-        ),
-        (
-            "example/example-undirected-input",
-            "example/example-undirected-WCC",
-        ),
-    ] {
+    for (input, output) in GRAPHALYTICS_COMPONENT_CASES {
         let Some(rows) = read_rows::<u64>(&format!("graphalytics/{input}")) else {
             return;
         };

@@ -7,6 +7,20 @@ use std::str::FromStr;
 
 const DATA_VARIABLE: &str = "GYRE_TEST_DATA";
 
+/// The input file and the expected output file of each Graphalytics connected-components case.
+pub const GRAPHALYTICS_COMPONENT_CASES: [(&str, &str); 4] = [
+    ("wcc/dir-input", "wcc/dir-output"),
+    ("wcc/undir-input", "wcc/undir-output"),
+    (
+        "example/example-directed-input",
+        "example/example-directed-WCC",
+    ),
+    (
+        "example/example-undirected-input",
+        "example/example-undirected-WCC",
+    ),
+];
+
 /// Prints that the current test is skipped because of `reason`, even without `--nocapture`.
 pub fn report_skipped(reason: impl Display) {
     let thread = std::thread::current();

@@ -18,13 +18,17 @@
 
 mod cluster;
 mod data;
+mod float_rank;
 mod http;
 mod process;
 
 use std::time::{Duration, Instant};
 
 pub use cluster::{Cluster, MANUAL_SEAL_JOB, PortRange};
-pub use data::{find_test_data, find_test_program, read_rows, report_skipped};
+pub use data::{
+    GRAPHALYTICS_COMPONENT_CASES, find_test_data, find_test_program, read_rows, report_skipped,
+};
+pub use float_rank::compute_float_ranks;
 pub use http::{Api, Reply, ServerEvent};
 pub use process::{Process, pause_process, run_gyre, run_program, send_signal};
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use gyre_model::{AccountId, JobSettings};
-use gyre_testing::read_rows;
+use gyre_testing::{GRAPHALYTICS_COMPONENT_CASES, compute_float_ranks, read_rows};
 use gyre_workload::{Workload, WorkloadConfig};
 
 use crate::fixture::{Fixture, add_seed, follow, unfollow};
@@ -25,46 +25,18 @@ fn measure_rank_error(
         .iter()
         .map(|&(source, target)| (get_index(source), get_index(target)))
         .collect();
-    let mut out_degrees = vec![0.0; accounts.len()];
-    edges
-        .iter()
-        .for_each(|&(source, _)| out_degrees[source] += 1.0);
-
-    let mut masses = vec![0.0; accounts.len()];
-    seeds.iter().for_each(|&seed| masses[get_index(seed)] = 1.0);
-    let mut ranks = masses.clone();
-    for _ in 0..30 {
-        let previous_masses = std::mem::replace(&mut masses, vec![0.0; accounts.len()]);
-        for &(source, target) in &edges {
-            masses[target] += 0.85 * previous_masses[source] / out_degrees[source];
-        }
-        ranks
-            .iter_mut()
-            .zip(&masses)
-            .for_each(|(rank, mass)| *rank += mass);
-    }
-    let total: f64 = ranks.iter().sum();
+    let seeds = seeds.iter().map(|&seed| get_index(seed));
+    let ranks = compute_float_ranks(accounts.len(), &edges, seeds);
     let rows = fixture.get_accounts(epoch, &accounts);
     rows.iter()
         .zip(ranks)
-        .map(|(row, rank)| (row.rank - rank / total).abs())
+        .map(|(row, rank)| (row.rank - rank).abs())
         .sum()
 }
 
 #[test]
 fn communities_equal_the_graphalytics_components() {
-    for (input, output) in [
-        ("wcc/dir-input", "wcc/dir-output"),
-        ("wcc/undir-input", "wcc/undir-output"),
-        (
-            "example/example-directed-input",
-            "example/example-directed-WCC",
-        ),
-        (
-            "example/example-undirected-input",
-            "example/example-undirected-WCC",
-        ),
-    ] {
+    for (input, output) in GRAPHALYTICS_COMPONENT_CASES {
         let [Some(lists), Some(labels)] =
             [input, output].map(|name| read_rows::<u64>(&format!("graphalytics/{name}")))
         else {
