@@ -16,7 +16,7 @@ Of that, the rank functions are about 5 ms.
 
 CPU per worker and epoch, graph and rank only, 30,000 events per epoch, a checkpoint every 30 epochs:
 `benchmark --only-rank --events-per-epoch 30000 --epochs 300` on 8 cores of an otherwise idle AMD EPYC
-virtual machine. Three runs each, alternating in pairs. Rows come from three different sandboxes, and the
+virtual machine. Three runs each, alternating in pairs. Rows come from three different instances, and the
 same code varied by 15% between runs, so only the first two gains are outside the noise.
 
 | Commit | Change | CPU, ms | Wire, kB | Load, s |
