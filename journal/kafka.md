@@ -37,8 +37,10 @@ any zero byte; it would have emptied an unrelated binary file given by mistake. 
 ## The client library
 
 rskafka is pure Rust but has no `read_committed`. rdkafka costs 5.5 CPU-minutes per clean build, 66 s on 24 busy cores.
-It is in the default build all the same, because a source that needs a rebuild is not found. It links the system's OpenSSL,
-which gets security updates and knows the system's roots.
+It is in the default build all the same, because a source that needs a rebuild is not found. It first linked the system's OpenSSL,
+which gets security updates and knows the system's roots, but then the first `cargo run` fails on a machine without the
+headers. Now OpenSSL is compiled from source, for another 5.3 CPU-minutes (66 s on 24 busy cores, one run). That copy does
+not know where the roots are, so `ssl.ca.location` defaults to `probe`. `OPENSSL_NO_VENDOR=1` restores the first design.
 
 Checked against librdkafka's documentation, source and issues:
 

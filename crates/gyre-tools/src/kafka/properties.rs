@@ -7,10 +7,12 @@ use rdkafka::config::RDKafkaLogLevel;
 use super::KafkaArgs;
 
 /// The properties that the user may override.
-const DEFAULT_PROPERTIES: [(&str, &str); 5] = [
+const DEFAULT_PROPERTIES: [(&str, &str); 6] = [
     ("client.id", "gyre"),
     ("isolation.level", "read_committed"),
     ("check.crcs", "true"),
+    // The statically linked OpenSSL does not know the path of the system's root certificates.
+    ("ssl.ca.location", "probe"),
     // With the default of 1 s, a full fetch queue runs empty long before the next fetch.
     ("fetch.queue.backoff.ms", "10"),
     ("topic.metadata.refresh.interval.ms", "5000"),
