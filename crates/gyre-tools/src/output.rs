@@ -19,6 +19,19 @@ pub(crate) fn print_json(value: &impl serde::Serialize) -> io::Result<()> {
     print_line(serde_json::to_string(value)?)
 }
 
+/// Prints `value` as JSON if `is_json` is set, and otherwise `text`.
+pub(crate) fn print_report(
+    is_json: bool,
+    value: &impl serde::Serialize,
+    text: impl Display,
+) -> io::Result<()> {
+    if is_json {
+        print_json(value)
+    } else {
+        print_line(text)
+    }
+}
+
 /// Escapes control characters, so that untrusted `text` cannot drive the terminal.
 pub(crate) fn escape_text(text: &str) -> String {
     text.escape_debug().to_string()

@@ -29,7 +29,7 @@ pub(crate) use self::open_loop::send_stream_forever;
 use self::report::Report;
 use self::sender::StreamSender;
 use crate::connection::{Cluster, ConnectionArgs};
-use crate::output::{print_json, print_line};
+use crate::output::print_report;
 use crate::receipts::{FORMAT_VERSION, Receipts};
 use crate::shard::Shard;
 use crate::workload_args::{StreamArgs, WorkloadArgs, parse_count};
@@ -97,11 +97,7 @@ impl BenchArgs {
         if let Some(path) = &self.report {
             serde_json::to_writer(std::io::BufWriter::new(create_file(path)?), &report)?;
         }
-        if self.json {
-            print_json(&report)
-        } else {
-            print_line(&report)
-        }?;
+        print_report(self.json, &report, &report)?;
         report.check_outcome()
     }
 

@@ -9,7 +9,7 @@ use gyre_workload::{Workload, WorkloadConfig};
 
 use crate::connection::{Cluster, ConnectionArgs};
 use crate::input::{EdgeListArgs, Table, can_read_twice, is_standard_input};
-use crate::output::{format_counts, print_json, print_line};
+use crate::output::{format_counts, print_report};
 use crate::parallel::{map_in_parallel, run_blocking, split_range};
 use crate::shard::Shard;
 use crate::upload::{Upload, UploadTotals, encode_graph_events, generate_producer_name};
@@ -94,21 +94,13 @@ impl LoadArgs {
                         .await?
                 }
             };
-            if self.json {
-                print_json(&totals)
-            } else {
-                print_line(totals)
-            }?;
+            print_report(self.json, &totals, totals)?;
         }
         if self.finish {
             loader.cluster.client.seal_epoch(0).await?;
             let summary = loader.cluster.client.wait_for_summary(0.into()).await?;
             let text = format!("epoch 0 is complete: {}", format_counts(&summary));
-            if self.json {
-                print_json(&summary)
-            } else {
-                print_line(text)
-            }?;
+            print_report(self.json, &summary, text)?;
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use crate::connection::ConnectionArgs;
-use crate::output::{escape_json, format_result_summaries, print_json, print_line};
+use crate::output::{escape_json, format_result_summaries, print_json, print_line, print_report};
 
 /// The arguments of `query` in a job with its own events.
 #[derive(clap::Args)]
@@ -43,16 +43,16 @@ impl JobQueryArgs {
             .await;
         }
         let summary = client.get_job_summary(self.epoch).await?;
-        Ok(if self.json {
-            print_json(&summary)
-        } else {
-            print_line(format!(
+        Ok(print_report(
+            self.json,
+            &summary,
+            format!(
                 "epoch {}: {} events\n\n{}",
                 summary.epoch,
                 HumanCount(summary.totals.event_count),
                 format_result_summaries(&summary.totals.results)
-            ))
-        }?)
+            ),
+        )?)
     }
 }
 

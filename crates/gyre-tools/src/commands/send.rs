@@ -7,7 +7,7 @@ use gyre_model::EventFormat;
 
 use crate::connection::ConnectionArgs;
 use crate::input::{can_read_twice, read_batches_to_send};
-use crate::output::{print_json, print_line};
+use crate::output::print_report;
 use crate::parallel::run_blocking;
 use crate::upload::{Upload, generate_producer_name};
 
@@ -61,10 +61,6 @@ impl SendArgs {
             }
             client.wait_for_job_summary(epoch.into()).await?;
         }
-        Ok(if self.json {
-            print_json(&totals)
-        } else {
-            print_line(totals)
-        }?)
+        Ok(print_report(self.json, &totals, totals)?)
     }
 }

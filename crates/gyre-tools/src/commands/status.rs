@@ -4,7 +4,7 @@ use anyhow::Result;
 use gyre_model::api::Status;
 
 use crate::connection::ConnectionArgs;
-use crate::output::{escape_text, format_optional, format_table, print_json, print_line};
+use crate::output::{escape_text, format_optional, format_table, print_report};
 
 /// The arguments of `gyre status`.
 #[derive(clap::Args)]
@@ -22,11 +22,7 @@ pub struct StatusArgs {
 impl StatusArgs {
     pub(super) async fn run(self) -> Result<()> {
         let status = self.connection.connect()?.get_status().await?;
-        Ok(if self.json {
-            print_json(&status)
-        } else {
-            print_line(format_status(&status))
-        }?)
+        Ok(print_report(self.json, &status, format_status(&status))?)
     }
 }
 

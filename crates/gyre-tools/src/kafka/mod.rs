@@ -24,7 +24,7 @@ use self::partition::Destination;
 use self::progress::Progress;
 use self::topic::TopicReader;
 use crate::connection::ConnectionArgs;
-use crate::output::{print_json, print_line};
+use crate::output::print_report;
 
 /// The arguments of `gyre kafka`.
 #[derive(clap::Args)]
@@ -102,11 +102,7 @@ impl KafkaArgs {
             _ = terminate.recv() => {}
         }
         let totals = progress.get_totals();
-        Ok(if self.json {
-            print_json(&totals)
-        } else {
-            print_line(totals)
-        }?)
+        Ok(print_report(self.json, &totals, totals)?)
     }
 
     async fn copy_topic(&self, progress: Arc<Progress>) -> Result<()> {
