@@ -22,9 +22,9 @@ CLUSTER_SIZE = 3
 
 
 def find_free_port() -> int:
-    """Returns a value for `--port`, below the ephemeral range."""
+    """Returns a value for `--port`, below the ports of other test suites."""
     while True:
-        port = random.SystemRandom().randrange(20_000, 30_000)
+        port = random.SystemRandom().randrange(20_000, 26_990)
         with suppress(OSError), ExitStack() as stack:
             for index in range(CLUSTER_SIZE):
                 for offset in (0, PEER_PORT_OFFSET):

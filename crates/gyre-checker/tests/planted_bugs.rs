@@ -4,13 +4,13 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::Write;
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
 use gyre_checker::history::{Fault, MARKER_ACCOUNT};
+use gyre_testing::PortRange;
 use tempfile::TempDir;
 
 const WORKER_COUNT: usize = 3;
@@ -32,18 +32,8 @@ struct LocalCluster {
     directory: TempDir,
     addresses: Vec<String>,
     nodes: Vec<Option<Process>>,
-}
-
-/// Returns an address whose HTTP port and peer port are free.
-fn find_free_address() -> String {
-    let is_free = |port: u16| TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let mut ports = std::iter::repeat_with(|| rand::random_range(26_800..27_800));
-    format!(
-        "127.0.0.1:{}",
-        ports
-            .find(|&port| is_free(port) && is_free(port + 1000))
-            .unwrap()
-    )
+    /// Keeps concurrent tests off the ports of killed nodes. It is dropped after `nodes`.
+    _ports: PortRange,
 }
 
 fn run_command(command: &mut Command) {
@@ -54,12 +44,16 @@ fn run_command(command: &mut Command) {
 impl LocalCluster {
     fn start(binary: &Path, bug: Option<&'static str>, spare_count: usize) -> Self {
         let node_count = WORKER_COUNT + spare_count;
+        let ports = PortRange::reserve();
         let mut cluster = Self {
             binary: binary.into(),
             bug,
             directory: TempDir::new().unwrap(),
-            addresses: (0..node_count).map(|_| find_free_address()).collect(),
+            addresses: (0..node_count)
+                .map(|node| ports.get_address(node))
+                .collect(),
             nodes: (0..node_count).map(|_| None).collect(),
+            _ports: ports,
         };
         std::fs::write(cluster.get_path("hosts"), cluster.addresses.join("\n")).unwrap();
         run_command(cluster.build_command(binary).args([

@@ -89,11 +89,11 @@ export class Cluster {
   /** @type {import("node:child_process").ChildProcess | undefined} */
   #process;
 
-  /** Chooses `port`, below the ephemeral range. @param {number} nodeCount */
+  /** Chooses `port`, below the ports of other test suites. @param {number} nodeCount */
   async choosePort(nodeCount) {
     assert.ok(existsSync(GYRE_BINARY), `${GYRE_BINARY} does not exist: run cargo build, or set GYRE_BINARY`);
     for (;;) {
-      this.port = randomInt(20_000, 30_000);
+      this.port = randomInt(20_000, 26_990);
       const ports = Array.from({ length: nodeCount }, (_, index) => this.port + index).flatMap((port) => [
         port,
         port + PEER_PORT_OFFSET,
