@@ -19,6 +19,33 @@ pub(super) fn plan(draft: &mut Draft) {
     update_shortage(draft);
     update_max_pending_bytes(draft);
     update_job_refusal(draft);
+    if is_recovering(draft) {
+        keep_stricter_limits(draft);
+    }
+    if let Some(shortage) = draft.view.memory_shortage
+        && draft.state.view.memory_shortage != Some(shortage)
+    {
+        tracing::warn!("refusing input: {shortage}");
+    }
+}
+
+/// Returns whether some worker is down, restoring or replaying.
+fn is_recovering(draft: &Draft) -> bool {
+    let mut primaries = (draft.view.workers.iter().enumerate())
+        .map(|(worker, placement)| (worker, placement.primary));
+    primaries.any(|(worker, node)| !draft.view.is_live(node) || !draft.is_caught_up(node, worker))
+}
+
+/// Undoes every relaxation in this step. A recovering worker holds only part of its state, so input
+/// that fits now could stall it once it has caught up.
+fn keep_stricter_limits(draft: &mut Draft) {
+    let (view, previous) = (&mut draft.view, draft.state.view);
+    view.memory_shortage = previous.memory_shortage.or(view.memory_shortage);
+    let limits = [previous.max_pending_bytes, view.max_pending_bytes];
+    view.max_pending_bytes = limits.into_iter().flatten().min();
+    if view.job_refusal_reason.is_none() {
+        (view.job_refusal_reason).clone_from(&previous.job_refusal_reason);
+    }
 }
 
 fn update_job_refusal(draft: &mut Draft) {
@@ -83,15 +110,11 @@ fn update_shortage(draft: &mut Draft) {
             && draft.observations.get_report(now, shortage.node).is_none();
         is_unreported || find_shortage(shortage.node, RESUME_PERCENT).is_some()
     });
-    let shortage = lasting_shortage.or_else(|| {
+    draft.view.memory_shortage = lasting_shortage.or_else(|| {
         draft
             .view
             .nodes
             .keys()
             .find_map(|&node| find_shortage(node, 100))
     });
-    if let (None, Some(shortage)) = (lasting_shortage, shortage) {
-        tracing::warn!("refusing input: {shortage}");
-    }
-    draft.view.memory_shortage = shortage;
 }

@@ -57,3 +57,30 @@ fn pending_input_is_limited_by_the_least_headroom() {
     });
     assert_eq!(limits, [4080, 4080, 720, 0, 3600]);
 }
+
+#[test]
+fn input_limits_stay_until_a_restored_worker_has_caught_up() {
+    let mut model = Model::start(4, 1, 4);
+    model.resident_bytes.insert(NodeId(3), 840 << 20);
+    model.refusal_reasons.insert(3, "full".to_owned());
+    model.run_for_seconds(1);
+    let get_limits = |model: &Model| {
+        let view = &model.view;
+        let has_refusal = view.job_refusal_reason.is_some();
+        (view.memory_shortage, view.max_pending_bytes, has_refusal)
+    };
+    let limits = get_limits(&model);
+    assert!(matches!(limits, (Some(_), Some(..100_000), true)));
+
+    // The replacement holds no state yet, so it reports neither memory nor a refusal.
+    model.stopped_nodes.insert(NodeId(3));
+    model.stuck_nodes.insert(NodeId(4));
+    model.refusal_reasons.clear();
+    model.run_for_seconds(5);
+    assert_eq!(model.view.workers[3].primary, NodeId(4));
+    assert_eq!(get_limits(&model), limits);
+
+    model.stuck_nodes.clear();
+    model.run_until_healed();
+    assert!(matches!(get_limits(&model), (None, Some(100_000..), false)));
+}
