@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use gyre_dataflow::{
-    Context, DecodeError, Epoch, Input, Iteration, Operator, Output, StateWriter, Stream, codec,
+    Context, DecodeError, Epoch, Input, Iteration, Operator, Output, Partitioner, StateWriter,
+    Stream, codec,
 };
 use gyre_model::{AccountId, fnv1a_64, weight};
 use hashbrown::HashMap;
@@ -25,11 +26,7 @@ pub(super) fn build(
     let scope = changes.scope();
     let partitioner = scope.partitioner();
     let (changes, changed_clusters) = list_changed_clusters(changes);
-    // A cluster can hold most accounts, so its counts are spread over all workers.
-    let select_key = move |change: &CountChange| match change.group {
-        Group::Small(name) => name,
-        Group::Large(_) => partitioner.hash_bytes(change.topic.as_bytes()),
-    };
+    let select_key = move |change: &CountChange| select_exchange_key(&partitioner, change);
     let changes = changes.exchange_combined(select_key, combine_changes);
     let changed_clusters = changed_clusters.all_reduce(BTreeSet::extend);
 
@@ -49,6 +46,18 @@ pub(super) fn build(
     };
     builder.build(operator);
     (list_stream, digest_stream)
+}
+
+/// Returns the key whose owner counts `change`.
+///
+/// A cluster can hold most accounts, so its counts are spread over all workers. Clients choose the
+/// topics, so the hash is the secret one of `partitioner`, not the digest's public `fnv1a_64`.
+#[inline]
+fn select_exchange_key(partitioner: &Partitioner, change: &CountChange) -> u64 {
+    match change.group {
+        Group::Small(name) => name,
+        Group::Large(_) => partitioner.hash_bytes(change.topic.as_bytes()),
+    }
 }
 
 /// Passes `changes` through, and lists the clusters that they mention.
@@ -213,5 +222,59 @@ impl Operator for Counts {
         let counts = self.groups.entry(group).or_default();
         counts.add(&topic, codec::decode::<u64>(value)? as i64, |_, _| {});
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::communities::DEFAULT_GROUP;
+
+    const WORKER_COUNT: usize = 8;
+
+    /// Returns the worker of each of `topics` in a cluster whose secret is `seed`.
+    fn list_workers(topics: &[String], seed: u64) -> Vec<usize> {
+        let partitioner = Partitioner::new(seed, WORKER_COUNT);
+        let find_worker = |topic: &String| {
+            let change = CountChange {
+                group: DEFAULT_GROUP,
+                topic: Topic::new(topic.as_bytes()),
+                difference: 1,
+            };
+            partitioner.worker_for(select_exchange_key(&partitioner, &change))
+        };
+        topics.iter().map(find_worker).collect()
+    }
+
+    #[test]
+    fn topics_that_collide_in_the_low_bits_of_fnv_spread_evenly() {
+        let topics: Vec<String> = (0_u64..)
+            .map(|index| format!("topic{index}"))
+            .filter(|topic| fnv1a_64(topic.as_bytes()) as u8 == 0)
+            .take(4_000)
+            .collect();
+        for seed in 0..4 {
+            let mut topic_counts = [0_u32; WORKER_COUNT];
+            for worker in list_workers(&topics, seed) {
+                topic_counts[worker] += 1;
+            }
+            assert!(
+                topic_counts.iter().all(|count| (400..600).contains(count)),
+                "seed {seed} gave topic_counts {topic_counts:?}",
+            );
+        }
+    }
+
+    /// Topics with equal public hashes would have equal keys under every seed.
+    #[test]
+    fn exchange_key_of_a_topic_depends_on_the_seed() {
+        let change = CountChange {
+            group: DEFAULT_GROUP,
+            topic: Topic::new(b"topic"),
+            difference: 1,
+        };
+        let [first_key, second_key] =
+            [1, 2].map(|seed| select_exchange_key(&Partitioner::new(seed, WORKER_COUNT), &change));
+        assert_ne!(first_key, second_key);
     }
 }
