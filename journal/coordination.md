@@ -34,8 +34,7 @@ second run also overlapped the start of 40 more machines.
 A round takes about 11 ms on 30 workers and 28 ms on 100, although the writes only double. A program that
 only exchanged bytes needed 380 ms per epoch on 100 such machines. The likely difference is that a round
 waits for the slowest of all machines, and on one core the log, the store and HTTP all preempt the worker.
-That is a guess: no per-hop trace was taken. With 100 machines already over the target, I did not spend a
-400-machine run on it.
+That was a guess, and the trace below found other causes.
 
 ## Several workers per machine, at the full load
 
@@ -69,12 +68,81 @@ and slower rounds make larger epochs.
 bytes each, should have been well under a second. They had a steadier p99 but a worse median. They send 39
 writes per round instead of 15 and wait for the slowest of 40 hosts, so packets or stragglers took over.
 
+## A bare exchange
+
+`experiments/rounds` does nothing but compute for a share of the last round and exchange one message per neighbor. The
+computation is given in cores for the whole cluster, and the bytes per second cross each hop. 125 one-core machines, 300
+rounds each; an epoch is 35 consecutive rounds.
+
+| Grid | Transport | MB/s | Cores | Round p50 | Epoch p50 / p99 |
+|---|---|---|---|---|---|
+| 11×11 | TCP | 0 | 0 | 6.9 ms | 261 / 372 ms |
+| 11×11 | UDP | 0 | 0 | 6.8 ms | 261 / 364 ms |
+| 11×11 | TCP | 200 | 0 | 8.3 ms | 334 / 452 ms |
+| 11×11 | TCP | 0 | 25 | 17.9 ms | 689 / 820 ms |
+| 11×11 | TCP | 200 | 25 | 15.8 ms | 630 / 930 ms |
+| 11×11 | UDP | 200 | 25 | 17.4 ms | 674 / 896 ms |
+| 11×11 | TCP, polling instead of sleeping | 200 | 25 | 43 ms | About 2 / 3 s |
+| 5×5×5 | TCP | 200 | 25 | 17.6 ms | 650 / 849 ms |
+| 5×5×5 | UDP | 200 | 25 | 61.5 ms, unexplained | About 2 s |
+| 8×8 | TCP | 200 | 25 | 22.9 ms | 851 ms / over 1 s |
+| 8×8, the faster half of the machines, twice | TCP | 100 | 15 | 11.7, 11.6 ms | 445, 407 / 605, 615 ms |
+| 8×8, the slower half, alternating with those | TCP | 100 | 15 | 15.7, 16.1 ms | 578, 584 / 774, 826 ms |
+
+- **UDP gains nothing.** Each connection carries one message each way per round, so TCP's acknowledgements already ride on data.
+  It was not built into the product.
+- **Computation counts about three times.** Workers that were 20% busy more than doubled the round. With a fixed cost F, a busy
+  share u and a ratio k between a round's slowest machine and the mean, a round takes F / (1 - k u), and k was near 2.8.
+- **Polling is harmful,** presumably because a machine that never sleeps is throttled by its host.
+
+## A trace of the product
+
+A temporary build logged every poll, operator run and batch, and a script followed the last batch of each hop backward.
+
+**Younger epochs missed half of the ticks.** On 121 workers an epoch took 64 ticks for its 35 rounds, and one worker's writes varied
+between 213 bytes and 200 kB. A poll stopped after 10 ms and sent the oldest epoch's batches. The younger epochs' then waited for
+the next tick, and one such worker was enough to hold an epoch back everywhere. The write now waits for them, up to 100 ms:
+35 to 40 ticks per epoch. On loopback, where a packet is cheap, the opposite is faster; see `peer-comparison.md`.
+
+**Checkpoint stages ran before the send,** for up to 55 ms. They now run between hops. **Page faults** are in `memory.md`.
+
+**Clients were sent to compute nodes.** The tools discovered the node of each partition's worker. They now use its leader. I
+found this only by asking why a compute node's HTTP threads used 2% of its core.
+
+**Thread priorities did nothing.** On 64 workers a tick averaged 15.3 ms, 15.2 ms with the store's thread at idle priority, and 15.3 ms
+with the worker's also at nice -15. That had been my first guess.
+
+## Dedicated roles, and how many workers
+
+If 30 cores of computation suffice, it seemed best to keep few machines in the rounds and let the others do everything else. My
+guess was a third. That was wrong: a compute node also pays for its packets and bytes in the tunnel, and at 16.5 million edges per
+worker k u was close to 1.
+
+| Machines | Workers | Edges per worker | Build | Tick | Freshness p50 / p99 |
+|---|---|---|---|---|---|
+| 200 × 1 | 11×11 | 16.5 million | Before the fixes above | 51 ms, 64 per epoch | Per-second p99 2.4 to 2.9 s |
+| 200 × 1 | 11×11 | 16.5 million | After the first three | 108 ms, 37 per epoch | 2.6 / 6.4 s |
+| 100 × 1 | 8×8 | 7.8 million | The same, with warm standby | 15 ms | Per-second p99 0.62 to 1.13 s |
+| 400 × 1 | 7×6×6 | 7.9 million | After all four | Not traced | 1.39 / 1.84 s |
+| 400 × 1 | 16×16 | 7.8 million | The same, with two standbys per node | 50 ms | Median second 1.66 / 1.79 s |
+| 64 × 4 | 3×8×8 | 10.4 million | The same | Not traced | 0.75 / 1.59 s; median second 0.84 s |
+
+The second row shows that the postponed tick alone did not help a saturated cluster: the same work went into fewer, longer ticks.
+That row's tail is the array move described in `memory.md`. The default is now 60% to two thirds of the hosts, on the cheapest grid.
+
+**The third and fifth rows have the same load per worker, and differ threefold.** On 16×16 the critical path of a 50 ms tick had
+24 ms in writes, the network and waking up, 19 ms in operators and codecs, and 7 ms in the rest of a poll. The mean worker spent
+about 5 ms in operators and codecs, and its machine was idle half the time. No machine was on the path for over 5% of the time, so there is no
+straggler to move: each hop waits for a different unlucky one of 256. In the slowest 1% of polls the thread had the processor for 42%
+of the time. Seen from outside, the median machine used 70% of its core and several storage nodes 100%, so the machines may also
+have slowed each other through their hosts.
+
 ## What to try next
 
-- Trace one epoch hop by hop on 100 machines, to see who is waited for and why.
-- Send fewer checkpoint bytes: they are 40% of the traffic. Pace them over the interval, not only by window.
-- Give the worker thread priority over the log and HTTP threads on one core.
-- Epochs right after a load or a restart are slow for 10 to 15 s. The cause is not known; page faults are
-  the first suspect.
-- Not built: UDP. Progress headers were 0.5% to 1.3% of the
-  data bytes with the cold load included.
+- Warm standby took 23% to 46% of each storage node at 400 machines, and checkpoints committed 7 s behind. Apply deltas to the
+  standby instead of restoring it whole, or compare with `warm_standby=false`.
+- Hide the tail with redundancy: batches are deterministic, so a second relay path or a second copy lets a hop take the first of two.
+- Let trending and communities compute during the wait for rank's hops. They have rounds to spare, and are about a quarter of
+  the operators' time.
+- The first 15 to 20 s after a load are still slow, while the first checkpoint is written and copied.
+- Not tried: fewer than 34 rounds. Rank's 30 iterations are sequential, so at most four could go.

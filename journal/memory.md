@@ -31,9 +31,24 @@ separate. With transparent huge pages mimalloc purges only whole 2 MiB ranges, s
 (50 MiB under load). It also looks for expired ranges only while memory is being freed, so a node
 that goes idle after a load keeps the rest (145 MiB).
 
-## Choice
+## First choice
 
-A node lowers the minimum range and forces a collection every two seconds. That gives 45 bytes per
+A node lowered the minimum range and forced a collection every two seconds. That gave 45 bytes per
 edge with a nearly empty trending window, 19 MB of mapped executable included, for about 350 more
 page faults per second and node. Turning huge pages off saves another 20 MiB, but that run's user
 time was 20% to 30% higher. The peak during the load, 400 to 500 MiB, barely changed.
+
+## Page faults on real machines
+
+That choice was measured on one machine, where a fault is cheap. On one of 121 one-core virtual machines, touching
+200 MB took 20 to 25 ms per huge page, against 3.5 to 5 ms per 2 MB in small pages. The guest reports free huge pages to
+its host after 2 s, and the host takes them away. A worker there took 0.8 huge and 1,100 small faults a second, so the
+cluster as a whole had about a hundred 20 ms stalls a second, and every round waits for all of them.
+
+`crates/gyre/src/allocator.rs` now purges only after bulk work, after growth by an eighth, every two minutes and near the limit,
+and disables huge-page faults while epochs complete. Afterwards a worker took 0.2 faults per poll, about 140 a second
+(at half the edges). The change went out together with the postponed tick, so its own gain in freshness is not known.
+
+It has a cost. A graph that grows slowly by streaming lives in small pages, which cost 20% to 30% more user time in the
+table above. And the first version made things worse in one place: moving the neighbor array took 250 to 320 ms in small pages,
+until long-lived arrays were made to grow without copying.
