@@ -1,5 +1,7 @@
 //! Kafka-protocol brokers on loopback, and a producer for them.
 
+use std::process::Command;
+
 use gyre_cluster::{CertificateAuthority, Credentials};
 use gyre_server::create_tls_acceptor;
 use rdkafka::ClientConfig;
@@ -23,6 +25,29 @@ pub fn start_mock_broker(partition_count: i32) -> (MockBroker, Topic) {
     broker.create_topic(TOPIC, partition_count, 1).unwrap();
     let topic = Topic::new(broker.bootstrap_servers(), Vec::new());
     (broker, topic)
+}
+
+/// Runs `test`, the body of the current test, in a process without other tests.
+///
+/// [`MockCluster::broker_down`] closes the listener, binds its port again, and aborts the process if
+/// that fails. It fails while a child of another test has a copy of the listener, before its `exec`.
+pub fn run_in_own_process(test: impl FnOnce()) {
+    const MARKER_VARIABLE: &str = "GYRE_TEST_IN_OWN_PROCESS";
+    if std::env::var_os(MARKER_VARIABLE).is_some() {
+        return test();
+    }
+    let output = Command::new(std::env::current_exe().unwrap())
+        .args(["--exact", std::thread::current().name().unwrap()])
+        .env(MARKER_VARIABLE, "1")
+        .output()
+        .unwrap();
+    let [stdout, stderr] =
+        [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+    assert!(
+        output.status.success() && stdout.contains(" 1 passed"),
+        "the test's process ended with {}:\n{stdout}{stderr}",
+        output.status
+    );
 }
 
 /// The broker that `GYRE_TEST_TANSU` names. It has no TLS, so a proxy in front of it adds that.

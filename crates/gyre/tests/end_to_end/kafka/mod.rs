@@ -10,7 +10,7 @@ use gyre_model::mix;
 use rdkafka::producer::Producer;
 use serde_json::{Value, json};
 
-use self::broker::{TOPIC, Topic, start_mock_broker, start_tansu};
+use self::broker::{TOPIC, Topic, run_in_own_process, start_mock_broker, start_tansu};
 use crate::support::*;
 
 const PARTITION_COUNT: i32 = 3;
@@ -186,34 +186,36 @@ fn invalid_records_stop_the_bridge_or_become_dead_letters() {
 
 #[test]
 fn start_applies_once_and_a_broker_outage_is_survived() {
-    let (broker, mut topic) = start_mock_broker(1);
-    let cluster = Cluster::start("");
-    produce_events(&topic, 0, 0..5);
-    run_to_end(&cluster, &topic, "--start latest").unwrap();
-    produce_events(&topic, 0, 5..10);
-    let command = format_command(&cluster, &topic, "--start latest");
-    let mut bridge = Process::spawn(cluster.path(), &command);
-    wait_for_cursor(&cluster, 0, 10);
-    broker.broker_down(1).unwrap();
-    bridge.wait_for_output("brokers are down");
-    broker.broker_up(1).unwrap();
-    // Child processes have inherited the broker's end of the old producer's connection.
-    topic.reconnect_producer(&[]);
-    produce_events(&topic, 0, 10..15);
-    bridge.wait_for_output("lag 0 records");
-    wait_for_cursor(&cluster, 0, 15);
-    assert!(bridge.stop(libc::SIGTERM).success());
-    assert_eq!(read_saved_offsets(&cluster)[&0], Vec::from_iter(5..15));
+    run_in_own_process(|| {
+        let (broker, mut topic) = start_mock_broker(1);
+        let cluster = Cluster::start("");
+        produce_events(&topic, 0, 0..5);
+        run_to_end(&cluster, &topic, "--start latest").unwrap();
+        produce_events(&topic, 0, 5..10);
+        let command = format_command(&cluster, &topic, "--start latest");
+        let mut bridge = Process::spawn(cluster.path(), &command);
+        wait_for_cursor(&cluster, 0, 10);
+        broker.broker_down(1).unwrap();
+        bridge.wait_for_output("brokers are down");
+        broker.broker_up(1).unwrap();
+        // Child processes have inherited the broker's end of the old producer's connection.
+        topic.reconnect_producer(&[]);
+        produce_events(&topic, 0, 10..15);
+        bridge.wait_for_output("lag 0 records");
+        wait_for_cursor(&cluster, 0, 15);
+        assert!(bridge.stop(libc::SIGTERM).success());
+        assert_eq!(read_saved_offsets(&cluster)[&0], Vec::from_iter(5..15));
 
-    // A topic of the same name is shorter than the cursor, or has gained a partition.
-    let (_broker, topic) = start_mock_broker(2);
-    let error = run_to_end(&cluster, &topic, "").unwrap_err();
-    assert!(error.contains("if the topic was recreated"), "{error}");
-    let (_broker, topic) = start_mock_broker(3);
-    produce_events(&topic, 0, 0..15);
-    produce_events(&topic, 2, 0..4);
-    run_to_end(&cluster, &topic, "--start latest").unwrap();
-    assert_eq!(read_saved_offsets(&cluster)[&2], [0, 1, 2, 3]);
+        // A topic of the same name is shorter than the cursor, or has gained a partition.
+        let (_broker, topic) = start_mock_broker(2);
+        let error = run_to_end(&cluster, &topic, "").unwrap_err();
+        assert!(error.contains("if the topic was recreated"), "{error}");
+        let (_broker, topic) = start_mock_broker(3);
+        produce_events(&topic, 0, 0..15);
+        produce_events(&topic, 2, 0..4);
+        run_to_end(&cluster, &topic, "--start latest").unwrap();
+        assert_eq!(read_saved_offsets(&cluster)[&2], [0, 1, 2, 3]);
+    });
 }
 
 #[test]
@@ -301,26 +303,28 @@ fn start_time_selects_the_later_records_and_a_wrong_authority_is_named() {
 
 #[test]
 fn running_bridge_reads_a_new_partition_from_its_start() {
-    // Neither broker can add a partition, so one with two takes over from one with an empty topic.
-    let [(old_broker, old_topic), (new_broker, mut topic)] = [1, 2].map(start_mock_broker);
-    new_broker.broker_down(1).unwrap();
-    let cluster = Cluster::start("");
-    let brokers = [&old_broker, &new_broker].map(|broker| broker.bootstrap_servers());
-    let options = format!("--start latest -X bootstrap.servers={}", brokers.join(","));
-    let mut bridge = Process::spawn(
-        cluster.path(),
-        &format_command(&cluster, &old_topic, &options),
-    );
-    bridge.wait_for_output("reading 1 partitions");
-    pause_process(bridge.pid());
-    old_broker.broker_down(1).unwrap();
-    new_broker.broker_up(1).unwrap();
-    topic.reconnect_producer(&[]);
-    (0..2).for_each(|partition| produce_events(&topic, partition, 0..3));
-    send_signal(bridge.pid(), libc::SIGCONT);
-    wait_for_cursor(&cluster, 1, 3);
-    produce_events(&topic, 0, 3..5);
-    wait_for_cursor(&cluster, 0, 5);
-    let expected = [(0, vec![0, 1, 2, 3, 4]), (1, vec![0, 1, 2])];
-    assert_eq!(read_saved_offsets(&cluster), expected.into());
+    run_in_own_process(|| {
+        // Neither broker can add a partition, so one with two takes over from one with an empty topic.
+        let [(old_broker, old_topic), (new_broker, mut topic)] = [1, 2].map(start_mock_broker);
+        new_broker.broker_down(1).unwrap();
+        let cluster = Cluster::start("");
+        let brokers = [&old_broker, &new_broker].map(|broker| broker.bootstrap_servers());
+        let options = format!("--start latest -X bootstrap.servers={}", brokers.join(","));
+        let mut bridge = Process::spawn(
+            cluster.path(),
+            &format_command(&cluster, &old_topic, &options),
+        );
+        bridge.wait_for_output("reading 1 partitions");
+        pause_process(bridge.pid());
+        old_broker.broker_down(1).unwrap();
+        new_broker.broker_up(1).unwrap();
+        topic.reconnect_producer(&[]);
+        (0..2).for_each(|partition| produce_events(&topic, partition, 0..3));
+        send_signal(bridge.pid(), libc::SIGCONT);
+        wait_for_cursor(&cluster, 1, 3);
+        produce_events(&topic, 0, 3..5);
+        wait_for_cursor(&cluster, 0, 5);
+        let expected = [(0, vec![0, 1, 2, 3, 4]), (1, vec![0, 1, 2])];
+        assert_eq!(read_saved_offsets(&cluster), expected.into());
+    });
 }
