@@ -53,3 +53,23 @@ Under a limit of 256 MiB, an initial load of random edges was refused at 4.2 mil
 600,000 pairs stalled in epoch 0 with an explanation, after a peak of 269 MiB on one node (with the wait at 97%):
 capacity that was granted earlier is touched later, unseen. The tests compare each process's peak resident size
 with the limit; they do not run in a control group.
+
+## The same load with the wait at 96%
+
+An initial load of isolated pairs on three nodes, with a release build of f6cb272 on a busy machine. Every run
+stalled in epoch 0, as intended. The peak is the largest `VmHWM` of the three nodes, read once none had grown for 6 s.
+
+| Limit, MiB | Pairs | Workers per node | Peak of each run, MiB |
+|---|---|---|---|
+| 256 | 600,000 | 1 | 242, 241, 243, 246, 245, 241 |
+| 256 | 600,000 | 2 | 251, 248, 244, 251, 246, 247 |
+| 256 | 600,000 | 4 | 252, 250, 252, 254 |
+| 1,024 | 2,400,000 | 2 | 982, 1,009, 995, 1,005 |
+| 1,024 | 2,400,000 | 4 | 1,004, 1,000, 1,016 |
+
+No run exceeded the limit. The excess over 96% reached 3.2% of the limit at both sizes, so a reserve in absolute bytes
+would not cover it, and the guard is unchanged. It grows with the workers per node, probably because each checks its
+request against resident memory that lacks the others' untouched pages. More than 4 workers were not measured and may
+pass the limit. One point less of `BLOCK_PERCENT` is 2.6 MiB, so it does not explain why 269 MiB did not recur.
+
+In two runs, the one status request at the end showed no explanation. I did not find out whether that request failed.
