@@ -5,6 +5,8 @@
 //! input, so the key is evaluated again at the earliest times at which one of them takes effect.
 //! Each of those evaluations schedules the next.
 
+use gyre_dataflow::insert_minimal;
+
 use crate::index::{Cursor, SlotId};
 use crate::time::{DelayQueue, get_time, is_less_equal};
 use crate::{Arrangement, Data, Diff, Time, consolidate};
@@ -42,20 +44,16 @@ impl<'a, V: Data, L: Time, Origin: Time> Iterator for Values<'a, V, L, Origin> {
             return self.first.take();
         }
         loop {
-            let record_time = |_, time, _| insert_minimal(self.next_times, time);
+            let record_time = |_, time, _| {
+                insert_minimal(self.next_times, time, |&left, &right| {
+                    is_less_equal(left, right)
+                });
+            };
             let (value, count) = self.cursor.read_value(self.now, record_time)?;
             if count != 0 {
                 return Some((value, count));
             }
         }
-    }
-}
-
-#[inline]
-fn insert_minimal<L: Time>(antichain: &mut Vec<L>, time: L) {
-    if !antichain.iter().any(|&other| is_less_equal(other, time)) {
-        antichain.retain(|&other| !is_less_equal(time, other));
-        antichain.push(time);
     }
 }
 

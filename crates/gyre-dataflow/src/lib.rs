@@ -59,6 +59,7 @@ pub use grid::Grid;
 pub use job::{EpochInput, InputBatch, Job, QueryError, QueryHandler, QueryTransport};
 pub use operator::{Context, Operator};
 pub use partition::Partitioner;
+pub use progress::insert_minimal;
 pub use sorted_map::SortedMap;
 pub use state::{
     CheckpointReader, EpochMap, HISTORY_EPOCHS, History, RecordVisitor, StateDelta, StateMap,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use gyre_client::{Client, ClientConfig, ClientError, Producer};
-use gyre_model::api::{RebuildPhase, RebuildProgress};
+use gyre_model::api::{NodeStatus, RebuildPhase, RebuildProgress};
 
 /// The options that select a cluster and authenticate to it.
 #[derive(Clone, clap::Args)]
@@ -94,26 +94,21 @@ impl Cluster {
     async fn discover(client: Client, uses_reported_addresses: bool) -> Result<Self> {
         let mut status = client.get_status().await?;
         status.nodes.retain(|node| node.state != "removed");
-        let monitoring_client = if uses_reported_addresses && !status.nodes.is_empty() {
-            client.with_addresses(status.nodes.iter().map(|node| node.http_address.as_str()))
-        } else {
-            client.clone()
-        };
-        // Every round waits for the slowest compute node, so those get no requests.
-        status.nodes.retain(|node| node.role != "compute");
-        let client = if uses_reported_addresses && !status.nodes.is_empty() {
+        let create_client = |nodes: &[NodeStatus]| {
+            if !uses_reported_addresses || nodes.is_empty() {
+                return client.clone();
+            }
+            let addresses = nodes.iter().map(|node| node.http_address.as_str());
             let first_url = &client.urls()[0];
-            let first_node = status
-                .nodes
-                .iter()
-                .position(|node| first_url.ends_with(&node.http_address));
-            let addresses = status.nodes.iter().map(|node| node.http_address.as_str());
+            let first_node = (addresses.clone()).position(|address| first_url.ends_with(address));
             client
                 .with_addresses(addresses)
                 .with_first_node(first_node.unwrap_or(0))
-        } else {
-            client
         };
+        let monitoring_client = create_client(&status.nodes);
+        // Every round waits for the slowest compute node, so those get no requests.
+        status.nodes.retain(|node| node.role != "compute");
+        let client = create_client(&status.nodes);
         let find_node = |partition: u32| {
             let host = status
                 .nodes

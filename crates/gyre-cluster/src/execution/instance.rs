@@ -51,7 +51,7 @@ const MAX_UNSAVED_CHECKPOINTS: usize = 2;
 /// Why a poll stopped running the dataflow.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum RunOutcome {
-    /// It reached [`MAX_RUN_TIME`].
+    /// It reached its limit of time or steps.
     Interrupted,
     /// No epoch can advance without a message.
     Waiting { has_idle_work: bool },
@@ -344,10 +344,10 @@ impl Instance {
         if !removed_files.is_empty() {
             self.store.close_files(removed_files, outbox);
         }
-        Ok(outcome
-            != RunOutcome::Waiting {
-                has_idle_work: false,
-            })
+        Ok(match outcome {
+            RunOutcome::Interrupted => true,
+            RunOutcome::Waiting { has_idle_work } => has_idle_work,
+        })
     }
 
     /// Repeats the subscriptions to the neighbors that the oldest epoch has long been waiting for.

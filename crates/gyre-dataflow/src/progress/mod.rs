@@ -3,6 +3,7 @@
 mod reachability;
 mod summary;
 
+pub use reachability::insert_minimal;
 pub(crate) use reachability::{Edge, Reachability};
 use serde::{Deserialize, Serialize};
 pub(crate) use summary::PathSummary;

@@ -147,7 +147,8 @@ impl Reachability {
 }
 
 /// Adds `element` to `antichain` unless an element precedes it, and returns whether it was added.
-fn insert_minimal<T>(
+#[inline]
+pub fn insert_minimal<T>(
     antichain: &mut Vec<T>,
     element: T,
     precedes: impl Fn(&T, &T) -> bool,
