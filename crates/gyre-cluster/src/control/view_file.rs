@@ -6,10 +6,11 @@ use std::path::Path;
 use gyre_storage::{FileFormat, FileSystem, is_corruption, read_atomic_file, write_atomic_file};
 
 use super::ClusterView;
+use super::metadata::release_0_1;
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYREVIEW",
-    version: 3,
+    version: 4,
 };
 const FILE_NAME: &str = "view";
 
@@ -29,7 +30,16 @@ pub(super) fn load_view(file_system: &dyn FileSystem) -> io::Result<Option<Clust
             tracing::warn!(%error, "ignoring the stored view");
             Ok(None)
         }
-        Err(error) => Err(error),
+        Err(error) => {
+            let previous_format = FileFormat {
+                version: 3,
+                ..FORMAT
+            };
+            match read_atomic_file(file_system, Path::new(FILE_NAME), previous_format) {
+                Ok(Some(bytes)) => release_0_1::decode_view(&bytes).map(Some),
+                _ => Err(error),
+            }
+        }
     }
 }
 

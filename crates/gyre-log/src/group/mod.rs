@@ -48,6 +48,16 @@ pub trait StateMachine: Default + Serialize + DeserializeOwned {
     ///
     /// An error, such as an undecodable command, is returned from [`Groups::poll`].
     fn apply(&mut self, index: u64, command: &Bytes) -> std::io::Result<Self::Output>;
+
+    /// Serializes the state, for the disk and for new members.
+    fn encode_state(&self) -> Vec<u8> {
+        crate::codec::encode(self)
+    }
+
+    /// Reverses [`Self::encode_state`]. A state whose layout has changed also reads earlier layouts.
+    fn decode_state(bytes: &[u8]) -> std::io::Result<Self> {
+        crate::codec::decode(bytes)
+    }
 }
 
 /// The parameters of [`Groups::open`].

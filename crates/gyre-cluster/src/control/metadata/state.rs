@@ -7,13 +7,17 @@ use bytes::Bytes;
 use gyre_log::StateMachine;
 use serde::{Deserialize, Serialize};
 
+use super::release_0_1;
 use crate::Epoch;
 use crate::control::node_report::count_epochs;
 use crate::control::view_delta::ViewDelta;
 use crate::control::{ClusterView, Summary};
 
 /// The first byte of every encoded [`Command`].
-const COMMAND_FORMAT_VERSION: u8 = 4;
+const COMMAND_FORMAT_VERSION: u8 = 5;
+
+/// The first byte of an encoded [`MetadataState`].
+const STATE_FORMAT_VERSION: u8 = 2;
 
 /// An entry of the metadata log.
 ///
@@ -59,12 +63,21 @@ impl Command {
             Some((&COMMAND_FORMAT_VERSION, body)) => {
                 postcard::from_bytes(body).map_err(io::Error::other)
             }
-            header => Err(io::Error::other(format!(
-                "metadata command has format version {:?}, but this build supports version {COMMAND_FORMAT_VERSION}",
-                header.map(|(version, _)| version)
-            ))),
+            Some((4, body)) => release_0_1::decode_command(body),
+            _ => Err(create_version_error(
+                "command",
+                bytes,
+                COMMAND_FORMAT_VERSION,
+            )),
         }
     }
+}
+
+fn create_version_error(format_name: &str, bytes: &[u8], supported_version: u8) -> io::Error {
+    io::Error::other(format!(
+        "metadata {format_name} has format version {}, but this build supports version {supported_version}",
+        bytes.first().unwrap_or(&0)
+    ))
 }
 
 /// The end of the sequence of summaries.
@@ -72,7 +85,7 @@ impl Command {
 pub struct SummaryTail {
     pub latest: Option<Summary>,
     /// The last epoch whose payload is inline.
-    payload_epoch: Epoch,
+    pub(super) payload_epoch: Epoch,
 }
 
 impl SummaryTail {
@@ -148,6 +161,21 @@ pub enum Change {
 
 impl StateMachine for MetadataState {
     type Output = Change;
+
+    fn encode_state(&self) -> Vec<u8> {
+        postcard::to_vec(&(STATE_FORMAT_VERSION, self)).expect("the state is serializable")
+    }
+
+    fn decode_state(bytes: &[u8]) -> io::Result<Self> {
+        match bytes.split_first() {
+            Some((&STATE_FORMAT_VERSION, body)) => {
+                postcard::from_bytes(body).map_err(io::Error::other)
+            }
+            // Version 1 has no version field, and starts with the tag of an `Option`.
+            Some((0 | 1, _)) => release_0_1::decode_state(bytes),
+            _ => Err(create_version_error("state", bytes, STATE_FORMAT_VERSION)),
+        }
+    }
 
     fn apply(&mut self, _index: u64, command: &Bytes) -> io::Result<Change> {
         Ok(match Command::decode(command)? {

@@ -21,7 +21,7 @@ use super::raft_adapter::{
 };
 use super::rejoin::Rejoin;
 use super::{GroupMessage, GroupStatus, Placement, StateMachine};
-use crate::codec::{decode, encode};
+use crate::codec::encode;
 use crate::storage::{
     Entry, HardState, Membership, Position, Record, RecoveredReplica, ReplicaLog, Snapshot,
 };
@@ -120,7 +120,7 @@ impl<S: StateMachine> Replica<S> {
         let log = shared.directories.recover_log(log, entries)?;
         let membership = snapshot.membership;
         let mut replica = Self::new(group, log, hard_state, membership, applied_index, shared);
-        replica.state = decode(&snapshot.state)?;
+        replica.state = S::decode_state(&snapshot.state)?;
         replica.state_index = snapshot.index;
         Ok(replica)
     }
@@ -310,7 +310,7 @@ impl<S: StateMachine> Replica<S> {
         Snapshot {
             index: self.state_index,
             membership: self.membership.clone(),
-            state: Bytes::from(encode(&self.state)),
+            state: Bytes::from(self.state.encode_state()),
         }
     }
 

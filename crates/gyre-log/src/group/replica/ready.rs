@@ -136,7 +136,7 @@ impl<S: StateMachine> Replica<S> {
             index: metadata.index,
         };
         let snapshot: Snapshot = decode(&raft_snapshot.data)?;
-        self.state = decode(&snapshot.state)?;
+        self.state = S::decode_state(&snapshot.state)?;
         self.state_index = snapshot.index;
         self.membership = snapshot.membership;
         *self.log_mut() = shared.directories.create_log(self.group, base);
