@@ -13,6 +13,8 @@ pub enum PlantedBug {
     SkipReplay,
     /// The metadata leader announces a summary when it proposes it, before it is committed.
     CompleteEarly,
+    /// The metadata leader takes the time from its own wall clock alone.
+    TrustLocalClock,
 }
 
 thread_local! {
@@ -26,6 +28,7 @@ fn read_environment() -> Option<PlantedBug> {
         "OldDiskVotes" => PlantedBug::OldDiskVotes,
         "SkipReplay" => PlantedBug::SkipReplay,
         "CompleteEarly" => PlantedBug::CompleteEarly,
+        "TrustLocalClock" => PlantedBug::TrustLocalClock,
         name => panic!("GYRE_PLANTED_BUG is {name:?}, which is not a variant of PlantedBug"),
     })
 }

@@ -1,7 +1,8 @@
 //! Messages that the Control service receives, and its replies to clients.
 
-use bytes::Bytes;
+use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::protocol::PeerMessage;
@@ -24,7 +25,14 @@ pub enum ControlMessage {
     },
     /// An instance of worker 0 has finished an epoch. One offer per epoch is
     /// enough: the local Control service retries until the epoch is announced.
-    OfferSummary(Summary),
+    OfferSummary(SummaryOffer),
+    /// The Log service of a metadata replica has heard of a seal.
+    Sealed {
+        /// The last sealed epoch.
+        epoch: Epoch,
+        /// The node's monotonic clock at that moment.
+        since_origin: Duration,
+    },
     /// The state of a worker instance on this node.
     WorkerReport(WorkerReport),
     /// The state of this node's checkpoint store.
@@ -35,13 +43,22 @@ pub enum ControlMessage {
     Peer(PeerMessage),
 }
 
+/// The result of an epoch that is not yet committed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SummaryOffer {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// The job's output for the epoch.
+    pub payload: Bytes,
+}
+
 /// The result of one complete epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     /// The epoch.
     pub epoch: Epoch,
-    /// When the epoch was sealed, in milliseconds since the Unix epoch. The
-    /// metadata group raises it to the previous epoch's value if it is lower.
+    /// When the epoch was sealed, in milliseconds since the Unix epoch, by the
+    /// median of the metadata replicas' clocks. It never decreases.
     pub sealed_at: u64,
     /// The job's output for the epoch.
     pub payload: Bytes,

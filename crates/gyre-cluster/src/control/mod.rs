@@ -13,9 +13,11 @@
 //! | `metadata` | The Raft group, its commands and the summaries in its log |
 //! | `controller` | The planner: liveness, stragglers, speeds, workers, checkpoints, replicas |
 //! | `tree`, `feed`, `reads`, `offers` | The fan-out tree and what travels along it |
+//! | `cluster_clock`, `seal_times` | The time on which the replicas agree, and `sealed_at` |
 //! | `peer_monitor`, `node_report` | What a node observes and tells the controller |
 //! | `service` | [`ControlService`], which ties these together |
 
+mod cluster_clock;
 mod controller;
 mod feed;
 mod layout;
@@ -30,6 +32,7 @@ mod query_routes;
 mod reads;
 mod report;
 mod retention;
+mod seal_times;
 mod service;
 mod status;
 #[cfg(test)]
@@ -43,7 +46,7 @@ pub use layout::build_initial_view;
 pub use memory_usage::MemoryUsage;
 pub use message::{
     AdminCommand, ControlError, ControlMessage, ControlReply, ControlRequest, ControlResult,
-    MAX_SUMMARIES_PER_REPLY, Summary,
+    MAX_SUMMARIES_PER_REPLY, Summary, SummaryOffer,
 };
 pub(crate) use query_routes::QueryRoutes;
 pub use report::{

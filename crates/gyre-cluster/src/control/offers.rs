@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::feed::Feed;
-use super::{MAX_SUMMARIES_PER_REPLY, Summary};
+use super::{MAX_SUMMARIES_PER_REPLY, SummaryOffer};
 use crate::{Epoch, Fatal, Instant};
 
 /// Every node on the path to the leader keeps an offer, and repeats it, until it is announced.
 pub(super) struct Offers {
     retry_interval: Duration,
-    summaries: BTreeMap<Epoch, Summary>,
+    summaries: BTreeMap<Epoch, SummaryOffer>,
     first_unsent_epoch: Epoch,
     /// When to send everything again unless the oldest offer has been announced.
     retry_at: Instant,
@@ -36,11 +36,12 @@ impl Offers {
         &mut self,
         now: Instant,
         feed: &Feed,
-        summary: Summary,
+        summary: SummaryOffer,
     ) -> Result<(), Fatal> {
         let epoch = summary.epoch;
-        match feed.get_summary(epoch).or(self.summaries.get(&epoch)) {
-            Some(earlier) if earlier.payload != summary.payload => {
+        let announced_payload = feed.get_summary(epoch).map(|earlier| &earlier.payload);
+        match announced_payload.or(self.get_summary(epoch).map(|earlier| &earlier.payload)) {
+            Some(payload) if *payload != summary.payload => {
                 return Err(Fatal::new(format_args!(
                     "the job is nondeterministic: two runs produced different summaries for epoch \
                      {epoch}; TestJob::check_determinism names the operator"
@@ -58,7 +59,7 @@ impl Offers {
         Ok(())
     }
 
-    pub fn get_summary(&self, epoch: Epoch) -> Option<&Summary> {
+    pub fn get_summary(&self, epoch: Epoch) -> Option<&SummaryOffer> {
         self.summaries.get(&epoch)
     }
 
@@ -80,7 +81,7 @@ impl Offers {
     }
 
     /// Returns the offers to send to the parent now.
-    pub fn take_unsent(&mut self, now: Instant) -> Vec<Summary> {
+    pub fn take_unsent(&mut self, now: Instant) -> Vec<SummaryOffer> {
         if now >= self.retry_at {
             self.retry_at = now + self.retry_interval;
             self.expedite_retry();

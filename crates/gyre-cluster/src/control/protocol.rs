@@ -5,9 +5,10 @@ use std::sync::Arc;
 use gyre_log::GroupMessage;
 use serde::{Deserialize, Serialize};
 
+use super::cluster_clock::ClockRequest;
 use super::node_report::NodeReport;
 use super::view_delta::ViewDelta;
-use super::{ClusterView, ControlMessage, ControlRequest, ControlResult, Summary};
+use super::{ClusterView, ControlMessage, ControlRequest, ControlResult, Summary, SummaryOffer};
 use crate::{Address, Epoch, NodeId, Outbox};
 
 /// A message from one Control service to another.
@@ -35,7 +36,7 @@ pub enum PeerMessage {
     /// Parent to child: whatever has been committed since the last update.
     Update(Update),
     /// Child to parent: summaries on their way to the leader.
-    Offer(Vec<Summary>),
+    Offer(Vec<SummaryOffer>),
     /// Child to parent: asks for a position that is current.
     Read {
         /// Identifies the reply.
@@ -66,6 +67,15 @@ pub enum PeerMessage {
     },
     /// An operator has declared the node lost for good, and no leader can commit that.
     DeclareLost(NodeId),
+    /// Asks another metadata replica for a [`PeerMessage::ClockReading`].
+    ReadClock(ClockRequest),
+    /// The answer to a [`PeerMessage::ReadClock`].
+    ClockReading {
+        /// The request.
+        request: ClockRequest,
+        /// The sender's wall clock.
+        unix_time_micros: i64,
+    },
     /// A message between replicas of the metadata group.
     Raft(GroupMessage),
 }

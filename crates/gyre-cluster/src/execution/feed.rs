@@ -1,7 +1,5 @@
 //! An instance's subscription to its partition of the input log.
 
-use std::collections::BTreeMap;
-
 use gyre_dataflow::{Epoch, EpochInput, InputBatch};
 
 use crate::input::{InputDelivery, LogMessage};
@@ -16,8 +14,6 @@ pub struct InputFeed {
     max_epochs_in_flight: Epoch,
     /// The last epoch that the Log service may deliver.
     through_epoch: Epoch,
-    /// When each delivered and unretired epoch was sealed.
-    seal_times: BTreeMap<Epoch, u64>,
 }
 
 impl InputFeed {
@@ -46,7 +42,6 @@ impl InputFeed {
             from_epoch,
             max_epochs_in_flight,
             through_epoch,
-            seal_times: BTreeMap::new(),
         }
     }
 
@@ -55,14 +50,12 @@ impl InputFeed {
         let InputDelivery {
             subscription_id,
             epoch,
-            sealed_at,
             checkpoint,
             batches,
         } = delivery;
         if subscription_id != self.subscription_id {
             return None;
         }
-        self.seal_times.insert(epoch, sealed_at);
         #[cfg(feature = "planted-bugs")]
         let batches = {
             use gyre_log::planted_bugs::{PlantedBug, is_planted};
@@ -78,16 +71,6 @@ impl InputFeed {
             batches,
             checkpoint,
         })
-    }
-
-    /// Returns when `epoch`, which is in flight, was sealed.
-    pub fn get_seal_time(&self, epoch: Epoch) -> u64 {
-        self.seal_times[&epoch]
-    }
-
-    /// Forgets `epoch`.
-    pub fn retire_epoch(&mut self, epoch: Epoch) {
-        self.seal_times.remove(&epoch);
     }
 
     /// Allows the epochs that can be in flight together with `oldest_epoch`.

@@ -16,7 +16,7 @@ use super::subscriber::Subscriber;
 use super::tick::TickPolicy;
 use super::{ExchangeMessage, Position, WorkerMessage, WorkerReply};
 use crate::checkpoint::StoreClient;
-use crate::control::{ClusterView, ControlMessage, Summary, WorkerReport, WorkerWait};
+use crate::control::{ClusterView, ControlMessage, SummaryOffer, WorkerReport, WorkerWait};
 use crate::input::InputDelivery;
 use crate::{Address, Fatal, Instant, NodeId, Outbox, ServiceContext};
 
@@ -394,10 +394,8 @@ impl Instance {
                     .publish(receiver, position, hop as u8, payload);
             }
             WorkerEvent::Output { epoch, payload } => {
-                let sealed_at = self.feed.get_seal_time(epoch);
-                let summary = Summary {
+                let summary = SummaryOffer {
                     epoch,
-                    sealed_at,
                     payload: payload.into(),
                 };
                 let control = Address::control(self.context.node_id);
@@ -405,7 +403,6 @@ impl Instance {
             }
             WorkerEvent::Retired(epoch) => {
                 self.progress.retire_epoch(epoch);
-                self.feed.retire_epoch(epoch);
                 self.metrics.retired_epochs.add(1);
             }
             WorkerEvent::Checkpoint(delta) => {

@@ -72,7 +72,6 @@ impl Feed {
                     deliveries.push(InputDelivery {
                         subscription_id: self.subscription_id,
                         epoch: seal.epoch,
-                        sealed_at: seal.sealed_at,
                         checkpoint: seal.checkpoint,
                         batches: std::mem::take(&mut self.batches),
                     });

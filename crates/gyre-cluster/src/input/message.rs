@@ -112,9 +112,6 @@ pub struct InputDelivery {
     pub subscription_id: u64,
     /// The epoch.
     pub epoch: Epoch,
-    /// When the epoch was sealed, in milliseconds since the Unix epoch. It never decreases.
-    /// Only partition 0 records it; elsewhere it is 0.
-    pub sealed_at: u64,
     /// Whether workers checkpoint this epoch. Only partition 0 sets it.
     pub checkpoint: bool,
     /// The epoch's batches, in order of offset.

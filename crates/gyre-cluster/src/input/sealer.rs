@@ -16,8 +16,8 @@ use std::time::Duration;
 use gyre_log::partition::{PartitionState, Partitions};
 
 use super::peer::{PeerBody, PeerQueue};
-use crate::control::{ClusterView, NodeState};
-use crate::{Epoch, Instant, NodeId, Settings};
+use crate::control::{ClusterView, ControlMessage, NodeState};
+use crate::{Address, Epoch, Instant, NodeId, Outbox, Settings};
 
 /// The nodes that partition 0's leader tells directly; beyond this it uses relays.
 const MAX_DIRECT_NODES: usize = 16;
@@ -52,6 +52,8 @@ pub(super) struct Sealer {
     max_epochs_in_flight: u64,
     /// The last epoch that this node knows some partition to have sealed.
     sealed_epoch: Option<Epoch>,
+    /// The value of `sealed_epoch` at the last [`Self::report_seal`].
+    reported_epoch: Option<Epoch>,
     /// A recent epoch with a batch, as far as partition 0's leader has been told.
     active_epoch: Epoch,
     /// Present while this node leads partition 0 and the timer runs.
@@ -70,6 +72,7 @@ impl Sealer {
             interval: settings.epoch_interval,
             max_epochs_in_flight: settings.max_epochs_in_flight as u64,
             sealed_epoch: None,
+            reported_epoch: None,
             active_epoch: 0,
             next_seal_at: None,
             idle_delay: Duration::ZERO,
@@ -85,6 +88,20 @@ impl Sealer {
 
     pub fn record_sealed_epoch(&mut self, epoch: Option<Epoch>) {
         self.sealed_epoch = self.sealed_epoch.max(epoch);
+    }
+
+    /// Tells the Control service of a metadata replica about a new seal, for its `sealed_at`.
+    pub fn report_seal(&mut self, now: Instant, view: &ClusterView, outbox: &mut Outbox) {
+        if let Some(epoch) = self.sealed_epoch
+            && self.reported_epoch.replace(epoch) != Some(epoch)
+            && view.metadata_replicas.contains(&self.node)
+        {
+            let message = ControlMessage::Sealed {
+                epoch,
+                since_origin: now.since_origin(),
+            };
+            outbox.send(Address::control(self.node), message);
+        }
     }
 
     pub fn active_epoch(&self) -> Epoch {
@@ -194,13 +211,14 @@ impl Sealer {
         Some(self.next_seal_at? + self.idle_delay).filter(|&seal_at| seal_at > now)
     }
 
-    /// Tells every live node with a replica. A node that misses it hears the epoch in the next
-    /// message from any other Log service.
+    /// Tells every live node with a replica of a partition or of the metadata group. A node that
+    /// misses it hears the epoch in the next message from any other Log service.
     fn announce(&self, view: &ClusterView, peers: &mut PeerQueue) {
         let replicas = view
             .partitions
             .iter()
-            .flat_map(|placement| &placement.replicas);
+            .flat_map(|placement| &placement.replicas)
+            .chain(&view.metadata_replicas);
         let mut nodes: Vec<NodeId> = replicas.copied().collect();
         nodes.sort_unstable();
         nodes.dedup();

@@ -421,6 +421,7 @@ impl Service for LogService {
         self.sealer
             .poll(now, &mut self.partitions, &self.view, &mut self.peers);
         self.flush_peers(now, outbox);
+        self.sealer.report_seal(now, &self.view, outbox);
         self.start_feed_reads(now);
 
         let groups_deadline = Instant::from_origin(self.partitions.groups().get_deadline());

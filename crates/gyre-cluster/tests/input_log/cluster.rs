@@ -70,6 +70,8 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     pub view: ClusterView,
     pub history: History,
+    /// When a metadata replica first heard of each run of seals, by the run's last epoch.
+    pub seal_times: BTreeMap<Epoch, Duration>,
     pub random: SmallRng,
     pub clock: Arc<VirtualClock>,
     /// While set, no further epoch is announced as complete.
@@ -116,6 +118,7 @@ impl Cluster {
         let mut cluster = Self {
             nodes: nodes.collect(),
             view: build_initial_view(&config),
+            seal_times: BTreeMap::new(),
             history: History::new(partition_count),
             random: SmallRng::seed_from_u64(seed),
             clock: Arc::default(),
@@ -472,6 +475,15 @@ impl Cluster {
                         self.reports.insert(report.partition, (node, report));
                     }
                 }
+            }
+            (
+                Message::Control(ControlMessage::Sealed {
+                    epoch,
+                    since_origin,
+                }),
+                ServiceId::Control,
+            ) => {
+                self.seal_times.entry(epoch).or_insert(since_origin);
             }
             (Message::Worker(WorkerMessage::Input(delivery)), ServiceId::Worker(worker)) => {
                 let subscriber = self.subscribers.get_mut(&worker);

@@ -232,7 +232,8 @@ fn timer_keeps_its_rate_and_all_partitions_in_step() {
                 .count()
         )
     );
-    let lag_millis = cluster.now().since_origin().as_millis() as u64 - deliveries[39].sealed_at;
+    let sealed_at = cluster.seal_times[&(first_epoch + 40)];
+    let lag_millis = (cluster.now().since_origin() - sealed_at).as_millis();
     assert!(lag_millis <= 15, "lag_millis {lag_millis}");
 }
 
@@ -245,7 +246,7 @@ fn idle_cluster_seals_runs_of_epochs_until_a_batch_arrives() {
         cluster.wait_until_complete(epoch);
         let duration = cluster.wait_until_complete(epoch + 100);
         assert!(duration.abs_diff(Duration::from_secs(10)) < Duration::from_millis(10));
-        let get_seal_time = |epoch| cluster.history.get_delivery(0, epoch).sealed_at;
+        let get_seal_time = |epoch| *cluster.seal_times.range(epoch..).next().unwrap().1;
         let seal_times: BTreeSet<_> = (epoch..epoch + 100).map(get_seal_time).collect();
         assert_eq!(seal_times.len(), 25);
 

@@ -33,11 +33,6 @@ impl History {
                 delivery.epoch
             );
         }
-        let previous_sealed_at = epochs.last().map_or(0, |previous| previous.sealed_at);
-        assert!(
-            delivery.sealed_at >= previous_sealed_at,
-            "violation: sealed_at decreased"
-        );
         for batch in &delivery.batches {
             let next_offset = &mut self.next_offsets[partition];
             assert_eq!(

@@ -395,7 +395,6 @@ impl Cluster {
                 let delivery = InputDelivery {
                     subscription_id: input.id,
                     epoch,
-                    sealed_at: 0,
                     checkpoint: worker == 0 && epoch % CHECKPOINT_INTERVAL == 0,
                     batches: vec![SavedBatch {
                         epoch,

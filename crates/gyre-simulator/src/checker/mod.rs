@@ -93,9 +93,9 @@ impl Checker {
             ) => fragments.iter().try_for_each(|fragment| {
                 self.check_fragment((from, to), sender, receiver, fragment)
             }),
-            (_, _, Message::Control(ControlMessage::OfferSummary(summary))) => {
-                self.results.check_payload(&self.input, summary)
-            }
+            (_, _, Message::Control(ControlMessage::OfferSummary(summary))) => self
+                .results
+                .check_payload(&self.input, summary.epoch, &summary.payload),
             (_, _, Message::Control(ControlMessage::WorkerReport(report))) => {
                 self.check_worker_report(from, report)
             }
@@ -129,7 +129,8 @@ impl Checker {
     /// Checks a summary that a node has served as complete.
     pub fn check_summary(&mut self, summary: &Summary) -> Result<(), Violation> {
         self.announced_epoch = self.announced_epoch.max(Some(summary.epoch));
-        self.results.check_payload(&self.input, summary)?;
+        self.results
+            .check_payload(&self.input, summary.epoch, &summary.payload)?;
         self.results.check_seal_time(summary)
     }
 

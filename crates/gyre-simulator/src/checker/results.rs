@@ -64,19 +64,12 @@ impl ResultHistory {
     pub fn check_payload(
         &mut self,
         input: &InputHistory,
-        summary: &Summary,
+        epoch: Epoch,
+        payload: &[u8],
     ) -> Result<(), Violation> {
-        let expected = &self
-            .compute_expected(input, summary.epoch)?
-            .summary()
-            .content;
-        let actual = SummaryContent::decode(&summary.payload).ok();
-        compare_values(
-            "the summary",
-            summary.epoch,
-            &actual.as_ref(),
-            &Some(expected),
-        )
+        let expected = &self.compute_expected(input, epoch)?.summary().content;
+        let actual = SummaryContent::decode(payload).ok();
+        compare_values("the summary", epoch, &actual.as_ref(), &Some(expected))
     }
 
     /// Checks that the `sealed_at` of a served summary never changes and never decreases.

@@ -27,6 +27,8 @@ pub fn decode_command(body: &[u8]) -> io::Result<state::Command> {
             state::Command::AppendSummary(state::SummaryRecord {
                 epoch,
                 sealed_at,
+                // The clock of partition 0's leader alone decided it.
+                is_time_confirmed: false,
                 payload: match payload {
                     StoredPayload::Inline(payload) => state::StoredPayload::Inline(payload),
                     StoredPayload::SameAs(epoch) => state::StoredPayload::SameAs(epoch),

@@ -9,9 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use super::release_0_1;
 use crate::Epoch;
+use crate::control::cluster_clock::ClusterTime;
 use crate::control::node_report::count_epochs;
 use crate::control::view_delta::ViewDelta;
-use crate::control::{ClusterView, Summary};
+use crate::control::{ClusterView, Summary, SummaryOffer};
 
 /// The first byte of every encoded [`Command`].
 const COMMAND_FORMAT_VERSION: u8 = 5;
@@ -41,6 +42,8 @@ pub enum Command {
 pub struct SummaryRecord {
     pub epoch: Epoch,
     pub sealed_at: u64,
+    /// Whether two clocks confirmed that this epoch and all earlier ones were sealed by `sealed_at`.
+    pub is_time_confirmed: bool,
     pub payload: StoredPayload,
 }
 
@@ -94,13 +97,16 @@ impl SummaryTail {
     }
 
     /// Returns the record that appends `summary`, with a `sealed_at` that does not decrease.
-    pub fn build_record(&self, summary: &Summary) -> SummaryRecord {
+    pub fn build_record(&self, summary: &SummaryOffer, seal_time: ClusterTime) -> SummaryRecord {
         let latest = self.latest.as_ref();
+        let (sealed_at, is_time_confirmed) = match seal_time {
+            ClusterTime::Confirmed { latest, .. } => (latest, true),
+            ClusterTime::Estimated(time) => (time, false),
+        };
         SummaryRecord {
             epoch: summary.epoch,
-            sealed_at: summary
-                .sealed_at
-                .max(latest.map_or(0, |latest| latest.sealed_at)),
+            sealed_at: sealed_at.max(latest.map_or(0, |latest| latest.sealed_at)),
+            is_time_confirmed,
             payload: match latest {
                 Some(latest) if latest.payload == summary.payload => {
                     StoredPayload::SameAs(self.payload_epoch)

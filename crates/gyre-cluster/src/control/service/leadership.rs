@@ -6,6 +6,7 @@ use std::time::Duration;
 use gyre_log::NotLeader;
 
 use super::ControlService;
+use crate::control::cluster_clock::ClusterTime;
 use crate::control::controller::{Controller, LeaderState};
 use crate::control::metadata::Command;
 use crate::control::metadata::SummaryTail;
@@ -172,6 +173,10 @@ impl ControlService {
         })
     }
 
+    fn get_cluster_time(&self, instant: Instant, now: Instant) -> Option<ClusterTime> {
+        (self.cluster_clock).get_time_at(instant, now, &self.context, self.feed.view())
+    }
+
     fn propose_commands(
         &mut self,
         now: Instant,
@@ -181,16 +186,21 @@ impl ControlService {
         while let Some(summary) = self
             .offers
             .get_summary(leadership.proposed_summaries.next_epoch())
+            && let instant = self.seal_times.find_instant(summary.epoch).unwrap_or(now)
+            && let Some(seal_time) = self.get_cluster_time(instant, now)
         {
-            let record = leadership.proposed_summaries.build_record(summary);
+            let record = leadership
+                .proposed_summaries
+                .build_record(summary, seal_time);
             leadership.proposed_summaries.append_record(&record);
             self.commit_latency.record_proposal(now, record.epoch);
             #[cfg(feature = "planted-bugs")]
             if gyre_log::planted_bugs::is_planted(gyre_log::planted_bugs::PlantedBug::CompleteEarly)
             {
                 self.feed.record_summary(crate::control::Summary {
+                    epoch: record.epoch,
                     sealed_at: record.sealed_at,
-                    ..summary.clone()
+                    payload: summary.payload.clone(),
                 });
             }
             self.replica.propose(&Command::AppendSummary(record))?;

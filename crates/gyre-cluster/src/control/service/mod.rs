@@ -26,6 +26,7 @@ use self::publisher::Publisher;
 use self::requests::{Origin, Reader, Requests};
 use self::speed_monitor::SpeedMonitor;
 use self::steal_monitor::StealMonitor;
+use super::cluster_clock::{ClusterClock, answer_clock_request};
 use super::feed::Feed;
 use super::layout::{Layout, build_initial_view};
 use super::metadata::MetadataReplica;
@@ -34,6 +35,7 @@ use super::offers::Offers;
 use super::peer_monitor::PeerMonitor;
 use super::protocol::{PeerMessage, Root, send_to_peer};
 use super::reads::ReadBatcher;
+use super::seal_times::SealTimes;
 use super::tree::{Children, Uplink};
 use super::view_file::load_view;
 use super::{ClusterView, ControlMessage, WaitCause, WorkerReport};
@@ -56,6 +58,8 @@ pub struct ControlService {
     leadership: Option<Leadership>,
     is_leader_metric: Metric,
     commit_latency: CommitLatencyMonitor,
+    cluster_clock: ClusterClock,
+    seal_times: SealTimes,
     /// Whether any leader has seen the whole cluster running since this process started.
     has_cluster_started: bool,
 
@@ -108,6 +112,8 @@ impl ControlService {
                 &[],
             ),
             commit_latency: CommitLatencyMonitor::default(),
+            cluster_clock: ClusterClock::default(),
+            seal_times: SealTimes::default(),
             has_cluster_started: false,
             monitor: PeerMonitor::new(node, settings),
             uplink: Uplink::new(node, settings),
@@ -223,6 +229,20 @@ impl ControlService {
                     self.replica.declare_lost(node);
                 }
             }
+            PeerMessage::ReadClock(request) => {
+                let reply = answer_clock_request(now, &self.context, request);
+                send_to_peer(outbox, peer, reply);
+            }
+            PeerMessage::ClockReading {
+                request,
+                unix_time_micros,
+            } => (self.cluster_clock).record_reading(
+                now,
+                &self.context,
+                peer,
+                request,
+                unix_time_micros,
+            ),
             PeerMessage::Raft(message) => self.replica.handle_message(peer, message),
         }
         Ok(())
@@ -352,6 +372,10 @@ impl ControlService {
         if is_heartbeat_due {
             self.next_heartbeat_at = now + self.context.settings.heartbeat_interval;
             self.send_standby_heartbeats(outbox);
+            let view = self.feed.view();
+            if self.leadership.is_some() || view.metadata_replicas.contains(&self.context.node_id) {
+                (self.cluster_clock).sample_peers(now, &self.context, view, outbox);
+            }
         }
         let Some(parent) = self.uplink.parent().filter(|_| self.leadership.is_none()) else {
             return;
@@ -407,6 +431,10 @@ impl Service for ControlService {
             ControlMessage::OfferSummary(summary) => {
                 self.offers.add_summary(now, &self.feed, summary)?
             }
+            ControlMessage::Sealed {
+                epoch,
+                since_origin,
+            } => (self.seal_times).record_seal(epoch, Instant::from_origin(since_origin)),
             ControlMessage::WorkerReport(report) => self.handle_worker_report(now, report),
             ControlMessage::StoreReport(report) => self.reporter.record_store(report),
             ControlMessage::LogReport(report) => self.reporter.record_log(report),
@@ -448,8 +476,9 @@ impl Service for ControlService {
         }
         self.report_state(now);
         let replica_deadline = self.poll_metadata_group(now, outbox)?;
-        self.offers
-            .discard_announced(now, self.feed.position().next_epoch);
+        let next_epoch = self.feed.position().next_epoch;
+        self.offers.discard_announced(now, next_epoch);
+        self.seal_times.discard_announced(next_epoch);
 
         let root = self.get_root(now);
         if let Some(root) = root {

@@ -1,11 +1,12 @@
 //! Scenarios for whole clusters of Control services.
 
+mod clocks;
 mod network;
 mod random_faults;
 
 use std::time::Duration;
 
-use self::network::{Network, build_summary};
+use self::network::{Network, START_TIME, build_summary};
 use crate::control::{
     AdminCommand, BlockReason, ControlError, ControlReply, ControlRequest, Redundancy, Summary,
     save_view,
@@ -33,10 +34,11 @@ fn summaries_are_committed_in_order_with_non_decreasing_times() {
     for node_count in [1, 2, 5] {
         let mut network = Network::start(node_count);
         let node = NodeId(node_count - 1);
+        network.seal_epoch(1, START_TIME + 1100);
         network.offer_summary(
             node,
             Summary {
-                sealed_at: 5,
+                sealed_at: START_TIME + 5,
                 ..build_summary(2, 1)
             },
         );
@@ -49,7 +51,7 @@ fn summaries_are_committed_in_order_with_non_decreasing_times() {
         network.offer_summary(NodeId(0), build_summary(1, 1));
         network.run_until_announced(2);
         let expected = Summary {
-            sealed_at: 1100,
+            sealed_at: START_TIME + 1100,
             ..build_summary(2, 1)
         };
         assert_eq!(
@@ -98,7 +100,12 @@ fn history_is_readable_from_any_node_after_power_loss_and_pruning() {
         let expected =
             ControlReply::Summaries(Vec::from_iter(epoch.map(|epoch| build_summary(epoch, 7))));
         assert_eq!(
-            network.call(node, ControlRequest::GetSummaryAt { time }),
+            network.call(
+                node,
+                ControlRequest::GetSummaryAt {
+                    time: START_TIME.saturating_add(time)
+                }
+            ),
             Ok(expected)
         );
     }
@@ -126,7 +133,12 @@ fn history_is_readable_from_any_node_after_power_loss_and_pruning() {
         Ok(ControlReply::Summaries(vec![build_summary(500, 7)]))
     );
     assert!(matches!(
-        network.call(node, ControlRequest::GetSummaryAt { time: 2000 }),
+        network.call(
+            node,
+            ControlRequest::GetSummaryAt {
+                time: START_TIME + 2000
+            }
+        ),
         Err(ControlError::Pruned { .. })
     ));
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,16 +11,24 @@ use gyre_storage::SimulatedFileSystem;
 use crate::control::testing::build_cluster;
 use crate::control::{
     ClusterView, ControlMessage, ControlRequest, ControlResult, ControlService, Summary,
+    SummaryOffer,
 };
 use crate::{
     Address, Clock, ClusterConfig, Epoch, Instant, Message, NodeId, Notice, Outbox, Output, Reply,
     RequestId, Service, ServiceContext, ServiceId, Settings,
 };
 
+/// The true time at which a network starts, in milliseconds since the Unix epoch.
+pub const START_TIME: u64 = 1_800_000_000_000;
+
 const DELAY: Duration = Duration::from_millis(1);
 
-/// Services read the clock only while they are constructed.
-struct StartClock;
+/// Both clocks as of the start of the process. Services get the present as a parameter, and use only
+/// the difference between the two.
+struct StartClock {
+    started_at: Instant,
+    error_micros: Arc<AtomicI64>,
+}
 
 impl Clock for StartClock {
     fn now(&self) -> Instant {
@@ -27,7 +36,8 @@ impl Clock for StartClock {
     }
 
     fn unix_time_micros(&self) -> u64 {
-        0
+        (START_TIME * 1000 + self.started_at.since_origin().as_micros() as u64)
+            .saturating_add_signed(self.error_micros.load(Ordering::Relaxed))
     }
 }
 
@@ -49,6 +59,7 @@ pub struct Network {
     pub blocked_links: BTreeSet<(NodeId, NodeId)>,
     /// Whether a message to a stopped node causes a disconnect notice, as a killed process does.
     pub refuses_connections: bool,
+    clock_errors: BTreeMap<NodeId, Arc<AtomicI64>>,
     cluster: Arc<ClusterConfig>,
     in_flight: VecDeque<(NodeId, NodeId, Vec<u8>)>,
     replies: BTreeMap<RequestId, ControlResult>,
@@ -60,7 +71,7 @@ pub fn build_summary(epoch: Epoch, run_length: u64) -> Summary {
     let payload = Bytes::from(format!("{:0>500}", epoch / run_length));
     Summary {
         epoch,
-        sealed_at: 1000 + epoch * 100,
+        sealed_at: START_TIME + 1000 + epoch * 100,
         payload,
     }
 }
@@ -74,6 +85,7 @@ impl Network {
             disks: BTreeMap::new(),
             blocked_links: BTreeSet::new(),
             refuses_connections: false,
+            clock_errors: BTreeMap::new(),
             cluster: Arc::new(build_cluster(node_count, 0, node_count as usize)),
             in_flight: VecDeque::new(),
             replies: BTreeMap::new(),
@@ -99,7 +111,10 @@ impl Network {
             cluster: Arc::clone(&self.cluster),
             settings: Arc::new(Settings::default()),
             file_system: Arc::new(disk.clone()),
-            clock: Arc::new(StartClock),
+            clock: Arc::new(StartClock {
+                started_at: self.now,
+                error_micros: Arc::clone(self.clock_errors.entry(node).or_default()),
+            }),
             archive: None,
             measure_memory: || None,
             process_id: 1,
@@ -142,8 +157,33 @@ impl Network {
             .expect("the node has published a view")
     }
 
+    /// Returns the true time, in milliseconds since the Unix epoch.
+    pub fn get_true_time(&self) -> u64 {
+        START_TIME + self.now.since_origin().as_millis() as u64
+    }
+
+    /// Sets the wall clock of `node` ahead of the true time by `error_seconds`.
+    pub fn set_clock_error(&mut self, node: NodeId, error_seconds: i64) {
+        self.clock_errors[&node].store(error_seconds * 1_000_000, Ordering::Relaxed);
+    }
+
+    /// Tells the metadata replicas that `epoch` was sealed at the true time `sealed_at`.
+    pub fn seal_epoch(&mut self, epoch: Epoch, sealed_at: u64) {
+        let instant = Instant::from_origin(Duration::from_millis(sealed_at - START_TIME));
+        for (node, process) in &mut self.processes {
+            let service = &mut process.service;
+            if service.feed.view().metadata_replicas.contains(node) {
+                let local_instant = Instant::from_origin(instant - process.started_at);
+                service.seal_times.record_seal(epoch, local_instant);
+            }
+        }
+    }
+
+    /// Seals the epoch of `summary`, unless it is sealed, and offers its payload to `node`.
     pub fn offer_summary(&mut self, node: NodeId, summary: Summary) {
-        let message = ControlMessage::OfferSummary(summary).into();
+        self.seal_epoch(summary.epoch, summary.sealed_at);
+        let Summary { epoch, payload, .. } = summary;
+        let message = ControlMessage::OfferSummary(SummaryOffer { epoch, payload }).into();
         self.run_process(node, vec![(Address::worker(node, 0), message)], Vec::new());
     }
 
