@@ -10,7 +10,7 @@ use crate::ApiError;
 #[from_request(via(axum::extract::Path), rejection(ApiError))]
 pub(crate) struct Path<T>(pub T);
 
-/// The query parameters of a request. Unknown parameters are ignored.
+/// The query parameters of a request. `request_check` has refused the undeclared ones.
 #[derive(FromRequestParts)]
 #[from_request(via(axum::extract::Query), rejection(ApiError))]
 pub(crate) struct Query<T>(pub T);

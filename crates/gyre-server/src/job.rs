@@ -53,6 +53,10 @@ pub trait JobApi: Send + Sync + 'static {
     /// Converts the job's output for a complete epoch to JSON on one line.
     fn render_summary(&self, summary: &Summary) -> Result<Box<RawValue>, ApiError>;
 
+    /// Returns the name and the description of each of the job's own query parameters of
+    /// `GET /v1/subscribe`. They are repeatable.
+    fn list_subscription_parameters(&self) -> Vec<(&'static str, &'static str)>;
+
     /// Interprets the job's own query parameters in the `uri` of `GET /v1/subscribe`.
     fn open_subscription(&self, uri: &Uri) -> Result<Box<dyn Subscription>, ApiError>;
 

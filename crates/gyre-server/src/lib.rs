@@ -19,6 +19,7 @@ mod job;
 mod log_scan;
 mod metrics;
 mod openapi;
+mod request_check;
 mod results;
 mod routes;
 mod social;

@@ -71,6 +71,7 @@ pub struct AccountRow {
 
 /// The body of `POST /v1/epochs/{epoch}/accounts`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct AccountsRequest {
     /// The accounts to look up.
     #[serde(with = "id_list")]

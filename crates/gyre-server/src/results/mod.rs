@@ -121,6 +121,13 @@ impl JobApi for ResultsApi {
         Ok(RawValue::from_string(json).expect("a summary is valid JSON"))
     }
 
+    fn list_subscription_parameters(&self) -> Vec<(&'static str, &'static str)> {
+        (self.social.iter())
+            .flat_map(|social| social.list_subscription_parameters())
+            .chain([("key", "Add the values of `RESULT/KEY` to each event.")])
+            .collect()
+    }
+
     fn open_subscription(&self, uri: &Uri) -> Result<Box<dyn Subscription>, ApiError> {
         let social = self.social.as_ref();
         let social = social.map(|api| api.open_subscription(uri)).transpose()?;

@@ -29,6 +29,7 @@ use crate::body::BodyBudget;
 use crate::calls::CallRouter;
 use crate::history::Environment;
 use crate::metrics::{self, ServerMetrics};
+use crate::request_check::RejectUndeclaredInput;
 use crate::results::ResultsApi;
 use crate::social::SocialFolding;
 use crate::{AccessConfig, ApiError, EpochTracker, JobApi, JobContext, SocialApi, access, openapi};
@@ -116,7 +117,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
             .routes(routes!(input::seal_epoch))
             .routes(routes!(summaries::get_summary))
             .routes(routes!(summaries::find_summaries))
-            .routes(routes!(subscribe::subscribe))
+            .routes(subscribe::create_route(&*server.job))
             .routes(routes!(retention::list_pins))
             .routes(routes!(retention::add_pin, retention::delete_pin))
             .routes(routes!(retention::prune_epochs))
@@ -128,11 +129,12 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
             .routes(routes!(membership::start_drain, membership::cancel_drain))
             .with_state(server)
             .merge(job_routes)
+            .reject_undeclared_input()
             .route_layer(from_fn_with_state(
                 Arc::clone(&access),
                 access::authenticate,
             ))
-            .merge(public_routes)
+            .merge(public_routes.reject_undeclared_input())
             .split_for_parts();
 
     openapi::add_common_parts(&mut description);

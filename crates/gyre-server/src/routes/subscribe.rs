@@ -16,11 +16,15 @@ use futures::stream::{self, BoxStream};
 use gyre_cluster::control::Summary;
 use gyre_model::Epoch;
 use serde::Deserialize;
-use utoipa::IntoParams;
+use utoipa::openapi::RefOr;
+use utoipa::openapi::path::{Parameter, ParameterIn};
+use utoipa::{IntoParams, PartialSchema};
+use utoipa_axum::router::UtoipaMethodRouter;
+use utoipa_axum::routes;
 
 use super::Server;
 use crate::extract::Query;
-use crate::{ApiError, EpochTracker, Subscription};
+use crate::{ApiError, EpochTracker, JobApi, Subscription};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -44,6 +48,22 @@ pub(super) struct SubscribeParameters {
     allow_stale: bool,
 }
 
+/// Creates the route, whose description includes the parameters that `job` adds.
+pub(super) fn create_route(job: &dyn JobApi) -> UtoipaMethodRouter<Arc<Server>> {
+    let (schemas, mut paths, router) = routes!(subscribe);
+    for operation in paths.paths.values_mut().flat_map(|item| &mut item.get) {
+        for (name, description) in job.list_subscription_parameters() {
+            let parameter = Parameter::builder()
+                .name(name)
+                .parameter_in(ParameterIn::Query)
+                .description(Some(description))
+                .schema(Some(Vec::<String>::schema()));
+            (operation.parameters.get_or_insert_default()).push(RefOr::T(parameter.build()));
+        }
+    }
+    (schemas, paths, router)
+}
+
 /// Subscribe to epochs.
 ///
 /// Sends a `complete` event for every epoch in order, with the epoch as its id. An `error` event
@@ -53,7 +73,7 @@ pub(super) struct SubscribeParameters {
     params(SubscribeParameters, ("Last-Event-ID" = Option<u64>, Header, description = "Resume after this epoch.")),
     responses((status = 200, description = "Server-sent events.", content_type = "text/event-stream", body = String)),
 )]
-pub(super) async fn subscribe(
+async fn subscribe(
     State(server): State<Arc<Server>>,
     Query(parameters): Query<SubscribeParameters>,
     uri: Uri,

@@ -91,6 +91,13 @@ impl JobApi for SocialApi {
             .expect("a summary is serializable"))
     }
 
+    fn list_subscription_parameters(&self) -> Vec<(&'static str, &'static str)> {
+        vec![
+            ("accounts", "Add these accounts to each event."),
+            ("communities", "Add these communities to each event."),
+        ]
+    }
+
     fn open_subscription(&self, uri: &Uri) -> Result<Box<dyn Subscription>, ApiError> {
         Ok(Box::new(SocialSubscription::parse(
             Arc::clone(&self.0),

@@ -19,3 +19,4 @@ mod stored_clusters;
 mod subscriptions;
 mod support;
 mod tools;
+mod undeclared_input;
