@@ -67,6 +67,20 @@ impl Default for RankSettings {
     }
 }
 
+impl RankSettings {
+    /// Returns the pinned `units_per_seed`, halved until its product with `seed_count` and
+    /// `iterations + 1` is below 2^63.
+    ///
+    /// Rounding adds less than one unit per edge and iteration, so `total_rank_units` then fits in
+    /// a `u64` for any graph below 10^14 edges. Seeds cannot be refused instead, because their count
+    /// is known only after they are saved.
+    pub fn limit_pinned_units(&self, seed_count: u64) -> Option<u64> {
+        let max_units = i64::MAX as u64 / (u64::from(self.iterations) + 1) / seed_count.max(1);
+        std::iter::successors(self.units_per_seed, |units| Some(units / 2))
+            .find(|&units| units <= max_units)
+    }
+}
+
 /// The `[trending]` table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]

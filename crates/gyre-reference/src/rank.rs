@@ -18,7 +18,7 @@ pub(crate) fn choose_units_per_seed(
     }
     let scale = u128::from(edge_count.max(1 << 20));
     let previous_total = u128::from(previous_units) * u128::from(seed_count);
-    match settings.units_per_seed {
+    match settings.limit_pinned_units(seed_count) {
         Some(pinned_units) => pinned_units,
         None if (4 * scale..16 * scale).contains(&previous_total) => previous_units,
         None => (4 * scale).div_ceil(seed_count.into()).next_power_of_two() as u64,

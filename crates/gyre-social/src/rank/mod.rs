@@ -47,7 +47,7 @@ pub fn build(
     top_k: usize,
 ) -> RankOutput {
     let results = Rc::new(RefCell::new(RankResults::new(top_k)));
-    let units = units::build(&graph.totals, settings.units_per_seed);
+    let units = units::build(&graph.totals, settings);
     let summaries = propagate::build(dataflow, &graph.graph, &results, &units, settings);
     RankOutput {
         results,

@@ -1,6 +1,7 @@
 //! The rule that keeps the precision of rank proportional to the size of the graph.
 
 use gyre_dataflow::Stream;
+use gyre_model::RankSettings;
 
 use crate::graph::GraphTotals;
 use crate::state::scan;
@@ -15,9 +16,10 @@ pub(super) struct Units {
     pub current: u64,
 }
 
-/// Returns the units for each record of `totals`. `pinned_units` overrides the rule.
-pub(super) fn build(totals: &Stream<GraphTotals>, pinned_units: Option<u64>) -> Stream<Units> {
+/// Returns the units for each record of `totals`. A pinned value in `settings` overrides the rule.
+pub(super) fn build(totals: &Stream<GraphTotals>, settings: RankSettings) -> Stream<Units> {
     scan(totals, "rank.units", move |units: &mut u64, totals| {
+        let pinned_units = settings.limit_pinned_units(totals.seed_count);
         let current = select_units(*units, totals, pinned_units);
         Units {
             previous: std::mem::replace(units, current),

@@ -162,3 +162,27 @@ fn hubs_that_cross_the_mirror_threshold_are_exact_with_overlap_and_restores() {
         fixture.complete_and_assert_summaries();
     }
 }
+
+#[test]
+fn pinned_units_are_halved_while_the_total_rank_would_overflow() {
+    let mut settings = JobSettings::default();
+    settings.rank.iterations = 127;
+    settings.rank.damping_percent = 100;
+    settings.rank.units_per_seed = Some(1 << 44);
+    // All mass ends in the cycle of accounts 1 and 2, so 8,192 seeds would total 2^64 units.
+    let add_seeds = |seeds: Range<u64>| seeds.flat_map(|seed| [add_seed(seed), follow(seed, 1)]);
+    let remove_seeds = |seeds: Range<u64>| seeds.map(|source| Event::RemoveSeed { source });
+    let mut fixture = Fixture::new(&settings, &[2], 1);
+    let cycle = [follow(1, 2), follow(2, 1)];
+    fixture.push_epoch(&Vec::from_iter(add_seeds(10_000..14_095).chain(cycle)));
+    fixture.push_epoch(&Vec::from_iter(add_seeds(14_095..18_192)));
+    fixture.push_epoch(&Vec::from_iter(remove_seeds(10_001..18_192)));
+    fixture.complete_and_assert_summaries();
+    for (epoch, seed_count, expected_units) in
+        [(0, 4095, 1 << 44), (1, 8192, 1 << 42), (2, 1, 1 << 44)]
+    {
+        let summary = fixture.get_summary(epoch);
+        assert_eq!(summary.units_per_seed, expected_units);
+        assert_eq!(summary.total_rank_units, 128 * seed_count * expected_units);
+    }
+}
