@@ -4,6 +4,7 @@ use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use crate::output::print_diagnostic;
 use anyhow::{Context, Result};
 use gyre_client::{Client, ClientConfig, ClientError, Producer};
 use gyre_model::api::{NodeStatus, RebuildPhase, RebuildProgress};
@@ -66,7 +67,10 @@ fn print_rebuild_progress(progress: RebuildProgress) {
         RebuildPhase::Computing => "computing the results".to_owned(),
     };
     if std::io::stderr().is_terminal() {
-        eprintln!("Rebuilding epoch {}: {activity}", progress.epoch);
+        print_diagnostic(format_args!(
+            "Rebuilding epoch {}: {activity}",
+            progress.epoch
+        ));
     }
 }
 

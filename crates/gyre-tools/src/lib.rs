@@ -1,5 +1,8 @@
 //! The `gyre` commands that use a cluster as a client or need no cluster.
 
+// These macros panic on a closed pipe. Use `print_outcome` and `print_diagnostic`.
+#![cfg_attr(not(test), warn(clippy::print_stdout, clippy::print_stderr))]
+
 mod bench;
 mod commands;
 mod connection;
@@ -19,3 +22,4 @@ pub use commands::{JobCommand, SocialCommand};
 pub use connection::ConnectionArgs;
 pub use demo::{load_demo_graph, run_demo_load};
 pub use input::{EdgeListArgs, read_job_settings, read_text};
+pub use output::{print_diagnostic, print_outcome};

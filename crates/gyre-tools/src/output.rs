@@ -10,7 +10,30 @@ use gyre_model::{Summary, TopicCount};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use serde_json::value::RawValue;
 
-/// Writes `text` and a newline to standard output. Unlike `println!`, it survives a closed pipe.
+/// Writes a line about what a command did to standard output. A closed pipe is not an error, so that
+/// the command finishes its work and keeps its exit code.
+///
+/// # Errors
+///
+/// Returns any other error of the write.
+pub fn print_outcome(text: impl Display) -> io::Result<()> {
+    print_line(text).or_else(ignore_closed_pipe)
+}
+
+/// Writes a line to standard error. Unlike `eprintln!`, it does not panic if that fails.
+pub fn print_diagnostic(text: impl Display) {
+    _ = writeln!(io::stderr(), "{text}");
+}
+
+pub(crate) fn ignore_closed_pipe(error: io::Error) -> io::Result<()> {
+    match error.kind() {
+        io::ErrorKind::BrokenPipe => Ok(()),
+        _ => Err(error),
+    }
+}
+
+/// Writes a line to standard output. The error of a closed pipe ends the command with success, so
+/// a command with work left uses [`print_outcome`] or [`ignore_closed_pipe`].
 pub(crate) fn print_line(text: impl Display) -> io::Result<()> {
     writeln!(io::stdout(), "{text}")
 }

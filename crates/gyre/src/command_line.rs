@@ -3,14 +3,13 @@
 //! This crate has the commands that create, run and change a cluster. Those that only use a cluster
 //! as a client are in `gyre-tools`.
 
-use std::io::Write;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use gyre_job::Application;
 use gyre_model::EventFormat;
-use gyre_tools::{JobCommand, SocialCommand};
+use gyre_tools::{JobCommand, SocialCommand, print_diagnostic, print_outcome};
 
 use crate::{init, membership, node, process, prune, up};
 
@@ -85,7 +84,7 @@ pub fn run(application: Application) -> ExitCode {
     match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            print_diagnostic(format_args!("error: {error:#}"));
             ExitCode::FAILURE
         }
     }
@@ -111,7 +110,7 @@ fn run_command<Tool: Subcommand, F: Future<Output = Result<()>>>(
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut definition, program, &mut script);
-            Ok(std::io::stdout().write_all(&script)?)
+            Ok(print_outcome(String::from_utf8(script)?.trim_end())?)
         }
     }
 }

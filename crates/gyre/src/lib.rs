@@ -48,6 +48,9 @@
 //! [`collections`] has the incremental operators, and [`dataflow`] the low-level ones. The default
 //! feature `global-allocator` makes mimalloc the binary's allocator.
 
+// These macros panic on a closed pipe. Use `print_outcome` and `print_diagnostic`.
+#![cfg_attr(not(test), warn(clippy::print_stdout, clippy::print_stderr))]
+
 mod address;
 mod allocator;
 mod bundle;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use gyre_client::{Client, Method};
 use gyre_model::api::{MembershipReply, NodeStatus, Redundancy, Status};
-use gyre_tools::ConnectionArgs;
+use gyre_tools::{ConnectionArgs, print_diagnostic, print_outcome};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -40,12 +40,12 @@ impl DrainCommand {
             .request(method, &format!("/v1/nodes/{id}/drain"))
             .await?;
         if self.cancel {
-            println!("Node {id} may take work again.");
+            print_outcome(format_args!("Node {id} may take work again."))?;
         } else if self.no_wait {
-            println!("Node {id} is draining.");
+            print_outcome(format_args!("Node {id} is draining."))?;
         } else {
             wait_until_drained(&client, id).await?;
-            println!("Node {id} is drained and can be stopped.");
+            print_outcome(format_args!("Node {id} is drained and can be stopped."))?;
         }
         Ok(())
     }
@@ -72,7 +72,7 @@ async fn wait_until_drained(client: &Client, id: u32) -> Result<()> {
             state => bail!("the drain of node {id} ended early: its state is {state}"),
         };
         if progress != last_progress {
-            eprintln!("Draining node {id}: {progress}");
+            print_diagnostic(format_args!("Draining node {id}: {progress}"));
             last_progress = progress;
         }
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -99,7 +99,7 @@ impl RemoveCommand {
         let _: MembershipReply = client
             .request(Method::DELETE, &format!("/v1/nodes/{id}"))
             .await?;
-        println!("Node {id} is removed.");
+        print_outcome(format_args!("Node {id} is removed."))?;
         Ok(())
     }
 }

@@ -4,7 +4,7 @@ use anyhow::Result;
 use gyre_client::Method;
 use gyre_model::Epoch;
 use gyre_model::api::Retention;
-use gyre_tools::ConnectionArgs;
+use gyre_tools::{ConnectionArgs, print_outcome};
 
 /// Delete old epochs, except those that are pinned
 #[derive(clap::Args)]
@@ -30,12 +30,12 @@ impl PruneCommand {
             mut pins,
             ..
         } = client.request(Method::POST, &path).await?;
-        println!("The epochs before {oldest_epoch} are pruned.");
+        print_outcome(format_args!("The epochs before {oldest_epoch} are pruned."))?;
         pins.retain(|&epoch| epoch < oldest_epoch);
         if let Some(first_pin) = pins.first() {
-            println!(
+            print_outcome(format_args!(
                 "The pinned epochs {pins:?} remain. No disk space is freed from epoch {first_pin} on."
-            );
+            ))?;
         }
         Ok(())
     }

@@ -29,7 +29,7 @@ pub(crate) use self::open_loop::send_stream_forever;
 use self::report::Report;
 use self::sender::StreamSender;
 use crate::connection::{Cluster, ConnectionArgs};
-use crate::output::print_report;
+use crate::output::{ignore_closed_pipe, print_diagnostic, print_report};
 use crate::receipts::{FORMAT_VERSION, Receipts};
 use crate::shard::Shard;
 use crate::workload_args::{StreamArgs, WorkloadArgs, parse_count};
@@ -97,7 +97,7 @@ impl BenchArgs {
         if let Some(path) = &self.report {
             serde_json::to_writer(std::io::BufWriter::new(create_file(path)?), &report)?;
         }
-        print_report(self.json, &report, &report)?;
+        print_report(self.json, &report, &report).or_else(ignore_closed_pipe)?;
         report.check_outcome()
     }
 
@@ -166,9 +166,9 @@ impl BenchArgs {
             workload.initial_edge_count(),
         );
         if edge_count < expected_count / 2 {
-            eprintln!(
+            print_diagnostic(format_args!(
                 "warning: the cluster has {edge_count} edges, but this load is made for {expected_count}; see `gyre load --generate`"
-            );
+            ));
         }
         cluster.client = cluster
             .client

@@ -15,6 +15,7 @@ use super::readers::Readers;
 use super::recorder::{Recorder, Slice};
 use super::sender::{MAX_BATCH_EVENTS, StreamSender};
 use crate::connection::Cluster;
+use crate::output::print_diagnostic;
 use crate::parallel::split_range;
 
 /// The graph size at which the standard query and subscriber counts apply unscaled.
@@ -251,13 +252,13 @@ async fn print_progress(recorder: &Recorder) {
             .lock()
             .get_second(Duration::from_secs(index))
             .clone();
-        eprintln!(
+        print_diagnostic(format_args!(
             "second {index:>4}: {} events acknowledged, {} refused, {} epochs completed, freshness p99 so far {:.0} ms",
             second.counts.acknowledged_events,
             second.counts.refused_events,
             second.counts.completed_epochs,
             second.histograms.freshness.compute_quantiles().p99,
-        );
+        ));
     }
 }
 

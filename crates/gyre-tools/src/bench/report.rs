@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::balance::Balance;
 use super::failures::Failures;
 use super::histogram::{Histogram, Quantiles};
-use crate::output::format_table;
+use crate::output::{format_table, print_diagnostic};
 use crate::shard::Shard;
 
 pub(super) const FORMAT_VERSION: u32 = 2;
@@ -197,9 +197,9 @@ impl Report {
         );
         let skew_seconds = (self.start_unix_seconds - other.start_unix_seconds).abs();
         if skew_seconds > MAX_START_SKEW_SECONDS {
-            eprintln!(
+            print_diagnostic(format_args!(
                 "warning: two shards began {skew_seconds:.1} s apart, so their series are misaligned; pass a future --start-at"
-            );
+            ));
         }
         self.shards.extend(other.shards);
         self.errors.extend(other.errors);

@@ -9,7 +9,7 @@ use gyre_workload::{Workload, WorkloadConfig};
 
 use crate::connection::{Cluster, ConnectionArgs};
 use crate::input::{EdgeListArgs, Table, can_read_twice, is_standard_input};
-use crate::output::{format_counts, print_report};
+use crate::output::{format_counts, ignore_closed_pipe, print_report};
 use crate::parallel::{map_in_parallel, run_blocking, split_range};
 use crate::shard::Shard;
 use crate::upload::{Upload, UploadTotals, encode_graph_events, generate_producer_name};
@@ -94,7 +94,7 @@ impl LoadArgs {
                         .await?
                 }
             };
-            print_report(self.json, &totals, totals)?;
+            print_report(self.json, &totals, totals).or_else(ignore_closed_pipe)?;
         }
         if self.finish {
             loader.cluster.client.seal_epoch(0).await?;

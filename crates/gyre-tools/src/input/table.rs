@@ -9,6 +9,7 @@ use super::blocks::{Block, BlockReader, Framing};
 use super::columns::{Column, ColumnSelector};
 use super::fields::{find_rounded_id, split_rows};
 use super::layout::{Layout, RowError};
+use crate::output::print_diagnostic;
 use crate::parallel::map_in_parallel;
 
 /// How to read an edge list and a seeds file.
@@ -145,7 +146,7 @@ impl<const N: usize> Table<N> {
     pub fn print_warnings(&self) {
         self.list_warnings()
             .iter()
-            .for_each(|warning| eprintln!("warning: {warning}"));
+            .for_each(|warning| print_diagnostic(format_args!("warning: {warning}")));
     }
 
     /// Returns a hash of the file's first block.

@@ -11,7 +11,7 @@ use gyre_cluster::{CertificateAuthority, ClusterConfig, NodeId};
 use gyre_dataflow::{Grid, Job};
 use gyre_job::Application;
 use gyre_server::{AccessConfig, Scope, Tokens};
-use gyre_tools::read_text;
+use gyre_tools::{print_diagnostic, print_outcome, read_text};
 
 use self::sizing::{choose_compute_node_count, find_cheaper_node_count};
 use crate::address::NodeAddress;
@@ -94,9 +94,9 @@ impl InitCommand {
         let active_count = self.count_compute_nodes(node_count, workers_per_node)?;
         let worker_count = active_count * workers_per_node;
         if let Some(better_count) = find_cheaper_node_count(active_count, workers_per_node) {
-            eprintln!(
+            print_diagnostic(format_args!(
                 "warning: {worker_count} workers form a grid with many neighbors per worker; --compute-nodes {better_count} would send far fewer packets"
-            );
+            ));
         }
         let founders = addresses
             .iter()
@@ -146,22 +146,27 @@ impl InitCommand {
             true => format!("compute nodes {active_count}, storage nodes {other_count}"),
             false => format!("nodes {node_count}, spares {other_count}"),
         };
-        println!("Created {output}: {roles}, workers {worker_count}. It holds secrets.\n");
-        println!(
+        print_outcome(format_args!(
+            "Created {output}: {roles}, workers {worker_count}. It holds secrets.\n"
+        ))?;
+        print_outcome(format_args!(
             "Copy it to each host, and run there:\n  {} node --bundle {output} --data-dir DIR\n",
             get_program_name()
-        );
-        println!("Set up a client with:");
-        println!("  export GYRE_URL=$(cat {})", bundle.urls_path().display());
-        println!(
+        ))?;
+        print_outcome("Set up a client with:")?;
+        print_outcome(format_args!(
+            "  export GYRE_URL=$(cat {})",
+            bundle.urls_path().display()
+        ))?;
+        print_outcome(format_args!(
             "  export GYRE_TOKEN=$(cat {})",
             bundle.token_path(Scope::Admin).display()
-        );
+        ))?;
         if !self.insecure {
-            println!(
+            print_outcome(format_args!(
                 "  export GYRE_CA={}",
                 std::path::absolute(bundle.certificate_path())?.display()
-            );
+            ))?;
         }
         Ok(())
     }

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use gyre_cluster::{ClusterConfig, DataDirectory};
 use gyre_dataflow::Job;
 use gyre_job::ConfiguredJob;
+use gyre_tools::print_diagnostic;
 use serde::{Deserialize, Serialize};
 
 use crate::address::NodeAddress;
@@ -104,10 +105,10 @@ impl ClusterDirectory {
             fs::rename(&path, destination.join(format_directory_name(index)))
                 .with_context(|| format!("cannot move {}", path.display()))?;
         }
-        eprintln!(
+        print_diagnostic(format_args!(
             "The previous initial load did not finish. Its data is now in {}, which can be deleted.",
             destination.display()
-        );
+        ));
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 
 mod access;
 mod archive;
+mod closed_output;
 mod command_line;
 mod formats;
 mod history;

@@ -9,7 +9,9 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 use serde_json::Value;
 
-use crate::output::{create_progress_bar, escape_text, format_counts, print_json, print_line};
+use crate::output::{
+    create_progress_bar, escape_text, format_counts, ignore_closed_pipe, print_json, print_line,
+};
 
 /// Feeds the reference and prints a verdict for each epoch that has a summary to check.
 pub(super) struct Checker {
@@ -107,9 +109,7 @@ impl Checker {
                 }
             });
             // A closed standard output must not turn a mismatch into success.
-            printed.map_err(|error| {
-                anyhow::anyhow!("cannot print the verdict of epoch {epoch}: {error}")
-            })?;
+            printed.or_else(ignore_closed_pipe)?;
         }
         Ok(())
     }
