@@ -19,7 +19,7 @@ use utoipa_axum::router::OpenApiRouter;
 
 use crate::body::BodyBudget;
 use crate::calls::CallRouter;
-use crate::{ApiError, EpochTracker, History, Scope};
+use crate::{ApiError, EpochTracker, History, ReplyBudget, Scope};
 
 /// The pause between two provisional samples, as a multiple of the time that the first took.
 const SAMPLE_PAUSE_FACTOR: u32 = 3;
@@ -78,6 +78,9 @@ pub struct EncodedBatch {
 
 /// Produces the data of one subscriber's events, each as JSON on one line.
 pub trait Subscription: Send + Sync {
+    /// Returns the most rows that are added to one event.
+    fn count_rows(&self) -> usize;
+
     /// Returns the data of the `complete` event for `summary`.
     fn render_complete<'a>(
         &'a self,
@@ -85,7 +88,7 @@ pub trait Subscription: Send + Sync {
     ) -> BoxFuture<'a, Result<String, ApiError>>;
 
     /// Returns the epoch and the data of each `provisional` event. It may skip iterations.
-    fn stream_provisional(&self) -> BoxStream<'static, (Epoch, String)>;
+    fn stream_provisional(&self, budget: ReplyBudget) -> BoxStream<'static, (Epoch, String)>;
 }
 
 /// Returns the reply to a batch with an invalid event.
@@ -94,6 +97,27 @@ pub(crate) fn reject_event(error: impl std::error::Error) -> ApiError {
         ErrorCode::InvalidEvent,
         format!("{error}; nothing was saved"),
     )
+}
+
+/// Returns the memory that decoding `summary` and formatting it as JSON is assumed to take.
+pub(crate) fn estimate_render_bytes(summary: &Summary) -> usize {
+    1024 + 16 * summary.payload.len()
+}
+
+/// Runs `lookup`, which reads `row_count` provisional rows, under a reservation. Returns `None` if
+/// `budget` is exhausted, because an estimate may be skipped.
+///
+/// It has its own task, since a subscriber's stream is not polled while the client does not read.
+pub(crate) async fn sample_rows<T: Send + 'static>(
+    budget: ReplyBudget,
+    row_count: usize,
+    lookup: impl Future<Output = T> + Send + 'static,
+) -> Option<T> {
+    let task = tokio::spawn(async move {
+        let _permit = budget.reserve_rows(row_count).await.ok()?;
+        Some(lookup.await)
+    });
+    task.await.ok()?
 }
 
 /// Returns the time at which the epoch of `summary` was sealed.

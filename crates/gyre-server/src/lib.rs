@@ -25,7 +25,7 @@ mod routes;
 mod social;
 
 pub use access::{AccessConfig, Scope, Tokens};
-pub use connection::{TlsError, create_tls_acceptor, serve};
+pub use connection::{ReplyBudget, TlsError, create_tls_acceptor, serve};
 pub use epoch_request::CompleteEpoch;
 pub use epochs::EpochTracker;
 pub use error::ApiError;

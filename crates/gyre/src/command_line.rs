@@ -9,9 +9,9 @@ use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use gyre_job::Application;
 use gyre_model::EventFormat;
-use gyre_tools::{JobCommand, SocialCommand, print_diagnostic, print_outcome};
+use gyre_tools::{JobCommand, SocialCommand, print_outcome};
 
-use crate::{init, membership, node, process, prune, up};
+use crate::{init, logging, membership, node, process, prune, up};
 
 /// The options of `up` and `init` that load the social job's graph.
 const SOCIAL_OPTIONS: [&str; 8] = [
@@ -81,13 +81,15 @@ pub fn run(application: Application) -> ExitCode {
         EventFormat::Social => run_command(&application, SocialCommand::run),
         EventFormat::Json(events) => run_command(&application, |tool: JobCommand| tool.run(events)),
     };
-    match result {
+    let exit_code = match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            print_diagnostic(format_args!("error: {error:#}"));
+            logging::print_line(format!("error: {error:#}"));
             ExitCode::FAILURE
         }
-    }
+    };
+    logging::flush_records();
+    exit_code
 }
 
 fn run_command<Tool: Subcommand, F: Future<Output = Result<()>>>(

@@ -59,6 +59,7 @@ mod files;
 mod hosts;
 mod init;
 mod job_file;
+mod logging;
 mod membership;
 mod node;
 mod options;

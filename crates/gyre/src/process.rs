@@ -1,13 +1,8 @@
-//! Process-wide setup: the async runtime, signals, resource limits and logging.
+//! Process-wide setup: the async runtime, signals and resource limits.
 
-use std::io::{self, IsTerminal};
+use std::io;
 
 use tokio::signal::unix::{SignalKind, signal};
-use tracing::level_filters::LevelFilter;
-use tracing_subscriber::EnvFilter;
-
-/// The environment variable that holds the log filter.
-pub const LOG_FILTER_VARIABLE: &str = "GYRE_LOG";
 
 /// Returns the file name under which this process was started, for commands that it suggests.
 pub fn get_program_name() -> String {
@@ -52,37 +47,4 @@ pub fn listen_for_stop_signal() -> io::Result<impl Future<Output = ()>> {
 /// Raises the soft limit on open files, often 1,024, to the hard limit, if the system allows it.
 pub fn raise_open_file_limit() {
     _ = rlimit::increase_nofile_limit(u64::MAX);
-}
-
-/// The format of log records.
-#[derive(Clone, Copy, clap::ValueEnum)]
-pub enum LogFormat {
-    /// One line of text per record
-    Text,
-    /// One JSON object per record
-    Json,
-}
-
-/// Sends log records to standard error, filtered by [`LOG_FILTER_VARIABLE`].
-pub fn start_logging(format: LogFormat) {
-    let filter = EnvFilter::builder()
-        .with_default_directive(LevelFilter::INFO.into())
-        .with_env_var(LOG_FILTER_VARIABLE)
-        .from_env_lossy();
-    let builder = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        // Reporting a failed write to a closed standard error would panic.
-        .log_internal_errors(false);
-    match format {
-        LogFormat::Text => builder
-            .with_ansi(io::stderr().is_terminal())
-            .with_target(false)
-            .init(),
-        LogFormat::Json => builder
-            .json()
-            .flatten_event(true)
-            .with_thread_names(true)
-            .init(),
-    }
 }

@@ -13,9 +13,9 @@ use utoipa::IntoParams;
 use super::Results;
 use crate::epoch_request::{EpochPath, WaitParameters};
 use crate::extract::{Path, Query};
-use crate::{ApiError, CompleteEpoch};
+use crate::{ApiError, CompleteEpoch, ReplyBudget};
 
-const DEFAULT_LIMIT: usize = 1000;
+pub(super) const DEFAULT_LIMIT: usize = 1000;
 const MAX_LIMIT: usize = 10_000;
 
 #[derive(Deserialize, IntoParams)]
@@ -94,9 +94,11 @@ pub(super) async fn list_rows(
     Path(ResultPath { name }): Path<ResultPath>,
     Query(page): Query<PageParameters>,
     CompleteEpoch(summary): CompleteEpoch,
+    budget: ReplyBudget,
 ) -> Result<Json<Complete<ResultPage>>, ApiError> {
     let (result, page) = (results.find_result(&name)?, page.create_request()?);
     let source = results.select_source(&summary).await?;
+    let _permit = budget.reserve_rows(page.limit).await?;
     let rows = result.list_rows(&source, summary.epoch, page).await?;
     Ok(Json(Complete::new(summary.epoch, rows)))
 }
@@ -112,7 +114,9 @@ pub(super) async fn get_values(
     Path(path): Path<KeyPath>,
     Query(page): Query<PageParameters>,
     CompleteEpoch(summary): CompleteEpoch,
+    budget: ReplyBudget,
 ) -> Result<Json<Complete<ResultValues>>, ApiError> {
+    let _permit = budget.reserve_rows(page.create_request()?.limit).await?;
     let values = results.get_values(&summary, &path, &page).await?;
     Ok(Json(Complete::new(summary.epoch, values)))
 }
@@ -125,6 +129,8 @@ pub(super) async fn get_values(
 pub(super) async fn get_provisional_values(
     State(results): State<Arc<Results>>,
     Path(path): Path<KeyPath>,
+    budget: ReplyBudget,
 ) -> Result<Json<ProvisionalValues>, ApiError> {
+    let _permit = budget.reserve_rows(DEFAULT_LIMIT).await?;
     Ok(Json(results.get_provisional_values(&path).await?))
 }

@@ -11,10 +11,10 @@ use gyre_cluster::control::Summary;
 use gyre_model::Epoch;
 use tokio::time::Instant;
 
-use super::queries::{KeyPath, PageParameters};
+use super::queries::{DEFAULT_LIMIT, KeyPath, PageParameters};
 use super::{Results, append_field, format_json};
-use crate::job::pause_after_sample;
-use crate::{ApiError, Subscription};
+use crate::job::{pause_after_sample, sample_rows};
+use crate::{ApiError, ReplyBudget, Subscription};
 
 const MAX_KEYS: usize = 100;
 
@@ -72,6 +72,11 @@ impl ResultSubscription {
 }
 
 impl Subscription for ResultSubscription {
+    fn count_rows(&self) -> usize {
+        let social_row_count = self.social.as_ref().map_or(0, |social| social.count_rows());
+        social_row_count + self.keys.len() * DEFAULT_LIMIT
+    }
+
     fn render_complete<'a>(
         &'a self,
         summary: &'a Summary,
@@ -79,15 +84,24 @@ impl Subscription for ResultSubscription {
         self.render_event(summary).boxed()
     }
 
-    fn stream_provisional(&self) -> BoxStream<'static, (Epoch, String)> {
+    fn stream_provisional(&self, budget: ReplyBudget) -> BoxStream<'static, (Epoch, String)> {
         let (results, keys) = (Arc::clone(&self.results), self.keys.clone());
         let worker_count = results.context.node.cluster().worker_count();
+        let social = (self.social.as_ref()).map(|social| social.stream_provisional(budget.clone()));
         let estimates = async_stream::stream! {
             let mut previous_events = vec![String::new(); keys.len()];
+            let mut row_count = keys.len() * DEFAULT_LIMIT;
             while !keys.is_empty() {
                 let started_at = Instant::now();
-                let lookups = keys.iter().map(|key| results.get_provisional_values(key));
-                for (lookup, previous_event) in join_all(lookups).await.into_iter().zip(&mut previous_events) {
+                let (results, keys) = (Arc::clone(&results), keys.clone());
+                let lookups = sample_rows(budget.clone(), row_count, async move {
+                    join_all(keys.iter().map(|key| results.get_provisional_values(key))).await
+                });
+                let Some(lookups) = lookups.await else {
+                    continue;
+                };
+                row_count = lookups.iter().flatten().map(|estimate| estimate.values.len()).sum();
+                for (lookup, previous_event) in lookups.into_iter().zip(&mut previous_events) {
                     // An estimate may be skipped, so a failed look-up sends nothing.
                     let Some(estimate) = lookup.ok().filter(|estimate| estimate.iteration.is_some()) else {
                         continue;
@@ -101,8 +115,7 @@ impl Subscription for ResultSubscription {
                 pause_after_sample(started_at, worker_count).await;
             }
         };
-        let social = self.social.iter().map(|social| social.stream_provisional());
-        futures::stream::select_all(social.chain([estimates.boxed()]))
+        futures::stream::select_all(social.into_iter().chain([estimates.boxed()]))
             .chain(futures::stream::pending())
             .boxed()
     }

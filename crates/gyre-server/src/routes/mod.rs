@@ -27,6 +27,7 @@ use utoipa_axum::routes;
 pub use self::membership::ClusterDescription;
 use crate::body::BodyBudget;
 use crate::calls::CallRouter;
+use crate::connection::{ReadLimit, limit_reads};
 use crate::history::Environment;
 use crate::metrics::{self, ServerMetrics};
 use crate::request_check::RejectUndeclaredInput;
@@ -109,15 +110,19 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
         .routes(routes!(monitoring::check_health))
         .routes(routes!(monitoring::check_readiness))
         .with_state(Arc::clone(&server));
+    let read_routes = OpenApiRouter::new()
+        .routes(routes!(summaries::get_summary))
+        .routes(routes!(summaries::find_summaries))
+        .routes(subscribe::create_route(&*server.job))
+        .with_state(Arc::clone(&server))
+        .merge(job_routes)
+        .route_layer(from_fn_with_state(ReadLimit::default(), limit_reads));
     let (router, mut description) =
         OpenApiRouter::with_openapi(openapi::BaseDescription::openapi())
             .routes(routes!(input::append_events))
             .routes(routes!(validation::validate_events))
             .routes(routes!(input::get_producer))
             .routes(routes!(input::seal_epoch))
-            .routes(routes!(summaries::get_summary))
-            .routes(routes!(summaries::find_summaries))
-            .routes(subscribe::create_route(&*server.job))
             .routes(routes!(retention::list_pins))
             .routes(routes!(retention::add_pin, retention::delete_pin))
             .routes(routes!(retention::prune_epochs))
@@ -128,7 +133,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
             .routes(routes!(membership::remove_node))
             .routes(routes!(membership::start_drain, membership::cancel_drain))
             .with_state(server)
-            .merge(job_routes)
+            .merge(read_routes)
             .reject_undeclared_input()
             .route_layer(from_fn_with_state(
                 Arc::clone(&access),

@@ -23,8 +23,10 @@ use utoipa_axum::router::UtoipaMethodRouter;
 use utoipa_axum::routes;
 
 use super::Server;
+use crate::connection::BYTES_PER_ROW;
 use crate::extract::Query;
-use crate::{ApiError, EpochTracker, JobApi, Subscription};
+use crate::job::estimate_render_bytes;
+use crate::{ApiError, EpochTracker, JobApi, ReplyBudget, Subscription};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -32,8 +34,9 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The number of attempts at one event, after which the client is told to reconnect.
 const MAX_ATTEMPTS: u32 = 3;
 
-/// The number of summaries that a subscriber holds at once.
-const PAGE_LENGTH: u64 = 32;
+/// The most summaries that a subscriber reads ahead, and their approximate total length.
+const MAX_READ_AHEAD_COUNT: usize = 31;
+const READ_AHEAD_BYTES: usize = 32 << 10;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -78,6 +81,7 @@ async fn subscribe(
     Query(parameters): Query<SubscribeParameters>,
     uri: Uri,
     headers: HeaderMap,
+    budget: ReplyBudget,
 ) -> Result<impl IntoResponse, ApiError> {
     let subscription = server.job.open_subscription(&uri)?;
     let next_epoch = match get_resumed_epoch(&headers)?.or(parameters.from_epoch) {
@@ -93,11 +97,14 @@ async fn subscribe(
         epochs: server.epochs.clone(),
         allow_stale: parameters.allow_stale,
         provisional_events: if parameters.provisional {
-            subscription.stream_provisional()
+            subscription.stream_provisional(budget.clone())
         } else {
             stream::empty().boxed()
         },
+        row_bytes: subscription.count_rows() * BYTES_PER_ROW,
         subscription,
+        budget,
+        read_ahead_count: 0,
         next_epoch,
         pending_summaries: Default::default(),
     };
@@ -156,6 +163,10 @@ struct Subscriber {
     subscription: Box<dyn Subscription>,
     provisional_events: BoxStream<'static, (Epoch, String)>,
     next_epoch: Epoch,
+    budget: ReplyBudget,
+    /// The memory that the rows of the next event are expected to take.
+    row_bytes: usize,
+    read_ahead_count: usize,
     /// Summaries from `next_epoch` on that have been read but not sent.
     pending_summaries: std::vec::IntoIter<Summary>,
 }
@@ -195,13 +206,18 @@ impl Subscriber {
         if self.pending_summaries.len() == 0 {
             self.pending_summaries = self
                 .epochs
-                .get_summaries(epoch, epoch + PAGE_LENGTH - 1, 1)
+                .get_summaries(epoch, epoch + self.read_ahead_count as u64, 1)
                 .await?
                 .into_iter();
         }
         let summary = &self.pending_summaries.as_slice()[0];
         assert_eq!(summary.epoch, epoch, "summaries must be consecutive");
+        let estimated_bytes = estimate_render_bytes(summary).max(self.row_bytes);
+        let _permit = self.budget.reserve_bytes(estimated_bytes).await?;
         let data = self.subscription.render_complete(summary).await?;
+        self.row_bytes = 2 * data.len();
+        self.read_ahead_count =
+            MAX_READ_AHEAD_COUNT.min(READ_AHEAD_BYTES / summary.payload.len().max(1));
         self.pending_summaries.next();
         self.next_epoch += 1;
         Ok(Event::default()

@@ -16,10 +16,14 @@ use utoipa::IntoParams;
 use super::Server;
 use crate::epoch_request::{EpochPath, WaitParameters};
 use crate::extract::Query;
-use crate::{ApiError, CompleteEpoch};
+use crate::job::estimate_render_bytes;
+use crate::{ApiError, CompleteEpoch, ReplyBudget};
 
 /// No further summaries are read for a series that has reached this length.
 const MAX_SERIES_LENGTH: usize = 4 * MAX_SUMMARIES_PER_REPLY;
+
+/// A series ends with the summary that takes its JSON to this length.
+const MAX_SERIES_BYTES: usize = 8 << 20;
 
 /// Get the summary of a complete epoch.
 #[utoipa::path(
@@ -33,7 +37,11 @@ const MAX_SERIES_LENGTH: usize = 4 * MAX_SUMMARIES_PER_REPLY;
 pub(super) async fn get_summary(
     State(server): State<Arc<Server>>,
     CompleteEpoch(summary): CompleteEpoch,
+    budget: ReplyBudget,
 ) -> Result<Json<Box<RawValue>>, ApiError> {
+    let _permit = budget
+        .reserve_bytes(estimate_render_bytes(&summary))
+        .await?;
     server.job.render_summary(&summary).map(Json)
 }
 
@@ -61,6 +69,7 @@ pub(super) struct SearchParameters {
 pub(super) async fn find_summaries(
     State(server): State<Arc<Server>>,
     Query(parameters): Query<SearchParameters>,
+    budget: ReplyBudget,
 ) -> Result<Response, ApiError> {
     let SearchParameters {
         at,
@@ -80,7 +89,8 @@ pub(super) async fn find_summaries(
     if let Some(text) = at {
         let time = parse_time("at", &text)?;
         let summary = server.epochs.resolve_time(time, allow_stale).await?;
-        return Ok(Json(server.job.render_summary(&summary)?).into_response());
+        let reply = get_summary(State(server), CompleteEpoch(summary), budget).await?;
+        return Ok(reply.into_response());
     }
     let search = Search {
         latest: server.epochs.get_latest(allow_stale).await?,
@@ -102,12 +112,26 @@ pub(super) async fn find_summaries(
         summaries: Vec::new(),
         next_from: clamp(Some(from)),
     };
-    while let (Some(from), Some(to)) = (series.next_from, to)
+    let summary_bytes = estimate_render_bytes(&search.latest);
+    let summary_count = to.unwrap_or(0).saturating_sub(from) / step + 1;
+    let estimated_bytes = summary_bytes.saturating_mul(summary_count as usize);
+    let _permit = budget
+        .reserve_bytes(estimated_bytes.min(2 * MAX_SERIES_BYTES))
+        .await?;
+    let page_span = step.saturating_mul((MAX_SERIES_BYTES / summary_bytes) as u64);
+    let mut series_bytes = 0;
+    'pages: while let (Some(from), Some(to)) = (series.next_from, to)
         && series.summaries.len() < MAX_SERIES_LENGTH
     {
+        let to = to.min(from.saturating_add(page_span));
         for summary in server.epochs.get_summaries(from, to, step).await? {
-            series.summaries.push(server.job.render_summary(&summary)?);
+            let json = server.job.render_summary(&summary)?;
+            series_bytes += json.get().len();
+            series.summaries.push(json);
             series.next_from = clamp(summary.epoch.checked_add(step));
+            if series_bytes >= MAX_SERIES_BYTES {
+                break 'pages;
+            }
         }
     }
     Ok(Json(series).into_response())

@@ -14,7 +14,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
 use super::Social;
-use crate::ApiError;
+use crate::{ApiError, ReplyBudget};
 
 /// Bounds the memory of a node's downloads.
 pub(super) const MAX_CONCURRENT_DOWNLOADS: usize = 16;
@@ -49,13 +49,19 @@ pub(super) async fn stream_chunks(
     content_type: &'static str,
     chunks: Chunks,
     permit: OwnedSemaphorePermit,
+    budget: ReplyBudget,
 ) -> Result<Response, ApiError> {
     let mut chunks = chunks.fuse();
     let first_chunk = timeout(FIRST_CHUNK_TIMEOUT, chunks.try_next()).await;
     let first_chunk = first_chunk.unwrap_or(Ok(None))?.map(Ok);
-    let chunks = stream::iter(first_chunk)
-        .chain(chunks)
-        .inspect(move |_| _ = &permit);
+    let chunks = stream::iter(first_chunk).chain(chunks).then(move |chunk| {
+        _ = &permit;
+        let budget = budget.clone();
+        async move {
+            budget.wait_for_capacity().await;
+            chunk
+        }
+    });
     Ok((
         [(header::CONTENT_TYPE, content_type)],
         Body::from_stream(chunks),

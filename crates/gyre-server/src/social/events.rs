@@ -18,7 +18,7 @@ use super::download::{format_json_lines, stream_chunks};
 use super::{Social, decode_batch};
 use crate::extract::Query;
 use crate::log_scan::{BatchKind, LogScan};
-use crate::{ApiError, JobContext};
+use crate::{ApiError, JobContext, ReplyBudget};
 
 /// The number of saved events that are converted to JSON in one step.
 const EVENTS_PER_CHUNK: usize = 2048;
@@ -58,6 +58,7 @@ pub(super) struct EventParameters {
 pub(super) async fn read_events(
     State(social): State<Arc<Social>>,
     Query(parameters): Query<EventParameters>,
+    budget: ReplyBudget,
 ) -> Result<Response, ApiError> {
     let EventParameters {
         from_epoch,
@@ -86,6 +87,7 @@ pub(super) async fn read_events(
             JSON_LINES_CONTENT_TYPE,
             chunks.try_flatten().boxed(),
             permit,
+            budget,
         )
         .await;
     }
@@ -105,13 +107,20 @@ pub(super) async fn read_events(
                 JSON_LINES_CONTENT_TYPE,
                 chunks.try_flatten().boxed(),
                 permit,
+                budget,
             )
             .await
         }
         EventFormat::Batches => {
             let end = stream::iter([Ok(SavedBatchHeader::default().encode().to_vec())]);
             let chunks = batches.map_ok(|(partition, batch)| frame_batch(partition, &batch));
-            stream_chunks(BATCH_CONTENT_TYPE, chunks.chain(end).boxed(), permit).await
+            stream_chunks(
+                BATCH_CONTENT_TYPE,
+                chunks.chain(end).boxed(),
+                permit,
+                budget,
+            )
+            .await
         }
     }
 }

@@ -16,7 +16,7 @@ use super::download::{format_json_lines, stream_chunks};
 use super::{Social, decode_summary};
 use crate::epoch_request::{EpochPath, WaitParameters};
 use crate::extract::{Path, Query};
-use crate::{ApiError, CompleteEpoch};
+use crate::{ApiError, CompleteEpoch, ReplyBudget};
 
 // The time that an export is assumed to take per line, over twice what was measured under load.
 const NANOSECONDS_PER_ACCOUNT: u64 = 2000;
@@ -65,6 +65,7 @@ pub(super) async fn export_epoch(
     Path(path): Path<EpochPath>,
     Query(parameters): Query<ExportParameters>,
     CompleteEpoch(summary): CompleteEpoch,
+    budget: ReplyBudget,
 ) -> Result<Response, ApiError> {
     let content = decode_summary(&summary)?.content;
     let (nanoseconds, query) = match parameters.format {
@@ -106,7 +107,7 @@ pub(super) async fn export_epoch(
     let epoch_header = [("gyre-epoch", summary.epoch.to_string())];
     Ok((
         epoch_header,
-        stream_chunks(content_type, chunks, permit).await?,
+        stream_chunks(content_type, chunks, permit, budget).await?,
     )
         .into_response())
 }

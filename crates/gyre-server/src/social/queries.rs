@@ -20,7 +20,7 @@ use utoipa::IntoParams;
 use super::{Social, decode_summary};
 use crate::epoch_request::{EpochPath, EpochRequest, WaitParameters};
 use crate::extract::{Path, Query};
-use crate::{ApiError, CompleteEpoch, EpochSource};
+use crate::{ApiError, CompleteEpoch, EpochSource, ReplyBudget};
 
 /// The most rows in one page or one batch lookup.
 const MAX_ROW_COUNT: usize = 10_000;
@@ -163,6 +163,7 @@ pub(super) async fn get_account(
 pub(super) async fn get_accounts(
     State(social): State<Arc<Social>>,
     CompleteEpoch(summary): CompleteEpoch,
+    budget: ReplyBudget,
     body: Body,
 ) -> CompleteReply<AccountList> {
     let AccountsRequest { accounts } = social.context.body_budget.read_json(body).await?;
@@ -173,6 +174,7 @@ pub(super) async fn get_accounts(
         );
         return Err(ApiError::invalid_request(message));
     }
+    let _permit = budget.reserve_rows(accounts.len()).await?;
     let accounts = social.get_account_rows(&summary, &accounts).await?;
     label_complete(&summary, AccountList { accounts })
 }
@@ -188,7 +190,9 @@ pub(super) async fn list_followers(
     Path(AccountPath { id }): Path<AccountPath>,
     Query(page): Query<PageParameters>,
     CompleteEpoch(summary): CompleteEpoch,
+    budget: ReplyBudget,
 ) -> CompleteReply<FollowerPage> {
+    let _permit = budget.reserve_rows(page.get_limit()?).await?;
     let page = social
         .list_neighbors(&summary, id, Direction::In, &page)
         .await?;
@@ -213,7 +217,9 @@ pub(super) async fn list_following(
     Path(AccountPath { id }): Path<AccountPath>,
     Query(page): Query<PageParameters>,
     CompleteEpoch(summary): CompleteEpoch,
+    budget: ReplyBudget,
 ) -> CompleteReply<FollowingPage> {
+    let _permit = budget.reserve_rows(page.get_limit()?).await?;
     let page = social
         .list_neighbors(&summary, id, Direction::Out, &page)
         .await?;
@@ -235,7 +241,12 @@ pub(super) async fn list_following(
 pub(super) async fn list_seeds(
     State(social): State<Arc<Social>>,
     CompleteEpoch(summary): CompleteEpoch,
+    budget: ReplyBudget,
 ) -> CompleteReply<SeedList> {
+    // Every seed contributes at least its initial mass.
+    let content = decode_summary(&summary)?.content;
+    let max_seed_count = content.total_rank_units / content.units_per_seed.max(1);
+    let _permit = budget.reserve_rows(max_seed_count as usize).await?;
     label_complete(
         &summary,
         SeedList {
@@ -257,7 +268,9 @@ pub(super) async fn get_community(
     State(social): State<Arc<Social>>,
     Path(AccountPath { id }): Path<AccountPath>,
     CompleteEpoch(summary): CompleteEpoch,
+    budget: ReplyBudget,
 ) -> CompleteReply<CommunityRow> {
+    let _permit = budget.reserve_rows(social.settings.trending.top_k).await?;
     label_complete(
         &summary,
         social
@@ -279,7 +292,9 @@ pub(super) async fn list_members(
     Path(AccountPath { id }): Path<AccountPath>,
     Query(page): Query<PageParameters>,
     CompleteEpoch(summary): CompleteEpoch,
+    budget: ReplyBudget,
 ) -> CompleteReply<MemberPage> {
+    let _permit = budget.reserve_rows(page.get_limit()?).await?;
     label_complete(
         &summary,
         social
@@ -310,7 +325,9 @@ pub(super) async fn list_communities(
     Query(sizes): Query<SizeParameters>,
     Query(page): Query<PageParameters>,
     CompleteEpoch(summary): CompleteEpoch,
+    budget: ReplyBudget,
 ) -> CompleteReply<CommunityPage> {
+    let _permit = budget.reserve_rows(page.get_limit()?).await?;
     let sizes = sizes.min_size.unwrap_or(0)..=sizes.max_size.unwrap_or(u64::MAX);
     label_complete(
         &summary,

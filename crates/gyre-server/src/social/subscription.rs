@@ -13,7 +13,8 @@ use gyre_model::text_format::parse_account_id;
 use gyre_model::{AccountId, Epoch};
 
 use super::{Social, decode_summary};
-use crate::{ApiError, Subscription};
+use crate::job::sample_rows;
+use crate::{ApiError, ReplyBudget, Subscription};
 
 const MAX_ACCOUNTS: usize = 1000;
 const MAX_COMMUNITIES: usize = 100;
@@ -86,6 +87,10 @@ fn parse_id_list(
 }
 
 impl Subscription for SocialSubscription {
+    fn count_rows(&self) -> usize {
+        self.accounts.len() + self.communities.len() * self.social.settings.trending.top_k
+    }
+
     fn render_complete<'a>(
         &'a self,
         summary: &'a Summary,
@@ -97,7 +102,7 @@ impl Subscription for SocialSubscription {
         .boxed()
     }
 
-    fn stream_provisional(&self) -> BoxStream<'static, (Epoch, String)> {
+    fn stream_provisional(&self, budget: ReplyBudget) -> BoxStream<'static, (Epoch, String)> {
         let mut samples = self.social.provisional_feed.subscribe();
         let (reader, account_ids) = (self.social.reader.clone(), self.accounts.clone());
         samples.mark_changed();
@@ -111,8 +116,12 @@ impl Subscription for SocialSubscription {
                 if estimates.is_empty() {
                     continue;
                 }
-                let lookups = account_ids.iter().map(|&account| reader.get_provisional_account(account));
-                let accounts = try_join_all(lookups).await.unwrap_or_default();
+                let (reader, account_ids) = (reader.clone(), account_ids.clone());
+                let accounts = sample_rows(budget.clone(), account_ids.len(), async move {
+                    let lookups = account_ids.iter().map(|&account| reader.get_provisional_account(account));
+                    try_join_all(lookups).await.unwrap_or_default()
+                });
+                let accounts = accounts.await.unwrap_or_default();
                 for estimate in estimates {
                     let event = ProvisionalEvent { estimate, accounts: accounts.clone() };
                     yield (event.estimate.epoch, serde_json::to_string(&event).expect("an event is serializable"));

@@ -22,8 +22,9 @@ pub use self::directory::{
 use crate::address::bind_listener;
 use crate::bundle::Bundle;
 use crate::job_file::{configure_job, configure_stored_job};
+use crate::logging::{LogFormat, start_logging};
 use crate::options::RuntimeOptions;
-use crate::process::{self, LogFormat};
+use crate::process;
 use crate::tuning::apply_overrides;
 
 /// The most threads that serve HTTP. The workers need the remaining cores.
@@ -75,7 +76,7 @@ pub struct NodeCommand {
 
 impl NodeCommand {
     pub async fn run(self, application: &Application) -> Result<()> {
-        process::start_logging(self.log_format);
+        start_logging(self.log_format, tracing::Level::INFO)?;
         let stop_signal = process::listen_for_stop_signal()?;
         let end_of_stdin =
             async { tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await };
@@ -156,7 +157,9 @@ impl NodeCommand {
             tokio::spawn(seal_initial_epoch(node.handle()));
         }
         let router = create_router(node.handle(), config, job);
-        tokio::spawn(serve(http_listener, tls, router));
+        let memory_usage = node.handle().measure_memory();
+        let memory_limit_bytes = memory_usage.map_or(u64::MAX, |usage| usage.limit_bytes);
+        tokio::spawn(serve(http_listener, tls, router, memory_limit_bytes));
         tokio::spawn(crate::allocator::manage_pages(node.handle()));
         Err(node.wait_for_failure().await.into())
     }

@@ -18,6 +18,7 @@ use self::directory::{ClusterDirectory, Layout};
 use self::processes::{Exit, NodeProcesses};
 use crate::address::{DEFAULT_PORT, bind_listener};
 use crate::job_file::configure_job;
+use crate::logging::{LogFormat, start_logging};
 use crate::node::is_in_use;
 use crate::options::{RuntimeOptions, check_load_options, choose_workers_per_node};
 use crate::process::{get_program_name, listen_for_stop_signal};
@@ -71,6 +72,7 @@ pub struct UpCommand {
 
 impl UpCommand {
     pub async fn run(self, application: &Application) -> Result<()> {
+        start_logging(LogFormat::Text, tracing::Level::WARN)?;
         let stop_signal = listen_for_stop_signal()?;
         let loads_graph =
             self.demo || self.await_load || self.edges.is_some() || self.seeds.is_some();

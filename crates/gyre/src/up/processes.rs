@@ -1,6 +1,5 @@
 //! The node processes of `gyre up`.
 
-use std::io::Write;
 use std::path::Path;
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
@@ -12,8 +11,8 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::logging::{LOG_FILTER_VARIABLE, print_line};
 use crate::options::RuntimeOptions;
-use crate::process::LOG_FILTER_VARIABLE;
 
 /// How long a node may take to stop before it is killed, as a paused one must be.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
@@ -124,11 +123,7 @@ async fn supervise_child(
     let mut lines = BufReader::new(child.stderr.take().expect("stderr is piped")).split(b'\n');
     let copy_log = async {
         while let Ok(Some(line)) = lines.next_segment().await {
-            _ = writeln!(
-                std::io::stderr(),
-                "{name}: {}",
-                String::from_utf8_lossy(&line)
-            );
+            print_line(format!("{name}: {}", String::from_utf8_lossy(&line)));
         }
     };
     let wait = async {
@@ -137,7 +132,7 @@ async fn supervise_child(
             _ = stop_request.changed() => drop(stdin),
         }
         if timeout(STOP_TIMEOUT, child.wait()).await.is_err() {
-            _ = writeln!(std::io::stderr(), "{name} did not stop, and is killed");
+            print_line(format!("{name} did not stop, and is killed"));
             child.start_kill()?;
         }
         child.wait().await

@@ -1,40 +1,19 @@
 //! Oversized, malformed and slow requests on real sockets.
 
-use std::io::{Read, Write};
+use std::io::Write;
 use std::net::TcpStream;
 
 use gyre_model::mix;
 
-use crate::support::{Cluster, Load, TIMEOUT};
+use crate::support::{
+    Cluster, Load, MANUAL_SEAL_JOB, open_connection, read_status, start_get, wait_for,
+};
 
 const FLOOD_CONNECTION_COUNT: usize = 64;
-
-fn open_connection(address: &str, first_bytes: &[u8]) -> TcpStream {
-    let mut stream = TcpStream::connect(address).unwrap();
-    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
-    stream.set_write_timeout(Some(TIMEOUT)).unwrap();
-    // The node may refuse the request before it has been sent in full.
-    _ = stream.write_all(first_bytes);
-    stream
-}
 
 fn start_post(address: &str, header: &str) -> TcpStream {
     let request = format!("POST /v1/events HTTP/1.1\r\nHost: {address}\r\n{header}\r\n\r\n");
     open_connection(address, request.as_bytes())
-}
-
-/// Returns the status code, or `None` if the connection was closed without a reply.
-fn read_status(mut stream: TcpStream) -> Option<u16> {
-    let mut start = [0; 12];
-    if let Err(error) = stream.read_exact(&mut start) {
-        assert_ne!(
-            error.kind(),
-            std::io::ErrorKind::WouldBlock,
-            "the connection stays open"
-        );
-        return None;
-    }
-    str::from_utf8(&start[9..]).ok()?.parse().ok()
 }
 
 fn read_peak_memory_bytes(pid: u32) -> u64 {
@@ -100,4 +79,56 @@ fn abusive_requests_are_refused_in_bounded_memory_while_the_job_continues() {
     assert_eq!(read_status(silent_peer), None);
     load.wait_for_progress(&cluster.get_api(0));
     load.stop_and_verify(&cluster.list_apis(3));
+}
+
+#[test]
+fn clients_that_do_not_read_take_bounded_memory_and_delay_no_write() {
+    const LIMIT_BYTES: u64 = 512 << 20;
+    _ = rlimit::increase_nofile_limit(u64::MAX);
+    let edges: String = (1..=10_000)
+        .map(|index| format!("1 {}\n", mix(index)))
+        .collect();
+    let files = [
+        ("job.toml", MANUAL_SEAL_JOB),
+        ("edges", &edges),
+        ("seeds", "1\n"),
+    ];
+    let options = format!(
+        "--job job.toml --edges edges --seeds seeds --set memory_limit_bytes={LIMIT_BYTES}"
+    );
+    let cluster = Cluster::start_with_files(1, &files, &options);
+    let (api, address) = (cluster.get_api(0), cluster.ports.get_address(0));
+    let last_epoch = api.complete_epochs(250);
+
+    let paths = [
+        ("/v1/epochs", 400),
+        ("/v1/epochs/latest/accounts/1/following?limit=10000", 50),
+        ("/v1/subscribe?from_epoch=0", 50),
+    ];
+    let mut clients = Vec::new();
+    for (path, client_count) in paths {
+        clients.extend((0..client_count).map(|_| start_get(&address, path)));
+    }
+    for client in &clients {
+        // A node may reset the connection before its status is read here.
+        let status = read_status(client);
+        assert!(matches!(status, Some(200 | 429) | None), "{status:?}");
+    }
+    api.post("/v1/events", r#"{"type":"follow","source":2,"target":3}"#)
+        .expect_json();
+    api.get("/v1/epochs/latest/accounts/1").expect_json();
+    let series = wait_for("a series", || {
+        Some(api.get("/v1/epochs")).filter(|reply| reply.status != 429)
+    });
+    let series = series.expect_json();
+    assert_eq!(
+        series["summaries"][last_epoch as usize]["epoch"],
+        last_epoch
+    );
+    let peak_bytes = read_peak_memory_bytes(cluster.get_pid(0));
+    println!("peak_bytes is {peak_bytes}");
+    assert!(
+        peak_bytes < LIMIT_BYTES / 5 * 4,
+        "peak_bytes is {peak_bytes}"
+    );
 }

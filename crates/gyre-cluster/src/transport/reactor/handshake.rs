@@ -110,9 +110,11 @@ impl Reactor {
     }
 
     pub(super) fn accept_connections(&mut self) {
+        let shares = crate::DescriptorShares::from_process_limit();
+        let max_pending_count = MAX_PENDING_HANDSHAKES.min(shares.peer_handshake_count);
         loop {
             match self.listener.accept() {
-                Ok(_) if self.pending_connections.len() >= MAX_PENDING_HANDSHAKES => {}
+                Ok(_) if self.pending_connections.len() >= max_pending_count => {}
                 Ok((socket, _)) => {
                     let token = self.allocate_token();
                     let deadline = Instant::now() + CONNECT_TIMEOUT;

@@ -2,10 +2,12 @@
 
 mod bucket;
 mod load;
+mod sockets;
 
 pub use bucket::Bucket;
 pub use gyre_testing::*;
 pub use load::{Load, assert_summary_equals, generate_event};
+pub use sockets::{open_connection, read_status, start_get};
 
 /// Returns the length of all log segments below `directory`.
 pub fn count_segment_bytes(directory: &std::path::Path) -> u64 {

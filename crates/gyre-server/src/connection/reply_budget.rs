@@ -1,0 +1,167 @@
+//! The memory that all replies of a node share.
+//!
+//! A large reply reserves an estimate before it is built. Every reply then counts with its real
+//! length until the socket has taken it. Each of the two sums has the same limit.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use bytes::Bytes;
+use gyre_model::api::ErrorCode;
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use tokio::time::{sleep, timeout};
+
+use super::table::{Connection, ConnectionTable};
+use crate::ApiError;
+
+/// The memory that one row takes while it is fetched, decoded and formatted.
+pub(crate) const BYTES_PER_ROW: usize = 256;
+
+/// A smaller estimate never waits, so that bulk readers do not delay other queries and subscribers.
+const MIN_RESERVED_BYTES: usize = 64 << 10;
+
+/// The wait for memory after which a request is answered with 429.
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
+
+const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Limits the memory of a node's replies. Handlers extract it from the request.
+#[derive(Clone)]
+pub struct ReplyBudget(Arc<Accounts>);
+
+struct Accounts {
+    limit_bytes: usize,
+    unreserved_bytes: Semaphore,
+    /// Its receivers are notified only when it crosses `limit_bytes`.
+    unsent_bytes: watch::Sender<usize>,
+}
+
+impl ReplyBudget {
+    pub(super) fn new(limit_bytes: usize) -> Self {
+        Self(Arc::new(Accounts {
+            limit_bytes,
+            unreserved_bytes: Semaphore::new(limit_bytes),
+            unsent_bytes: watch::Sender::new(0),
+        }))
+    }
+
+    /// Waits, in order of arrival, until a reply that needs `estimated_bytes` may be built.
+    ///
+    /// The permit must not be held while waiting for the client or for an epoch.
+    pub(crate) async fn reserve_bytes(
+        &self,
+        estimated_bytes: usize,
+    ) -> Result<Option<SemaphorePermit<'_>>, ApiError> {
+        if estimated_bytes < MIN_RESERVED_BYTES {
+            return Ok(None);
+        }
+        let limit_bytes = self.0.limit_bytes;
+        let reserve = async {
+            let permit_count = estimated_bytes.min(limit_bytes) as u32;
+            let permit = self.0.unreserved_bytes.acquire_many(permit_count).await;
+            self.wait_for_capacity().await;
+            permit.ok()
+        };
+        timeout(RESERVATION_TIMEOUT, reserve).await.map_err(|_| {
+            let message = format!(
+                "this node already buffers {limit_bytes} bytes of replies; retry, or request fewer rows"
+            );
+            ApiError::new(ErrorCode::Overloaded, message)
+        })
+    }
+
+    /// Like [`Self::reserve_bytes`], for a reply of `row_count` rows.
+    pub(crate) async fn reserve_rows(
+        &self,
+        row_count: usize,
+    ) -> Result<Option<SemaphorePermit<'_>>, ApiError> {
+        self.reserve_bytes(row_count * BYTES_PER_ROW).await
+    }
+
+    /// Waits until the unsent bytes are within the limit.
+    pub(crate) async fn wait_for_capacity(&self) {
+        let mut receiver = self.0.unsent_bytes.subscribe();
+        _ = (receiver.wait_for(|&bytes| bytes <= self.0.limit_bytes)).await;
+    }
+
+    /// Counts `bytes` as unsent on `connection` until the result is dropped.
+    pub(super) fn track_chunk(&self, connection: &Arc<Connection>, bytes: Bytes) -> Bytes {
+        self.add_unsent_bytes(connection, bytes.len() as isize);
+        Bytes::from_owner(UnsentChunk {
+            bytes,
+            budget: self.clone(),
+            connection: Arc::clone(connection),
+        })
+    }
+
+    /// Closes the connections of `table` that do not read, whenever the limit is exceeded.
+    pub(super) async fn enforce_limit(self, table: Arc<ConnectionTable>) {
+        let (mut receiver, limit_bytes) = (self.0.unsent_bytes.subscribe(), self.0.limit_bytes);
+        loop {
+            _ = receiver.wait_for(|&bytes| bytes > limit_bytes).await;
+            let excess_bytes = receiver.borrow().saturating_sub(limit_bytes / 2);
+            table.evict_stalled_connections(excess_bytes);
+            sleep(EVICTION_INTERVAL).await;
+        }
+    }
+
+    fn add_unsent_bytes(&self, connection: &Connection, byte_count: isize) {
+        connection.add_unsent_bytes(byte_count);
+        self.0.unsent_bytes.send_if_modified(|unsent_bytes| {
+            let was_exceeded = *unsent_bytes > self.0.limit_bytes;
+            *unsent_bytes = unsent_bytes.strict_add_signed(byte_count);
+            was_exceeded != (*unsent_bytes > self.0.limit_bytes)
+        });
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for ReplyBudget {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        let budget = parts.extensions.get::<Self>();
+        Ok(budget.expect("`serve` attaches the budget").clone())
+    }
+}
+
+struct UnsentChunk {
+    bytes: Bytes,
+    budget: ReplyBudget,
+    connection: Arc<Connection>,
+}
+
+impl AsRef<[u8]> for UnsentChunk {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Drop for UnsentChunk {
+    fn drop(&mut self) {
+        (self.budget).add_unsent_bytes(&self.connection, -(self.bytes.len() as isize));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_large_replies_wait_for_reservations_and_unsent_bytes() {
+        let budget = ReplyBudget::new(1 << 20);
+        let get_error_code = async |bytes| Some(budget.reserve_bytes(bytes).await.err()?.code());
+        let permit = budget.reserve_bytes(5 << 20).await.unwrap();
+        assert_eq!(get_error_code(1 << 17).await, Some(ErrorCode::Overloaded));
+        drop(permit);
+
+        let registration = ConnectionTable::new(1).register_connection().await.unwrap();
+        let chunk = budget.track_chunk(&registration.connection, vec![0; 2 << 20].into());
+        assert_eq!(get_error_code(1 << 17).await, Some(ErrorCode::Overloaded));
+        assert_eq!(get_error_code(1 << 10).await, None);
+        drop(chunk);
+        assert_eq!(get_error_code(1 << 17).await, None);
+    }
+}

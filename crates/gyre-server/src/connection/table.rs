@@ -1,0 +1,251 @@
+//! The open connections, and the choice of those to close when descriptors or memory run short.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::io::AsyncWrite;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
+
+/// The time without an accepted byte after which a client has stopped reading.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What a connection is doing.
+struct Activity {
+    /// The last time at which a request began or the socket accepted bytes.
+    progress_time: Instant,
+    request_count: usize,
+    is_write_blocked: bool,
+    unsent_bytes: usize,
+}
+
+/// The state of one connection.
+pub(super) struct Connection {
+    activity: Mutex<Activity>,
+    eviction: Notify,
+}
+
+impl Connection {
+    /// Counts a request until the returned guard is dropped.
+    pub fn begin_request(self: &Arc<Self>) -> ActiveRequest {
+        let mut activity = self.activity.lock();
+        activity.request_count += 1;
+        activity.progress_time = Instant::now();
+        ActiveRequest(Arc::clone(self))
+    }
+
+    /// Adds `byte_count`, which may be negative, to the bytes that wait for the socket.
+    pub fn add_unsent_bytes(&self, byte_count: isize) {
+        let mut activity = self.activity.lock();
+        activity.unsent_bytes = activity.unsent_bytes.strict_add_signed(byte_count);
+    }
+
+    /// Waits until the connection must be closed.
+    pub async fn wait_for_eviction(&self) {
+        self.eviction.notified().await;
+    }
+}
+
+/// A request whose reply has not been produced in full.
+pub(super) struct ActiveRequest(Arc<Connection>);
+
+impl Drop for ActiveRequest {
+    fn drop(&mut self) {
+        self.0.activity.lock().request_count -= 1;
+    }
+}
+
+/// The write half of a socket, which records in `connection` whether the client reads.
+pub(super) struct MonitoredWriter<'a, Writer> {
+    pub writer: Writer,
+    pub connection: &'a Connection,
+}
+
+impl<Writer: AsyncWrite + Unpin> AsyncWrite for MonitoredWriter<'_, Writer> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        let result = Pin::new(&mut self.writer).poll_write_vectored(context, slices);
+        let mut activity = self.connection.activity.lock();
+        if result.is_ready() || !activity.is_write_blocked {
+            activity.progress_time = Instant::now();
+        }
+        activity.is_write_blocked = result.is_pending();
+        result
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.writer).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.writer).poll_shutdown(context)
+    }
+}
+
+/// The open connections of a server.
+pub(super) struct ConnectionTable {
+    connections: Mutex<HashMap<u64, Arc<Connection>>>,
+    next_id: AtomicU64,
+    free_slots: Arc<Semaphore>,
+}
+
+/// Keeps `connection` in its table.
+pub(super) struct Registration {
+    pub connection: Arc<Connection>,
+    table: Arc<ConnectionTable>,
+    id: u64,
+    _slot: OwnedSemaphorePermit,
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.table.connections.lock().remove(&self.id);
+    }
+}
+
+impl ConnectionTable {
+    pub fn new(max_connection_count: usize) -> Arc<Self> {
+        Arc::new(Self {
+            connections: Mutex::default(),
+            next_id: AtomicU64::default(),
+            free_slots: Arc::new(Semaphore::new(max_connection_count)),
+        })
+    }
+
+    /// Adds a connection. In a full table it replaces the one that has waited longest for its
+    /// client. Returns `None` if all connections are being served.
+    pub async fn register_connection(self: &Arc<Self>) -> Option<Registration> {
+        if self.free_slots.available_permits() == 0 {
+            self.find_longest_idle()?.eviction.notify_one();
+        }
+        let slot = Arc::clone(&self.free_slots).acquire_owned().await.ok()?;
+        let connection = Arc::new(Connection {
+            activity: Mutex::new(Activity {
+                progress_time: Instant::now(),
+                request_count: 0,
+                is_write_blocked: false,
+                unsent_bytes: 0,
+            }),
+            eviction: Notify::new(),
+        });
+        let id = self.next_id.fetch_add(1, Ordering::Relaxed);
+        self.connections.lock().insert(id, Arc::clone(&connection));
+        Some(Registration {
+            connection,
+            table: Arc::clone(self),
+            id,
+            _slot: slot,
+        })
+    }
+
+    fn find_longest_idle(&self) -> Option<Arc<Connection>> {
+        let connections = self.connections.lock();
+        let idle_connections = connections.values().filter_map(|connection| {
+            let activity = connection.activity.lock();
+            (activity.request_count == 0 || activity.is_write_blocked)
+                .then_some((activity.progress_time, connection))
+        });
+        let (_, connection) = idle_connections.min_by_key(|&(time, _)| time)?;
+        Some(Arc::clone(connection))
+    }
+
+    /// Closes stalled connections, largest first, until they release `byte_count` unsent bytes.
+    pub fn evict_stalled_connections(&self, mut byte_count: usize) {
+        let (now, connections) = (Instant::now(), self.connections.lock());
+        let mut stalled_connections: Vec<_> = (connections.values())
+            .filter_map(|connection| {
+                let activity = connection.activity.lock();
+                (activity.is_write_blocked && now - activity.progress_time >= STALL_TIMEOUT)
+                    .then_some((activity.unsent_bytes, connection))
+            })
+            .collect();
+        stalled_connections.sort_unstable_by_key(|&(unsent_bytes, _)| Reverse(unsent_bytes));
+        for (unsent_bytes, connection) in stalled_connections {
+            if byte_count == 0 {
+                break;
+            }
+            connection.eviction.notify_one();
+            byte_count = byte_count.saturating_sub(unsent_bytes);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::time::advance;
+
+    use super::*;
+
+    async fn fill_table(table: &Arc<ConnectionTable>, count: usize) -> Vec<Registration> {
+        let mut registrations = Vec::new();
+        for _ in 0..count {
+            registrations.extend(table.register_connection().await);
+            advance(STALL_TIMEOUT / 2).await;
+        }
+        registrations
+    }
+
+    fn list_evictions(registrations: &[Registration]) -> Vec<bool> {
+        (registrations.iter())
+            .map(|entry| {
+                entry
+                    .connection
+                    .wait_for_eviction()
+                    .now_or_never()
+                    .is_some()
+            })
+            .collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn full_table_evicts_the_longest_idle_connection_and_no_active_one() {
+        let table = ConnectionTable::new(3);
+        let registrations = fill_table(&table, 3).await;
+        let begin_request = |index: usize| registrations[index].connection.begin_request();
+        let _request = begin_request(0);
+        assert!(table.register_connection().now_or_never().is_none());
+        assert_eq!(list_evictions(&registrations), [false, true, false]);
+
+        let _requests = [1, 2].map(begin_request);
+        assert!(table.register_connection().await.is_none());
+        assert_eq!(list_evictions(&registrations), [false; 3]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn memory_is_reclaimed_from_the_largest_stalled_connections() {
+        let table = ConnectionTable::new(5);
+        let registrations = fill_table(&table, 5).await;
+        // The last connection has been blocked for less than `STALL_TIMEOUT`.
+        let states = [(true, 10), (true, 30), (false, 90), (true, 20), (true, 90)];
+        for (registration, state) in registrations.iter().zip(states) {
+            let mut activity = registration.connection.activity.lock();
+            (activity.is_write_blocked, activity.unsent_bytes) = state;
+        }
+        table.evict_stalled_connections(45);
+        let expected = [false, true, false, true, false];
+        assert_eq!(list_evictions(&registrations), expected);
+    }
+}
