@@ -116,7 +116,8 @@ impl ClusterConfig {
             let entry = identity.iter().find(|(other, _)| other == key);
             entry.map_or("unset", |(_, value)| value).to_owned()
         };
-        for (key, _) in self.job_identity.iter().chain(identity) {
+        let pairs = self.job_identity.iter().chain(identity);
+        for (key, _) in pairs.filter(|(key, _)| !is_format_key(key)) {
             let (expected, actual) = (get_value(&self.job_identity, key), get_value(identity, key));
             if expected != actual {
                 return Err(JobMismatch {
@@ -128,6 +129,11 @@ impl ClusterConfig {
         }
         Ok(())
     }
+}
+
+/// Returns whether `key` of a job's identity describes checkpoints and batches instead of results.
+pub(crate) fn is_format_key(key: &str) -> bool {
+    key.ends_with("_format_version")
 }
 
 /// A setting that determines results and differs from the stored one.

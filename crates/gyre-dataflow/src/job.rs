@@ -1,21 +1,50 @@
 //! What a job provides to a cluster, and what it receives.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Dataflow, Epoch, Partitioner};
+use crate::{Dataflow, DecodeError, Epoch, Partitioner};
 
 /// A program that every worker of a cluster runs.
 pub trait Job: Send + Sync + 'static {
     /// Returns the job's name and every setting that determines results, as key-value pairs.
     ///
-    /// A cluster stores them when it is created and refuses nodes whose pairs differ.
+    /// A cluster stores them when it is created and refuses nodes whose pairs differ. A key that
+    /// ends in `_format_version` describes checkpoints and batches instead of results: if its value
+    /// changes, the cluster recomputes the workers' state from the input.
     fn identity(&self) -> Vec<(String, String)>;
 
     /// Builds one worker's operators, on that worker's thread, and returns its query handler.
     ///
     /// Every worker must build the same graph in the same order.
     fn build(&self, dataflow: &Dataflow) -> Box<dyn QueryHandler>;
+
+    /// Returns the variant of this job that continues from a snapshot of the input.
+    ///
+    /// Its first epoch is the last one that the snapshot covers, and has the snapshot's batches as
+    /// input, with `event_count` 0. The later epochs have their original input. From `epoch` on,
+    /// whose output was `stored_output`, its outputs and checkpoints must be valid for this job.
+    ///
+    /// # Errors
+    ///
+    /// Fails if `stored_output` is malformed, and by default. Only a job whose input is replaced by
+    /// snapshots needs this method.
+    fn resume_from_snapshot(
+        &self,
+        epoch: Epoch,
+        stored_output: &[u8],
+    ) -> Result<Arc<dyn Job>, DecodeError> {
+        _ = (epoch, stored_output);
+        Err(DecodeError::new("this job needs its input from epoch 0"))
+    }
+
+    /// Returns whether a recomputed `output` has the results of `stored_output`, which an earlier
+    /// release may have encoded.
+    fn is_output_expected(&self, stored_output: &[u8], output: &[u8]) -> bool {
+        stored_output == output
+    }
 }
 
 /// Answers queries from one worker's operator state.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gyre_dataflow::{Dataflow, DecodeError, Job, QueryHandler};
+use gyre_dataflow::{Dataflow, DecodeError, Epoch, Job, QueryHandler};
 use gyre_model::api::ResultTotals;
 use gyre_model::{EventFormat, JobSettings};
 use gyre_social::SocialJob;
@@ -167,5 +167,25 @@ impl Job for ConfiguredJob {
         build(&mut builder);
         results::build_summary(dataflow, &builder.results, social_summaries.as_ref());
         Box::new(ResultHandler::new(builder.results, social_handler))
+    }
+
+    fn resume_from_snapshot(
+        &self,
+        epoch: Epoch,
+        stored_output: &[u8],
+    ) -> Result<Arc<dyn Job>, DecodeError> {
+        if !self.application.is_built_in() {
+            return Err(DecodeError::new(
+                "named results need the input from epoch 0",
+            ));
+        }
+        SocialJob::new(self.settings.clone()).resume_from_snapshot(epoch, stored_output)
+    }
+
+    fn is_output_expected(&self, stored_output: &[u8], output: &[u8]) -> bool {
+        let social_job = || SocialJob::new(self.settings.clone());
+        stored_output == output
+            || self.application.is_built_in()
+                && social_job().is_output_expected(stored_output, output)
     }
 }

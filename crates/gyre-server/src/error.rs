@@ -127,7 +127,7 @@ impl From<LogError> for ApiError {
 impl From<ControlError> for ApiError {
     fn from(error: ControlError) -> Self {
         let code = match error {
-            ControlError::Unavailable(_) => ErrorCode::Unavailable,
+            ControlError::Unavailable(_) | ControlError::Postponed(_) => ErrorCode::Unavailable,
             ControlError::Pruned { .. } => ErrorCode::EpochPruned,
             ControlError::Invalid(_) => ErrorCode::InvalidRequest,
         };

@@ -1,15 +1,18 @@
 //! The assembly of the three results into one job.
 
+use std::sync::Arc;
+
 use gyre_dataflow::{
-    Dataflow, Epoch, Job, Partitioner, QueryError, QueryHandler, QueryTransport, Stream,
+    Dataflow, DecodeError, Epoch, Job, Partitioner, QueryError, QueryHandler, QueryTransport,
+    Stream,
 };
-use gyre_model::JobSettings;
+use gyre_model::{JobSettings, SummaryContent};
 
 use crate::accounts::AccountHandler;
 use crate::{communities, graph, rank, summary, trending};
 
 /// The version of the operators' checkpoint tables and exchanged records, and of the thresholds
-/// that determine them. A node refuses a cluster that was created with another version.
+/// that determine them. A cluster that stored another version recomputes its state.
 const STATE_FORMAT_VERSION: u32 = 5;
 
 /// The job that keeps communities, rank and trending topics exact for every epoch.
@@ -19,19 +22,29 @@ const STATE_FORMAT_VERSION: u32 = 5;
 #[derive(Clone, Debug)]
 pub struct SocialJob {
     settings: JobSettings,
+    resumed_units: Option<rank::ResumedUnits>,
 }
 
 impl SocialJob {
     /// Creates the job with `settings`, which must pass [`JobSettings::validate`].
     pub fn new(settings: JobSettings) -> Self {
-        Self { settings }
+        Self {
+            settings,
+            resumed_units: None,
+        }
     }
 
     /// Builds the job without an output, and returns its summaries and its query handler.
     pub fn build_operators(&self, dataflow: &Dataflow) -> (Stream<Vec<u8>>, Box<dyn QueryHandler>) {
         let top_k = self.settings.trending.top_k;
         let graph = graph::build(dataflow, &dataflow.input());
-        let rank = rank::build(dataflow, &graph, self.settings.rank, top_k);
+        let rank = rank::build(
+            dataflow,
+            &graph,
+            self.settings.rank,
+            self.resumed_units,
+            top_k,
+        );
         let communities = communities::build(dataflow, &graph, top_k);
         let trending = trending::build(dataflow, &communities, &self.settings.trending);
         let summaries = summary::build(
@@ -71,6 +84,28 @@ impl Job for SocialJob {
         let (summaries, handler) = self.build_operators(dataflow);
         dataflow.output(&summaries);
         handler
+    }
+
+    fn resume_from_snapshot(
+        &self,
+        epoch: Epoch,
+        stored_output: &[u8],
+    ) -> Result<Arc<dyn Job>, DecodeError> {
+        let summary = SummaryContent::decode(stored_output).map_err(DecodeError::new)?;
+        let resumed_units = Some(rank::ResumedUnits {
+            last_epoch: epoch,
+            // It is 0 only without seeds, and then a pinned value has no effect.
+            units_per_seed: summary.units_per_seed.max(1),
+        });
+        Ok(Arc::new(Self {
+            resumed_units,
+            ..self.clone()
+        }))
+    }
+
+    fn is_output_expected(&self, stored_output: &[u8], output: &[u8]) -> bool {
+        let summaries = [stored_output, output].map(SummaryContent::decode);
+        matches!(summaries, [Ok(expected), Ok(actual)] if expected == actual)
     }
 }
 

@@ -120,8 +120,13 @@ impl Cluster {
     }
 
     /// Runs the same `gyre up` again, after the previous one has exited.
-    pub fn restart(&mut self) {
+    pub fn respawn(&mut self) {
         self.up = Process::spawn_program(&self.program, self.path(), &self.up_arguments);
+    }
+
+    /// Like [`Self::respawn`], but waits until the cluster is ready.
+    pub fn restart(&mut self) {
+        self.respawn();
         self.up.wait_for_output("Ready");
     }
 

@@ -36,7 +36,7 @@ pub use float_rank::compute_float_ranks;
 pub use http::{Api, Reply, ServerEvent};
 pub use ports::PortRange;
 pub use process::{Process, create_command, pause_process, run_gyre, run_program, send_signal};
-pub use stored_cluster::StoredCluster;
+pub use stored_cluster::{StoredCluster, list_checkpoint_directories};
 
 /// The timeout of every wait in a test. It is not a performance assertion.
 pub const TIMEOUT: Duration = Duration::from_secs(120);

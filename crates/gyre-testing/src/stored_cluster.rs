@@ -37,6 +37,12 @@ impl StoredCluster {
         clusters
     }
 
+    /// Extracts the cluster of each release twice: as it is, and [`Self::with_other_state_format`].
+    pub fn extract_all_variants() -> impl Iterator<Item = Self> {
+        let migrated = Self::extract_all().into_iter();
+        (Self::extract_all().into_iter()).chain(migrated.map(Self::with_other_state_format))
+    }
+
     /// Returns the working directory.
     pub fn path(&self) -> &Path {
         self.0.path()
@@ -49,13 +55,24 @@ impl StoredCluster {
         Cluster::spawn_in(self.0, ports, program.into(), MEMBER_COUNT, options)
     }
 
-    /// Like [`Self::spawn`], but asserts that every worker loads its checkpoint and that the
-    /// cluster gives the stored replies.
+    /// Renames the directories of the checkpoints as if a job with other format versions had written
+    /// them.
+    #[must_use]
+    pub fn with_other_state_format(self) -> Self {
+        for path in list_checkpoint_directories(self.path()) {
+            fs::rename(&path, path.with_extension("state_format_version-0")).unwrap();
+        }
+        self
+    }
+
+    /// Like [`Self::spawn`], but asserts that the cluster gives the stored replies. Every worker
+    /// must load its checkpoint, unless the build has other format versions and replaces them all.
     pub fn start(self, program: &str, options: &str) -> Cluster {
+        let stored_directories = list_checkpoint_directories(self.path());
         let cluster = self.spawn(program, options).wait_until_ready(MEMBER_COUNT);
         cluster.get_api(0).wait_until_healthy(MEMBER_COUNT);
         // No epoch has been sealed since the start, so these can only be the stored checkpoints.
-        wait_until("a restore of every worker", || {
+        let has_restored_checkpoints = || {
             let apis = cluster.list_apis(MEMBER_COUNT);
             let mut restored_bytes: BTreeMap<_, _> = (apis.iter())
                 .flat_map(|api| api.get_metric("gyre_worker_restored_bytes_total"))
@@ -63,6 +80,18 @@ impl StoredCluster {
             restored_bytes.retain(|_, byte_count| *byte_count > 0);
             let status = apis[0].get_with_retries("/v1/status").expect_json();
             status["worker_count"] == restored_bytes.len()
+        };
+        let has_replaced_checkpoints = || {
+            let directories = list_checkpoint_directories(cluster.path());
+            let get_formats = |path: &PathBuf| {
+                let name = path.file_name().unwrap().to_str().unwrap();
+                name.split_once('.').map(|(_, formats)| formats.to_owned())
+            };
+            (directories.iter())
+                .all(|path| get_formats(path) != get_formats(&stored_directories[0]))
+        };
+        wait_until("a restore or a recomputation of every worker", || {
+            has_replaced_checkpoints() || has_restored_checkpoints()
         });
         cluster.assert_stored_replies();
         cluster
@@ -159,6 +188,14 @@ impl Cluster {
         let is_delta = |name: &&str| name.ends_with(".run") && !name.starts_with("empty_");
         names.filter(is_delta).count()
     }
+}
+
+/// Returns the directory of each generation of checkpoints on each node of the cluster at `path`.
+pub fn list_checkpoint_directories(path: &Path) -> Vec<PathBuf> {
+    let nodes = fs::read_dir(path.join("data")).unwrap();
+    let roots =
+        nodes.filter_map(|node| fs::read_dir(node.unwrap().path().join("checkpoints")).ok());
+    roots.flatten().map(|entry| entry.unwrap().path()).collect()
 }
 
 /// Returns the status of the reply, and its sorted lines if the status is 200.

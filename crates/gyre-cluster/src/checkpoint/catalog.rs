@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use gyre_dataflow::Epoch;
 
 use super::{CheckpointId, RunId, RunInfo};
+use crate::control::StoredCheckpoints;
 
 /// Runs count as at least this long when a compaction is chosen, which limits their number.
 const MIN_EFFECTIVE_RUN_BYTES: u64 = 64 << 10;
@@ -41,6 +42,14 @@ struct PathEnd {
     last_run: RunInfo,
 }
 
+impl FromIterator<RunInfo> for Catalog {
+    fn from_iter<I: IntoIterator<Item = RunInfo>>(runs: I) -> Self {
+        let mut catalog = Self::default();
+        runs.into_iter().for_each(|run| catalog.insert(run));
+        catalog
+    }
+}
+
 impl Catalog {
     /// Adds `run`.
     pub fn insert(&mut self, run: RunInfo) {
@@ -75,6 +84,30 @@ impl Catalog {
     /// Returns the restorable checkpoints, oldest first.
     pub fn iterate_checkpoints(&self) -> impl DoubleEndedIterator<Item = CheckpointId> {
         self.path_ends.keys().copied()
+    }
+
+    /// Returns the length of all runs.
+    pub fn count_bytes(&self) -> u64 {
+        self.runs.values().sum()
+    }
+
+    /// Describes the checkpoints from `first_epoch` on as those of `worker` in `generation`, or
+    /// returns `None` if there are none.
+    pub fn build_report(
+        &self,
+        worker: usize,
+        generation: u64,
+        first_epoch: Option<Epoch>,
+    ) -> Option<StoredCheckpoints> {
+        let epochs = self.iterate_checkpoints().map(|id| id.epoch);
+        let mut epochs = Vec::from_iter(epochs.filter(|&epoch| Some(epoch) >= first_epoch));
+        epochs.dedup();
+        (!epochs.is_empty()).then(|| StoredCheckpoints {
+            worker,
+            generation,
+            epochs,
+            byte_count: self.count_bytes(),
+        })
     }
 
     /// Returns whether `checkpoint` can be restored. The empty state, `None`, always can.
@@ -206,9 +239,7 @@ mod tests {
     }
 
     fn create_catalog(runs: &[RunInfo]) -> Catalog {
-        let mut catalog = Catalog::default();
-        runs.iter().for_each(|&run| catalog.insert(run));
-        catalog
+        runs.iter().copied().collect()
     }
 
     #[test]

@@ -109,12 +109,7 @@ impl StoreClient {
         let Some(last_run) = runs.last() else {
             return Ok(true);
         };
-        let directory = RunDirectory::new(
-            context.file_system.clone(),
-            &context.settings,
-            self.generation,
-            self.worker,
-        );
+        let directory = RunDirectory::for_worker(context, self.generation, self.worker);
         let result = directory.open_runs(runs).and_then(|runs| {
             let result = worker.restore(
                 last_run.id.checkpoint.epoch,

@@ -6,30 +6,10 @@ use std::sync::Arc;
 
 use gyre_storage::FileSystem;
 
+use super::generations::build_generation_path;
 use super::run::{PendingFile, RunError, RunReader};
 use super::{RunId, RunInfo};
 use crate::{ServiceContext, Settings};
-
-const ROOT_DIRECTORY: &str = "checkpoints";
-
-/// Removes the checkpoints of generations before `generation`, and returns the workers that have a
-/// directory in `generation`.
-pub fn open_generation(context: &ServiceContext, generation: u64) -> io::Result<Vec<usize>> {
-    let file_system = &*context.file_system;
-    let root = Path::new(ROOT_DIRECTORY);
-    let directory = root.join(generation.to_string());
-    file_system.create_directory(&directory)?;
-    for name in file_system.list_directory(root)? {
-        if name.parse::<u64>().is_ok_and(|other| other < generation) {
-            file_system.remove_directory(&root.join(name))?;
-        }
-    }
-    let names = file_system.list_directory(&directory)?;
-    let workers = names.iter().filter_map(|name| name.parse().ok());
-    Ok(workers
-        .filter(|&worker| worker < context.cluster.worker_count())
-        .collect())
-}
 
 /// The directory with the runs of one worker in one generation.
 #[derive(Clone)]
@@ -42,14 +22,13 @@ pub struct RunDirectory {
 
 impl RunDirectory {
     /// Refers to the runs of `worker` in `generation`, without accessing the disk.
-    pub fn new(
-        file_system: Arc<dyn FileSystem>,
-        settings: &Settings,
-        generation: u64,
-        worker: usize,
-    ) -> Self {
-        let root = Path::new(ROOT_DIRECTORY);
-        let path = root.join(generation.to_string()).join(worker.to_string());
+    pub fn for_worker(context: &ServiceContext, generation: u64, worker: usize) -> Self {
+        let path = build_generation_path(context, generation).join(worker.to_string());
+        Self::new(context.file_system.clone(), &context.settings, path)
+    }
+
+    /// Refers to the runs in `path`, without accessing the disk.
+    pub fn new(file_system: Arc<dyn FileSystem>, settings: &Settings, path: PathBuf) -> Self {
         Self {
             file_system,
             reserved_bytes: settings.get_reserved_disk_bytes(),

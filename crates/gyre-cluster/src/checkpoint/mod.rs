@@ -12,6 +12,7 @@ mod delta;
 mod directory;
 mod download;
 mod file_closer;
+mod generations;
 mod id;
 mod message;
 mod metrics;

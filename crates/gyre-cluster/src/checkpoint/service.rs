@@ -6,13 +6,13 @@ use std::io;
 use std::sync::Arc;
 
 use super::StoreEvent;
-use super::directory::open_generation;
+use super::generations::{FormerGenerations, open_generation};
 use super::metrics::StoreMetrics;
 use super::pacing::select_merge_pause;
 use super::worker_store::WorkerStore;
 use crate::control::{ClusterView, ControlMessage, StoreReport};
 use crate::execution::WorkerMessage;
-use crate::{Address, Fatal, Instant, Message, Notice, Outbox, Service, ServiceContext};
+use crate::{Address, Epoch, Fatal, Instant, Message, Notice, Outbox, Service, ServiceContext};
 
 /// Stores the checkpoints of all workers for which this node is a holder.
 pub struct StoreService {
@@ -20,6 +20,7 @@ pub struct StoreService {
     /// Until the first view arrives the generation is unknown, so messages are dropped.
     view: Option<Arc<ClusterView>>,
     stores: BTreeMap<usize, WorkerStore>,
+    former_generations: FormerGenerations,
     last_report: Option<StoreReport>,
     /// When the next slice of a merge is due.
     merge_time: Instant,
@@ -34,6 +35,7 @@ impl StoreService {
             context,
             view: None,
             stores: BTreeMap::new(),
+            former_generations: FormerGenerations::default(),
             last_report: None,
             merge_time: Instant::ZERO,
             metrics,
@@ -65,6 +67,7 @@ impl StoreService {
             self.stores.clear();
             self.last_report = None;
             workers = open_generation(&self.context, view.generation)?;
+            self.former_generations = FormerGenerations::open(&self.context, view.generation)?;
         }
         let is_holder = |&worker: &usize| {
             view.workers[worker]
@@ -132,7 +135,8 @@ impl StoreService {
         let checkpoints = self
             .stores
             .values()
-            .filter_map(|store| store.build_report(view));
+            .filter_map(|store| store.build_report(view))
+            .chain(self.former_generations.iterate_checkpoints());
         let report = StoreReport {
             checkpoints: checkpoints.collect(),
         };
@@ -193,11 +197,17 @@ impl Service for StoreService {
         for store in self.stores.values_mut() {
             deadlines.push(store.poll(now, &view, outbox)?);
         }
-        if self
-            .stores
-            .values()
-            .any(|store| store.is_waiting_for_space(now))
-        {
+        let is_disk_full = (self.stores.values()).any(|store| store.is_waiting_for_space(now));
+        if let Some(committed_epoch) = view.checkpoint_epoch() {
+            // Once a replacement is committed, newer former checkpoints only save time.
+            let epoch = if is_disk_full {
+                Epoch::MAX
+            } else {
+                committed_epoch
+            };
+            (self.former_generations).remove_through(&self.context, epoch)?;
+        }
+        if is_disk_full {
             let node = self.context.node_id;
             for worker in view.hosted_workers(node) {
                 outbox.send(

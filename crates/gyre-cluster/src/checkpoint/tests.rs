@@ -22,7 +22,11 @@ type Change = (u8, Vec<u8>, Option<Vec<u8>>);
 type State = BTreeMap<(u8, Vec<u8>), Vec<u8>>;
 
 fn create_directory(file_system: impl FileSystem + 'static) -> RunDirectory {
-    let directory = RunDirectory::new(Arc::new(file_system), &crate::Settings::default(), 0, 0);
+    let directory = RunDirectory::new(
+        Arc::new(file_system),
+        &crate::Settings::default(),
+        "runs".into(),
+    );
     directory.recover_runs().unwrap();
     directory
 }

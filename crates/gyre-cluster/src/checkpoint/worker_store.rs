@@ -52,17 +52,8 @@ impl WorkerStore {
         worker: usize,
         metrics: StoreMetrics,
     ) -> io::Result<Self> {
-        let directory = RunDirectory::new(
-            context.file_system.clone(),
-            &context.settings,
-            generation,
-            worker,
-        );
-        let mut catalog = Catalog::default();
-        directory
-            .recover_runs()?
-            .into_iter()
-            .for_each(|run| catalog.insert(run));
+        let directory = RunDirectory::for_worker(context, generation, worker);
+        let catalog = Catalog::from_iter(directory.recover_runs()?);
         Ok(Self {
             node: context.node_id,
             worker,
@@ -108,25 +99,12 @@ impl WorkerStore {
 
     /// Returns the length of all runs.
     pub fn count_stored_bytes(&self) -> u64 {
-        self.catalog.iterate_runs().map(|run| run.byte_count).sum()
+        self.catalog.count_bytes()
     }
 
     /// Returns the checkpoints from the committed one on, or `None` if there are none.
     pub fn build_report(&self, view: &ClusterView) -> Option<StoredCheckpoints> {
-        let epochs = self
-            .catalog
-            .iterate_checkpoints()
-            .map(|checkpoint| checkpoint.epoch);
-        let mut epochs: Vec<_> = epochs
-            .filter(|&epoch| Some(epoch) >= view.checkpoint_epoch())
-            .collect();
-        epochs.dedup();
-        (!epochs.is_empty()).then(|| StoredCheckpoints {
-            worker: self.worker,
-            generation: view.generation,
-            epochs,
-            byte_count: self.count_stored_bytes(),
-        })
+        (self.catalog).build_report(self.worker, view.generation, view.checkpoint_epoch())
     }
 
     /// Interrupts a download from `node`.

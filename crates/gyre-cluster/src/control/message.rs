@@ -165,6 +165,9 @@ pub enum ControlError {
         /// The oldest epoch that is retained.
         oldest_epoch: Epoch,
     },
+    /// The request changed nothing, and may succeed later.
+    #[error("{0}")]
+    Postponed(String),
     /// The request is invalid and changed nothing.
     #[error("{0}")]
     Invalid(String),

@@ -53,7 +53,7 @@ pub use report::{
     LogReport, NeighborWait, PartitionReport, StoreReport, StoredCheckpoints, WaitCause,
     WorkerReport, WorkerWait,
 };
-pub use retention::{InputSnapshot, MAX_PIN_COUNT};
+pub use retention::{InputSnapshot, MAX_PIN_COUNT, SnapshotStart};
 pub use service::ControlService;
 pub use status::{
     BlockReason, BlockedOn, ClusterStatus, NodeRole, NodeStatus, Redundancy, WorkerStatus,

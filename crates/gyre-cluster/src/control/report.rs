@@ -103,7 +103,7 @@ pub enum WaitCause {
 /// Sent at startup, even if empty, and after every change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreReport {
-    /// One entry per worker with at least one checkpoint on this node.
+    /// One entry per worker and generation with at least one checkpoint on this node.
     pub checkpoints: Vec<StoredCheckpoints>,
 }
 

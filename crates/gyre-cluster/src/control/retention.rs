@@ -1,7 +1,10 @@
 //! Which epochs are retained, and how much of the input log they need.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 
+use super::node_report::count_epochs;
 use super::{ClusterView, ControlError};
 use crate::Epoch;
 
@@ -28,7 +31,54 @@ pub struct InputSnapshot {
     pub byte_count: u64,
 }
 
+impl InputSnapshot {
+    /// Returns sealed epochs that the log retains, and that hold all parts.
+    pub fn get_part_epochs(&self) -> RangeInclusive<Epoch> {
+        match self.part_count {
+            0 => self.next_epoch..=self.next_epoch,
+            _ => self.first_part_epoch..=self.last_part_epoch,
+        }
+    }
+}
+
+/// Where the workers of a pruned cluster start if they have no checkpoint.
+///
+/// It determines their batches, so it does not change until a checkpoint is committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SnapshotStart {
+    /// The input of their first epoch.
+    pub snapshot: InputSnapshot,
+    /// The epoch from which their results are exact, and that of their first checkpoint. The
+    /// earlier epochs have been pruned.
+    pub first_exact_epoch: Epoch,
+}
+
 impl ClusterView {
+    /// Returns where a worker starts, unless that is the committed checkpoint or epoch 0.
+    pub fn get_snapshot_start(&self) -> Option<SnapshotStart> {
+        Some(SnapshotStart {
+            snapshot: (self.input_snapshot).filter(|_| self.committed_checkpoint.is_none())?,
+            first_exact_epoch: self.get_first_stored_epoch(),
+        })
+    }
+
+    /// Fails if a command has changed this view into `next` in a way that moves the start of workers
+    /// without a checkpoint.
+    pub(super) fn check_snapshot_start(&self, next: &Self) -> Result<(), ControlError> {
+        if self.get_snapshot_start() != next.get_snapshot_start() {
+            let message = "the workers are recomputing their state from the retained history, so \
+                           nothing was pruned; retry once the status has a checkpoint_epoch";
+            return Err(ControlError::Postponed(message.to_owned()));
+        }
+        Ok(())
+    }
+
+    /// Returns the first epoch whose input a rebuild or a restored worker may read. Without a
+    /// committed checkpoint, nothing further may be deleted.
+    pub fn get_first_required_input_epoch(&self) -> Epoch {
+        (self.get_first_log_epoch()).min(count_epochs(self.get_released_epoch()))
+    }
+
     /// Returns the first epoch whose summary is stored: `oldest_epoch`, or an earlier pin.
     pub fn get_first_stored_epoch(&self) -> Epoch {
         let first_pin = self.pins.first().copied();

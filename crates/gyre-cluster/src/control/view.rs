@@ -21,9 +21,9 @@ const MAX_STANDBY_COUNT: usize = 4;
 pub struct ClusterView {
     /// Increases with every change. The initial view has version 0.
     pub version: u64,
-    /// Increases when some worker's checkpoint is lost on all of its holders.
-    /// Every worker then discards its state and replays the input log from
-    /// epoch 0, and checkpoints of earlier generations are deleted.
+    /// Identifies one computation of the workers' state from the input. Batches and checkpoints
+    /// of different generations do not fit together. A new one starts when some worker's checkpoint
+    /// is lost on all of its holders, and is numbered with the `version` of that view.
     pub generation: u64,
     /// The oldest epoch that has not been pruned.
     pub oldest_epoch: Epoch,

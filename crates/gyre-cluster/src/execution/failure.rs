@@ -46,6 +46,17 @@ impl From<WorkerError> for JobFailure {
 }
 
 impl JobFailure {
+    /// Describes a job that does not reproduce the stored results of `epoch`.
+    pub fn from_divergence(epoch: Epoch, message: String) -> Self {
+        Self {
+            reason: BlockReason::Nondeterministic,
+            operator: None,
+            channel: None,
+            epoch,
+            message,
+        }
+    }
+
     /// Returns a failure if the epoch of `progress` has passed `max_round_count`.
     pub fn check_convergence(progress: &EpochProgress, max_round_count: u32) -> Option<Self> {
         let element = progress

@@ -2,6 +2,7 @@
 
 use gyre_dataflow::{Epoch, EpochInput, InputBatch};
 
+use crate::control::ClusterView;
 use crate::input::{InputDelivery, LogMessage};
 use crate::{Address, Outbox, ServiceContext};
 
@@ -17,11 +18,13 @@ pub struct InputFeed {
 }
 
 impl InputFeed {
-    /// Subscribes to the epochs from `from_epoch` on.
+    /// Subscribes to the epochs from `from_epoch` on. If `view` starts the workers from its
+    /// snapshot, that is the input of `from_epoch`.
     pub fn subscribe(
         context: &ServiceContext,
         subscription_id: u64,
         from_epoch: Epoch,
+        view: &ClusterView,
         outbox: &mut Outbox,
     ) -> Self {
         let log = Address::log(context.node_id);
@@ -33,6 +36,7 @@ impl InputFeed {
                 subscription_id,
                 from_epoch,
                 through_epoch,
+                snapshot: view.get_snapshot_start().map(|start| start.snapshot),
             },
         );
         Self {

@@ -9,12 +9,13 @@ use super::feed::InputFeed;
 use super::metrics::WorkerMetrics;
 use super::progress::ProgressMonitor;
 use super::publisher::{InstanceId, Publisher};
+use super::recomputation::Recomputation;
 use super::replay_check::{ExpectedDigests, ReceivedDigests};
 use super::retention::Retention;
 use super::spill::SpillFiles;
 use super::subscriber::Subscriber;
 use super::tick::TickPolicy;
-use super::{ExchangeMessage, Position, WorkerMessage, WorkerReply};
+use super::{ExchangeMessage, Position, WorkerReply};
 use crate::checkpoint::StoreClient;
 use crate::control::{ClusterView, ControlMessage, SummaryOffer, WorkerReport, WorkerWait};
 use crate::input::InputDelivery;
@@ -77,7 +78,7 @@ impl Instance {
                 .instances()
                 .filter(|&node| view.is_live(node))
             {
-                let message = WorkerMessage::Exchange(ExchangeMessage::Started);
+                let message = ExchangeMessage::Started.with_generation(view.generation);
                 outbox.send(Address::worker(node, neighbor), message);
             }
         }
@@ -92,12 +93,13 @@ impl Instance {
             neighbors,
             store,
             worker,
-            feed: InputFeed::subscribe(context, store.session(), first_epoch, outbox),
+            feed: InputFeed::subscribe(context, store.session(), first_epoch, view, outbox),
             publisher: Publisher::new(
                 context.node_id,
+                view.generation,
                 Retention::new(log, context.settings.min_discarded_batch_bytes),
             ),
-            subscriber: Subscriber::new(store.session()),
+            subscriber: Subscriber::new(view.generation, store.session()),
             received_digests: ReceivedDigests::default(),
             expected_digests: ExpectedDigests::default(),
             failure: None,
@@ -243,7 +245,12 @@ impl Instance {
     }
 
     /// Runs the dataflow for a bounded time and sends what is due. Returns whether work remains.
-    pub fn run(&mut self, view: &ClusterView, outbox: &mut Outbox) -> Result<bool, Fatal> {
+    pub fn run(
+        &mut self,
+        view: &ClusterView,
+        recomputation: &mut Recomputation,
+        outbox: &mut Outbox,
+    ) -> Result<bool, Fatal> {
         let start_time = self.context.clock.now();
         let outcome = match self.run_dataflow(start_time) {
             Ok(outcome) => outcome,
@@ -267,6 +274,16 @@ impl Instance {
             return Ok(false);
         }
         for event in deferred_events {
+            if let WorkerEvent::Output { epoch, payload } = &event {
+                match recomputation.check_output(*epoch, payload) {
+                    Ok(true) => {}
+                    Ok(false) => continue,
+                    Err(failure) => {
+                        self.failure = Some(failure);
+                        return Ok(false);
+                    }
+                }
+            }
             self.handle_event(event, outbox);
         }
         self.metrics

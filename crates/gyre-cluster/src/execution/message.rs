@@ -24,7 +24,13 @@ pub enum WorkerMessage {
     /// Sealed epochs of the worker's log partition.
     Input(InputDelivery),
     /// A message from an instance of a grid neighbor.
-    Exchange(ExchangeMessage),
+    Exchange {
+        /// The sender's [`generation`](crate::control::ClusterView::generation). An instance of
+        /// another generation drops the message.
+        generation: u64,
+        /// The message.
+        message: ExchangeMessage,
+    },
     /// A message from the local checkpoint store.
     Store(StoreEvent),
     /// Tells a warm standby that the node of the worker's primary is alive.
@@ -70,7 +76,7 @@ pub struct Fragment {
 
 /// The protocol by which one worker instance receives the batches of another.
 ///
-/// Batches are deterministic, so any batch from any instance is valid at any time, and the
+/// Batches are deterministic, so any batch from any instance of the same generation is valid, and the
 /// protocol only has to ensure delivery. Messages are lost only with a notice to their sender,
 /// upon which a publisher forgets the subscription. A subscriber that waits for too long repeats
 /// its `Subscribe`, which then starts the subscription again from its current position.
@@ -95,4 +101,14 @@ pub enum ExchangeMessage {
     },
     /// The sender has just been restored, and accepts subscriptions.
     Started,
+}
+
+impl ExchangeMessage {
+    /// Wraps the message of an instance of `generation`.
+    pub fn with_generation(self, generation: u64) -> WorkerMessage {
+        WorkerMessage::Exchange {
+            generation,
+            message: self,
+        }
+    }
 }

@@ -16,6 +16,7 @@ mod metrics;
 mod progress;
 mod publisher;
 mod queries;
+mod recomputation;
 mod replay_check;
 mod retention;
 mod service;

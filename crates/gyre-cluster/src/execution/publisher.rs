@@ -66,15 +66,17 @@ impl Subscription {
 /// The sending side of an instance's exchange with its grid neighbors.
 pub struct Publisher {
     node: NodeId,
+    generation: u64,
     retention: Retention,
     subscriptions: BTreeMap<InstanceId, Subscription>,
 }
 
 impl Publisher {
-    /// Creates the publisher of an instance on `node`.
-    pub fn new(node: NodeId, retention: Retention) -> Self {
+    /// Creates the publisher of an instance of `generation` on `node`.
+    pub fn new(node: NodeId, generation: u64, retention: Retention) -> Self {
         Self {
             node,
+            generation,
             retention,
             subscriptions: BTreeMap::new(),
         }
@@ -193,11 +195,12 @@ impl Publisher {
             subscription.has_requested_credit |= needs_credit;
 
             let to = Address::worker(node, worker);
-            let create_message = |fragments| {
-                WorkerMessage::Exchange(ExchangeMessage::Batches {
+            let create_message = |fragments| WorkerMessage::Exchange {
+                generation: self.generation,
+                message: ExchangeMessage::Batches {
                     fragments,
                     needs_credit,
-                })
+                },
             };
             let length: usize = fragments.iter().map(|fragment| fragment.data.len()).sum();
             if is_remote && length > MESSAGE_LENGTH {
@@ -254,6 +257,7 @@ mod tests {
         let spill_files = SpillFiles::open(Arc::new(SimulatedFileSystem::new(0)), 0, 0).unwrap();
         let mut publisher = Publisher::new(
             NodeId(0),
+            0,
             Retention::new(BatchLog::new(spill_files, u64::MAX), u64::MAX),
         );
         publisher.subscribe(SUBSCRIBER, 0, Position::start_of(0));
@@ -276,7 +280,7 @@ mod tests {
         let (mut sent, mut has_requested_credit) = (Vec::new(), false);
         for output in outbox.drain() {
             if let Output::Send(envelope) = output
-                && let Message::Worker(WorkerMessage::Exchange(message)) = envelope.message
+                && let Message::Worker(WorkerMessage::Exchange { message, .. }) = envelope.message
                 && let ExchangeMessage::Batches {
                     fragments,
                     needs_credit,

@@ -7,17 +7,20 @@ use std::time::Duration;
 use gyre_dataflow::growth::reuse_free_pages;
 use gyre_dataflow::{Epoch, Job, QueryError, Worker, WorkerConfig};
 
-use super::failure::FailureState;
+use super::failure::{FailureState, JobFailure};
 use super::instance::Instance;
 use super::metrics::WorkerMetrics;
 use super::queries::{Query, QueryQueue};
+use super::recomputation::Recomputation;
 use super::standby::Standby;
 use super::{WorkerMessage, WorkerReply};
 use crate::checkpoint::{RunInfo, StoreClient, StoreEvent};
 use crate::control::{ClusterView, ControlMessage, WorkerReport};
 use crate::input::LogMessage;
 use crate::memory::{self, MEMORY_RESERVE, MemoryGuard, MemoryLimit};
-use crate::{Address, Fatal, Instant, Message, Notice, Outbox, Service, ServiceContext, ServiceId};
+use crate::{
+    Address, Fatal, Instant, Message, Notice, Outbox, Reply, Service, ServiceContext, ServiceId,
+};
 
 /// The time between reports to the Control service, and between retries.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -32,6 +35,7 @@ pub struct WorkerService {
     store: StoreClient,
     /// `None` while the service waits for its checkpoint.
     instance: Option<Box<Instance>>,
+    recomputation: Recomputation,
     standby: Standby,
     failures: FailureState,
     queries: QueryQueue,
@@ -45,6 +49,7 @@ impl WorkerService {
     pub fn new(context: ServiceContext, index: usize, job: Arc<dyn Job>) -> Result<Self, Fatal> {
         Ok(Self {
             store: StoreClient::new(context.node_id, index, 0, context.random_seed),
+            recomputation: Recomputation::new(&job, context.node_id, context.random_seed, false),
             memory_limit: MemoryLimit::new(&context, &ClusterView::default()),
             memory_guard: MemoryGuard::default(),
             context,
@@ -77,6 +82,10 @@ impl WorkerService {
             self.view.generation,
             session,
         );
+        // In generation 0, the Control service compares replayed epochs with its cached summaries.
+        let is_verifying = self.index == 0 && self.view.generation > 0;
+        self.recomputation =
+            Recomputation::new(&self.job, self.context.node_id, session, is_verifying);
         self.report_time = Instant::ZERO;
     }
 
@@ -95,11 +104,21 @@ impl WorkerService {
         let Some(failure) = instance.take_failure() else {
             return Ok(());
         };
+        self.record_failure(now, failure, outbox)
+    }
+
+    fn record_failure(
+        &mut self,
+        now: Instant,
+        failure: JobFailure,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fatal> {
         if self.context.settings.stop_on_job_failure {
             return Err(Fatal::new(failure.message));
         }
         tracing::error!(worker = self.index, "{}", failure.message);
-        (self.failures).record_failure(now, failure, instance.get_retired_epoch());
+        let retired_epoch = self.instance.as_ref().and_then(|it| it.get_retired_epoch());
+        self.failures.record_failure(now, failure, retired_epoch);
         self.discard_instance(outbox);
         Ok(())
     }
@@ -115,6 +134,7 @@ impl WorkerService {
         if previous.generation != self.view.generation {
             self.discard_instance(outbox);
             self.standby = Standby::default();
+            self.failures = FailureState::default();
         }
         if !was_hosted {
             self.report_time = Instant::ZERO;
@@ -171,6 +191,15 @@ impl WorkerService {
         Ok(())
     }
 
+    fn create_worker_config(&self) -> WorkerConfig {
+        WorkerConfig {
+            index: self.index,
+            grid: self.context.cluster.grid.clone(),
+            seed: self.context.cluster.seed,
+            max_epochs_in_flight: self.context.settings.max_epochs_in_flight,
+        }
+    }
+
     /// Returns a worker restored from `runs`, or `None` if they are corrupt or `is_outdated` is set.
     fn restore_worker(
         &mut self,
@@ -179,13 +208,7 @@ impl WorkerService {
         outbox: &mut Outbox,
     ) -> Result<Option<Worker>, Fatal> {
         let context = &self.context;
-        let config = WorkerConfig {
-            index: self.index,
-            grid: context.cluster.grid.clone(),
-            seed: context.cluster.seed,
-            max_epochs_in_flight: context.settings.max_epochs_in_flight,
-        };
-        let mut worker = Worker::new(config, &*self.job);
+        let mut worker = Worker::new(self.create_worker_config(), &*self.job);
         let start_time = context.clock.now();
         let mut restore =
             || (self.store).restore_worker(context, runs, &mut worker, is_outdated, outbox);
@@ -221,9 +244,24 @@ impl WorkerService {
             return Ok(None);
         }
         let start_time = self.context.clock.now();
-        let worker = match self.standby.take_worker(runs) {
-            None => self.restore_worker(runs, &AtomicBool::new(false), outbox)?,
-            worker => worker,
+        let worker = match (
+            self.view.get_snapshot_start(),
+            self.standby.take_worker(runs),
+        ) {
+            // The store has a newer view than this service.
+            (Some(_), _) if epoch.is_some() => None,
+            (Some(start), _) => match self
+                .recomputation
+                .create_worker(self.create_worker_config(), start)
+            {
+                Ok(worker) => Some(worker),
+                Err(failure) => {
+                    self.record_failure(start_time, failure, outbox)?;
+                    None
+                }
+            },
+            (None, None) => self.restore_worker(runs, &AtomicBool::new(false), outbox)?,
+            (None, worker) => worker,
         };
         let Some(worker) = worker else {
             return Ok(None);
@@ -259,7 +297,12 @@ impl WorkerService {
 
     /// Answers `request` now, or returns `None` if the query has to wait for its `epoch`.
     fn answer_query(&mut self, epoch: Option<Epoch>, request: &[u8]) -> Option<WorkerReply> {
+        let oldest_epoch = self.view.get_first_stored_epoch();
         match &mut self.instance {
+            // A node with a stale view may ask for a pruned epoch that was recomputed inexactly.
+            _ if self.view.generation > 0 && epoch.is_some_and(|epoch| epoch < oldest_epoch) => {
+                Some(Err(QueryError::EpochNotRetained { oldest_epoch }))
+            }
             Some(instance) if epoch <= instance.get_retired_epoch() => {
                 Some(instance.answer_query(epoch, request))
             }
@@ -301,11 +344,29 @@ impl Service for WorkerService {
         message: Message,
         outbox: &mut Outbox,
     ) -> Result<(), Fatal> {
-        let Message::Worker(message) = message else {
-            return Ok(());
+        let message = match message {
+            Message::Worker(message) => message,
+            Message::Reply {
+                request_id,
+                reply: Reply::Control(result),
+            } => {
+                self.recomputation.handle_reply(request_id, result);
+                if self.instance.is_none() {
+                    self.report_time = now;
+                }
+                return Ok(());
+            }
+            _ => return Ok(()),
         };
         match (message, &mut self.instance, from.service) {
-            (WorkerMessage::Exchange(message), Some(instance), ServiceId::Worker(neighbor)) => {
+            (
+                WorkerMessage::Exchange {
+                    generation,
+                    message,
+                },
+                Some(instance),
+                ServiceId::Worker(neighbor),
+            ) if generation == self.view.generation => {
                 if !instance.handle_exchange((neighbor, from.node), message)? {
                     tracing::warn!(
                         "worker {} restarts to regenerate the discarded batches that {from} needs",
@@ -314,8 +375,10 @@ impl Service for WorkerService {
                     self.discard_instance(outbox);
                 }
             }
-            (WorkerMessage::Input(delivery), Some(instance), _) => {
-                instance.handle_input(delivery, |epoch| self.failures.allows_epoch(epoch));
+            (WorkerMessage::Input(delivery), Some(_), _)
+                if delivery.subscription_id == self.store.session() =>
+            {
+                self.recomputation.push_input(delivery);
             }
             (WorkerMessage::Store(event), ..) => self.handle_store_event(event, outbox)?,
             (
@@ -345,7 +408,7 @@ impl Service for WorkerService {
                 self.standby
                     .record_heartbeat(now, &self.context.settings, resident_bytes);
             }
-            (WorkerMessage::Exchange(_) | WorkerMessage::Input(_), ..) => {}
+            (WorkerMessage::Exchange { .. } | WorkerMessage::Input(_), ..) => {}
         }
         Ok(())
     }
@@ -386,6 +449,9 @@ impl Service for WorkerService {
         }
         let (mut run_time, mut previous_epoch) = (None, None);
         if let Some(instance) = &mut self.instance {
+            while let Some(delivery) = self.recomputation.pop_input(&self.view, outbox) {
+                instance.handle_input(delivery, |epoch| self.failures.allows_epoch(epoch));
+            }
             if is_report_due {
                 instance.renew_stalled_subscriptions(now);
                 instance.check_convergence();
@@ -394,7 +460,7 @@ impl Service for WorkerService {
             run_time = if self.memory_guard.must_pause(self.memory_limit) {
                 Some(now + memory::RETRY_INTERVAL)
             } else {
-                let run = || instance.run(&self.view, outbox);
+                let run = || instance.run(&self.view, &mut self.recomputation, outbox);
                 self.memory_guard
                     .run(self.memory_limit, run)?
                     .then_some(now)
@@ -408,7 +474,13 @@ impl Service for WorkerService {
                 let answer = |epoch, request: &[u8]| instance.answer_query(Some(epoch), request);
                 self.queries.answer_queries(epoch, answer, outbox);
             }
-        } else if is_report_due && self.failures.get_divergence().is_none() {
+        } else if is_report_due
+            && self.failures.get_divergence().is_none()
+            && (self.view.get_snapshot_start()).is_none_or(|start| {
+                self.recomputation
+                    .fetch_summary(start.first_exact_epoch, outbox)
+            })
+        {
             self.store.open_session(outbox);
         }
         if is_report_due {

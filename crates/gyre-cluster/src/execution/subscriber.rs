@@ -6,7 +6,7 @@ use bytes::{Bytes, BytesMut};
 
 use super::publisher::InstanceId;
 use super::replay_check::ReceivedDigests;
-use super::{ExchangeMessage, Fragment, Position, WorkerMessage};
+use super::{ExchangeMessage, Fragment, Position};
 use crate::{Address, Outbox};
 
 /// The state of the subscription to one instance.
@@ -19,6 +19,7 @@ struct Source {
 
 /// The receiving side of an instance's exchange with its grid neighbors.
 pub struct Subscriber {
+    generation: u64,
     session: u64,
     sources: BTreeMap<InstanceId, Source>,
     /// The fragments so far of each sender's incomplete batch.
@@ -28,9 +29,10 @@ pub struct Subscriber {
 }
 
 impl Subscriber {
-    /// Creates the subscriber of the instance `session`, without sources.
-    pub fn new(session: u64) -> Self {
+    /// Creates the subscriber of the instance `session` of `generation`, without sources.
+    pub fn new(generation: u64, session: u64) -> Self {
         Self {
+            generation,
             session,
             sources: BTreeMap::new(),
             partial_batches: BTreeMap::new(),
@@ -107,7 +109,7 @@ impl Subscriber {
                 };
                 outbox.send(
                     Address::worker(node, worker),
-                    WorkerMessage::Exchange(message),
+                    message.with_generation(self.generation),
                 );
                 source.subscribed_position = Some(position);
                 source.needs_credit = false;
@@ -134,7 +136,7 @@ mod tests {
             };
             subscriber.assemble_batch(former_source, fragment)
         };
-        let mut subscriber = Subscriber::new(0);
+        let mut subscriber = Subscriber::new(0, 0);
         subscriber.set_sources([former_source].into_iter());
         for epoch in 0..2 {
             assert_eq!(receive_fragment(&mut subscriber, epoch, 0), None);

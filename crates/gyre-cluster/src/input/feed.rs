@@ -2,8 +2,9 @@
 
 use gyre_log::partition::{RecordPage, RecordRange, SavedRecord};
 
-use super::{InputDelivery, SavedBatch};
+use super::{InputDelivery, LogError, SavedBatch, SnapshotPartDecoder};
 use crate::Epoch;
+use crate::control::InputSnapshot;
 
 /// One worker's subscription.
 ///
@@ -18,10 +19,17 @@ pub(super) struct Feed {
     batches: Vec<SavedBatch>,
     /// Identifies the outstanding read.
     read_id: Option<u64>,
+    /// The snapshot that is being read as the input of `next_epoch`.
+    snapshot: Option<(InputSnapshot, SnapshotPartDecoder)>,
 }
 
 impl Feed {
-    pub fn new(subscription_id: u64, from_epoch: Epoch, through_epoch: Epoch) -> Self {
+    pub fn new(
+        subscription_id: u64,
+        from_epoch: Epoch,
+        through_epoch: Epoch,
+        snapshot: Option<InputSnapshot>,
+    ) -> Self {
         Self {
             subscription_id,
             next_epoch: from_epoch,
@@ -29,6 +37,7 @@ impl Feed {
             cursor: None,
             batches: Vec::new(),
             read_id: None,
+            snapshot: snapshot.map(|it| (it, SnapshotPartDecoder::new(it.id))),
         }
     }
 
@@ -42,9 +51,13 @@ impl Feed {
             return None;
         }
         self.read_id = Some(read_id);
+        let (from_epoch, to_epoch) = match &self.snapshot {
+            Some((snapshot, _)) => snapshot.get_part_epochs().into_inner(),
+            None => (self.next_epoch, self.through_epoch),
+        };
         Some(RecordRange {
-            from_epoch: self.next_epoch,
-            to_epoch: self.through_epoch,
+            from_epoch,
+            to_epoch,
             cursor: self.cursor,
             is_blocking: true,
         })
@@ -56,28 +69,48 @@ impl Feed {
     }
 
     /// Returns the epochs that `page` completes.
-    pub fn consume_page(&mut self, page: RecordPage) -> Vec<InputDelivery> {
+    ///
+    /// # Errors
+    ///
+    /// Returns [`LogError::Invalid`] if a part of the snapshot cannot be decoded.
+    pub fn consume_page(&mut self, page: RecordPage) -> Result<Vec<InputDelivery>, LogError> {
         self.cursor = page.cursor;
         let mut deliveries = Vec::new();
         for record in page.records {
-            match record {
-                SavedRecord::Batch(batch) if batch.is_snapshot_part() => {}
-                SavedRecord::Batch(batch) => self.batches.push(batch),
-                SavedRecord::Seal(seal) => {
+            match (record, &mut self.snapshot) {
+                (SavedRecord::Batch(batch), Some((_, decoder))) => {
+                    if let Some(payload) = decoder.decode_part(&batch).map_err(LogError::Invalid)? {
+                        self.batches.push(SavedBatch { payload, ..batch });
+                    }
+                }
+                (SavedRecord::Seal(seal), Some((snapshot, _))) => {
+                    if seal.epoch == *snapshot.get_part_epochs().end() {
+                        (self.snapshot, self.cursor) = (None, None);
+                        return Ok(vec![self.finish_epoch(false)]);
+                    }
+                }
+                (SavedRecord::Batch(batch), None) if batch.is_snapshot_part() => {}
+                (SavedRecord::Batch(batch), None) => self.batches.push(batch),
+                (SavedRecord::Seal(seal), None) => {
                     assert_eq!(
                         seal.epoch, self.next_epoch,
                         "a seal's epoch must be the next_epoch"
                     );
-                    self.next_epoch += 1;
-                    deliveries.push(InputDelivery {
-                        subscription_id: self.subscription_id,
-                        epoch: seal.epoch,
-                        checkpoint: seal.checkpoint,
-                        batches: std::mem::take(&mut self.batches),
-                    });
+                    deliveries.push(self.finish_epoch(seal.checkpoint));
                 }
             }
         }
-        deliveries
+        Ok(deliveries)
+    }
+
+    fn finish_epoch(&mut self, checkpoint: bool) -> InputDelivery {
+        let epoch = self.next_epoch;
+        self.next_epoch += 1;
+        InputDelivery {
+            subscription_id: self.subscription_id,
+            epoch,
+            checkpoint,
+            batches: std::mem::take(&mut self.batches),
+        }
     }
 }

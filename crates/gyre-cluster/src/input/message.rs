@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{AppendRequest, LogError, PeerMessage, ProducerStatus, Receipt, SavedBatch};
+use crate::control::InputSnapshot;
 use crate::{Epoch, RequestId};
 
 /// The time after which the Log service answers a [`LogRequest`] with an error.
@@ -32,6 +33,9 @@ pub enum LogMessage {
         from_epoch: Epoch,
         /// The last epoch to deliver until a [`LogMessage::Credit`] raises it.
         through_epoch: Epoch,
+        /// A snapshot that ends with `from_epoch`. Its parts in the partition replace the batches
+        /// of that epoch.
+        snapshot: Option<InputSnapshot>,
     },
     /// Raises the `through_epoch` of the sender's subscription.
     Credit {

@@ -13,6 +13,7 @@ mod peer;
 mod router;
 mod sealer;
 mod service;
+mod snapshot_part;
 
 pub use gyre_log::partition::{
     AppendRequest, LogError, MAX_CURSOR_LENGTH, MAX_PAYLOAD_LENGTH, MAX_PRODUCER_NAME_LENGTH,
@@ -24,3 +25,4 @@ pub use message::{
 };
 pub use peer::PeerMessage;
 pub use service::LogService;
+pub use snapshot_part::{SnapshotPartDecoder, encode_snapshot_part};

@@ -199,17 +199,27 @@ impl LogService {
                 let Some(feed) = self.feeds.get_mut(&worker) else {
                     return;
                 };
-                match result {
-                    _ if !feed.finish_read(read_id) => {}
-                    Ok(PartitionResponse::Records(page)) => {
+                if !feed.finish_read(read_id) {
+                    return;
+                }
+                let deliveries = result.and_then(|response| match response {
+                    PartitionResponse::Records(page) => feed.consume_page(page),
+                    _ => Ok(Vec::new()),
+                });
+                match deliveries {
+                    Ok(deliveries) => {
                         let address = Address::worker(self.context.node_id, worker);
-                        for delivery in feed.consume_page(page) {
+                        for delivery in deliveries {
                             outbox.send(address, WorkerMessage::Input(delivery));
                         }
                     }
                     Err(error @ LogError::Pruned { .. }) => {
                         // The worker is behind the committed checkpoint, and restores again.
                         tracing::warn!(worker, %error, "ending a worker's subscription");
+                        self.feeds.remove(&worker);
+                    }
+                    Err(error @ LogError::Invalid(_)) => {
+                        tracing::error!(worker, %error, "cannot read a worker's input");
                         self.feeds.remove(&worker);
                     }
                     // The read timed out, and the next one repeats it.
@@ -301,11 +311,8 @@ impl LogService {
         for (owner, result) in self.router.expire_requests(now) {
             self.handle_result(now, owner, result, outbox);
         }
-        // A worker that restores replays the epochs after the checkpoint.
-        if let Some(released_epoch) = self.view.get_released_epoch() {
-            self.partitions
-                .prune_before(self.view.get_first_log_epoch().min(released_epoch + 1));
-        }
+        self.partitions
+            .prune_before(self.view.get_first_required_input_epoch());
         self.partitions.prune_archived_records();
         if let Some(report) = self.health.update_report(&self.partitions) {
             outbox.send(
@@ -355,12 +362,13 @@ impl Service for LogService {
                     subscription_id,
                     from_epoch,
                     through_epoch,
+                    snapshot,
                 }),
                 ServiceId::Worker(worker),
             ) => {
                 self.feeds.insert(
                     worker,
-                    Feed::new(subscription_id, from_epoch, through_epoch),
+                    Feed::new(subscription_id, from_epoch, through_epoch, snapshot),
                 );
             }
             (Message::Log(LogMessage::Credit { through_epoch }), ServiceId::Worker(worker)) => {

@@ -116,7 +116,11 @@ impl Node {
             node_id: config.node.id,
             incarnation: rand::random(),
             random_seed: rand::random(),
-            cluster: Arc::new(config.cluster.clone()),
+            // Handshakes and checkpoints depend on the format versions of the running build.
+            cluster: Arc::new(crate::ClusterConfig {
+                job_identity: job.identity(),
+                ..config.cluster.clone()
+            }),
             settings: Arc::new(settings),
             file_system: Arc::new(OsFileSystem::new(directory.path())?),
             archive: archive.map(Arc::new),

@@ -1,7 +1,7 @@
 //! Moving old records to the archive, and reading them back.
 
 use gyre_cluster::Settings;
-use gyre_cluster::control::InputSnapshot;
+use gyre_cluster::control::{CommittedCheckpoint, InputSnapshot};
 use gyre_cluster::input::LogError;
 
 use crate::cluster::Cluster;
@@ -70,6 +70,17 @@ fn pruning_deletes_archived_epochs() {
         next_epoch: 20,
         ..InputSnapshot::default()
     });
+    // A worker that restores this checkpoint still reads the pruned epochs.
+    let create_checkpoint = |epoch| CommittedCheckpoint {
+        epoch,
+        holders: Vec::new(),
+    };
+    cluster.view.committed_checkpoint = Some(create_checkpoint(0));
+    cluster.publish_view();
+    cluster.run_for(1000);
+    assert_epochs_readable(&mut cluster, 1, 40);
+
+    cluster.view.committed_checkpoint = Some(create_checkpoint(30));
     cluster.publish_view();
     cluster.run_for(1000);
     for epoch in [0, 10] {

@@ -298,6 +298,7 @@ impl Cluster {
             subscription_id: self.next_id,
             from_epoch,
             through_epoch: from_epoch + CREDIT_EPOCHS,
+            snapshot: None,
         };
         self.send_from_worker(node, partition, message);
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use gyre_cluster::checkpoint::StoreService;
 use gyre_cluster::control::{
-    ClusterView, CommittedCheckpoint, ControlMessage, NodeState, StoreReport, WorkerPlacement,
-    build_initial_view,
+    ClusterView, CommittedCheckpoint, ControlMessage, ControlReply, NodeState, StoreReport,
+    WorkerPlacement, build_initial_view,
 };
 use gyre_cluster::execution::{WorkerMessage, WorkerReply, WorkerService};
 use gyre_cluster::input::{InputDelivery, LogMessage, SavedBatch};
@@ -346,6 +346,11 @@ impl Cluster {
     fn deliver_message(&mut self, from: Address, to: Address, message: Message) {
         match message {
             Message::Log(message) => self.handle_log_message(from, message),
+            // The job's earlier outputs are compared below, so none is reported as stored.
+            Message::Control(ControlMessage::Request { request_id, .. }) => {
+                let reply = Reply::Control(Ok(ControlReply::Summaries(Vec::new())));
+                self.enqueue(to, from, Lane::Normal, Message::Reply { request_id, reply });
+            }
             Message::Control(message) => self.handle_control_message(from.node, message),
             Message::Reply {
                 request_id,
@@ -367,6 +372,7 @@ impl Cluster {
                 subscription_id: id,
                 from_epoch: next_epoch,
                 through_epoch,
+                ..
             } => {
                 self.inputs.insert(
                     from,

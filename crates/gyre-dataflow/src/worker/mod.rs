@@ -156,6 +156,12 @@ impl Worker {
         Ok(())
     }
 
+    /// Makes `epoch` the first input of a new worker, whose state stays empty.
+    pub fn skip_to_epoch(&mut self, epoch: Epoch) {
+        assert_eq!(self.next_input_epoch(), 0, "the worker must be new");
+        self.oldest_epoch = epoch;
+    }
+
     /// Returns the oldest epoch that is not retired. Batches of earlier epochs are not needed.
     pub fn oldest_unretired_epoch(&self) -> Epoch {
         self.oldest_epoch

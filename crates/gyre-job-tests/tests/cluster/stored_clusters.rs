@@ -60,7 +60,7 @@ fn complete_next_epoch(api: &Api) -> u64 {
 
 #[test]
 fn cluster_of_every_release_is_restored_and_continues() {
-    for stored in StoredCluster::extract_all() {
+    for stored in StoredCluster::extract_all_variants() {
         let cluster = stored.start(STORED_JOB, "");
         let api = cluster.get_api(1);
         for _ in 0..4 {

@@ -11,7 +11,7 @@ use gyre_social::SocialJob;
 use hashbrown::HashSet;
 use serde::{Deserialize, Serialize};
 
-use super::{decode_batch, decode_summary};
+use super::decode_batch;
 use crate::{ApiError, InputCompactor, InputFolding};
 
 const BATCH_BYTES: usize = 1 << 20;
@@ -103,11 +103,7 @@ impl InputFolding for SocialFolding {
     }
 
     fn create_job(&self, summary: &Summary) -> Result<Arc<dyn Job>, ApiError> {
-        // The automatic value depends on earlier epochs. It is 0 only without seeds.
-        let units_per_seed = decode_summary(summary)?.content.units_per_seed;
-        let mut settings = self.0.clone();
-        settings.rank.units_per_seed = Some(units_per_seed.max(1));
-        Ok(Arc::new(SocialJob::new(settings)))
+        Ok(SocialJob::new(self.0.clone()).resume_from_snapshot(0, &summary.payload)?)
     }
 
     fn is_output_expected(&self, summary: &Summary, output: &[u8]) -> bool {

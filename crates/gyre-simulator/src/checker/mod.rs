@@ -86,10 +86,10 @@ impl Checker {
             (
                 ServiceId::Worker(sender),
                 ServiceId::Worker(receiver),
-                Message::Worker(WorkerMessage::Exchange(ExchangeMessage::Batches {
-                    fragments,
+                Message::Worker(WorkerMessage::Exchange {
+                    message: ExchangeMessage::Batches { fragments, .. },
                     ..
-                })),
+                }),
             ) => fragments.iter().try_for_each(|fragment| {
                 self.check_fragment((from, to), sender, receiver, fragment)
             }),

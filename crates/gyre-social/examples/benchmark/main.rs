@@ -152,7 +152,13 @@ fn create_rank_job() -> Arc<dyn Job> {
     job_from_fn(|dataflow| {
         let settings = JobSettings::default();
         let graph = graph::build(dataflow, &dataflow.input());
-        let rank = rank::build(dataflow, &graph, settings.rank, settings.trending.top_k);
+        let rank = rank::build(
+            dataflow,
+            &graph,
+            settings.rank,
+            None,
+            settings.trending.top_k,
+        );
         dataflow.output(&rank.summary.map(|rank| {
             let mut content = SummaryContent::default();
             content.digests.rank = rank.digest;

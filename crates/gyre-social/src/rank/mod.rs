@@ -26,6 +26,7 @@ use gyre_model::RankSettings;
 pub use provisional::{Estimate, Estimates};
 pub use results::{RankResults, RankSummary};
 pub use top::RankedAccount;
+pub use units::ResumedUnits;
 
 use crate::graph::GraphOutput;
 
@@ -44,10 +45,11 @@ pub fn build(
     dataflow: &Dataflow,
     graph: &GraphOutput,
     settings: RankSettings,
+    resumed_units: Option<ResumedUnits>,
     top_k: usize,
 ) -> RankOutput {
     let results = Rc::new(RefCell::new(RankResults::new(top_k)));
-    let units = units::build(&graph.totals, settings);
+    let units = units::build(&graph.totals, settings, resumed_units);
     let summaries = propagate::build(dataflow, &graph.graph, &results, &units, settings);
     RankOutput {
         results,

@@ -1,6 +1,6 @@
 //! The rule that keeps the precision of rank proportional to the size of the graph.
 
-use gyre_dataflow::Stream;
+use gyre_dataflow::{Context, Epoch, Stream};
 use gyre_model::RankSettings;
 
 use crate::graph::GraphTotals;
@@ -16,16 +16,45 @@ pub(super) struct Units {
     pub current: u64,
 }
 
-/// Returns the units for each record of `totals`. A pinned value in `settings` overrides the rule.
-pub(super) fn build(totals: &Stream<GraphTotals>, settings: RankSettings) -> Stream<Units> {
-    scan(totals, "rank.units", move |units: &mut u64, totals| {
-        let pinned_units = settings.limit_pinned_units(totals.seed_count);
-        let current = select_units(*units, totals, pinned_units);
-        Units {
-            previous: std::mem::replace(units, current),
-            current,
+/// The `units_per_seed` of all epochs through `last_epoch`, in a job that starts from a snapshot.
+/// The rule cannot derive it, because it depends on the epochs that the snapshot has replaced.
+#[derive(Clone, Copy, Debug)]
+pub struct ResumedUnits {
+    /// The epoch after which the rule applies again.
+    pub last_epoch: Epoch,
+    /// The value in the stored summary of `last_epoch`.
+    pub units_per_seed: u64,
+}
+
+/// Returns the units for each record of `totals`. A pinned value and `resumed_units` override the rule.
+pub(super) fn build(
+    totals: &Stream<GraphTotals>,
+    settings: RankSettings,
+    resumed_units: Option<ResumedUnits>,
+) -> Stream<Units> {
+    let mut builder = totals.scope().new_operator("rank.epoch_totals");
+    let input = builder.new_input(totals);
+    let (output, totals) = builder.new_output();
+    builder.build_stateless(move |context: &mut Context| {
+        for totals in input.take(context) {
+            output.send((context.epoch(), totals));
         }
-    })
+    });
+    scan(
+        &totals,
+        "rank.units",
+        move |units: &mut u64, (epoch, totals): (Epoch, GraphTotals)| {
+            let resumed_units = resumed_units.filter(|resumed| epoch <= resumed.last_epoch);
+            let pinned_units = settings
+                .limit_pinned_units(totals.seed_count)
+                .or(resumed_units.map(|resumed| resumed.units_per_seed));
+            let current = select_units(*units, totals, pinned_units);
+            Units {
+                previous: std::mem::replace(units, current),
+                current,
+            }
+        },
+    )
 }
 
 fn select_units(previous_units: u64, totals: GraphTotals, pinned_units: Option<u64>) -> u64 {

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use gyre_storage::frame::{append_frame, split_frame};
 
-use crate::support::{Bucket, StoredCluster, list_files};
+use crate::support::{Bucket, Cluster, StoredCluster, list_files};
 
 /// Returns the version that a top-level constant declares, given the text after `const`.
 fn parse_version(declaration: &str) -> Option<u32> {
@@ -59,19 +59,38 @@ fn write_unknown_version(path: &Path, magic: &str) -> Option<()> {
     Some(())
 }
 
+/// Changes the version in each file of node 1 that has `magic`, and returns those files.
+fn write_unknown_versions(cluster_path: &Path, magic: &str) -> Vec<PathBuf> {
+    let mut paths = list_files(&cluster_path.join("data/node-1"));
+    paths.retain(|path| write_unknown_version(path, magic).is_some());
+    assert!(!paths.is_empty(), "no file has the magic {magic}");
+    paths
+}
+
+fn assert_node_stops_and_keeps_files(mut cluster: Cluster, paths: &[PathBuf]) {
+    cluster.up.wait_for_output("node-1 ended");
+    (cluster.up).wait_for_output("has format version 99, but this build supports version");
+    assert!(paths.iter().all(|path| path.exists()), "{paths:?}");
+}
+
 #[test]
 fn file_of_an_unknown_version_stops_the_node_and_is_kept() {
-    for magic in ["GYRE_WAL", "GYRE_SEG", "GYRE_RUN", "GYREVIEW", "GYREHIST"] {
+    for magic in ["GYRE_WAL", "GYRE_SEG", "GYREVIEW", "GYREHIST"] {
         let stored = StoredCluster::extract_all().remove(0);
-        let mut paths = list_files(&stored.path().join("data/node-1"));
-        paths.retain(|path| write_unknown_version(path, magic).is_some());
-        assert!(!paths.is_empty(), "no file has the magic {magic}");
+        let paths = write_unknown_versions(stored.path(), magic);
         let bucket = Bucket::serve(stored.path().join(crate::stored_clusters::BUCKET_DIRECTORY));
-        let mut cluster = stored.spawn(env!("CARGO_BIN_EXE_gyre"), &bucket.up_options);
-        cluster.up.wait_for_output("node-1 ended");
-        cluster
-            .up
-            .wait_for_output("has format version 99, but this build supports version");
-        assert!(paths.iter().all(|path| path.exists()), "{magic}");
+        let cluster = stored.spawn(env!("CARGO_BIN_EXE_gyre"), &bucket.up_options);
+        assert_node_stops_and_keeps_files(cluster, &paths);
     }
+}
+
+#[test]
+fn checkpoint_run_of_an_unknown_version_stops_the_node_and_is_kept() {
+    // A stored cluster's runs are never read if its job's state has another format.
+    let mut cluster = Cluster::start_worked_example();
+    cluster.get_api(0).wait_until_healthy(3);
+    cluster.stop();
+    let paths = write_unknown_versions(cluster.path(), "GYRE_RUN");
+    cluster.respawn();
+    assert_node_stops_and_keeps_files(cluster, &paths);
 }

@@ -11,6 +11,7 @@ mod input;
 #[cfg(feature = "kafka")]
 mod kafka;
 mod limits;
+mod lost_checkpoints;
 mod membership;
 mod memory;
 mod monitoring;

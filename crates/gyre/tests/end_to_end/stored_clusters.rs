@@ -109,7 +109,7 @@ fn list_segments(cluster: &Cluster, pattern: &str) -> Vec<PathBuf> {
 
 #[test]
 fn cluster_of_every_release_is_restored_and_continues() {
-    for stored in StoredCluster::extract_all() {
+    for stored in StoredCluster::extract_all_variants() {
         let mut batches: Batches = read_json(&stored.path().join(BATCHES_FILE));
         let bucket = Bucket::serve(stored.path().join(BUCKET_DIRECTORY));
         let cluster = stored.start(env!("CARGO_BIN_EXE_gyre"), &bucket.up_options);

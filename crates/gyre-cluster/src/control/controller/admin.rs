@@ -66,6 +66,7 @@ impl Controller {
                 None
             }
         };
+        state.view.check_snapshot_start(&view)?;
         Ok((view, node))
     }
 

@@ -1,5 +1,6 @@
-//! Chooses checkpoint holders, commits checkpoints, and restarts from the log if one is lost.
+//! Chooses checkpoint holders, commits checkpoints, and has the state recomputed if one is lost.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::draft::Draft;
@@ -8,8 +9,8 @@ use crate::control::layout::CHECKPOINT_COPY_COUNT;
 use crate::control::node_report::count_epochs;
 use crate::{Epoch, Instant, NodeId};
 
-/// How long to wait for a down node that holds the only copy of a checkpoint. Replaying the whole
-/// log usually takes longer than a reboot.
+/// How long to wait for a down node that holds the only copy of a checkpoint. Recomputing the
+/// state usually takes longer than a reboot.
 const HOLDER_RETURN_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
@@ -22,12 +23,13 @@ impl CheckpointPlanner {
     pub fn plan_checkpoints(&mut self, draft: &mut Draft) {
         update_committed_holders(draft);
         if self.is_checkpoint_lost(draft) {
-            tracing::warn!("a checkpoint is lost on all of its holders; replaying the input log");
+            tracing::warn!("a checkpoint is lost on all of its holders; recomputing the state");
             self.unavailable_since = None;
-            draft.view.generation += 1;
+            draft.view.generation = draft.state.view.version + 1;
             draft.view.committed_checkpoint = None;
         }
         commit_newest_checkpoint(draft);
+        resume_former_generation(draft);
         draft.view.replay_epoch = find_replay_epoch(draft);
         for worker in 0..draft.view.workers.len() {
             place_holders(draft, worker);
@@ -129,6 +131,36 @@ fn commit_newest_checkpoint(draft: &mut Draft) {
     }
 }
 
+/// Returns to another generation if live nodes hold a newer checkpoint of it for every worker, as
+/// they do when a lost holder returns before the recomputation has caught up.
+fn resume_former_generation(draft: &mut Draft) {
+    let view = &draft.view;
+    let mut holders_by_checkpoint = BTreeMap::<_, Vec<Vec<NodeId>>>::new();
+    let reports = draft.observations.list_reports(draft.state.now);
+    for report in reports.filter(|report| view.is_live(report.node)) {
+        let checkpoints = report.checkpoints.iter().flatten();
+        for stored in checkpoints.filter(|stored| stored.generation != view.generation) {
+            for &epoch in &stored.epochs {
+                let holders = holders_by_checkpoint.entry((epoch, stored.generation));
+                let holders = holders.or_insert_with(|| vec![Vec::new(); view.workers.len()]);
+                holders[stored.worker].push(report.node);
+            }
+        }
+    }
+    let newest = (holders_by_checkpoint.into_iter()).rfind(|&((epoch, _), ref holders)| {
+        view.checkpoint_epoch() < Some(epoch)
+            && Some(epoch) <= draft.state.complete_epoch
+            && view.get_first_log_epoch() <= epoch + 1
+            && !holders.iter().any(Vec::is_empty)
+    });
+    let Some(((epoch, generation), holders)) = newest else {
+        return;
+    };
+    tracing::info!(epoch, "a lost checkpoint is available again; restoring it");
+    draft.view.generation = generation;
+    draft.view.committed_checkpoint = Some(CommittedCheckpoint { epoch, holders });
+}
+
 /// Returns the first epoch whose batches senders must keep for a copy that is behind the checkpoint.
 ///
 /// A primary that restores cannot regenerate those batches, and one that is short of disk space
@@ -181,13 +213,13 @@ fn place_holders(draft: &mut Draft, worker: usize) {
             .filter(|&&node| !holders.contains(&node) && !draft.is_gone(node));
         holders.extend(former_holders.collect::<Vec<_>>());
     }
+    if let Some(checkpoint) = &mut draft.view.committed_checkpoint {
+        checkpoint.holders[worker].retain(|node| holders.contains(node));
+    }
     if holders == placement.checkpoint_holders {
         return;
     }
 
-    if let Some(checkpoint) = &mut draft.view.committed_checkpoint {
-        checkpoint.holders[worker].retain(|node| holders.contains(node));
-    }
     for &node in &holders {
         draft.get_load_mut(node).checkpoint_count += 1;
     }

@@ -104,7 +104,7 @@ impl ArchiveWriter {
                     });
                 }
             } else if state.retry_at.is_none_or(|time| now >= time) {
-                self.start_operation(partition, &mut state, view.get_first_log_epoch());
+                self.start_operation(partition, &mut state, view.get_first_required_input_epoch());
                 // A worker that restores reads from the seal of the checkpoint's epoch on. One
                 // read per poll keeps the pause of the service short.
                 has_added_records = has_added_records

@@ -188,7 +188,7 @@ fn only_copy_of_a_checkpoint_is_awaited_before_the_log_is_replayed() {
         }
         let epoch = model.complete_epoch;
         model.run_until(|model| model.complete_epoch > epoch);
-        assert_eq!(model.view.generation, u64::from(!does_holder_return));
+        assert_eq!(model.view.generation == 0, does_holder_return);
     }
 }
 
@@ -197,7 +197,7 @@ fn checkpoint_that_every_holder_has_lost_restarts_the_job_from_the_log() {
     let mut model = Model::start(4, 0, 4);
     model.stored.retain(|&(_, worker), _| worker != 2);
     model.stuck_nodes.insert(model.view.workers[2].primary);
-    assert!(model.run_until(|model| model.view.generation == 1) <= Duration::from_secs(3));
+    assert!(model.run_until(|model| model.view.generation > 0) <= Duration::from_secs(3));
     assert_eq!(model.view.committed_checkpoint, None);
 }
 
