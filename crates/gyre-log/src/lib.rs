@@ -29,6 +29,7 @@
 //!
 //! let config = GroupsConfig {
 //!     node: 0,
+//!     incarnation: 1,
 //!     file_system: Arc::new(gyre_storage::SimulatedFileSystem::new(0)),
 //!     directory: "log".into(),
 //!     initial_placements: vec![Placement { replicas: vec![0], preferred_leader: 0 }],

@@ -4,8 +4,10 @@
 //! previous report, so a lost report is repaired by the next one. Services send
 //! reports to the Control service of their own node, which costs no packet.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use gyre_log::GroupStatus;
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, NodeId, ThreadTimes};
@@ -142,8 +144,26 @@ pub struct PartitionReport {
     pub term: u64,
     /// The nodes of all Raft members, voters and learners, ascending.
     pub members: Vec<NodeId>,
-    /// The nodes of the voters that are reachable and caught up, ascending.
-    pub healthy_voters: Vec<NodeId>,
+    /// The nodes of the voters that are reachable and caught up, each with the incarnation for which
+    /// that holds. It says nothing about a later one, whose disk may be empty.
+    pub healthy_voters: BTreeMap<NodeId, u64>,
     /// Whether the log lacks a complete epoch, and therefore refuses every request.
     pub has_lost_records: bool,
+}
+
+impl PartitionReport {
+    /// Describes the group `partition` by the `status` of its leader, without lost records.
+    pub(crate) fn new(partition: usize, status: &GroupStatus) -> Self {
+        let mut members: Vec<_> = status.membership.iterate_members().map(NodeId).collect();
+        members.sort_unstable();
+        Self {
+            partition,
+            term: status.term,
+            members,
+            healthy_voters: (status.healthy_voters.iter())
+                .map(|(&node, &incarnation)| (NodeId(node), incarnation))
+                .collect(),
+            has_lost_records: false,
+        }
+    }
 }

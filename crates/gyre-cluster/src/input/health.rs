@@ -4,7 +4,6 @@ use gyre_log::DiskActivity;
 use gyre_log::partition::Partitions;
 
 use super::{LogError, LogReply, LogResponse};
-use crate::NodeId;
 use crate::control::{LogReport, PartitionReport};
 use crate::metrics::{Metric, Registry};
 
@@ -78,15 +77,10 @@ impl Health {
                 continue;
             };
             rejoining_count += u64::from(status.is_rejoining);
-            if let Some(term) = groups.get_leader_term(partition) {
-                let mut members: Vec<_> = status.membership.iterate_members().map(NodeId).collect();
-                members.sort_unstable();
+            if groups.get_leader_term(partition) == Some(status.term) {
                 report.led_partitions.push(PartitionReport {
-                    partition,
-                    term,
-                    members,
-                    healthy_voters: status.healthy_voters.into_iter().map(NodeId).collect(),
                     has_lost_records: partitions.has_lost_records(partition),
+                    ..PartitionReport::new(partition, &status)
                 });
             }
         }

@@ -60,6 +60,7 @@ impl LogService {
         let view = build_initial_view(&context.cluster);
         let groups_config = GroupsConfig {
             node: node.0,
+            incarnation: context.incarnation,
             file_system: Arc::clone(&context.file_system),
             directory: "log".into(),
             initial_placements: view.partitions.iter().map(convert_placement).collect(),

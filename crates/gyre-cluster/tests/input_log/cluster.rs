@@ -338,7 +338,7 @@ impl Cluster {
                     .is_some_and(|(leader, report)| {
                         *leader == placement.preferred_leader.0 as usize
                             && report.members == replicas
-                            && report.healthy_voters == replicas
+                            && report.healthy_voters.keys().eq(&replicas)
                     })
             })
     }

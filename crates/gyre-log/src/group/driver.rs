@@ -43,6 +43,7 @@ pub struct Groups<S: StateMachine> {
 /// What the replicas of a node have in common.
 pub(super) struct Shared<Output> {
     pub node: NodeId,
+    pub incarnation: u64,
     pub election_ticks: usize,
     pub wal: Wal,
     pub directories: Directories,
@@ -101,6 +102,7 @@ impl<S: StateMachine> Groups<S> {
             replicas: BTreeMap::new(),
             shared: Shared {
                 node: config.node,
+                incarnation: config.incarnation,
                 election_ticks: election_ticks.max(2 * HEARTBEAT_TICKS),
                 wal,
                 directories,

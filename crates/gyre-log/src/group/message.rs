@@ -110,11 +110,17 @@ pub(super) struct RaftMessage {
     context: Vec<u8>,
     /// The entries that follow `index`.
     entries: Vec<Entry>,
+    /// The sender's incarnation. Present in a response to an append or a heartbeat.
+    pub follower_incarnation: Option<u64>,
 }
 
 impl RaftMessage {
-    pub fn from_raft(message: eraftpb::Message) -> Self {
+    pub fn from_raft(message: eraftpb::Message, incarnation: u64) -> Self {
         let message_type = message.msg_type;
+        let is_follower_response = matches!(
+            message_type,
+            MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse
+        );
         let type_code = (MESSAGE_TYPES
             .iter()
             .position(|&known| known == message_type))
@@ -133,6 +139,7 @@ impl RaftMessage {
                 .iter()
                 .map(convert_from_raft_entry)
                 .collect(),
+            follower_incarnation: is_follower_response.then_some(incarnation),
         }
     }
 

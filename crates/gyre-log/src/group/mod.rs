@@ -13,6 +13,7 @@ mod rejoin;
 mod rejoin_model;
 mod replica;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,6 +66,8 @@ pub trait StateMachine: Default + Serialize + DeserializeOwned {
 pub struct GroupsConfig {
     /// The local node.
     pub node: NodeId,
+    /// Identifies this run of the node's process in [`GroupStatus::healthy_voters`].
+    pub incarnation: u64,
     /// The node's disk.
     pub file_system: Arc<dyn FileSystem>,
     /// A directory that nothing else uses. It is created if necessary.
@@ -124,8 +127,9 @@ pub struct GroupStatus {
     pub leader: Option<NodeId>,
     /// The members as of the last applied entry.
     pub membership: Membership,
-    /// On the leader, the voters that are responsive and caught up, ascending. Otherwise empty.
-    pub healthy_voters: Vec<NodeId>,
+    /// On the leader, the voters that are responsive and caught up, each with the incarnation that
+    /// responded. Otherwise empty.
+    pub healthy_voters: BTreeMap<NodeId, u64>,
     /// Whether the replica has started and cannot yet prove that it is up to date.
     pub is_rejoining: bool,
     /// The members whose answers a rejoining replica still needs.

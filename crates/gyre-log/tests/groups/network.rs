@@ -92,6 +92,7 @@ impl Network {
         self.next_unique_value += 1;
         let config = GroupsConfig {
             node,
+            incarnation: self.next_unique_value,
             file_system: Arc::new(self.get_disk(node).clone()),
             directory: "log".into(),
             initial_placements: vec![self.initial_placement.clone()],

@@ -12,6 +12,7 @@ mod input;
 mod kafka;
 mod limits;
 mod lost_checkpoints;
+mod lost_disks;
 mod membership;
 mod memory;
 mod monitoring;

@@ -132,6 +132,11 @@ impl Controller {
         self.observations.record_report(now, report)
     }
 
+    /// Records that the leader's connection to `node` has closed.
+    pub fn record_disconnect(&mut self, node: NodeId) {
+        self.observations.record_disconnect(node);
+    }
+
     /// Makes every later plan name a successor, if a replica is fit to lead.
     pub fn request_handover(&mut self) {
         self.is_handover_requested = true;

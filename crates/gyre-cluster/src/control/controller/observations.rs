@@ -1,6 +1,6 @@
 //! The latest report of every node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::control::node_report::{InstanceReport, NodeReport};
@@ -13,6 +13,12 @@ const REPORT_LIFETIME_IN_TIMEOUTS: u32 = 3;
 /// The reports that the leader has received during its term.
 pub(super) struct Observations {
     reports: BTreeMap<NodeId, (Instant, NodeReport)>,
+    /// The previous incarnation of each restarted node, and until when its reports are ignored.
+    /// Incarnations are unordered, so the one that reported first may be the later after all.
+    previous_incarnations: BTreeMap<NodeId, (u64, Instant)>,
+    /// The nodes whose connection to the leader has closed since their last report.
+    disconnected_nodes: BTreeSet<NodeId>,
+    failure_timeout: Duration,
     report_lifetime: Duration,
     pub term_started_at: Instant,
     /// When a node last reported for the first time in this term.
@@ -23,6 +29,9 @@ impl Observations {
     pub fn new(now: Instant, settings: &Settings) -> Self {
         Self {
             reports: BTreeMap::new(),
+            previous_incarnations: BTreeMap::new(),
+            disconnected_nodes: BTreeSet::new(),
+            failure_timeout: settings.failure_timeout,
             report_lifetime: settings.failure_timeout * REPORT_LIFETIME_IN_TIMEOUTS,
             term_started_at: now,
             last_arrival_at: now,
@@ -31,6 +40,12 @@ impl Observations {
 
     /// Records `report` unless a later one is known. Returns whether it names a new suspect.
     pub fn record_report(&mut self, now: Instant, report: NodeReport) -> bool {
+        if let Some(&(incarnation, expires_at)) = self.previous_incarnations.get(&report.node)
+            && incarnation == report.incarnation
+            && now < expires_at
+        {
+            return false;
+        }
         let previous_suspects = match self.reports.get(&report.node) {
             Some((_, previous))
                 if previous.incarnation == report.incarnation
@@ -48,8 +63,25 @@ impl Observations {
             .unreachable_nodes
             .iter()
             .any(|node| !previous_suspects.contains(node));
-        self.reports.insert(report.node, (now, report));
+        let (node, incarnation) = (report.node, report.incarnation);
+        self.disconnected_nodes.remove(&node);
+        if let Some((_, previous)) = self.reports.insert(node, (now, report))
+            && previous.incarnation != incarnation
+        {
+            let entry = (previous.incarnation, now + self.failure_timeout);
+            self.previous_incarnations.insert(node, entry);
+        }
         has_new_suspect
+    }
+
+    pub fn record_disconnect(&mut self, node: NodeId) {
+        self.disconnected_nodes.insert(node);
+    }
+
+    /// Returns the incarnation of `node`, unless its report is stale or its process may have ended.
+    pub fn get_running_incarnation(&self, now: Instant, node: NodeId) -> Option<u64> {
+        let report = self.get_report(now, node)?;
+        (!self.disconnected_nodes.contains(&node)).then_some(report.incarnation)
     }
 
     pub fn retain_members(&mut self, view: &ClusterView) {

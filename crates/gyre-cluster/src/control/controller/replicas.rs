@@ -57,7 +57,7 @@ pub(super) fn choose_metadata_leader(draft: &Draft) -> Option<NodeId> {
         .state
         .metadata_health
         .healthy_voters
-        .iter()
+        .keys()
         .copied()
         .filter(|&node| {
             node != draft.state.leader
@@ -72,7 +72,7 @@ pub(super) fn is_settled(replicas: &[NodeId], report: &PartitionReport) -> bool 
     report.members.len() == replicas.len()
         && replicas
             .iter()
-            .all(|node| report.healthy_voters.contains(node))
+            .all(|node| report.healthy_voters.contains_key(node))
 }
 
 /// Returns the group's next members if one has to be added, replaced or dropped.
@@ -97,7 +97,7 @@ fn repair_group(
     let are_others_healthy = |node| {
         replicas
             .iter()
-            .all(|other| *other == node || report.healthy_voters.contains(other))
+            .all(|other| *other == node || report.healthy_voters.contains_key(other))
     };
     let is_draining =
         |node| draft.get_state(node) == NodeState::Draining && is_settled(replicas, report);

@@ -98,6 +98,9 @@ impl Controller {
                 issues.push(format!("node {source} cannot reach node {target}"));
             }
         }
+        let get_incarnation = |node| {
+            (self.observations.get_running_incarnation(now, node)).filter(|_| view.is_live(node))
+        };
         let mut check_group = |name: &dyn std::fmt::Display,
                                replicas: &[NodeId],
                                report: Option<&PartitionReport>| {
@@ -107,7 +110,7 @@ impl Controller {
             let healthy_count = report
                 .healthy_voters
                 .iter()
-                .filter(|&&node| view.is_live(node))
+                .filter(|&(&node, &incarnation)| get_incarnation(node) == Some(incarnation))
                 .count();
             if report.has_lost_records {
                 issues.push(format!(
@@ -142,7 +145,7 @@ impl Controller {
             let instance = self
                 .observations
                 .get_instance(now, view, placement.primary, worker);
-            if !view.is_live(placement.primary)
+            if get_incarnation(placement.primary).is_none()
                 || !instance.is_some_and(|instance| instance.is_caught_up)
             {
                 issues.push(format!("worker {worker} has not caught up"));
@@ -166,10 +169,17 @@ impl Controller {
                 placement.copy == Some(node)
                     && !instance.is_some_and(|instance| instance.is_caught_up)
             };
+            // The view lists a holder until the controller has acted on the report of its restart.
+            let stores_checkpoint = |node| {
+                let stored = self.observations.get_checkpoints(view, node, worker);
+                get_incarnation(node).is_some()
+                    && (stored.zip(view.checkpoint_epoch()))
+                        .is_some_and(|(stored, epoch)| stored.epochs.contains(&epoch))
+            };
             let copy_count = view
                 .committed_holders(worker)
                 .iter()
-                .filter(|&&node| view.is_live(node) && !is_lagging_copy(node))
+                .filter(|&&node| stores_checkpoint(node) && !is_lagging_copy(node))
                 .count();
             if view.committed_checkpoint.is_some() && copy_count < CHECKPOINT_COPY_COUNT {
                 issues.push(format!("the checkpoint of worker {worker} has {copy_count} of {CHECKPOINT_COPY_COUNT} current copies"));

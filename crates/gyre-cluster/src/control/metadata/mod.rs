@@ -38,6 +38,7 @@ impl MetadataReplica {
     pub fn open(context: &ServiceContext, initial_view: &ClusterView) -> Result<Self, Fatal> {
         let config = GroupsConfig {
             node: context.node_id.0,
+            incarnation: context.incarnation,
             file_system: context.file_system.clone(),
             directory: DIRECTORY.into(),
             initial_placements: vec![build_placement(
@@ -124,13 +125,7 @@ impl MetadataReplica {
     /// Returns the group's health. It is meaningful on the leader.
     pub fn get_health(&self) -> Option<PartitionReport> {
         let status = self.groups.get_status(GROUP)?;
-        Some(PartitionReport {
-            partition: GROUP,
-            term: status.term,
-            members: status.membership.iterate_members().map(NodeId).collect(),
-            healthy_voters: status.healthy_voters.into_iter().map(NodeId).collect(),
-            has_lost_records: false,
-        })
+        Some(PartitionReport::new(GROUP, &status))
     }
 
     /// Returns the members without which the local replica may not vote after its restart.

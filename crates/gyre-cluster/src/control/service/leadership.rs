@@ -52,6 +52,10 @@ impl Leadership {
         }
     }
 
+    pub fn record_disconnect(&mut self, node: NodeId) {
+        self.controller.record_disconnect(node);
+    }
+
     fn expedite_plan(&mut self) {
         self.next_plan_at = self.next_plan_at.min(self.planned_at + MIN_PLAN_INTERVAL);
     }

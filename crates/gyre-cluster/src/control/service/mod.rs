@@ -38,7 +38,7 @@ use super::reads::ReadBatcher;
 use super::seal_times::SealTimes;
 use super::tree::{Children, Uplink};
 use super::view_file::load_view;
-use super::{ClusterView, ControlMessage, WaitCause, WorkerReport};
+use super::{ClusterView, ControlMessage, ControlRequest, WaitCause, WorkerReport};
 use crate::metrics::Metric;
 use crate::{Address, Fatal, Instant, Message, NodeId, Notice, Outbox, Service, ServiceContext};
 
@@ -211,6 +211,11 @@ impl ControlService {
                 request,
                 next_epoch,
             } => {
+                // The request must not overtake the first report of a node that has restarted.
+                if matches!(request, ControlRequest::GetStatus) && !self.pending_reports.is_empty()
+                {
+                    self.next_heartbeat_at = now;
+                }
                 self.queue_request(
                     now,
                     Origin::Child {
@@ -458,6 +463,9 @@ impl Service for ControlService {
                 self.uplink.record_disconnect(node);
                 self.children.record_disconnect(node);
                 self.replica.record_disconnect(node);
+                if let Some(leadership) = &mut self.leadership {
+                    leadership.record_disconnect(node);
+                }
                 self.next_tick_at = self.next_tick_at.min(now);
             }
             _ => {}

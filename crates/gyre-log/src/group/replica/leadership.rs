@@ -12,7 +12,7 @@ use crate::NodeId;
 use crate::codec::encode;
 use crate::group::driver::Shared;
 use crate::group::message::Body;
-use crate::group::raft_adapter::{convert_to_raft_entry, to_node_id, to_raft_id};
+use crate::group::raft_adapter::{convert_to_raft_entry, to_raft_id};
 use crate::group::reconfiguration::{Step, choose_step};
 use crate::group::{GroupEvent, HEARTBEAT_TICKS, NotLeader, StateMachine};
 use crate::storage::Entry;
@@ -38,6 +38,8 @@ pub(super) struct Leadership {
 
 #[derive(Default)]
 struct Follower {
+    /// The incarnation in the last response, unless the connection has closed since.
+    incarnation: Option<u64>,
     last_response_tick: usize,
     last_append_response_tick: Option<usize>,
     last_caught_up_tick: Option<usize>,
@@ -150,16 +152,19 @@ impl<S: StateMachine> Replica<S> {
         }
     }
 
-    pub(super) fn record_response(&mut self, message: &eraftpb::Message) {
-        let is_append_response = message.msg_type == MessageType::MsgAppendResponse;
+    pub(super) fn record_response(
+        &mut self,
+        node: NodeId,
+        incarnation: u64,
+        message: &eraftpb::Message,
+    ) {
         if let Some(leadership) = &mut self.leadership
-            && let Some(node) = to_node_id(message.from)
             && message.term == leadership.term
-            && (is_append_response || message.msg_type == MessageType::MsgHeartbeatResponse)
         {
             let follower = leadership.followers.entry(node).or_default();
             follower.last_response_tick = leadership.tick_count;
-            if is_append_response {
+            follower.incarnation = Some(incarnation);
+            if message.msg_type == MessageType::MsgAppendResponse {
                 follower.last_append_response_tick = Some(leadership.tick_count);
             }
         }
@@ -181,15 +186,19 @@ impl<S: StateMachine> Replica<S> {
             && self.leadership.as_ref().and_then(is_recent) == Some(true)
     }
 
-    pub(super) fn list_healthy_voters(&self, shared: &Shared<S::Output>) -> Vec<NodeId> {
+    pub(super) fn list_healthy_voters(&self, shared: &Shared<S::Output>) -> BTreeMap<NodeId, u64> {
         let Some(leadership) = &self.leadership else {
-            return Vec::new();
+            return BTreeMap::new();
         };
-        let voters = self.membership.voters.iter().copied();
-        voters
-            .filter(|&node| {
-                node == self.node || leadership.was_caught_up(node, shared.election_ticks)
-            })
+        let get_incarnation = |node| {
+            if node == self.node {
+                return Some(shared.incarnation);
+            }
+            let incarnation = leadership.followers.get(&node)?.incarnation;
+            incarnation.filter(|_| leadership.was_caught_up(node, shared.election_ticks))
+        };
+        (self.membership.voters.iter())
+            .filter_map(|&node| Some((node, get_incarnation(node)?)))
             .collect()
     }
 
@@ -293,6 +302,13 @@ impl<S: StateMachine> Replica<S> {
 }
 
 impl Leadership {
+    /// Stops counting `node` as healthy until it responds again, because its process may have ended.
+    pub fn record_disconnect(&mut self, node: NodeId) {
+        if let Some(follower) = self.followers.get_mut(&node) {
+            follower.incarnation = None;
+        }
+    }
+
     /// Returns whether `node` was responsive and caught up at most `max_age_ticks` ago.
     fn was_caught_up(&self, node: NodeId, max_age_ticks: usize) -> bool {
         let tick = self

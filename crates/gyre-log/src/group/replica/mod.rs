@@ -229,7 +229,11 @@ impl<S: StateMachine> Replica<S> {
             Body::Pruned { first_index } => self.log_mut().prune(first_index),
             _ if self.floor.is_none() => self.add_contact(from, shared),
             Body::Raft(message) => {
+                let follower_incarnation = message.follower_incarnation;
                 if let Some(message) = message.into_raft(from, self.node) {
+                    if let Some(incarnation) = follower_incarnation {
+                        self.record_response(from, incarnation, &message);
+                    }
                     self.step_raft(message, shared);
                 }
             }
@@ -258,7 +262,6 @@ impl<S: StateMachine> Replica<S> {
 
     fn step_raft(&mut self, mut message: eraftpb::Message, shared: &mut Shared<S::Output>) {
         if self.filter_message(&mut message, shared) && !self.would_abort_challenge(&message) {
-            self.record_response(&message);
             self.observe_vote_request(&message, shared);
             let is_new_election = message.msg_type == MessageType::MsgRequestVote
                 && message.term > self.raw_node.raft.term;
@@ -273,6 +276,9 @@ impl<S: StateMachine> Replica<S> {
 
     pub fn handle_disconnect(&mut self, node: NodeId, shared: &Shared<S::Output>) {
         self.raw_node.report_unreachable(to_raft_id(node));
+        if let Some(leadership) = &mut self.leadership {
+            leadership.record_disconnect(node);
+        }
         self.suspect_leader(node, shared);
     }
 

@@ -217,7 +217,7 @@ impl<S: StateMachine> Replica<S> {
                     snapshot: self.capture_snapshot(),
                 }
             }
-            _ => Body::Raft(RaftMessage::from_raft(message)),
+            _ => Body::Raft(RaftMessage::from_raft(message, shared.incarnation)),
         };
         let message = GroupMessage {
             group: self.group,

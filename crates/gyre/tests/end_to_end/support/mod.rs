@@ -1,10 +1,12 @@
 //! Starting processes, sending requests and checking results.
 
 mod bucket;
+mod deployment;
 mod load;
 mod sockets;
 
 pub use bucket::Bucket;
+pub use deployment::Deployment;
 pub use gyre_testing::*;
 pub use load::{Load, assert_summary_equals, generate_event};
 pub use sockets::{open_connection, read_status, start_get};

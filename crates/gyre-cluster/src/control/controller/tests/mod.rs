@@ -1,6 +1,7 @@
 //! Scenarios for the controller, in virtual time.
 
 mod failures;
+mod incarnations;
 mod membership;
 mod memory;
 mod model;

@@ -170,7 +170,7 @@ impl Model {
             &self.view,
             self.complete_epoch,
             &self.monitor,
-            &self.stopped_nodes,
+            self.describe_group(0, &self.view.metadata_replicas),
         ))
     }
 
@@ -189,7 +189,7 @@ impl Model {
             &self.view,
             self.complete_epoch,
             &self.monitor,
-            &self.stopped_nodes,
+            self.describe_group(0, &self.view.metadata_replicas),
         );
         let (view, node) = self.controller.plan_command(&state, &command)?;
         self.commit_view(view);
@@ -244,7 +244,7 @@ impl Model {
             &self.view,
             self.complete_epoch,
             &self.monitor,
-            &self.stopped_nodes,
+            self.describe_group(0, &self.view.metadata_replicas),
         );
         let plan = self.controller.plan(&state);
         plan.probe_targets
@@ -287,6 +287,33 @@ impl Model {
                     "{nodes:?} must be distinct members"
                 );
             }
+        }
+    }
+
+    /// Delivers `report` without a planning step.
+    pub fn deliver_report(&mut self, report: NodeReport) {
+        self.controller.record_report(self.now, report);
+    }
+
+    pub fn close_connection(&mut self, node: NodeId) {
+        self.controller.record_disconnect(node);
+    }
+
+    fn get_incarnation(&self, node: NodeId) -> u64 {
+        self.incarnations.get(&node).copied().unwrap_or(0)
+    }
+
+    fn describe_group(&self, partition: usize, replicas: &[NodeId]) -> PartitionReport {
+        let healthy_voters = (replicas.iter())
+            .filter(|&&node| self.is_node_running(node))
+            .map(|&node| (node, self.get_incarnation(node)))
+            .collect();
+        PartitionReport {
+            partition,
+            term: 1,
+            members: replicas.to_vec(),
+            healthy_voters,
+            has_lost_records: false,
         }
     }
 
@@ -371,7 +398,7 @@ impl Model {
         }
     }
 
-    fn build_report(&mut self, node: NodeId) -> NodeReport {
+    pub fn build_report(&mut self, node: NodeId) -> NodeReport {
         self.sequence += 1;
         let view = &self.view;
         let checkpoints =
@@ -392,7 +419,7 @@ impl Model {
             |&other: &NodeId| !self.is_node_running(other) || self.is_link_broken(node, other);
         NodeReport {
             node,
-            incarnation: self.incarnations.get(&node).copied().unwrap_or(0),
+            incarnation: self.get_incarnation(node),
             sequence: self.sequence,
             process_id: 1,
             software_version: String::new(),
@@ -415,9 +442,7 @@ impl Model {
                 .collect(),
             checkpoints: Some(checkpoints.collect()),
             led_partitions: led_partitions
-                .map(|(partition, placement)| {
-                    describe_group(partition, &placement.replicas, &self.stopped_nodes)
-                })
+                .map(|(partition, placement)| self.describe_group(partition, &placement.replicas))
                 .filter(|report| report.healthy_voters.len() * 2 > report.members.len())
                 .collect(),
             unreachable_nodes: view.nodes.keys().copied().filter(is_unreachable).collect(),
@@ -481,34 +506,14 @@ impl Model {
     }
 }
 
-fn describe_group(
-    partition: usize,
-    replicas: &[NodeId],
-    stopped_nodes: &BTreeSet<NodeId>,
-) -> PartitionReport {
-    let healthy_voters = replicas
-        .iter()
-        .copied()
-        .filter(|node| !stopped_nodes.contains(node))
-        .collect();
-    PartitionReport {
-        partition,
-        term: 1,
-        members: replicas.to_vec(),
-        healthy_voters,
-        has_lost_records: false,
-    }
-}
-
 fn describe_leader<'a>(
     now: Instant,
     leader: NodeId,
     view: &'a ClusterView,
     complete_epoch: Option<Epoch>,
     monitor: &'a PeerMonitor,
-    stopped_nodes: &BTreeSet<NodeId>,
+    metadata_health: PartitionReport,
 ) -> LeaderState<'a> {
-    let metadata_health = describe_group(0, &view.metadata_replicas, stopped_nodes);
     LeaderState {
         now,
         leader,

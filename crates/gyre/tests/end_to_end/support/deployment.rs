@@ -1,0 +1,79 @@
+//! A cluster from `gyre init` whose nodes keep their command lines, as under a service manager.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+
+use tempfile::TempDir;
+
+use super::{Api, PortRange, Process, run_gyre};
+
+/// The bundle, the data directories and the processes. Dropping it stops and deletes them.
+pub struct Deployment {
+    /// The running nodes, by the index of their address.
+    pub processes: BTreeMap<usize, Process>,
+    founder_count: usize,
+    ports: PortRange,
+    directory: TempDir,
+}
+
+impl Deployment {
+    /// Runs `gyre init` with `options` for `founder_count` hosts, and waits until all are ready.
+    pub fn start(founder_count: usize, options: &str) -> Self {
+        let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
+        let hosts = (0..founder_count).map(|index| ports.get_address(index) + "\n");
+        fs::write(directory.path().join("hosts"), hosts.collect::<String>()).unwrap();
+        let arguments = format!("init --hosts hosts --workers-per-node 1 -o bundle {options}");
+        run_gyre(directory.path(), &arguments).unwrap();
+        let mut deployment = Self {
+            processes: BTreeMap::new(),
+            founder_count,
+            ports,
+            directory,
+        };
+        (0..founder_count).for_each(|index| deployment.start_node(index));
+        (0..founder_count).for_each(|index| deployment.get_api(index).wait_until_ready());
+        deployment
+    }
+
+    /// Returns the path of `name` in the nodes' working directory.
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    /// Returns a client of node `index` with the admin token.
+    pub fn get_api(&self, index: usize) -> Api {
+        let authority = fs::read(self.get_path("bundle/client/ca.pem")).unwrap();
+        let token = fs::read_to_string(self.get_path("bundle/client/admin.token")).unwrap();
+        let url = format!("https://{}", self.ports.get_address(index));
+        Api::new(url, Some(&authority)).with_token(&token)
+    }
+
+    /// Returns a client of each of the first `node_count` nodes.
+    pub fn list_apis(&self, node_count: usize) -> Vec<Api> {
+        (0..node_count).map(|index| self.get_api(index)).collect()
+    }
+
+    /// Starts node `index`. Unless it is a founder, it joins through node 0.
+    pub fn start_node(&mut self, index: usize) {
+        let [first_address, address] = [0, index].map(|index| self.ports.get_address(index));
+        let options = match index < self.founder_count {
+            true => format!("--id {index}"),
+            false => format!("--join {first_address} --address {address}"),
+        };
+        let arguments = format!("node --data-dir node-{index} --bundle bundle {options}");
+        let process = Process::spawn(self.directory.path(), &arguments);
+        self.processes.insert(index, process);
+    }
+
+    /// Kills node `index` with SIGKILL.
+    pub fn kill_node(&mut self, index: usize) {
+        self.processes.remove(&index);
+    }
+
+    /// Kills node `index` and deletes its data directory.
+    pub fn wipe_node(&mut self, index: usize) {
+        self.kill_node(index);
+        fs::remove_dir_all(self.get_path(&format!("node-{index}"))).unwrap();
+    }
+}
