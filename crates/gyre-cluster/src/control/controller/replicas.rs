@@ -99,12 +99,14 @@ fn repair_group(
             .iter()
             .all(|other| *other == node || report.healthy_voters.contains_key(other))
     };
-    let is_draining =
-        |node| draft.get_state(node) == NodeState::Draining && is_settled(replicas, report);
-    let leaving = replicas
-        .iter()
-        .copied()
-        .find(|&node| (has_failed(node) && are_others_healthy(node)) || is_draining(node));
+    // A repair comes before a drain, which could otherwise use up the only replacement.
+    let is_intact =
+        replicas.iter().all(|&node| draft.view.is_live(node)) && is_settled(replicas, report);
+    let is_draining = |node| draft.get_state(node) == NodeState::Draining;
+    let may_drain = is_intact && replicas.len() >= REPLICA_COUNT;
+    let leaving = (replicas.iter().copied()).find(|&node| {
+        (has_failed(node) && are_others_healthy(node)) || (may_drain && is_draining(node))
+    });
     if leaving.is_none() && !is_settled(replicas, report) {
         return None;
     }
@@ -112,8 +114,9 @@ fn repair_group(
         return vacate_compute_node(draft, replicas, choose_replica);
     }
     // A slow node is a usable follower, because the other two replicas form a quorum.
-    let joining =
-        choose_replica(replicas).filter(|&node| draft.get_state(node) != NodeState::Draining);
+    // A draining node takes only a replica that would otherwise be missing permanently.
+    let is_replica_lost = leaving.is_none_or(|node| draft.is_gone(node));
+    let joining = choose_replica(replicas).filter(|&node| is_replica_lost || !is_draining(node));
     // A group shrinks only on an operator's word, since the member may otherwise return.
     if joining.is_none() && leaving.is_none_or(|node| draft.get_state(node) != NodeState::Removed) {
         return None;

@@ -168,3 +168,42 @@ fn drain_uses_a_slow_node_for_replicas_if_no_other_is_left() {
     model.run_until(|model| !model.view.has_placement_on(NodeId(1)));
     assert_eq!(model.view.nodes[&NodeId(2)].state, NodeState::Slow);
 }
+
+#[test]
+fn lost_disk_is_replaced_on_three_nodes_while_one_is_drained() {
+    for is_removed_first in [false, true] {
+        let mut model = Model::start(3, 0, 3);
+        model.administer(AdminCommand::Drain(NodeId(0))).unwrap();
+        model.run_until_healed();
+        if is_removed_first {
+            model.stopped_nodes.insert(NodeId(2));
+            model.run_for_seconds(3);
+            model.administer(AdminCommand::Remove(NodeId(2))).unwrap();
+            model.run_for_seconds(3);
+        }
+        let join = AdminCommand::Join {
+            join_token: 1,
+            peer_address: "host-2:7500".to_owned(),
+            http_address: String::new(),
+            is_spare: false,
+        };
+        model.administer(join).unwrap();
+        // The leaders may still report the replicas of node 2 as healthy.
+        model.run_until(|model| model.view.metadata_replicas.contains(&NodeId(3)));
+        assert_eq!(model.view.metadata_replicas, [0, 1, 3].map(NodeId));
+        model.stopped_nodes.insert(NodeId(2));
+        model.run_until_healed();
+    }
+}
+
+#[test]
+fn drained_node_takes_replicas_back_if_only_three_members_remain() {
+    let mut model = Model::start(4, 0, 4);
+    model.administer(AdminCommand::Drain(NodeId(0))).unwrap();
+    model.run_until(|model| !model.view.has_placement_on(NodeId(0)));
+    model.stopped_nodes.insert(NodeId(2));
+    model.run_for_seconds(30);
+    assert!(!model.view.has_placement_on(NodeId(0)));
+    model.administer(AdminCommand::Remove(NodeId(2))).unwrap();
+    model.run_until_healed();
+}
