@@ -295,7 +295,7 @@ pub(crate) async fn read_json<T: DeserializeOwned>(
 }
 
 /// Returns `prefix` followed by the percent-encoded `segments` and query `parameters`.
-pub(crate) fn encode_path<'a>(
+pub fn encode_path<'a>(
     prefix: &str,
     segments: &[&str],
     parameters: impl IntoIterator<Item = (&'a str, String)>,

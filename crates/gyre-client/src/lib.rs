@@ -27,7 +27,7 @@ mod results;
 mod saved_batches;
 mod subscription;
 
-pub use client::{Client, ClientConfig};
+pub use client::{Client, ClientConfig, encode_path};
 pub use error::ClientError;
 pub use producer::{EventBatch, Producer};
 pub use queries::{EpochSelector, ExportFormat};

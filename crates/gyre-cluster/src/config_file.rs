@@ -9,7 +9,16 @@ use gyre_storage::OsFileSystem;
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Serialize};
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
+
+/// The start of a file. The checksum covers every byte after its own digits.
+const CHECKSUM_PREFIX: &str = "{\n  \"checksum\": \"";
+const CHECKSUM_LENGTH: usize = 16;
+
+/// What is wrong with a file whose checksum does not match, and the remedy.
+pub(crate) const CHECKSUM_MISMATCH: &str = "its checksum does not match, so it is corrupt or has been \
+    edited; restore the file, or empty the node's data directory and add the node again \
+    (`gyre settings` and `gyre token` change a cluster's settings)";
 
 #[derive(Serialize, Deserialize)]
 struct Versioned<T> {
@@ -18,7 +27,13 @@ struct Versioned<T> {
     content: T,
 }
 
-/// Returns the fields of `content` and a `format_version` as a JSON object.
+/// Returns the checksum of `text`, as hexadecimal digits.
+pub(crate) fn compute_checksum(text: &str) -> String {
+    let hash = xxhash_rust::xxh3::xxh3_64(text.as_bytes());
+    format!("{hash:0CHECKSUM_LENGTH$x}")
+}
+
+/// Returns a `checksum`, a `format_version` and the fields of `content` as a JSON object.
 ///
 /// # Panics
 ///
@@ -28,21 +43,30 @@ pub fn encode_json(content: &impl Serialize) -> String {
         format_version: FORMAT_VERSION,
         content,
     };
-    serde_json::to_string_pretty(&document).expect("content must be a JSON object") + "\n"
+    let object = serde_json::to_string_pretty(&document).expect("content must be a JSON object");
+    let suffix = format!("\",{}\n", &object[1..]);
+    [CHECKSUM_PREFIX, &compute_checksum(&suffix), &suffix].concat()
 }
 
 /// Parses the result of [`encode_json`].
 ///
 /// # Errors
 ///
-/// Fails if `text` is malformed or has another `format_version`, which is checked first.
+/// Fails if `text` has a wrong checksum or an unknown `format_version`, or is malformed.
 pub fn decode_json<T: DeserializeOwned>(text: &str) -> serde_json::Result<T> {
     #[derive(Deserialize)]
     struct Unparsed {}
 
+    let has_valid_checksum = (text.strip_prefix(CHECKSUM_PREFIX))
+        .and_then(|rest| rest.split_at_checked(CHECKSUM_LENGTH))
+        .map(|(checksum, suffix)| checksum == compute_checksum(suffix));
+    if has_valid_checksum == Some(false) {
+        return Err(Error::custom(CHECKSUM_MISMATCH));
+    }
     match serde_json::from_str::<Versioned<Unparsed>>(text)?.format_version {
-        // A flattened field cannot hold a map with integer keys.
-        FORMAT_VERSION => serde_json::from_str(text),
+        FORMAT_VERSION if has_valid_checksum.is_none() => Err(Error::custom(CHECKSUM_MISMATCH)),
+        // Version 1 lacks only the checksum. A flattened field cannot hold a map with integer keys.
+        1 | FORMAT_VERSION => serde_json::from_str(text),
         version => Err(Error::custom(format_args!(
             "format_version is {version}, but this build reads {FORMAT_VERSION}"
         ))),
@@ -74,10 +98,10 @@ mod tests {
 
     #[test]
     fn later_format_version_is_named_in_the_error() {
-        let result = decode_json::<crate::NodeConfig>(r#"{"format_version":2,"other":1}"#);
+        let result = decode_json::<crate::NodeConfig>(r#"{"format_version":3,"other":1}"#);
         assert_eq!(
             result.unwrap_err().to_string(),
-            "format_version is 2, but this build reads 1"
+            "format_version is 3, but this build reads 2"
         );
     }
 }

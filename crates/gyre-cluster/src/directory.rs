@@ -2,13 +2,14 @@
 //!
 //! | Entry | Content |
 //! |---|---|
-//! | `node.json` | The format version, the node's identity and the cluster's fixed configuration |
-//! | `job.toml` | The job file |
+//! | `node.json` | The node's identity, the cluster's fixed configuration and the checksums of the other files |
+//! | `job.toml` | The job file with which the node was created |
 //! | `tls/` | `authority.pem`, `certificate.pem` and `private-key.pem`, if the cluster uses TLS |
 //! | `lock` | Locked while a process uses the directory |
 //!
 //! Each service adds its own subdirectory.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -17,7 +18,9 @@ use std::sync::Arc;
 use gyre_storage::OsFileSystem;
 use serde::{Deserialize, Serialize};
 
-use crate::config_file::{decode_json, encode_json, write_private_file};
+use crate::config_file::{
+    CHECKSUM_MISMATCH, compute_checksum, decode_json, encode_json, write_private_file,
+};
 use crate::control::{ClusterView, save_view};
 use crate::{ClusterConfig, Credentials, NodeDescriptor};
 
@@ -35,8 +38,19 @@ pub struct NodeConfig {
     pub node: NodeDescriptor,
     /// The cluster that the node belongs to.
     pub cluster: ClusterConfig,
-    /// The view in which the node became a member; `None` for a founder.
+    /// The view in which the node became a member. [`DataDirectory::create`] stores it as the node's
+    /// last known view, so it is `None` in an opened directory, and for a founder.
     pub join_view: Option<Arc<ClusterView>>,
+}
+
+/// The content of [`CONFIG_FILE`].
+#[derive(Serialize, Deserialize)]
+struct ConfigFile {
+    node: NodeDescriptor,
+    cluster: ClusterConfig,
+    /// The checksums of the files that cannot hold their own, by relative path. Version 1 has none.
+    #[serde(default)]
+    file_checksums: BTreeMap<PathBuf, String>,
 }
 
 /// A data directory that cannot be created or opened.
@@ -75,6 +89,7 @@ pub struct DataDirectory {
     config: NodeConfig,
     job_file: String,
     credentials: Option<Credentials>,
+    has_checksums: bool,
     _lock: File,
 }
 
@@ -112,7 +127,7 @@ impl DataDirectory {
             save_view(&file_system, view).map_err(attach_path(path))?;
         }
         write_file(path, JOB_FILE, job_file)?;
-        write_file(path, CONFIG_FILE, &encode_json(config))
+        write_config_file(path, config, credentials.is_some())
     }
 
     /// Locks the directory at `path` and reads its configuration.
@@ -122,11 +137,21 @@ impl DataDirectory {
         }
         let lock = lock_directory(path)?;
         let config_path = path.join(CONFIG_FILE);
-        let config =
-            decode_json(&read_file(&config_path)?).map_err(|error| DirectoryError::Invalid {
-                path: config_path,
-                reason: error.to_string(),
-            })?;
+        let ConfigFile {
+            node,
+            cluster,
+            file_checksums,
+        } = decode_json(&read_file(&config_path)?).map_err(|error| DirectoryError::Invalid {
+            path: config_path,
+            reason: error.to_string(),
+        })?;
+        for (name, expected_checksum) in &file_checksums {
+            let path = path.join(name);
+            if compute_checksum(&read_file(&path)?) != *expected_checksum {
+                let reason = CHECKSUM_MISMATCH.to_owned();
+                return Err(DirectoryError::Invalid { path, reason });
+            }
+        }
         let tls_directory = path.join(TLS_DIRECTORY);
         let credentials = if tls_directory.exists() {
             Some(Credentials {
@@ -140,7 +165,12 @@ impl DataDirectory {
         let job_file = read_file(&path.join(JOB_FILE))?;
         Ok(Self {
             path: path.to_owned(),
-            config,
+            config: NodeConfig {
+                node,
+                cluster,
+                join_view: None,
+            },
+            has_checksums: !file_checksums.is_empty(),
             job_file,
             credentials,
             _lock: lock,
@@ -167,15 +197,37 @@ impl DataDirectory {
         self.credentials.as_ref()
     }
 
-    /// Replaces the stored job file. Call [`ClusterConfig::check_job_identity`] first.
-    pub fn replace_job_file(&mut self, job_file: &str) -> Result<(), DirectoryError> {
-        // A restart with the same file must work on a full disk.
-        if job_file != self.job_file {
-            write_file(&self.path, JOB_FILE, job_file)?;
-            job_file.clone_into(&mut self.job_file);
-        }
-        Ok(())
+    /// Returns whether the files have checksums, which those of release 0.1.0 lack.
+    pub fn has_checksums(&self) -> bool {
+        self.has_checksums
     }
+
+    /// Rewrites the configuration in the current format.
+    pub fn write_checksums(&self) -> Result<(), DirectoryError> {
+        write_config_file(&self.path, &self.config, self.credentials.is_some())
+    }
+}
+
+/// Writes `config` with the checksums of the other files in `directory`.
+fn write_config_file(
+    directory: &Path,
+    config: &NodeConfig,
+    has_credentials: bool,
+) -> Result<(), DirectoryError> {
+    let tls_names = [AUTHORITY_FILE, CERTIFICATE_FILE, PRIVATE_KEY_FILE]
+        .map(|name| Path::new(TLS_DIRECTORY).join(name));
+    let names = tls_names.into_iter().filter(|_| has_credentials);
+    let mut file_checksums = BTreeMap::new();
+    for name in names.chain([JOB_FILE.into()]) {
+        let checksum = compute_checksum(&read_file(&directory.join(&name))?);
+        file_checksums.insert(name, checksum);
+    }
+    let content = ConfigFile {
+        node: config.node.clone(),
+        cluster: config.cluster.clone(),
+        file_checksums,
+    };
+    write_file(directory, CONFIG_FILE, &encode_json(&content))
 }
 
 fn attach_path(path: &Path) -> impl FnOnce(io::Error) -> DirectoryError {

@@ -112,7 +112,7 @@ pub struct ServiceContext {
     pub settings: Arc<Settings>,
     /// The node's data directory. Each service creates and uses its own subdirectory.
     pub file_system: Arc<dyn FileSystem>,
-    /// The store for old input, if the node has one.
+    /// The store for old input. The Log service replaces it as the cluster's settings say.
     pub archive: Option<Arc<Archive>>,
     /// The node's clocks.
     pub clock: Arc<dyn Clock>,

@@ -1,13 +1,20 @@
 //! A node's timers and limits.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+use crate::control::SettingsProposal;
 
 /// Timers and limits. They never affect results and may differ after a restart.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
+    /// What the node asks the cluster's settings to be. With it, the node acts only once the
+    /// metadata group has settings, and those replace `epoch_interval` and `archive_url`.
+    #[serde(skip)]
+    pub proposal: Option<Arc<SettingsProposal>>,
     /// The time between seals. Zero means that an epoch is sealed only on request.
     pub epoch_interval: Duration,
     /// The time between checkpoints.
@@ -88,6 +95,7 @@ impl Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
+            proposal: None,
             epoch_interval: Duration::from_millis(100),
             checkpoint_interval: Duration::from_secs(3),
             max_epochs_in_flight: 16,

@@ -1,86 +1,27 @@
-//! Authentication, scopes, and the refusal of requests made by foreign web pages.
+//! Authentication, and the refusal of requests made by foreign web pages.
 
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{Request, State};
+use axum::body::Body;
+use axum::extract::{MatchedPath, Request, State};
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, HeaderName, HeaderValue, header};
+use axum::http::{HeaderMap, HeaderName, header};
 use axum::middleware::Next;
 use axum::response::Response;
+use futures::StreamExt;
+use gyre_cluster::NodeHandle;
+use gyre_cluster::control::{ClusterSettings, SettingsSource};
 use gyre_model::api::ErrorCode;
-use serde::{Deserialize, Serialize};
 use tower_http::cors::{AllowHeaders, AllowMethods, AllowOrigin, CorsLayer};
 
-use crate::ApiError;
+use crate::{AccessConfig, ApiError, Scope, format_token_key, hash_token};
 
-/// What a token permits. Each scope includes the earlier ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Scope {
-    /// Queries, subscriptions, status and metrics.
-    Read,
-    /// Sending events.
-    Write,
-    /// Seeds, sealing, the initial load and membership.
-    Admin,
-}
-
-impl Scope {
-    /// Returns the scope's name, as in messages and file names.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Read => "read",
-            Self::Write => "write",
-            Self::Admin => "admin",
-        }
-    }
-
-    /// Returns a 403 error unless this scope includes `required_scope`, which `action` needs.
-    pub fn require(self, required_scope: Scope, action: &str) -> Result<(), ApiError> {
-        if self >= required_scope {
-            return Ok(());
-        }
-        let (required, actual) = (required_scope.name(), self.name());
-        Err(forbid(format!(
-            "{action} needs the {required} token, got the {actual} token"
-        )))
-    }
-}
-
-/// One new secret bearer token per scope.
-pub struct Tokens(pub [(Scope, String); 3]);
-
-impl Tokens {
-    /// Generates tokens of 256 random bits.
-    pub fn generate() -> Self {
-        Self([Scope::Read, Scope::Write, Scope::Admin].map(|scope| {
-            let secret = hex::encode(rand::random::<[u8; 32]>());
-            (scope, format!("gyre_{}_{secret}", scope.name()))
-        }))
-    }
-}
-
-/// Who may use the API.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct AccessConfig {
-    /// The accepted tokens. Without any, every request to a loopback host name is an admin's.
-    tokens: Vec<TokenDigest>,
-    /// The origins, such as `https://example.com`, whose web pages may call the API.
-    pub allowed_origins: Vec<String>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct TokenDigest {
-    scope: Scope,
-    #[serde(with = "hex")]
-    sha256: Vec<u8>,
-}
-
-fn hash_token(token: &str) -> ring::digest::Digest {
-    ring::digest::digest(&ring::digest::SHA256, token.as_bytes())
+/// Applies the cluster's tokens and allowed origins to the requests of one node.
+pub(crate) struct AccessControl {
+    pub node: NodeHandle,
+    pub stored_config: AccessConfig,
 }
 
 fn forbid(message: String) -> ApiError {
@@ -93,91 +34,117 @@ fn get_header(headers: &HeaderMap, name: HeaderName) -> Option<&str> {
         .map(|value| value.to_str().unwrap_or("(not ASCII)"))
 }
 
-impl AccessConfig {
-    /// Creates a configuration that requires one of `tokens`. It stores only their hashes.
-    pub fn with_tokens(tokens: &Tokens) -> Self {
-        let tokens = tokens.0.iter().map(|(scope, token)| TokenDigest {
-            scope: *scope,
-            sha256: hash_token(token).as_ref().to_vec(),
+fn create_unconfirmed_error(subject: &str) -> ApiError {
+    let message = format!(
+        "this node cannot check {subject} until the metadata group has confirmed its settings; retry, or use another node"
+    );
+    ApiError::new(ErrorCode::Unavailable, message)
+}
+
+/// Returns who must have confirmed the tokens for a request to `route`. The exceptions let an
+/// operator diagnose a missing quorum, and restore it by removing a lost node.
+fn get_required_source(route: &str) -> SettingsSource {
+    match route {
+        "/v1/status" | "/metrics" => SettingsSource::Disk,
+        "/v1/cluster" | "/v1/nodes/{id}" => SettingsSource::Peer,
+        _ => SettingsSource::Quorum,
+    }
+}
+
+/// Returns the settings key of the bearer token in `headers`.
+fn parse_token_key(headers: &HeaderMap) -> Result<String, ApiError> {
+    let message = "send the header `Authorization: Bearer TOKEN`";
+    let (_, token) = get_header(headers, header::AUTHORIZATION)
+        .and_then(|value| value.split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+        .ok_or_else(|| ApiError::new(ErrorCode::Unauthorized, message))?;
+    // Comparing hashes reveals nothing about a token through timing.
+    Ok(format_token_key(&hash_token(token)))
+}
+
+impl AccessControl {
+    async fn find_scope(&self, token_key: &str, route: &str) -> Result<Scope, ApiError> {
+        let (settings, source) = self.node.find_cluster_settings().await?;
+        let values = match &settings {
+            Some(settings) => &settings.values,
+            None => &self.stored_config.list_token_values(),
+        };
+        let scope = values
+            .get(token_key)
+            .and_then(|name| Scope::from_name(name));
+        let is_final = settings.as_ref().is_some_and(|settings| settings.is_final);
+        match scope {
+            Some(scope) if source >= get_required_source(route) => Ok(scope),
+            None if source == SettingsSource::Quorum && is_final => {
+                let message = "the bearer token is not one of this cluster's";
+                Err(ApiError::new(ErrorCode::Unauthorized, message))
+            }
+            _ => Err(create_unconfirmed_error("the bearer token")),
+        }
+    }
+
+    async fn wait_for_revocation(self: Arc<Self>, token_key: String) {
+        let mut views = self.node.watch_view();
+        let revocation = views.wait_for(|view| {
+            let settings = view.as_ref().and_then(|view| view.settings.as_ref());
+            settings.is_some_and(|settings| !settings.values.contains_key(&token_key))
         });
-        Self {
-            tokens: tokens.collect(),
-            allowed_origins: Vec::new(),
-        }
+        _ = revocation.await;
     }
 
-    /// Returns whether requests need a token. If not, the server must listen on loopback only.
-    pub fn requires_token(&self) -> bool {
-        !self.tokens.is_empty()
-    }
-
-    pub(crate) fn create_cors_layer(&self) -> CorsLayer {
-        let origins = self.allowed_origins.clone();
-        let is_allowed =
-            move |origin: &HeaderValue, _: &_| origins.iter().any(|allowed| allowed == origin);
-        CorsLayer::new()
-            .allow_origin(AllowOrigin::predicate(is_allowed))
-            .allow_methods(AllowMethods::mirror_request())
-            .allow_headers(AllowHeaders::mirror_request())
-            .expose_headers([header::RETRY_AFTER])
-            .max_age(Duration::from_secs(600))
-    }
-
-    fn authenticate(&self, headers: &HeaderMap) -> Result<Scope, ApiError> {
-        if !self.requires_token() {
-            return Ok(Scope::Admin);
+    async fn check_foreign_origin(&self, origin: &str) -> Result<(), ApiError> {
+        let (Some(settings), SettingsSource::Quorum) = self.node.find_cluster_settings().await?
+        else {
+            return Err(create_unconfirmed_error("the Origin header"));
+        };
+        if settings.has_element(ClusterSettings::ALLOWED_ORIGINS, origin) {
+            return Ok(());
         }
-        let reject = |message| ApiError::new(ErrorCode::Unauthorized, message);
-        let (_, token) = get_header(headers, header::AUTHORIZATION)
-            .and_then(|value| value.split_once(' '))
-            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-            .ok_or_else(|| reject("send the header `Authorization: Bearer TOKEN`"))?;
-        // Comparing hashes reveals nothing about a token through timing.
-        let digest = hash_token(token.trim());
-        let entry = self
-            .tokens
-            .iter()
-            .find(|entry| entry.sha256 == digest.as_ref());
-        entry
-            .map(|entry| entry.scope)
-            .ok_or_else(|| reject("the bearer token is not one of this cluster's"))
+        Err(forbid(format!(
+            "Origin {origin:?} is not allowed; add it with `gyre settings set allowed_origins`"
+        )))
     }
+}
 
-    fn check_origin(&self, headers: &HeaderMap) -> Result<(), ApiError> {
-        let host = get_header(headers, header::HOST);
-        // After DNS rebinding a foreign page is same-origin, and only its host name reveals it.
-        if let Some(host) = host
-            && !self.requires_token()
-            && !is_loopback_host(host)
-        {
-            return Err(forbid(format!(
-                "Host {host:?} is not a loopback name; use localhost or 127.0.0.1"
-            )));
-        }
-        match get_header(headers, header::ORIGIN) {
-            Some(origin) => {
-                let origin_host = origin.split_once("://").map(|(_, host)| host);
-                let is_same_origin = host.is_some() && origin_host == host;
-                if is_same_origin || self.allowed_origins.iter().any(|allowed| allowed == origin) {
-                    Ok(())
-                } else {
-                    Err(forbid(format!(
-                        "Origin {origin:?} is not allowed; pass it to --allow-origin"
-                    )))
-                }
-            }
-            // Browsers omit `Origin` when a page embeds a URL, as in an image element.
-            None => {
-                let site = get_header(headers, HeaderName::from_static("sec-fetch-site"));
-                let destination = get_header(headers, HeaderName::from_static("sec-fetch-dest"));
-                match (site, destination) {
-                    (None | Some("same-origin" | "none"), _) | (_, Some("document")) => Ok(()),
-                    _ => Err(forbid(
-                        "a page of another origin may not embed this URL".to_owned(),
-                    )),
-                }
-            }
-        }
+/// Returns the layer that adds CORS headers. It must be inside [`check_origin`].
+pub(crate) fn create_cors_layer() -> CorsLayer {
+    CorsLayer::new()
+        .allow_origin(AllowOrigin::mirror_request())
+        .allow_methods(AllowMethods::mirror_request())
+        .allow_headers(AllowHeaders::mirror_request())
+        .expose_headers([header::RETRY_AFTER])
+        .max_age(Duration::from_secs(600))
+}
+
+/// Returns the origin of a request that a page of another origin has made.
+///
+/// Fails for the requests of such pages that no setting can allow.
+fn find_foreign_origin(
+    headers: &HeaderMap,
+    requires_token: bool,
+) -> Result<Option<&str>, ApiError> {
+    let host = get_header(headers, header::HOST);
+    // After DNS rebinding a foreign page is same-origin, and only its host name reveals it.
+    if let Some(host) = host
+        && !requires_token
+        && !is_loopback_host(host)
+    {
+        return Err(forbid(format!(
+            "Host {host:?} is not a loopback name; use localhost or 127.0.0.1"
+        )));
+    }
+    if let Some(origin) = get_header(headers, header::ORIGIN) {
+        let origin_host = origin.split_once("://").map(|(_, host)| host);
+        return Ok((host.is_none() || origin_host != host).then_some(origin));
+    }
+    // Browsers omit `Origin` when a page embeds a URL, as in an image element.
+    let site = get_header(headers, HeaderName::from_static("sec-fetch-site"));
+    let destination = get_header(headers, HeaderName::from_static("sec-fetch-dest"));
+    match (site, destination) {
+        (None | Some("same-origin" | "none"), _) | (_, Some("document")) => Ok(None),
+        _ => Err(forbid(
+            "a page of another origin may not embed this URL".to_owned(),
+        )),
     }
 }
 
@@ -191,23 +158,37 @@ fn is_loopback_host(host: &str) -> bool {
 
 /// Middleware that refuses requests from foreign web pages.
 pub(crate) async fn check_origin(
-    State(config): State<Arc<AccessConfig>>,
+    State(access): State<Arc<AccessControl>>,
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    config.check_origin(request.headers())?;
+    let requires_token = access.stored_config.requires_token();
+    if let Some(origin) = find_foreign_origin(request.headers(), requires_token)? {
+        access.check_foreign_origin(origin).await?;
+    }
     Ok(next.run(request).await)
 }
 
 /// Middleware that requires a valid token and attaches its [`Scope`] to the request.
 pub(crate) async fn authenticate(
-    State(config): State<Arc<AccessConfig>>,
+    State(access): State<Arc<AccessControl>>,
+    route: MatchedPath,
     mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    let scope = config.authenticate(request.headers())?;
+    if !access.stored_config.requires_token() {
+        request.extensions_mut().insert(Scope::Admin);
+        return Ok(next.run(request).await);
+    }
+    let token_key = parse_token_key(request.headers())?;
+    let scope = access.find_scope(&token_key, route.as_str()).await?;
     request.extensions_mut().insert(scope);
-    Ok(next.run(request).await)
+    let response = next.run(request).await;
+    if get_header(response.headers(), header::CONTENT_TYPE) != Some("text/event-stream") {
+        return Ok(response);
+    }
+    let revocation = access.wait_for_revocation(token_key);
+    Ok(response.map(|body| Body::from_stream(body.into_data_stream().take_until(revocation))))
 }
 
 #[cfg(test)]
@@ -222,10 +203,6 @@ mod tests {
 
     #[test]
     fn only_local_and_allowed_pages_pass_the_origin_check() {
-        let config = AccessConfig {
-            allowed_origins: vec!["https://a.example".to_owned()],
-            ..Default::default()
-        };
         let host = ("host", "127.0.0.1:7400");
         let cross_site = ("sec-fetch-site", "cross-site");
         let cases: [(&[_], bool); 11] = [
@@ -249,7 +226,10 @@ mod tests {
         ];
         for (pairs, is_allowed) in cases {
             assert_eq!(
-                config.check_origin(&create_headers(pairs)).is_ok(),
+                matches!(
+                    find_foreign_origin(&create_headers(pairs), false),
+                    Ok(None | Some("https://a.example"))
+                ),
                 is_allowed,
                 "{pairs:?}"
             );
@@ -257,19 +237,18 @@ mod tests {
     }
 
     #[test]
-    fn token_determines_the_scope() {
-        let tokens = Tokens::generate();
-        let config = AccessConfig::with_tokens(&tokens);
+    fn only_a_bearer_token_selects_a_stored_scope() {
+        let tokens = crate::Tokens::generate();
+        let values = AccessConfig::with_tokens(&tokens).list_token_values();
         let authenticate = |value: &str| {
-            config
-                .authenticate(&create_headers(&[("authorization", value)]))
-                .ok()
+            let key = parse_token_key(&create_headers(&[("authorization", value)])).ok()?;
+            Scope::from_name(values.get(&key)?)
         };
         for (scope, token) in &tokens.0 {
             assert_eq!(authenticate(&format!("bearer {token}")), Some(*scope));
             assert_eq!(authenticate(&format!("Bearer {token}0")), None);
             assert_eq!(authenticate(&format!("Basic {token}")), None);
         }
-        assert!(config.authenticate(&HeaderMap::new()).is_err());
+        assert!(parse_token_key(&HeaderMap::new()).is_err());
     }
 }

@@ -22,9 +22,10 @@ mod openapi;
 mod request_check;
 mod results;
 mod routes;
+mod settings;
 mod social;
+mod tokens;
 
-pub use access::{AccessConfig, Scope, Tokens};
 pub use connection::{ReplyBudget, TlsError, create_tls_acceptor, serve};
 pub use epoch_request::CompleteEpoch;
 pub use epochs::EpochTracker;
@@ -32,4 +33,8 @@ pub use error::ApiError;
 pub use history::{EpochSource, History, InputCompactor, InputFolding, RebuildMethod, Replica};
 pub use job::{EncodedBatch, JobApi, JobContext, Subscription};
 pub use routes::{ClusterDescription, ServerConfig, create_router};
+pub use settings::{list_job_values, parse_setting};
 pub use social::SocialApi;
+pub use tokens::{
+    AccessConfig, Scope, TOKEN_ID_LENGTH, Tokens, format_token_key, generate_token, hash_token,
+};

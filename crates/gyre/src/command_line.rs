@@ -11,7 +11,7 @@ use gyre_job::Application;
 use gyre_model::EventFormat;
 use gyre_tools::{JobCommand, SocialCommand, print_outcome};
 
-use crate::{init, logging, membership, node, process, prune, up};
+use crate::{init, logging, membership, node, process, prune, settings, up};
 
 /// The options of `up` and `init` that load the social job's graph.
 const SOCIAL_OPTIONS: [&str; 8] = [
@@ -61,6 +61,8 @@ enum Command<Tool: Subcommand> {
     Drain(membership::DrainCommand),
     Remove(membership::RemoveCommand),
     Prune(prune::PruneCommand),
+    Settings(settings::SettingsCommand),
+    Token(settings::TokenCommand),
     #[command(flatten)]
     Tool(Tool),
     /// Print a shell completion script
@@ -108,6 +110,8 @@ fn run_command<Tool: Subcommand, F: Future<Output = Result<()>>>(
         Command::Drain(command) => process::run_async(Some(1), command.run()),
         Command::Remove(command) => process::run_async(Some(1), command.run()),
         Command::Prune(command) => process::run_async(Some(1), command.run()),
+        Command::Settings(command) => process::run_async(Some(1), command.run()),
+        Command::Token(command) => process::run_async(Some(1), command.run()),
         Command::Tool(command) => process::run_async(None, run_tool(command)),
         Command::Completions { shell } => {
             let mut script = Vec::new();

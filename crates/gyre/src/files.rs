@@ -1,10 +1,10 @@
 //! Small configuration files, with their paths in errors.
 
+use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use gyre_cluster::config_file::{decode_json, encode_json, write_private_file};
-use gyre_tools::read_text;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -15,7 +15,9 @@ pub fn write_text(path: &Path, text: &str) -> Result<()> {
 
 /// Reads a file that [`write_json`] wrote.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    decode_json(&read_text(path)?).with_context(|| format!("{} is invalid", path.display()))
+    let text =
+        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    decode_json(&text).with_context(|| format!("{} is invalid", path.display()))
 }
 
 /// Writes `content` and a format version as JSON, as [`write_text`] does.

@@ -65,6 +65,7 @@ mod node;
 mod options;
 mod process;
 mod prune;
+mod settings;
 mod tuning;
 mod up;
 

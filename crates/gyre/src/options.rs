@@ -28,7 +28,8 @@ pub fn check_load_options(application: &Application, loads_graph: bool) -> Resul
     Ok(())
 }
 
-/// The options that `gyre up` passes on to its nodes. They are not stored.
+/// The options that `gyre up` passes on to its nodes. Those that are cluster settings take effect
+/// once every node runs with them.
 #[derive(clap::Args)]
 pub struct RuntimeOptions {
     /// The job file. After the first start, only keys that do not determine results may differ
@@ -42,6 +43,10 @@ pub struct RuntimeOptions {
         value_delimiter = ','
     )]
     pub allow_origin: Vec<String>,
+    /// Declare that this binary, whose build id a refusal has named, computes the same results as
+    /// the cluster's build of your job
+    #[arg(long, value_name = "ID", env = "GYRE_ACCEPT_BUILD")]
+    pub accept_build: Option<String>,
     /// Override a timer or limit, such as failure_timeout=2s. An unknown key lists all keys
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub overrides: Vec<Override>,

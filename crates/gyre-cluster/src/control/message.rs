@@ -94,6 +94,8 @@ pub enum ControlRequest {
     },
     /// Returns [`ControlReply::Status`], with or without a quorum.
     GetStatus,
+    /// Returns [`ControlReply::Settings`], with or without a quorum.
+    GetSettings,
     /// Changes the membership or the retained history. Returns
     /// [`ControlReply::Applied`] once the change is committed.
     Administer(AdminCommand),
@@ -122,6 +124,22 @@ pub enum AdminCommand {
     Remove(NodeId),
     /// Deletes the summaries of the epochs before this one, up to the first pin.
     PruneBefore(Epoch),
+    /// Like [`Self::PruneBefore`], on behalf of `retention.max_age`.
+    PruneExpired {
+        /// The first epoch to keep.
+        epoch: Epoch,
+        /// The version of the settings that the limit was read from. It must still be current.
+        settings_version: u64,
+    },
+    /// Changes one of the cluster's settings.
+    ChangeSetting {
+        /// The key.
+        key: String,
+        /// The new value, or an empty one to unset the key.
+        value: String,
+        /// It must still be current, so that a delayed duplicate cannot undo a later change.
+        settings_version: u64,
+    },
     /// Exempts a complete epoch from pruning.
     Pin(Epoch),
     /// Ends an epoch's exemption from pruning.
@@ -142,6 +160,11 @@ pub enum ControlReply {
     Summaries(Vec<Summary>),
     /// The cluster's health.
     Status(Box<ClusterStatus>),
+    /// The newest settings that this node knows, if the cluster has any yet.
+    Settings(
+        Option<std::sync::Arc<super::ClusterSettings>>,
+        super::SettingsSource,
+    ),
     /// An [`AdminCommand`] has been committed.
     Applied {
         /// The node that the command concerned; for a join, the assigned id.

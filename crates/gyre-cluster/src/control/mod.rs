@@ -8,6 +8,7 @@
 //! | Module | Holds |
 //! |---|---|
 //! | `view`, `report`, `status`, `message` | The types that other services use |
+//! | `cluster_settings`, `settings_vote` | The settings in the view, and how nodes agree on them |
 //! | `layout` | The initial placement |
 //! | `query_routes` | The nodes that relay queries in a large cluster |
 //! | `metadata` | The Raft group, its commands and the summaries in its log |
@@ -18,6 +19,7 @@
 //! | `service` | [`ControlService`], which ties these together |
 
 mod cluster_clock;
+mod cluster_settings;
 mod controller;
 mod feed;
 mod layout;
@@ -34,6 +36,7 @@ mod report;
 mod retention;
 mod seal_times;
 mod service;
+mod settings_vote;
 mod status;
 #[cfg(test)]
 pub(crate) mod testing;
@@ -42,6 +45,7 @@ mod view;
 mod view_delta;
 mod view_file;
 
+pub use cluster_settings::{ClusterSettings, SettingValues, SettingsProposal, SettingsSource};
 pub use layout::build_initial_view;
 pub use memory_usage::MemoryUsage;
 pub use message::{

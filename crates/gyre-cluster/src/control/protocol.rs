@@ -65,6 +65,8 @@ pub enum PeerMessage {
         /// The answer.
         result: ControlResult,
     },
+    /// Child to parent: what a node asks the cluster's settings to be.
+    ProposeSettings(NodeId, Arc<super::SettingsProposal>),
     /// An operator has declared the node lost for good, and no leader can commit that.
     DeclareLost(NodeId),
     /// Asks another metadata replica for a [`PeerMessage::ClockReading`].

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::InputSnapshot;
+use super::{ClusterSettings, InputSnapshot};
 use crate::{Epoch, NodeId, Settings};
 
 /// The workers of which one node is the warm standby at most. Each has a thread.
@@ -31,6 +32,8 @@ pub struct ClusterView {
     pub pins: BTreeSet<Epoch>,
     /// What replaces the start of the input log. Without it, the log deletes nothing.
     pub input_snapshot: Option<InputSnapshot>,
+    /// The cluster's settings, once enough nodes have proposed theirs.
+    pub settings: Option<Arc<ClusterSettings>>,
     /// The id that the next joining node receives. Ids are never reused.
     pub next_node_id: u32,
     /// The members of the cluster.

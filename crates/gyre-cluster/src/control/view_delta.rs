@@ -1,12 +1,13 @@
 //! The difference between two consecutive views.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ClusterView, CommittedCheckpoint, HostFailures, InputSnapshot, MemoryShortage, NodeInfo,
-    PartitionPlacement, WorkerPlacement,
+    ClusterSettings, ClusterView, CommittedCheckpoint, HostFailures, InputSnapshot, MemoryShortage,
+    NodeInfo, PartitionPlacement, WorkerPlacement,
 };
 use crate::{Epoch, NodeId};
 
@@ -21,6 +22,8 @@ pub struct ViewDelta {
     pub(super) oldest_epoch: Epoch,
     pub(super) pins: BTreeSet<Epoch>,
     pub(super) input_snapshot: Option<InputSnapshot>,
+    /// `None` if the settings are unchanged.
+    pub(super) settings: Option<Arc<ClusterSettings>>,
     pub(super) next_node_id: u32,
     pub(super) metadata_replicas: Vec<NodeId>,
     pub(super) removed_nodes: Vec<NodeId>,
@@ -60,6 +63,7 @@ impl ViewDelta {
             oldest_epoch: next.oldest_epoch,
             pins: next.pins.clone(),
             input_snapshot: next.input_snapshot,
+            settings: (next.settings.clone()).filter(|_| next.settings != base.settings),
             next_node_id: next.next_node_id,
             metadata_replicas: next.metadata_replicas.clone(),
             removed_nodes: removed_nodes.copied().collect(),
@@ -96,6 +100,7 @@ impl ViewDelta {
         view.oldest_epoch = self.oldest_epoch;
         view.pins.clone_from(&self.pins);
         view.input_snapshot = self.input_snapshot;
+        view.settings = self.settings.clone().or(view.settings.take());
         view.next_node_id = self.next_node_id;
         view.metadata_replicas.clone_from(&self.metadata_replicas);
         for node in &self.removed_nodes {

@@ -1,4 +1,4 @@
-//! The last known membership, kept on disk so that a restarted node can find the cluster.
+//! The last known membership and settings, kept on disk for a restarted node without a quorum.
 
 use std::io;
 use std::path::Path;

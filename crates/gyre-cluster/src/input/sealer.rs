@@ -82,6 +82,12 @@ impl Sealer {
         }
     }
 
+    pub fn set_interval(&mut self, interval: Duration) {
+        if std::mem::replace(&mut self.interval, interval) != interval {
+            (self.next_seal_at, self.idle_delay) = (None, Duration::ZERO);
+        }
+    }
+
     pub fn sealed_epoch(&self) -> Option<Epoch> {
         self.sealed_epoch
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use gyre_archive::Archive;
 use gyre_log::partition::{
     MemoryBudget, PartitionRequest, PartitionResponse, Partitions, PartitionsConfig,
 };
@@ -17,7 +18,9 @@ use super::peer::{Attempt, PeerBody, PeerMessage, PeerQueue};
 use super::router::{PartitionResult, Router};
 use super::sealer::Sealer;
 use super::{LogError, LogMessage, LogRequest, REQUEST_TIMEOUT};
-use crate::control::{ClusterView, ControlMessage, PartitionPlacement, build_initial_view};
+use crate::control::{
+    ClusterSettings, ClusterView, ControlMessage, PartitionPlacement, build_initial_view,
+};
 use crate::execution::WorkerMessage;
 use crate::{
     Address, Fatal, Instant, Message, NodeId, Notice, Outbox, Service, ServiceContext, ServiceId,
@@ -93,7 +96,35 @@ impl LogService {
         })
     }
 
+    fn adopt_settings(&mut self, settings: &ClusterSettings) {
+        let interval = settings.get_epoch_interval();
+        self.sealer.set_interval(interval);
+        self.partitions.config_mut().has_seal_timer = !interval.is_zero();
+        let key = ClusterSettings::ARCHIVE_URL;
+        let url = settings.get_value(key);
+        if url
+            != self
+                .view
+                .settings
+                .as_ref()
+                .map_or("", |previous| previous.get_value(key))
+        {
+            let connect = || {
+                Archive::connect(url, &self.context.cluster.cluster_id.to_string())
+                    .inspect_err(|error| tracing::error!(url, %error, "cannot use the archive"))
+                    .ok()
+            };
+            self.context.archive = (!url.is_empty()).then(connect).flatten().map(Arc::new);
+            self.archive_reader
+                .set_archive(self.context.archive.clone());
+            self.archive_writer = ArchiveWriter::new(&self.context);
+        }
+    }
+
     fn adopt_view(&mut self, view: Arc<ClusterView>) {
+        if let Some(settings) = &view.settings {
+            self.adopt_settings(settings);
+        }
         let groups = self.partitions.groups_mut();
         for (partition, placement) in view.partitions.iter().enumerate() {
             groups.set_placement(partition, convert_placement(placement));

@@ -240,7 +240,7 @@ impl NodeHandle {
         }
     }
 
-    async fn request_control(&self, request: ControlRequest) -> ControlResult {
+    pub(super) async fn request_control(&self, request: ControlRequest) -> ControlResult {
         let target = Address::control(self.node_id());
         let reply = self.send_request(target, Lane::Normal, |request_id| ControlMessage::Request {
             request_id,

@@ -2,6 +2,7 @@
 
 mod calls;
 mod clock;
+mod cluster_settings;
 mod deferred_writes;
 mod gateway;
 mod handle;
@@ -18,7 +19,6 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use gyre_archive::{Archive, ArchiveError};
 use gyre_dataflow::Job;
 use gyre_storage::OsFileSystem;
 
@@ -47,9 +47,6 @@ pub enum StartError {
     /// The credentials are invalid.
     #[error(transparent)]
     Credentials(#[from] CredentialsError),
-    /// The archive's URL or credentials are invalid.
-    #[error(transparent)]
-    Archive(#[from] ArchiveError),
     /// The peer address cannot be bound.
     #[error("cannot listen on peer address {address}: {error}")]
     Listen {
@@ -103,15 +100,6 @@ impl Node {
                 config.node.peer_address.clone(),
             ));
         }
-        let connect = || {
-            Archive::connect(
-                &settings.archive_url,
-                &config.cluster.cluster_id.to_string(),
-            )
-        };
-        let archive = (!settings.archive_url.is_empty())
-            .then(connect)
-            .transpose()?;
         let context = ServiceContext {
             node_id: config.node.id,
             incarnation: rand::random(),
@@ -123,7 +111,7 @@ impl Node {
             }),
             settings: Arc::new(settings),
             file_system: Arc::new(OsFileSystem::new(directory.path())?),
-            archive: archive.map(Arc::new),
+            archive: None,
             clock: Arc::new(SystemClock::start()),
             measure_memory: crate::memory::measure_memory,
             process_id: std::process::id(),

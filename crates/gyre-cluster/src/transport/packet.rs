@@ -41,7 +41,7 @@ pub struct ClusterFingerprint {
 
 impl ClusterFingerprint {
     pub fn new(cluster: &ClusterConfig) -> Self {
-        let job = postcard::to_vec(&(cluster.worker_count(), &cluster.job_identity));
+        let job = postcard::to_vec(&(cluster.seed, &cluster.grid, &cluster.job_identity));
         Self {
             cluster_id: cluster.cluster_id,
             job_hash: xxhash_rust::xxh3::xxh3_64(&job.expect("strings are serializable")),
@@ -87,7 +87,7 @@ impl Hello {
             ))
         } else if fingerprint.job_hash != expected.job_hash {
             Err(format!(
-                "nodes {sender} and {local_id} differ in job settings or worker count"
+                "nodes {sender} and {local_id} differ in job settings, partitioning seed or grid of workers"
             ))
         } else if *receiver != local_id || *sender == local_id {
             Err(format!(

@@ -53,8 +53,10 @@ fn node_without_the_archive_refuses_only_archived_epochs() {
     let mut cluster = start_archived_cluster();
     cluster.archive = None;
     cluster.start_node(1);
-    let expected =
-        LogError::Refused("cannot read archived input: this node has no archive_url".into());
+    let expected = LogError::Refused(
+        "cannot read archived input: archive_url is unset, or this node has no credentials for it"
+            .into(),
+    );
     assert_eq!(
         read_batches(&mut cluster, create_read(1, 40)),
         Err(expected)

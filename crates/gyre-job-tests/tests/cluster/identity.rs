@@ -1,8 +1,8 @@
 //! Nodes with different jobs do not form a cluster.
 
-use gyre_testing::{Cluster, MANUAL_SEAL_JOB, PortRange, run_program};
+use gyre_testing::{Cluster, MANUAL_SEAL_JOB, PortRange, Process, create_command, run_program};
 
-use crate::{FAULTY_JOB, MUTUAL_FOLLOWS};
+use crate::{FAULTY_JOB, MUTUAL_FOLLOWS, set_value};
 
 const WRONG_JOB_ERROR: &str =
     "this binary runs the job mutual, but the cluster runs the job faulty";
@@ -56,4 +56,39 @@ fn another_job_can_neither_join_nor_restart_nor_found_a_cluster() {
         "node --bundle bundle --id 0 --data-dir founder",
         WRONG_JOB_ERROR,
     );
+}
+
+#[test]
+fn another_build_is_refused_until_it_is_declared_equivalent() {
+    let mut cluster = Cluster::start_program(FAULTY_JOB, 3, MANUAL_SEAL_JOB);
+    let api = cluster.get_api(0);
+    api.wait_for_summary(api.send_epoch([set_value("a", 1)]));
+    cluster.stop();
+    // Another process writes the copy, because a file that this one has open cannot be executed.
+    let other_build = cluster.path().join("other-build");
+    let script = r#"cp "$0" "$1" && echo >> "$1""#;
+    let mut copy = create_command("sh");
+    copy.args(["-c", script, FAULTY_JOB]).arg(&other_build);
+    assert!(copy.status().unwrap().success());
+
+    let error = run_program(&other_build, cluster.path(), &cluster.up_arguments).unwrap_err();
+    let mut quotes = error.split('`');
+    let option = quotes
+        .find(|text| text.starts_with("--accept-build"))
+        .unwrap();
+    let arguments = format!("{} --accept-build 0", cluster.up_arguments);
+    run_program(&other_build, cluster.path(), &arguments).unwrap_err();
+
+    // The cluster remembers the declaration.
+    for (option, value) in [(option, 2), ("", 3)] {
+        let arguments = format!("{} {option}", cluster.up_arguments);
+        cluster.up = Process::spawn_program(&other_build, cluster.path(), &arguments);
+        cluster.up.wait_for_output("Ready");
+        let epoch = api.send_epoch([set_value("b", value)]);
+        api.wait_for_summary(epoch);
+        let mut rows: Vec<(String, i64)> = api.get_rows("values", epoch);
+        rows.sort();
+        assert_eq!(rows, [("a".into(), 1), ("b".into(), value)]);
+        cluster.stop();
+    }
 }

@@ -55,6 +55,11 @@ impl<Ticket> Partitions<Ticket> {
         &mut self.context.groups
     }
 
+    /// Returns the limits, which the caller may change at any time.
+    pub fn config_mut(&mut self) -> &mut PartitionsConfig {
+        &mut self.context.config
+    }
+
     /// Returns the clocks and conditions, which the caller keeps current.
     pub fn environment_mut(&mut self) -> &mut Environment {
         &mut self.context.environment

@@ -6,6 +6,7 @@ mod input;
 mod named_results;
 mod provisional;
 mod results;
+mod settings;
 mod status;
 
 pub use error::*;
@@ -14,4 +15,5 @@ pub use input::*;
 pub use named_results::*;
 pub use provisional::*;
 pub use results::*;
+pub use settings::*;
 pub use status::*;

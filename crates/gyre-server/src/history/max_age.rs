@@ -6,7 +6,7 @@ use futures::future::join_all;
 use gyre_cluster::NodeHandle;
 use gyre_cluster::control::{AdminCommand, ClusterView, Summary};
 use jiff::Timestamp;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::MAINTENANCE_INTERVAL;
 use super::placement::find_coordinator;
@@ -16,18 +16,37 @@ use crate::calls::call_node;
 const MAX_PRUNE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Periodically prunes the epochs before the last one that was sealed `max_age` ago.
-pub(super) async fn enforce_max_age(node: NodeHandle, max_age: Duration) {
+pub(super) async fn enforce_max_age(node: NodeHandle) {
     loop {
-        sleep((max_age / 10).clamp(MAINTENANCE_INTERVAL, MAX_PRUNE_INTERVAL)).await;
+        let (max_age, settings_version) = wait_for_next_check(&node).await;
         if let Some(view) = node.get_view()
             && find_coordinator(&view) == Some(node.node_id())
             && let Some(now) = select_confirmed_time(read_replica_clocks(&node, &view).await)
             && let Some(time) = u128::from(now).checked_sub(max_age.as_millis())
             && let Ok(Some(Summary { epoch, .. })) = node.get_summary_at(time as u64).await
             && epoch > view.oldest_epoch
-            && let Err(error) = node.administer(AdminCommand::PruneBefore(epoch)).await
+            && let Err(error) = node
+                .administer(AdminCommand::PruneExpired {
+                    epoch,
+                    settings_version,
+                })
+                .await
         {
             tracing::warn!(epoch, %error, "cannot prune the epochs older than max_age");
+        }
+    }
+}
+
+/// Waits for a tenth of the cluster's `max_age`, and returns it with the version of the settings.
+async fn wait_for_next_check(node: &NodeHandle) -> (Duration, u64) {
+    let started_at = Instant::now();
+    loop {
+        sleep(MAINTENANCE_INTERVAL).await;
+        if let Some(settings) = node.get_cluster_settings()
+            && let Some(max_age) = settings.get_max_age()
+            && started_at.elapsed() >= (max_age / 10).min(MAX_PRUNE_INTERVAL)
+        {
+            return (max_age, settings.version);
         }
     }
 }

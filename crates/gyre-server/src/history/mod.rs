@@ -73,11 +73,7 @@ impl History {
     /// # Panics
     ///
     /// Panics outside a Tokio runtime.
-    pub(crate) fn start(
-        environment: Environment,
-        calls: &CallRouter,
-        max_age: Option<Duration>,
-    ) -> Arc<Self> {
+    pub(crate) fn start(environment: Environment, calls: &CallRouter) -> Arc<Self> {
         let (node, environment) = (environment.node.clone(), Arc::new(environment));
         let history = Arc::new(Self {
             node: node.clone(),
@@ -87,9 +83,7 @@ impl History {
         });
         let coordinator = Arc::clone(&history.coordinator);
         tokio::spawn(retention::replace_pruned_input(coordinator));
-        if let Some(max_age) = max_age {
-            tokio::spawn(max_age::enforce_max_age(node.clone(), max_age));
-        }
+        tokio::spawn(max_age::enforce_max_age(node.clone()));
         let server = Arc::clone(&history);
         calls.add_handler(move |request| Arc::clone(&server).answer_call(request));
         history
@@ -114,10 +108,9 @@ impl History {
         let settings = self.node.settings();
         let last_epoch = self.node.watch_complete().borrow().unwrap_or(0);
         let age = last_epoch.saturating_sub(summary.epoch);
-        let added_age = (duration
-            .as_micros()
-            .checked_div(settings.epoch_interval.as_micros()))
-        .unwrap_or(0);
+        let cluster_settings = self.node.get_cluster_settings().unwrap_or_default();
+        let epoch_micros = cluster_settings.get_epoch_interval().as_micros();
+        let added_age = duration.as_micros().checked_div(epoch_micros).unwrap_or(0);
         let max_age = HISTORY_EPOCHS.saturating_sub(settings.max_epochs_in_flight as Epoch);
         if age <= RECENT_EPOCH_COUNT && age + added_age as Epoch <= max_age {
             return Ok(EpochSource::Workers(self.node.clone()));

@@ -21,6 +21,7 @@ use utoipa_axum::routes;
 
 use self::subscription::ResultSubscription;
 use crate::job::{convert_seal_time, reject_event};
+use crate::settings::get_current_job_settings;
 use crate::{
     ApiError, EncodedBatch, EpochSource, EpochTracker, JobApi, JobContext, Scope, SocialApi,
     Subscription,
@@ -163,11 +164,11 @@ fn append_field(object: &str, name: &str, value: &impl Serialize) -> String {
     get, path = "/v1/job", tag = "operations",
     responses((status = 200, description = "The job file.", body = Object)),
 )]
-async fn get_job_settings(State(results): State<Arc<Results>>) -> Json<Value> {
-    let settings = results.job.settings();
-    Json(json!({
+async fn get_job_settings(State(results): State<Arc<Results>>) -> Result<Json<Value>, ApiError> {
+    let settings = get_current_job_settings(&results.context.node, results.job.settings()).await?;
+    Ok(Json(json!({
         "epochs": settings.epochs,
         "retention": settings.retention,
         "parameters": settings.parameters,
-    }))
+    })))
 }

@@ -4,6 +4,7 @@ mod input;
 mod membership;
 mod monitoring;
 mod retention;
+mod settings;
 mod subscribe;
 mod summaries;
 mod validation;
@@ -39,7 +40,7 @@ use crate::{History, RebuildMethod};
 /// The configuration of a node's HTTP server.
 #[derive(Clone, Debug)]
 pub struct ServerConfig {
-    /// Who may use the API.
+    /// Who may use the API until the cluster has settings.
     pub access: AccessConfig,
     /// The text of the job file, which is passed on to joining nodes.
     pub job_file: String,
@@ -68,7 +69,10 @@ impl FromRef<Arc<Server>> for EpochTracker {
 ///
 /// Panics outside a Tokio runtime.
 pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<ConfiguredJob>) -> Router {
-    let access = Arc::new(config.access.clone());
+    let access = Arc::new(access::AccessControl {
+        node: node.clone(),
+        stored_config: config.access.clone(),
+    });
     let metrics = Arc::<ServerMetrics>::default();
     let epochs = EpochTracker::start(node.clone(), Arc::clone(&metrics));
     let body_budget = BodyBudget::default();
@@ -85,7 +89,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
         release_memory: config.release_memory,
     };
     let context = JobContext {
-        history: History::start(environment, &calls, job.settings().retention.max_age),
+        history: History::start(environment, &calls),
         calls,
         node: node.clone(),
         epochs: epochs.clone(),
@@ -126,6 +130,10 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
             .routes(routes!(retention::list_pins))
             .routes(routes!(retention::add_pin, retention::delete_pin))
             .routes(routes!(retention::prune_epochs))
+            .routes(routes!(settings::list_settings))
+            .routes(routes!(settings::set_setting, settings::unset_setting))
+            .routes(routes!(settings::list_tokens, settings::add_token))
+            .routes(routes!(settings::revoke_token))
             .routes(routes!(monitoring::get_status))
             .routes(routes!(monitoring::get_metrics))
             .routes(routes!(membership::describe_cluster))
@@ -157,7 +165,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
         .merge(crate::dashboard::create_routes())
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
-        .layer(access.create_cors_layer())
+        .layer(access::create_cors_layer())
         .layer(from_fn_with_state(access, access::check_origin))
         .layer(map_response(forbid_content_sniffing))
 }

@@ -30,6 +30,7 @@ pub(crate) use self::folding::SocialFolding;
 use self::provisional::ProvisionalFeed;
 use self::subscription::SocialSubscription;
 use crate::job::{convert_seal_time, reject_event};
+use crate::settings::get_current_job_settings;
 use crate::{
     ApiError, EncodedBatch, EpochSource, EpochTracker, JobApi, JobContext, Scope, Subscription,
 };
@@ -175,6 +176,10 @@ fn decode_summary(summary: &control::Summary) -> Result<Summary, ApiError> {
     get, path = "/v1/job", tag = "operations",
     responses((status = 200, description = "The job file, with defaults filled in.", body = JobSettings)),
 )]
-async fn get_job_settings(State(social): State<Arc<Social>>) -> Json<JobSettings> {
-    Json(social.settings.clone())
+async fn get_job_settings(
+    State(social): State<Arc<Social>>,
+) -> Result<Json<JobSettings>, ApiError> {
+    Ok(Json(
+        get_current_job_settings(&social.context.node, &social.settings).await?,
+    ))
 }

@@ -116,6 +116,17 @@ pub async fn open_data_directory(path: &Path) -> Result<(DataDirectory, ServerFi
     }
 }
 
+/// Rewrites the files that release 0.1.0 stored without checksums. A full disk only postpones that.
+pub fn add_checksums(directory: &DataDirectory, server: &ServerFile) {
+    if directory.has_checksums() {
+        return;
+    }
+    let result = write_json(&directory.path().join(SERVER_FILE), server);
+    if let Err(error) = result.and_then(|()| Ok(directory.write_checksums()?)) {
+        tracing::warn!("cannot add checksums to the configuration: {error:#}");
+    }
+}
+
 /// Returns whether a running node holds the lock of the data directory at `path`.
 pub async fn is_in_use(path: &Path) -> bool {
     let error = open_data_directory(path).await.err();

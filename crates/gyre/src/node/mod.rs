@@ -2,6 +2,9 @@
 
 mod directory;
 mod join;
+mod proposal;
+#[cfg(test)]
+mod tests;
 
 use std::mem::ManuallyDrop;
 use std::net::IpAddr;
@@ -11,8 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use gyre_cluster::{DataDirectory, Node, NodeHandle, Settings};
-use gyre_dataflow::Job;
-use gyre_job::{Application, ConfiguredJob};
+use gyre_job::Application;
 use gyre_server::{ServerConfig, create_router, create_tls_acceptor, serve};
 
 pub use self::directory::{
@@ -21,7 +23,7 @@ pub use self::directory::{
 };
 use crate::address::bind_listener;
 use crate::bundle::Bundle;
-use crate::job_file::{configure_job, configure_stored_job};
+use crate::job_file::configure_stored_job;
 use crate::logging::{LogFormat, start_logging};
 use crate::options::RuntimeOptions;
 use crate::process;
@@ -61,6 +63,10 @@ pub struct NodeCommand {
     listen: Option<IpAddr>,
     #[command(flatten)]
     runtime: RuntimeOptions,
+    /// Add the token in this file as an admin token, once every node runs with this option. It
+    /// replaces a lost one
+    #[arg(long, value_name = "FILE")]
+    admin_token_file: Option<PathBuf>,
     /// The format of the log on standard error. GYRE_LOG sets its level
     #[arg(
         long,
@@ -100,24 +106,25 @@ impl NodeCommand {
                 directory::create_from_bundle(&self.data_dir, &bundle, self.id)?;
             }
         }
-        let (mut directory, server) = open_data_directory(&self.data_dir).await?;
-        let job = self.update_job(application, &mut directory)?;
+        let (directory, server) = open_data_directory(&self.data_dir).await?;
+        let cluster = &directory.config().cluster;
+        let job = configure_stored_job(application, cluster, directory.job_file())?;
+        let token_path = self.admin_token_file.as_deref();
+        let proposal =
+            proposal::build_proposal(cluster, &job, &server.access, &self.runtime, token_path)?;
+        directory::add_checksums(&directory, &server);
         let settings = Settings {
-            epoch_interval: job.settings().epochs.interval().unwrap_or_default(),
+            proposal: Some(Arc::new(proposal)),
+            // No timer seals an epoch before the node has the cluster's settings.
+            epoch_interval: Duration::ZERO,
             allow_plaintext_peers: server.is_insecure,
             ..apply_overrides(&self.runtime.overrides)?
         };
-        let mut config = ServerConfig {
+        let config = ServerConfig {
             access: server.access,
             job_file: directory.job_file().to_owned(),
             release_memory: || mimalloc::collect(true),
         };
-        let origins = self
-            .runtime
-            .allow_origin
-            .iter()
-            .map(|origin| origin.trim_end_matches('/').to_owned());
-        config.access.allowed_origins.extend(origins);
 
         let descriptor = directory.config().node.clone();
         let tls = directory
@@ -162,23 +169,6 @@ impl NodeCommand {
         tokio::spawn(serve(http_listener, tls, router, memory_limit_bytes));
         tokio::spawn(crate::allocator::manage_pages(node.handle()));
         Err(node.wait_for_failure().await.into())
-    }
-
-    /// Returns the job with the stored job file, after replacing it with `--job` if that is given.
-    fn update_job(
-        &self,
-        application: &Application,
-        directory: &mut DataDirectory,
-    ) -> Result<Arc<ConfiguredJob>> {
-        let cluster = &directory.config().cluster;
-        let stored_job = configure_stored_job(application, cluster, directory.job_file())?;
-        let Some(path) = &self.runtime.job else {
-            return Ok(stored_job);
-        };
-        let job = configure_job(application, Some(path))?;
-        cluster.check_job_identity(&job.identity())?;
-        directory.replace_job_file(&job.settings().to_toml())?;
-        Ok(job)
     }
 }
 

@@ -82,6 +82,8 @@ impl ClusterDirectory {
         }
         let State { layout, is_loaded } = read_json(&state_path)?;
         if is_loaded {
+            // This adds the checksum that release 0.1.0 did not store. A full disk only postpones it.
+            _ = self.mark_loaded(layout);
             return Ok(Some(layout));
         }
         self.move_unfinished_nodes().await?;

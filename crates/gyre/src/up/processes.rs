@@ -48,6 +48,9 @@ impl NodeProcesses {
         if !gyre_cluster::DataDirectory::is_initialized(directory) {
             command.args(["--join", &urls.join(",")]);
         }
+        if let Some(build) = &options.accept_build {
+            command.args(["--accept-build", build]);
+        }
         if let Some(path) = &options.job {
             command.arg("--job").arg(path);
         }

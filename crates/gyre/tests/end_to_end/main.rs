@@ -19,6 +19,7 @@ mod monitoring;
 mod queries;
 mod recovery;
 mod scenarios;
+mod settings;
 mod stored_clusters;
 mod subscriptions;
 mod support;

@@ -53,6 +53,21 @@ impl Controller {
                 view.oldest_epoch = view.oldest_epoch.max(epoch);
                 None
             }
+            AdminCommand::PruneExpired {
+                epoch,
+                settings_version,
+            } => {
+                view.check_settings_version(settings_version)?;
+                return self.plan_command(state, &AdminCommand::PruneBefore(epoch));
+            }
+            AdminCommand::ChangeSetting {
+                ref key,
+                ref value,
+                settings_version,
+            } => {
+                view.change_setting(key, value, settings_version)?;
+                None
+            }
             AdminCommand::Pin(epoch) => {
                 view.add_pin(epoch)?;
                 None

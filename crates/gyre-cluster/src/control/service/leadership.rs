@@ -12,8 +12,9 @@ use crate::control::metadata::Command;
 use crate::control::metadata::SummaryTail;
 use crate::control::node_report::NodeReport;
 use crate::control::peer_monitor::PeerMonitor;
+use crate::control::settings_vote::SettingsVote;
 use crate::control::view_delta::ViewDelta;
-use crate::control::{ClusterStatus, ClusterView, ControlReply};
+use crate::control::{ClusterStatus, ClusterView, ControlReply, SettingsProposal};
 use crate::{Fatal, Instant, NodeId, Outbox};
 
 /// Planning takes time proportional to the cluster's size, so a burst of reports shares one step.
@@ -28,6 +29,7 @@ pub(super) struct Leadership {
     proposed_summaries: SummaryTail,
     /// The version of the last view proposed. No other is proposed until it is committed.
     proposed_view_version: u64,
+    settings_vote: SettingsVote,
     planned_at: Instant,
     next_plan_at: Instant,
     /// The replica to which the controller wants the leadership transferred.
@@ -54,6 +56,17 @@ impl Leadership {
 
     pub fn record_disconnect(&mut self, node: NodeId) {
         self.controller.record_disconnect(node);
+    }
+
+    pub fn record_proposal(
+        &mut self,
+        node: NodeId,
+        proposal: Arc<SettingsProposal>,
+        expires_at: Instant,
+    ) {
+        self.settings_vote
+            .record_proposal(node, proposal, expires_at);
+        self.expedite_plan();
     }
 
     fn expedite_plan(&mut self) {
@@ -171,6 +184,7 @@ impl ControlService {
             ),
             proposed_summaries,
             proposed_view_version,
+            settings_vote: SettingsVote::default(),
             planned_at: now,
             next_plan_at: now,
             next_leader: None,
@@ -251,6 +265,9 @@ impl ControlService {
         }
         if now < leadership.next_plan_at {
             return Ok(None);
+        }
+        if let Some(next_view) = leadership.settings_vote.plan_view(now, self.feed.view()) {
+            return Ok(Some(next_view));
         }
         let plan = leadership
             .controller

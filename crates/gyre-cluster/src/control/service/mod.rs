@@ -7,6 +7,7 @@ mod memory_monitor;
 mod preconnect;
 mod publisher;
 mod requests;
+mod settings;
 mod speed_monitor;
 mod standby_heartbeats;
 mod steal_monitor;
@@ -24,6 +25,7 @@ use self::memory_monitor::MemoryMonitor;
 use self::preconnect::PreconnectQueue;
 use self::publisher::Publisher;
 use self::requests::{Origin, Reader, Requests};
+use self::settings::SettingsAdoption;
 use self::speed_monitor::SpeedMonitor;
 use self::steal_monitor::StealMonitor;
 use super::cluster_clock::{ClusterClock, answer_clock_request};
@@ -54,6 +56,7 @@ pub struct ControlService {
     feed: Feed,
     history_guard: HistoryGuard,
     publisher: Publisher,
+    settings_adoption: SettingsAdoption,
     replica: MetadataReplica,
     leadership: Option<Leadership>,
     is_leader_metric: Metric,
@@ -106,6 +109,7 @@ impl ControlService {
             publisher: Publisher::new(&context, &view),
             replica: MetadataReplica::open(&context, &initial_view)?,
             leadership: None,
+            settings_adoption: SettingsAdoption::new(context.clock.now()),
             is_leader_metric: context.metrics.register_gauge(
                 "metadata_leader",
                 "Whether this node leads the metadata group.",
@@ -174,6 +178,7 @@ impl ControlService {
             }
             PeerMessage::Pong { root, view } => {
                 self.monitor.record_pong(now, peer);
+                self.settings_adoption.has_reached_peer = true;
                 self.uplink.record_root(now, peer, root);
                 if let Some(view) = view {
                     self.feed.record_view(&view);
@@ -228,6 +233,9 @@ impl ControlService {
             }
             PeerMessage::Response { forward_id, result } => {
                 self.requests.complete_request(forward_id, result, outbox)
+            }
+            PeerMessage::ProposeSettings(node, proposal) => {
+                self.relay_proposal(now, node, proposal, outbox)
             }
             PeerMessage::DeclareLost(node) => {
                 if self.monitor.is_unreachable(now, node) {
@@ -369,6 +377,7 @@ impl ControlService {
             self.offers.expedite_retry();
             self.reads.expedite_retry();
             self.requests.expedite_retry();
+            self.settings_adoption.next_proposal_at = now;
         }
     }
 
@@ -495,6 +504,7 @@ impl Service for ControlService {
         }
         self.children.send_updates(now, &self.feed, root, outbox);
         self.answer_readers(now, outbox);
+        self.adopt_settings(now)?;
         self.publisher
             .publish_changes(&self.context, &self.feed, outbox)?;
         self.answer_requests(now, outbox);
@@ -503,6 +513,7 @@ impl Service for ControlService {
         self.detect_path_change(now);
         self.report_state(now);
         self.send_upward(now, outbox);
+        self.propose_settings(now, outbox);
         let stale_view_version = root.is_none().then(|| self.feed.view().version);
         self.monitor
             .send_pings(now, self.feed.view(), stale_view_version, outbox);

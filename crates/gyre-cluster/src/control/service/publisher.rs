@@ -15,6 +15,8 @@ pub(super) struct Publisher {
     /// Services delete the files that a view does not place on their node, so they must never
     /// see a view older than one that the previous process acted on.
     is_confirmed: bool,
+    /// Whether the cluster has settings under which this node may run.
+    are_settings_accepted: bool,
     stored_view: Arc<ClusterView>,
     seen_version: Option<u64>,
     published_version: Option<u64>,
@@ -27,6 +29,7 @@ impl Publisher {
         let help = "The version of the cluster view that this node acts on.";
         Self {
             is_confirmed: false,
+            are_settings_accepted: false,
             stored_view: Arc::clone(stored_view),
             seen_version: None,
             published_version: None,
@@ -44,6 +47,15 @@ impl Publisher {
         self.is_confirmed
     }
 
+    pub fn accept_settings(&mut self) {
+        self.are_settings_accepted = true;
+    }
+
+    /// Returns whether the other services receive views.
+    pub fn is_publishing(&self) -> bool {
+        self.is_confirmed && self.are_settings_accepted
+    }
+
     /// Publishes what has changed in `feed` since the last call.
     ///
     /// # Errors
@@ -58,7 +70,7 @@ impl Publisher {
         let view = feed.view();
         if self.seen_version != Some(view.version) {
             let is_new_membership = !has_same_membership(&self.stored_view, view);
-            if is_new_membership {
+            if is_new_membership || self.stored_view.settings != view.settings {
                 self.store_view(context, view)?;
             }
             if self.seen_version.replace(view.version).is_none() || is_new_membership {
@@ -66,7 +78,7 @@ impl Publisher {
             }
             check_membership(context, view)?;
         }
-        if !self.is_confirmed {
+        if !self.is_publishing() {
             return Ok(());
         }
         // The Log service relies on knowing the last complete epoch by its first view.

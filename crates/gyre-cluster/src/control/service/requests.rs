@@ -113,9 +113,11 @@ impl Requests {
         outbox: &mut Outbox,
     ) {
         for (&forward_id, pending) in &mut self.pending {
-            if pending
-                .forwarded_at
-                .is_none_or(|at| now - at >= retry_interval)
+            // Another node's settings say nothing about what this one has adopted.
+            if pending.request != ControlRequest::GetSettings
+                && pending
+                    .forwarded_at
+                    .is_none_or(|at| now - at >= retry_interval)
             {
                 pending.forwarded_at = Some(now);
                 let (request, next_epoch) = (pending.request.clone(), pending.next_epoch);
@@ -270,6 +272,7 @@ impl ControlService {
                         }),
                 }
             }
+            ControlRequest::GetSettings => self.try_describe_settings(now).map(Ok),
             ControlRequest::GetStatus => self.try_build_status(now, pending).map(Ok),
             ControlRequest::Administer(AdminCommand::Remove(node))
                 if self.get_root(now).is_none() =>

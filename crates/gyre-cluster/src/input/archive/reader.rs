@@ -47,6 +47,12 @@ impl<Owner> ArchiveReader<Owner> {
         }
     }
 
+    /// Replaces the archive. The reads in progress end with the previous one, and time out.
+    pub fn set_archive(&mut self, archive: Option<Arc<Archive>>) {
+        self.reads.iter_mut().for_each(|read| read.task = None);
+        self.archive = archive;
+    }
+
     pub fn start_read(&mut self, now: Instant, owner: Owner, archived: ArchivedRange) {
         let ArchivedRange {
             partition,
@@ -57,7 +63,10 @@ impl<Owner> ArchiveReader<Owner> {
         let task = archive.map(|archive| archive.read_page(partition, head, range));
         let (reason, delay) = match task {
             Some(_) => ("the store did not answer in time", READ_TIMEOUT),
-            None => ("this node has no archive_url", FAILURE_DELAY),
+            None => (
+                "archive_url is unset, or this node has no credentials for it",
+                FAILURE_DELAY,
+            ),
         };
         self.reads.push(PendingRead {
             owner,

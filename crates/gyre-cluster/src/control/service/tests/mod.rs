@@ -3,6 +3,7 @@
 mod clocks;
 mod network;
 mod random_faults;
+mod settings;
 
 use std::time::Duration;
 

@@ -10,8 +10,8 @@ use gyre_storage::SimulatedFileSystem;
 
 use crate::control::testing::build_cluster;
 use crate::control::{
-    ClusterView, ControlMessage, ControlRequest, ControlResult, ControlService, Summary,
-    SummaryOffer,
+    ClusterView, ControlMessage, ControlRequest, ControlResult, ControlService, SettingsProposal,
+    Summary, SummaryOffer,
 };
 use crate::{
     Address, Clock, ClusterConfig, Epoch, Instant, Message, NodeId, Notice, Outbox, Output, Reply,
@@ -59,6 +59,8 @@ pub struct Network {
     pub blocked_links: BTreeSet<(NodeId, NodeId)>,
     /// Whether a message to a stopped node causes a disconnect notice, as a killed process does.
     pub refuses_connections: bool,
+    /// What each node proposes from its next start on.
+    pub proposals: BTreeMap<NodeId, Arc<SettingsProposal>>,
     clock_errors: BTreeMap<NodeId, Arc<AtomicI64>>,
     cluster: Arc<ClusterConfig>,
     in_flight: VecDeque<(NodeId, NodeId, Vec<u8>)>,
@@ -85,6 +87,7 @@ impl Network {
             disks: BTreeMap::new(),
             blocked_links: BTreeSet::new(),
             refuses_connections: false,
+            proposals: BTreeMap::new(),
             clock_errors: BTreeMap::new(),
             cluster: Arc::new(build_cluster(node_count, 0, node_count as usize)),
             in_flight: VecDeque::new(),
@@ -109,7 +112,10 @@ impl Network {
             incarnation: self.next_id,
             random_seed: self.next_id << 32,
             cluster: Arc::clone(&self.cluster),
-            settings: Arc::new(Settings::default()),
+            settings: Arc::new(Settings {
+                proposal: self.proposals.get(&node).cloned(),
+                ..Settings::default()
+            }),
             file_system: Arc::new(disk.clone()),
             clock: Arc::new(StartClock {
                 started_at: self.now,

@@ -1,0 +1,133 @@
+//! How the metadata leader turns the nodes' files and options into the cluster's settings.
+//!
+//! One node never decides, unless the cluster has fewer than three:
+//!
+//! - The first value of a key, in a new cluster or one that release 0.1.0 stored, is the majority's.
+//! - An option changes a key once every live member runs with it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use super::{ClusterSettings, ClusterView, NodeState, SettingsProposal};
+use crate::{Instant, NodeId};
+
+/// The proposals that have reached the leader, each with the time at which it expires.
+#[derive(Default)]
+pub(super) struct SettingsVote {
+    proposals: BTreeMap<NodeId, (Instant, Arc<SettingsProposal>)>,
+}
+
+impl SettingsVote {
+    pub fn record_proposal(
+        &mut self,
+        node: NodeId,
+        proposal: Arc<SettingsProposal>,
+        expires_at: Instant,
+    ) {
+        self.proposals.insert(node, (expires_at, proposal));
+    }
+
+    /// Returns the view that the proposals ask for, if its settings differ from those of `view`.
+    pub fn plan_view(&mut self, now: Instant, view: &ClusterView) -> Option<ClusterView> {
+        let is_member = |node: &NodeId| {
+            let info = view.nodes.get(node);
+            info.is_some_and(|info| info.state != NodeState::Removed)
+        };
+        self.proposals
+            .retain(|node, (expires_at, _)| now < *expires_at && is_member(node));
+        let proposals = Vec::from_iter(self.proposals.values().map(|(_, proposal)| &**proposal));
+        let first_proposal = proposals.first()?;
+        let members = view.nodes.keys().filter(|node| is_member(node));
+        let member_count = members.clone().count();
+        let live_count = members
+            .filter(|node| view.is_live(**node) || self.proposals.contains_key(node))
+            .count();
+        let majority_count = (live_count / 2 + 1).max(if member_count < 3 { 1 } else { 2 });
+
+        let mut settings = view.settings.as_deref().cloned().unwrap_or_default();
+        if !settings.is_final && proposals.len() >= majority_count {
+            let contested_keys = settings.adopt_majority_values(&proposals, majority_count);
+            settings.is_final = contested_keys.is_empty() || proposals.len() == member_count;
+            if !contested_keys.is_empty() && view.settings.as_deref() != Some(&settings) {
+                tracing::warn!(
+                    ?contested_keys,
+                    "the nodes' files have no majority for these settings, so they are unset; \
+                     start the other nodes or run `gyre settings set`"
+                );
+            }
+        } else if view.settings.is_none() {
+            return None;
+        }
+        if proposals.len() >= live_count.max(majority_count) {
+            for (key, value) in settings.list_changed_options(first_proposal) {
+                if (proposals.iter()).all(|other| other.option_values.get(key) == Some(value)) {
+                    settings.adopt_agreed_value(key, value);
+                }
+            }
+        }
+        // A declaration must not replace the build that the majority runs.
+        if settings.is_final || (settings.agreed_values).contains_key(ClusterSettings::JOB_BUILDS) {
+            for proposal in proposals {
+                settings.add_equivalent_build(proposal);
+            }
+        }
+        (view.settings.as_deref() != Some(&settings)).then(|| {
+            settings.version += 1;
+            ClusterView {
+                settings: Some(Arc::new(settings)),
+                ..view.clone()
+            }
+        })
+    }
+}
+
+impl SettingsProposal {
+    fn get_value(&self, key: &str) -> &str {
+        let value = match key {
+            ClusterSettings::JOB_BUILDS => self.job_build.as_ref(),
+            _ => self.option_values.get(key).or(self.stored_values.get(key)),
+        };
+        value.map_or("", String::as_str)
+    }
+}
+
+impl ClusterSettings {
+    /// Decides each undecided key on which `majority_count` proposals agree. Returns the others.
+    fn adopt_majority_values<'a>(
+        &mut self,
+        proposals: &[&'a SettingsProposal],
+        majority_count: usize,
+    ) -> BTreeSet<&'a str> {
+        let maps = (proposals.iter())
+            .flat_map(|proposal| [&proposal.stored_values, &proposal.option_values]);
+        let mut keys = BTreeSet::from_iter(maps.flatten().map(|(key, _)| key.as_str()));
+        keys.insert(Self::JOB_BUILDS);
+        keys.retain(|&key| {
+            let mut values =
+                Vec::from_iter(proposals.iter().map(|proposal| proposal.get_value(key)));
+            values.sort_unstable();
+            let mut groups = values.chunk_by(|left, right| left == right);
+            if !self.agreed_values.contains_key(key)
+                && let Some(group) = groups.find(|group| group.len() >= majority_count)
+            {
+                self.adopt_agreed_value(key, group[0]);
+            }
+            !self.agreed_values.contains_key(key)
+        });
+        keys
+    }
+
+    fn adopt_agreed_value(&mut self, key: &str, value: &str) {
+        self.set_value(key, value);
+        self.agreed_values.insert(key.into(), value.into());
+    }
+
+    fn add_equivalent_build(&mut self, proposal: &SettingsProposal) {
+        if proposal.is_build_equivalent
+            && let Some(build) = self.find_unknown_build(proposal)
+        {
+            let builds = format!("{},{build}", self.get_value(Self::JOB_BUILDS));
+            self.set_value(Self::JOB_BUILDS, builds.trim_start_matches(','));
+        }
+    }
+}

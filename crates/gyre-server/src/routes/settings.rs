@@ -1,0 +1,207 @@
+//! Reading and changing the cluster's settings and tokens.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::{Extension, Json};
+use gyre_cluster::control::{AdminCommand, ClusterSettings};
+use gyre_model::api::{ErrorCode, SettingList, TokenDescription, TokenList};
+use serde::Deserialize;
+
+use super::Server;
+use crate::extract::{Path, Query};
+use crate::settings::{CHANGEABLE_KEYS, check_key, parse_setting};
+use crate::tokens::{TOKEN_ID_LENGTH, format_token_key, list_token_hashes};
+use crate::{ApiError, Scope};
+
+/// Every node receives and stores the hash of every token.
+const MAX_TOKEN_COUNT: usize = 1000;
+
+#[derive(Deserialize)]
+pub(super) struct ValueQuery {
+    value: String,
+}
+
+#[derive(Deserialize)]
+pub(super) struct TokenQuery {
+    scope: Scope,
+    #[serde(with = "hex")]
+    sha256: [u8; 32],
+}
+
+/// Get the cluster's settings.
+#[utoipa::path(
+    get, path = "/v1/settings", tag = "operations",
+    responses((status = 200, description = "The settings.", body = SettingList)),
+)]
+pub(super) async fn list_settings(
+    State(server): State<Arc<Server>>,
+) -> Result<Json<SettingList>, ApiError> {
+    Ok(describe_settings(
+        &*server.node.read_cluster_settings().await?,
+    ))
+}
+
+/// Change a setting on all nodes.
+#[utoipa::path(
+    put, path = "/v1/settings/{name}", tag = "operations",
+    params(
+        ("name" = String, Path, description = "The key, such as `retention.max_age`."),
+        ("value" = String, Query, description = "The new value, such as `7d`."),
+    ),
+    responses((status = 200, description = "The settings after the change.", body = SettingList)),
+)]
+pub(super) async fn set_setting(
+    State(server): State<Arc<Server>>,
+    Extension(scope): Extension<Scope>,
+    Path(key): Path<String>,
+    Query(query): Query<ValueQuery>,
+) -> Result<Json<SettingList>, ApiError> {
+    let change = |_: &_| Ok((key.clone(), parse_setting(&key, &query.value)?));
+    Ok(describe_settings(
+        &*commit_change(&server, scope, change).await?,
+    ))
+}
+
+/// Restore the default of a setting on all nodes.
+#[utoipa::path(
+    delete, path = "/v1/settings/{name}", tag = "operations",
+    params(("name" = String, Path, description = "The key.")),
+    responses((status = 200, description = "The settings after the change.", body = SettingList)),
+)]
+pub(super) async fn unset_setting(
+    State(server): State<Arc<Server>>,
+    Extension(scope): Extension<Scope>,
+    Path(key): Path<String>,
+) -> Result<Json<SettingList>, ApiError> {
+    let change = |_: &_| check_key(&key).map(|()| (key, String::new()));
+    Ok(describe_settings(
+        &*commit_change(&server, scope, change).await?,
+    ))
+}
+
+/// List the ids and scopes of the tokens.
+#[utoipa::path(
+    get, path = "/v1/tokens", tag = "operations",
+    responses((status = 200, description = "The tokens.", body = TokenList)),
+)]
+pub(super) async fn list_tokens(
+    State(server): State<Arc<Server>>,
+    Extension(scope): Extension<Scope>,
+) -> Result<Json<TokenList>, ApiError> {
+    scope.require(Scope::Admin, "listing the tokens")?;
+    Ok(describe_tokens(
+        &*server.node.read_cluster_settings().await?,
+    ))
+}
+
+/// Make all nodes accept a token.
+///
+/// The client generates the token from at least 128 random bits, and sends only its hash.
+#[utoipa::path(
+    post, path = "/v1/tokens", tag = "operations",
+    params(
+        ("scope" = String, Query, description = "`read`, `write` or `admin`."),
+        ("sha256" = String, Query, description = "The token's SHA-256 hash, as 64 hexadecimal digits."),
+    ),
+    responses((status = 200, description = "The tokens after the change.", body = TokenList)),
+)]
+pub(super) async fn add_token(
+    State(server): State<Arc<Server>>,
+    Extension(scope): Extension<Scope>,
+    Query(token): Query<TokenQuery>,
+) -> Result<Json<TokenList>, ApiError> {
+    let change = |settings: &ClusterSettings| {
+        let (key, value) = (
+            format_token_key(&hex::encode(token.sha256)),
+            token.scope.name(),
+        );
+        let message = match settings.get_value(&key) {
+            _ if !server.config.access.requires_token() => {
+                "a cluster from `gyre up` has no tokens; create one with `gyre init`".to_owned()
+            }
+            "" if list_token_hashes(settings).count() >= MAX_TOKEN_COUNT => {
+                format!("a cluster has at most {MAX_TOKEN_COUNT} tokens; revoke one first")
+            }
+            previous if previous.is_empty() || previous == value => return Ok((key, value.into())),
+            previous => format!("the token already has the scope {previous}; create another token"),
+        };
+        Err(ApiError::new(ErrorCode::Conflict, message))
+    };
+    Ok(describe_tokens(
+        &*commit_change(&server, scope, change).await?,
+    ))
+}
+
+/// Make all nodes reject a token, and end its subscriptions.
+#[utoipa::path(
+    delete, path = "/v1/tokens/{id}", tag = "operations",
+    params(("id" = String, Path, description = "The token's id, as in the list of tokens.")),
+    responses((status = 200, description = "The tokens after the change.", body = TokenList)),
+)]
+pub(super) async fn revoke_token(
+    State(server): State<Arc<Server>>,
+    Extension(scope): Extension<Scope>,
+    Path(id): Path<String>,
+) -> Result<Json<TokenList>, ApiError> {
+    let change = |settings: &ClusterSettings| {
+        let (matches, others): (Vec<_>, Vec<_>) = list_token_hashes(settings)
+            .partition(|(hash, _)| hash[..TOKEN_ID_LENGTH].eq_ignore_ascii_case(&id));
+        let Some((hash, _)) = matches.first() else {
+            let message = "no token has this id; `gyre token list` lists the ids";
+            return Err(ApiError::new(ErrorCode::NotFound, message));
+        };
+        if !others.iter().any(|&(_, scope)| scope == Scope::Admin) {
+            let message = "the last admin token cannot be revoked; create another one first";
+            return Err(ApiError::new(ErrorCode::Conflict, message));
+        }
+        Ok((format_token_key(hash), String::new()))
+    };
+    Ok(describe_tokens(
+        &*commit_change(&server, scope, change).await?,
+    ))
+}
+
+/// Commits the key and value that `plan_change` derives from the current settings, unless those
+/// change in the meantime. Returns the new settings.
+async fn commit_change(
+    server: &Server,
+    scope: Scope,
+    plan_change: impl FnOnce(&ClusterSettings) -> Result<(String, String), ApiError>,
+) -> Result<Arc<ClusterSettings>, ApiError> {
+    scope.require(Scope::Admin, "changing settings or tokens")?;
+    let settings = server.node.read_cluster_settings().await?;
+    let (key, value) = plan_change(&settings)?;
+    tracing::info!(key, value, "changing a setting");
+    let command = AdminCommand::ChangeSetting {
+        key,
+        value,
+        settings_version: settings.version,
+    };
+    let view = server.node.administer(command).await?;
+    Ok(view.settings.clone().unwrap_or(settings))
+}
+
+fn describe_settings(settings: &ClusterSettings) -> Json<SettingList> {
+    let keys = CHANGEABLE_KEYS
+        .into_iter()
+        .chain([ClusterSettings::JOB_BUILDS]);
+    let get_value = |key| match key {
+        ClusterSettings::EPOCH_INTERVAL => {
+            Some(settings.get_epoch_interval().as_millis().to_string())
+        }
+        _ => settings.values.get(key).cloned(),
+    };
+    let settings = keys.map(|key| (key.to_owned(), get_value(key))).collect();
+    Json(SettingList { settings })
+}
+
+fn describe_tokens(settings: &ClusterSettings) -> Json<TokenList> {
+    let tokens = list_token_hashes(settings).map(|(hash, scope)| TokenDescription {
+        id: hash[..TOKEN_ID_LENGTH].to_owned(),
+        scope: scope.name().to_owned(),
+    });
+    Json(TokenList {
+        tokens: tokens.collect(),
+    })
+}

@@ -1,0 +1,110 @@
+//! The values that the cluster's settings can have, and their relation to the job file.
+
+use std::collections::BTreeSet;
+
+use axum::http::uri::Authority;
+use gyre_archive::Archive;
+use gyre_cluster::NodeHandle;
+use gyre_cluster::control::{ClusterSettings, SettingValues};
+use gyre_model::JobSettings;
+
+use crate::ApiError;
+
+/// The keys that an operator can set.
+pub(crate) const CHANGEABLE_KEYS: [&str; 4] = [
+    ClusterSettings::ALLOWED_ORIGINS,
+    ClusterSettings::ARCHIVE_URL,
+    ClusterSettings::EPOCH_INTERVAL,
+    ClusterSettings::MAX_AGE,
+];
+
+/// Every node receives and stores every value.
+const MAX_VALUE_BYTES: usize = 4096;
+
+/// Returns the keys of a job file that the metadata group holds.
+pub fn list_job_values(job: &JobSettings) -> SettingValues {
+    let max_age = job.retention.max_age.map(humantime::format_duration);
+    let values = [
+        (
+            ClusterSettings::EPOCH_INTERVAL,
+            job.epochs.interval_ms.to_string(),
+        ),
+        (
+            ClusterSettings::MAX_AGE,
+            max_age.map(|age| age.to_string()).unwrap_or_default(),
+        ),
+    ];
+    values.map(|(key, value)| (key.to_owned(), value)).into()
+}
+
+/// Returns the job file `job` with the values that the metadata group holds.
+pub(crate) async fn get_current_job_settings(
+    node: &NodeHandle,
+    job: &JobSettings,
+) -> Result<JobSettings, ApiError> {
+    let settings = match node.get_cluster_settings() {
+        Some(settings) => settings,
+        None => node.read_cluster_settings().await?,
+    };
+    let mut job = job.clone();
+    job.epochs.interval_ms = settings.get_epoch_interval().as_millis() as u64;
+    job.retention.max_age = settings.get_max_age();
+    Ok(job)
+}
+
+/// Returns the canonical form of the value `text` of `key`.
+///
+/// # Errors
+///
+/// Fails if an operator cannot set `key`, or not to `text`.
+pub fn parse_setting(key: &str, text: &str) -> Result<String, ApiError> {
+    check_key(key)?;
+    let parse_value = || -> Result<String, Box<dyn std::error::Error>> {
+        let (mut job, text) = (JobSettings::default(), text.trim());
+        match key {
+            _ if text.len() > MAX_VALUE_BYTES => {
+                return Err(format!("it exceeds {MAX_VALUE_BYTES} bytes").into());
+            }
+            ClusterSettings::ALLOWED_ORIGINS => return Ok(parse_origins(text)?),
+            ClusterSettings::ARCHIVE_URL => {
+                Archive::connect(text, "validation")?;
+                return Ok(text.to_owned());
+            }
+            ClusterSettings::EPOCH_INTERVAL => job.epochs.interval_ms = text.parse()?,
+            _ => job.retention.max_age = Some(humantime::parse_duration(text)?),
+        }
+        job.validate()?;
+        Ok(list_job_values(&job)[key].clone())
+    };
+    parse_value().map_err(|error| {
+        ApiError::invalid_request(format!("the value of {key} is invalid: {error}"))
+    })
+}
+
+/// Fails unless an operator can set `key`.
+pub(crate) fn check_key(key: &str) -> Result<(), ApiError> {
+    if CHANGEABLE_KEYS.contains(&key) {
+        return Ok(());
+    }
+    Err(ApiError::invalid_request(format!(
+        "key {key:?} cannot be changed; the changeable keys are {}",
+        CHANGEABLE_KEYS.join(", ")
+    )))
+}
+
+/// Returns the comma-separated origins in `text` as a browser writes them, in ascending order.
+fn parse_origins(text: &str) -> Result<String, String> {
+    let mut origins = BTreeSet::new();
+    for origin in text.split_terminator(',') {
+        let origin = origin.trim().trim_end_matches('/').to_ascii_lowercase();
+        let host = origin.split_once("://").map(|(_, host)| host);
+        // A page from a local file has the origin `null`.
+        if origin != "null"
+            && host.is_none_or(|host| host.contains('*') || host.parse::<Authority>().is_err())
+        {
+            return Err(format!("expected SCHEME://HOST[:PORT], got {origin:?}"));
+        }
+        origins.insert(origin);
+    }
+    Ok(Vec::from_iter(origins).join(","))
+}
