@@ -73,7 +73,7 @@ about 1.1 ms per batch, for three syncs and four socket writes, and over 70% of 
 A partition refused new producers for ever once it had 20,000, and each `gyre send` made one. Expiry after a fixed time, as
 in Kafka, would turn an idle source's restart into silent duplicates, because an unknown producer has no cursor. So a name is
 forgotten only when the table is full, after an hour without a cursor or 30 days with one. Generated names now save no
-cursor, and the Kafka bridge saves its own once a day.
+cursor, and the Kafka bridge saves its own once a day. [Temporary producers](producers.md) later replaced this expiry.
 
 ## Starting on a full disk
 

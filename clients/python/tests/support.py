@@ -67,8 +67,8 @@ def wait_until(condition: Callable[[], bool]) -> None:
         time.sleep(0.05)
 
 
-Fault = Literal["truncate"] | tuple[int, bytes]
-"""Cuts the node's reply in half, or replaces it with a status and body."""
+Fault = Literal["none", "truncate"] | tuple[int, bytes]
+"""Passes the node's reply, cuts it in half, or replaces it with a status and body."""
 
 
 class FaultProxy(ThreadingHTTPServer):

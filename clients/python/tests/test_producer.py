@@ -26,6 +26,18 @@ def test_lost_receipts_cause_no_duplicates(client: gyre.Client, proxy: FaultProx
     assert seal_events(client) == events
 
 
+@pytest.mark.parametrize("passed_reply_count", [0, 1])
+def test_retried_seal_seals_one_epoch(
+    client: gyre.Client, proxy: FaultProxy, passed_reply_count: int
+) -> None:
+    epoch = client.seal_epoch()
+    with gyre.Client(proxy.url) as proxied:
+        proxy.faults += ["none"] * passed_reply_count
+        proxy.faults.append("truncate")
+        assert proxied.seal_epoch() == epoch + 1
+    assert client.seal_epoch() == epoch + 2
+
+
 @pytest.mark.parametrize("name", ["..", "a/b?c#d %2E é+&"])
 def test_new_producer_resumes_from_cursor(client: gyre.Client, name: str) -> None:
     with client.create_producer(name) as producer:

@@ -16,7 +16,7 @@ use crate::ArchiveError;
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYRE_OBJ",
-    version: 2,
+    version: 3,
 };
 
 /// The largest target length of an object. It bounds the number of pages.
@@ -113,7 +113,7 @@ pub(crate) fn decode_directory(id: ObjectId, prefix: &[u8]) -> Result<Directory,
     if xxh3_64(&prefix[..length]) != id.hash {
         return Err(create_error());
     }
-    let payload = FORMAT.strip_header(name.as_ref(), payload)?;
+    let payload = FORMAT.strip_compatible_header(2, name.as_ref(), payload)?;
     let mut directory: Directory = postcard::from_bytes(payload).map_err(|_| create_error())?;
     for PageEntry { byte_range, .. } in &mut directory.entries {
         *byte_range = byte_range.start + length as u64..byte_range.end + length as u64;

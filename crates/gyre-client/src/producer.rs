@@ -1,7 +1,9 @@
 //! Exactly-once sending of event batches.
 
 use bytes::Bytes;
-use gyre_model::api::{ErrorCode, InvalidLine, ProducerReply, Receipt, ValidationReply};
+use gyre_model::api::{
+    ErrorCode, InvalidLine, NamedProducer, ProducerList, ProducerReply, Receipt, ValidationReply,
+};
 use gyre_model::{
     BATCH_CONTENT_TYPE, BatchWriter, Epoch, Event, JSON_LINES_CONTENT_TYPE, TopicError,
 };
@@ -10,6 +12,8 @@ use reqwest::{Method, RequestBuilder};
 
 use crate::client::{OverloadPolicy, encode_path, read_json};
 use crate::{Client, ClientError};
+
+const PRODUCERS_PATH: &str = "/v1/producers";
 
 /// Events that are saved atomically, in one epoch.
 #[derive(Clone, Debug)]
@@ -78,13 +82,82 @@ impl Client {
     ///
     /// Returns [`ClientError`] if the name is invalid or no node answers.
     pub async fn open_producer(&self, name: &str) -> Result<Producer, ClientError> {
-        let path = encode_path("/v1/producers", &[name], []);
-        let position = self.request(Method::GET, &path).await?;
+        self.request_producer(Method::GET, name).await
+    }
+
+    /// Opens the producer `name`, and creates it now instead of with its first batch.
+    ///
+    /// # Errors
+    ///
+    /// As for [`Self::open_producer`]. The code is `too_many_producers` if the partition is full.
+    pub async fn register_producer(&self, name: &str) -> Result<Producer, ClientError> {
+        self.request_producer(Method::PUT, name).await
+    }
+
+    async fn request_producer(&self, method: Method, name: &str) -> Result<Producer, ClientError> {
+        let path = encode_path(PRODUCERS_PATH, &[name], []);
         Ok(Producer {
             client: self.clone(),
             name: name.to_owned(),
+            position: self.request(method, &path).await?,
+        })
+    }
+
+    /// Creates a producer for input that is never resumed, in `partition` modulo the partition count
+    /// or else in a random one. A partition keeps its 20,000 most recently used ones.
+    ///
+    /// # Errors
+    ///
+    /// As for [`Self::request`].
+    pub async fn create_temporary_producer(
+        &self,
+        partition: Option<u64>,
+    ) -> Result<Producer, ClientError> {
+        let parameter = partition.map(|partition| ("partition", partition.to_string()));
+        let path = encode_path(PRODUCERS_PATH, &[], parameter);
+        let NamedProducer { name, position } = self.request(Method::POST, &path).await?;
+        Ok(Producer {
+            client: self.clone(),
+            name,
             position,
         })
+    }
+
+    /// Returns the producers whose names start with `prefix`, in order of name.
+    ///
+    /// # Errors
+    ///
+    /// As for [`Self::request`].
+    pub async fn list_producers(&self, prefix: &str) -> Result<Vec<NamedProducer>, ClientError> {
+        let (mut producers, mut next_after) = (Vec::new(), Some(String::new()));
+        while let Some(after) = next_after {
+            let parameters = [("prefix", prefix.to_owned()), ("after", after)];
+            let path = encode_path(PRODUCERS_PATH, &[], parameters);
+            let page: ProducerList = self.request(Method::GET, &path).await?;
+            producers.extend(page.producers);
+            next_after = page.next_after;
+        }
+        Ok(producers)
+    }
+
+    /// Deletes the sequence, cursor and receipts of the producer `name`. Its events stay saved.
+    ///
+    /// # Errors
+    ///
+    /// As for [`Self::request`].
+    pub async fn delete_producer(&self, name: &str) -> Result<(), ClientError> {
+        let path = encode_path(PRODUCERS_PATH, &[name], []);
+        self.request(Method::DELETE, &path).await
+    }
+
+    /// Deletes every producer whose name starts with `prefix`, which must not be empty.
+    ///
+    /// # Errors
+    ///
+    /// As for [`Self::request`].
+    pub async fn delete_producers(&self, prefix: &str) -> Result<(), ClientError> {
+        let path = encode_path(PRODUCERS_PATH, &[], [("prefix", prefix.to_owned())]);
+        self.request(Method::DELETE, &path).await
     }
 
     /// Returns the first 10,000 lines of `batch`, which must hold JSON Lines, that prevent saving it.

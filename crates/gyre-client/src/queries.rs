@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use futures::TryStreamExt;
 use gyre_model::api::{
-    AccountList, AccountRow, AccountsRequest, Complete, ErrorCode, JobSummary,
+    AccountList, AccountRow, AccountsRequest, Complete, ErrorCode, JobSummary, LogEpochs,
     ProvisionalAccountReply, ProvisionalReply, SealReply, SeedList, Status,
 };
 use gyre_model::{AccountId, CommunityRow, Epoch, JobSettings, Summary};
@@ -92,6 +92,11 @@ impl Client {
     /// Returns the job's settings.
     pub async fn get_job_settings(&self) -> Result<JobSettings, ClientError> {
         self.request(Method::GET, "/v1/job").await
+    }
+
+    /// Returns the open epoch and the number of sealed epochs. Unlike the status, it is never stale.
+    pub async fn get_log_epochs(&self) -> Result<LogEpochs, ClientError> {
+        self.request(Method::GET, "/v1/log").await
     }
 
     /// Seals `epoch`, which must be open or already sealed. Sealing epoch 0 ends the initial load.

@@ -106,6 +106,8 @@ impl From<LogError> for ApiError {
             LogError::SequenceGap { .. } => ErrorCode::SequenceGap,
             LogError::SequenceReused { .. } => ErrorCode::SequenceConflict,
             LogError::SequenceExpired { .. } => ErrorCode::SequenceExpired,
+            LogError::ProducerExpired { .. } => ErrorCode::ProducerExpired,
+            LogError::TooManyProducers { .. } => ErrorCode::TooManyProducers,
             LogError::InitialLoadFinished
             | LogError::EpochNotOpen { .. }
             | LogError::EpochSealed { .. } => ErrorCode::Conflict,

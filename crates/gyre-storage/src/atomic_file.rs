@@ -11,7 +11,7 @@ use crate::{FileSystem, corruption_error};
 pub struct FileFormat {
     /// Distinguishes this kind of file from others.
     pub magic: [u8; 8],
-    /// The only layout version that this build reads and writes.
+    /// The layout version that this build writes.
     pub version: u32,
 }
 
@@ -29,6 +29,20 @@ impl FileFormat {
     /// Another magic is corruption. Another version is [`io::ErrorKind::Unsupported`]; verify a
     /// checksum first, so that a flipped bit is not mistaken for a version.
     pub fn strip_header<'a>(self, path: &Path, bytes: &'a [u8]) -> io::Result<&'a [u8]> {
+        self.strip_compatible_header(self.version, path, bytes)
+    }
+
+    /// Like [`Self::strip_header`], for a format that has only been extended since `oldest_version`.
+    ///
+    /// # Errors
+    ///
+    /// As for [`Self::strip_header`].
+    pub fn strip_compatible_header<'a>(
+        self,
+        oldest_version: u32,
+        path: &Path,
+        bytes: &'a [u8],
+    ) -> io::Result<&'a [u8]> {
         let (version, rest) = bytes
             .strip_prefix(&self.magic)
             .and_then(<[u8]>::split_first_chunk)
@@ -37,7 +51,7 @@ impl FileFormat {
                 corruption_error(path, format_args!("expected magic {magic}"))
             })?;
         let version = u32::from_le_bytes(*version);
-        if version != self.version {
+        if !(oldest_version..=self.version).contains(&version) {
             let message = format!(
                 "{} has format version {version}, but this build supports version {}",
                 path.display(),

@@ -143,18 +143,19 @@ impl Cluster {
         self.partition_nodes[(producer_index % self.partition_count()) as usize]
     }
 
-    /// Opens the producer `producer_index` of the group `group_name`. The suffix of its name
-    /// selects a partition, so that a group's producers use the partitions evenly.
+    /// Opens or creates the producer `producer_index` of the group `group_name`, or a temporary one
+    /// without `group_name`. The index selects a partition, so that a group uses them evenly.
     pub async fn open_producer(
         &self,
-        group_name: &str,
+        group_name: Option<&str>,
         producer_index: u64,
     ) -> Result<Producer, ClientError> {
         let client = self
             .client
             .with_first_node(self.get_producer_node(producer_index));
-        client
-            .open_producer(&format!("{group_name}@{producer_index}"))
-            .await
+        match group_name.map(|group_name| format!("{group_name}@{producer_index}")) {
+            Some(name) => client.register_producer(&name).await,
+            None => client.create_temporary_producer(Some(producer_index)).await,
+        }
     }
 }

@@ -16,9 +16,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::output::create_progress_bar;
 use crate::parallel::run_blocking;
 
-/// A producer with such a name is never resumed. It saves no cursor, so it can expire early.
-const GENERATED_NAME_PREFIX: &str = "gyre-generated-";
-
 /// What an upload did.
 #[derive(Clone, Copy, Debug, Default, serde::Serialize)]
 pub(crate) struct UploadTotals {
@@ -135,7 +132,6 @@ async fn send_batches(
     let mut totals = UploadTotals::default();
     let (mut batch_count, mut hash) = (0, 0);
     let saved_batch_count = producer.next_sequence();
-    let is_resumable = !producer.name().starts_with(GENERATED_NAME_PREFIX);
     let mismatch = format!(
         "producer {:?} has saved {saved_batch_count} batches of different input; pass another --producer to send this input from its start",
         producer.name(),
@@ -147,7 +143,7 @@ async fn send_batches(
     {
         let event_count = u64::from(event_count);
         hash = xxh3_64_with_seed(batch.body(), hash);
-        batch.cursor = is_resumable.then(|| format!("{hash:016x}"));
+        batch.cursor = Some(format!("{hash:016x}"));
         batch.is_initial = is_initial;
         batch_count += 1;
         if batch_count > saved_batch_count {
@@ -172,12 +168,4 @@ pub(crate) fn encode_graph_events(events: impl IntoIterator<Item = GraphEvent>) 
         .into_iter()
         .for_each(|event| writer.push_graph_event(event));
     writer
-}
-
-/// Returns a producer name that no earlier command has used.
-pub(crate) fn generate_producer_name(command_name: &str) -> String {
-    format!(
-        "{GENERATED_NAME_PREFIX}{command_name}-{:016x}",
-        rand::random::<u64>()
-    )
 }

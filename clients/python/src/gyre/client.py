@@ -2,7 +2,6 @@
 
 import os
 import time
-import uuid
 from collections.abc import Generator, Iterable, Sequence
 from datetime import UTC, datetime
 from typing import Literal, Self, overload
@@ -26,6 +25,10 @@ MAX_POLL_DURATION = 2.0
 
 class _EpochReply(msgspec.Struct):
     epoch: int
+
+
+class _LogEpochs(msgspec.Struct):
+    open_epoch: int
 
 
 class _Estimates(msgspec.Struct):
@@ -76,16 +79,15 @@ class Client:
     def create_producer(self, name: str | None = None, *, batch_bytes: int = 2**20) -> Producer:
         """Returns a producer that continues after the last saved batch of `name`.
 
-        Only one producer may use a name at a time. The default name is random.
+        Only one producer may use a name at a time. Without `name`, the producer is temporary.
         """
-        name = f"python-{uuid.uuid4()}" if name is None else name
         return Producer(self._transport, name, batch_bytes)
 
     def seal_epoch(self, epoch: int | None = None) -> int:
-        """Seals the open epoch, or only `epoch` if given, and returns the sealed epoch.
-
-        Without `epoch`, a retry after a lost reply seals one more epoch.
-        """
+        """Seals the open epoch, or only `epoch` if given, and returns the sealed epoch."""
+        if epoch is None:
+            # A request that names its epoch is safe to retry.
+            epoch = self._transport.request("log", _LogEpochs).open_epoch
         return self._transport.request("epochs/seal", _EpochReply, {"epoch": epoch}, body=b"").epoch
 
     def get_snapshot(self, epoch: int | datetime | None = None) -> Snapshot:

@@ -22,6 +22,10 @@ class _Position(msgspec.Struct):
     cursor: str | None
 
 
+class _NamedPosition(_Position):
+    name: str
+
+
 class Producer:
     """Saves events in order and exactly once. `Client.create_producer` creates it.
 
@@ -34,12 +38,17 @@ class Producer:
     cursor: str | None
     """The cursor of the last saved batch, from this process or an earlier one."""
 
-    def __init__(self, transport: Transport, name: str, batch_bytes: int) -> None:
-        if not 1 <= len(name.encode()) <= MAX_NAME_BYTES:
+    def __init__(self, transport: Transport, name: str | None, batch_bytes: int) -> None:
+        if name is not None and not 1 <= len(name.encode()) <= MAX_NAME_BYTES:
             raise ValueError(f"name must have 1 to {MAX_NAME_BYTES} bytes, got {name!r}")
         if not 1 <= batch_bytes <= MAX_BATCH_BYTES:
             raise ValueError(f"batch_bytes must be 1 to {MAX_BATCH_BYTES}, got {batch_bytes}")
-        position = transport.request(f"producers/{encode_path_segment(name)}", _Position)
+        position: _Position
+        if name is None:
+            position = transport.request("producers", _NamedPosition, body=b"")
+            name = position.name
+        else:
+            position = transport.request(f"producers/{encode_path_segment(name)}", _Position)
         self.name = name
         self.cursor = position.cursor
         self._transport = transport

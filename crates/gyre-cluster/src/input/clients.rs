@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_log::partition::{PartitionRequest, PartitionResponse, RecordRange, SavedRecord};
+use gyre_log::partition::{
+    PRODUCER_PAGE_LENGTH, PartitionRequest, PartitionResponse, RecordRange, SavedRecord,
+    validate_producer_name,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::router::PartitionResult;
@@ -35,8 +38,8 @@ struct PendingClient {
     missing_result_count: usize,
     /// Present for a seal.
     seal_phase: Option<SealPhase>,
-    /// The lowest open epoch that a partition has reported.
-    min_open_epoch: Epoch,
+    /// The combined responses so far, for a request to all partitions that is not a seal.
+    combined_response: Option<LogResponse>,
 }
 
 /// The steps of a requested seal.
@@ -85,6 +88,13 @@ impl Clients {
             }),
             _ => None,
         };
+        let combined_response = match request {
+            LogRequest::CountSealedEpochs => Some(LogResponse::SealedEpochCount(Epoch::MAX)),
+            LogRequest::GetOpenEpoch => Some(LogResponse::OpenEpoch(0)),
+            LogRequest::ListProducers(_) => Some(LogResponse::Producers(BTreeMap::new())),
+            LogRequest::DeleteProducers { .. } => Some(LogResponse::Deleted),
+            _ => None,
+        };
         let requests = match self.translate_request(request) {
             Ok(requests) => requests,
             Err(error) => return Action::Reply(Err(error)),
@@ -95,7 +105,7 @@ impl Clients {
             payload_bytes,
             missing_result_count: requests.len(),
             seal_phase,
-            min_open_epoch: Epoch::MAX,
+            combined_response,
         };
         self.forwarded_bytes += payload_bytes;
         self.pending.insert(key, client);
@@ -129,6 +139,29 @@ impl Clients {
             LogRequest::GetProducer { name } => {
                 (find_partition(&name), PartitionRequest::GetProducer(name))
             }
+            LogRequest::RegisterProducer { name } => {
+                validate_producer_name(&name)?;
+                (
+                    find_partition(&name),
+                    PartitionRequest::RegisterProducer(name),
+                )
+            }
+            LogRequest::DeleteProducer { name } => {
+                validate_producer_name(&name)?;
+                (
+                    find_partition(&name),
+                    PartitionRequest::DeleteProducer(name),
+                )
+            }
+            LogRequest::DeleteProducers { prefix } => {
+                validate_producer_name(&prefix)?;
+                let request = PartitionRequest::DeleteProducers(prefix);
+                return Ok(repeat_request(partition_count, &request));
+            }
+            LogRequest::ListProducers(range) => {
+                let request = PartitionRequest::ListProducers(range);
+                return Ok(repeat_request(partition_count, &request));
+            }
             LogRequest::Read(read) if read.partition >= partition_count => {
                 return Err(LogError::Invalid(format!(
                     "partition {} must be less than partition_count {partition_count}",
@@ -144,7 +177,7 @@ impl Clients {
                 };
                 (read.partition, PartitionRequest::Read(range))
             }
-            LogRequest::Seal { .. } | LogRequest::CountSealedEpochs => {
+            LogRequest::Seal { .. } | LogRequest::CountSealedEpochs | LogRequest::GetOpenEpoch => {
                 return Ok(repeat_request(
                     partition_count,
                     &PartitionRequest::GetOpenEpoch,
@@ -161,6 +194,7 @@ impl Clients {
         };
         let action = match result {
             Err(error) => Action::Reply(Err(client.qualify_error(error))),
+            Ok(response) if client.combined_response.is_some() => client.combine_response(response),
             Ok(PartitionResponse::Appended(receipt)) => {
                 Action::Reply(Ok(LogResponse::Appended(receipt)))
             }
@@ -177,13 +211,9 @@ impl Clients {
                     next_cursor: page.cursor.filter(|_| !page.is_last),
                 })))
             }
-            Ok(PartitionResponse::OpenEpoch(epoch)) if client.seal_phase.is_none() => {
-                client.min_open_epoch = epoch.min(client.min_open_epoch);
-                client.missing_result_count -= 1;
-                match client.missing_result_count {
-                    0 => Action::Reply(Ok(LogResponse::SealedEpochCount(client.min_open_epoch))),
-                    _ => Action::Wait,
-                }
+            Ok(PartitionResponse::Deleted) => Action::Reply(Ok(LogResponse::Deleted)),
+            Ok(PartitionResponse::Producers(_)) => {
+                unreachable!("a listing has a combined_response")
             }
             Ok(PartitionResponse::OpenEpoch(epoch)) => {
                 if let Some(SealPhase::FindOpenEpoch { open_epoch, .. }) = &mut client.seal_phase {
@@ -205,6 +235,29 @@ impl Clients {
 }
 
 impl PendingClient {
+    /// Adds one partition's `response` to `combined_response`, and replies after the last.
+    fn combine_response(&mut self, response: PartitionResponse) -> Action {
+        match (&mut self.combined_response, response) {
+            (Some(LogResponse::SealedEpochCount(count)), PartitionResponse::OpenEpoch(epoch)) => {
+                *count = epoch.min(*count);
+            }
+            (Some(LogResponse::OpenEpoch(max_epoch)), PartitionResponse::OpenEpoch(epoch)) => {
+                *max_epoch = epoch.max(*max_epoch);
+            }
+            (Some(LogResponse::Producers(page)), PartitionResponse::Producers(mut producers)) => {
+                page.append(&mut producers);
+                while page.len() > PRODUCER_PAGE_LENGTH {
+                    page.pop_last();
+                }
+            }
+            (Some(LogResponse::Deleted), PartitionResponse::Deleted) => {}
+            (combined, response) => unreachable!("cannot add {response:?} to {combined:?}"),
+        }
+        self.missing_result_count -= 1;
+        let response = (self.combined_response).take_if(|_| self.missing_result_count == 0);
+        response.map_or(Action::Wait, |response| Action::Reply(Ok(response)))
+    }
+
     /// Counts one result of the current phase, and starts the next phase after the last.
     fn advance_seal(&mut self, partition_count: usize) -> Action {
         self.missing_result_count -= 1;
@@ -242,6 +295,9 @@ impl PendingClient {
         match self.seal_phase {
             Some(SealPhase::SealFirstPartition(epoch) | SealPhase::SealAllPartitions(epoch)) => {
                 LogError::OutcomeUnknown(format!("{error}; retry with epoch={epoch}"))
+            }
+            _ if self.combined_response == Some(LogResponse::Deleted) => {
+                LogError::OutcomeUnknown(format!("{error}; some producers may have been deleted"))
             }
             _ => error,
         }

@@ -1,10 +1,13 @@
 //! Messages that the Log service receives, and what it sends to clients and workers.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{AppendRequest, LogError, PeerMessage, ProducerStatus, Receipt, SavedBatch};
+use super::{
+    AppendRequest, LogError, PeerMessage, ProducerRange, ProducerStatus, Receipt, SavedBatch,
+};
 use crate::control::InputSnapshot;
 use crate::{Epoch, RequestId};
 
@@ -63,6 +66,25 @@ pub enum LogRequest {
         /// The producer's name.
         name: String,
     },
+    /// Creates a producer unless it exists. Returns [`LogResponse::Producer`].
+    RegisterProducer {
+        /// The producer's name. That of a temporary producer must never have been used.
+        name: String,
+    },
+    /// Returns [`LogResponse::Producers`].
+    ListProducers(ProducerRange),
+    /// Returns [`LogResponse::Deleted`].
+    DeleteProducer {
+        /// The producer's name.
+        name: String,
+    },
+    /// Deletes producers in every partition. Returns [`LogResponse::Deleted`].
+    DeleteProducers {
+        /// The start of their names.
+        prefix: String,
+    },
+    /// Returns [`LogResponse::OpenEpoch`].
+    GetOpenEpoch,
     /// Returns [`LogResponse::Page`].
     Read(ReadRequest),
     /// Returns [`LogResponse::SealedEpochCount`].
@@ -103,6 +125,12 @@ pub enum LogResponse {
     Sealed(Epoch),
     /// The producer's position.
     Producer(ProducerStatus),
+    /// One page of the producers of all partitions, by name.
+    Producers(BTreeMap<String, ProducerStatus>),
+    /// The producers do not exist.
+    Deleted,
+    /// The highest open epoch. No acknowledged batch has a later one.
+    OpenEpoch(Epoch),
     /// Saved batches.
     Page(ReadPage),
     /// The number of epochs that every partition has sealed.

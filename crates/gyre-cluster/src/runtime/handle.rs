@@ -1,5 +1,6 @@
 //! The asynchronous interface through which clients use a node.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,8 +16,8 @@ use crate::control::{
     ControlRequest, ControlResult, MemoryUsage, Summary,
 };
 use crate::input::{
-    self, AppendRequest, LogError, LogMessage, LogReply, LogRequest, LogResponse, ProducerStatus,
-    ReadPage, ReadRequest, Receipt,
+    self, AppendRequest, LogError, LogMessage, LogReply, LogRequest, LogResponse, ProducerRange,
+    ProducerStatus, ReadPage, ReadRequest, Receipt,
 };
 use crate::memory::MemoryLimit;
 use crate::metrics::Registry;
@@ -112,6 +113,46 @@ impl NodeHandle {
         match self.request_log(LogRequest::GetProducer { name }).await? {
             LogResponse::Producer(status) => Ok(status),
             response => unreachable!("a producer lookup was answered with {response:?}"),
+        }
+    }
+
+    /// Creates the producer `name` unless it exists, and returns its status.
+    pub async fn register_producer(&self, name: String) -> Result<ProducerStatus, LogError> {
+        let request = LogRequest::RegisterProducer { name };
+        match self.request_log(request).await? {
+            LogResponse::Producer(status) => Ok(status),
+            response => unreachable!("a registration was answered with {response:?}"),
+        }
+    }
+
+    /// Returns one page of the producers of all partitions.
+    pub async fn list_producers(
+        &self,
+        range: ProducerRange,
+    ) -> Result<BTreeMap<String, ProducerStatus>, LogError> {
+        match self.request_log(LogRequest::ListProducers(range)).await? {
+            LogResponse::Producers(page) => Ok(page),
+            response => unreachable!("a producer listing was answered with {response:?}"),
+        }
+    }
+
+    /// Deletes the producer `name`, if it exists.
+    pub async fn delete_producer(&self, name: String) -> Result<(), LogError> {
+        let request = LogRequest::DeleteProducer { name };
+        self.request_log(request).await.map(drop)
+    }
+
+    /// Deletes the producers whose names start with `prefix`.
+    pub async fn delete_producers(&self, prefix: String) -> Result<(), LogError> {
+        let request = LogRequest::DeleteProducers { prefix };
+        self.request_log(request).await.map(drop)
+    }
+
+    /// Returns the highest open epoch. No acknowledged batch has a later one.
+    pub async fn get_open_epoch(&self) -> Result<Epoch, LogError> {
+        match self.request_log(LogRequest::GetOpenEpoch).await? {
+            LogResponse::OpenEpoch(epoch) => Ok(epoch),
+            response => unreachable!("an open epoch lookup was answered with {response:?}"),
         }
     }
 

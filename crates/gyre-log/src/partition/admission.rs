@@ -10,8 +10,6 @@ use crate::{Epoch, NodeId};
 
 /// The bytes that a leader holds in memory while they wait for a quorum.
 const MAX_UNCOMMITTED_BYTES: usize = 32 << 20;
-/// The named producers per partition. It keeps a partition's snapshot within one message.
-const MAX_PRODUCER_COUNT: usize = 20_000;
 /// If epochs are sealed only on request, waiting does not empty the open epoch, so it may be this
 /// many times `max_pending_bytes`.
 const MANUAL_EPOCH_FACTOR: u64 = 16;
@@ -61,19 +59,24 @@ impl AppendRequest {
     pub fn validate(&self) -> Result<(), LogError> {
         let producer = self.producer.as_ref();
         let cursor = producer.and_then(|producer| producer.cursor.as_ref());
-        let name_length = producer.map_or(0, |producer| producer.name.len());
-        let lengths = [
-            ("batch", self.payload.len(), MAX_PAYLOAD_LENGTH),
-            ("producer", name_length, MAX_PRODUCER_NAME_LENGTH),
-            ("cursor", cursor.map_or(0, String::len), MAX_CURSOR_LENGTH),
-        ];
-        match lengths.iter().find(|(_, length, limit)| length > limit) {
-            Some((name, length, limit)) => Err(LogError::Invalid(format!(
-                "{name} has {length} bytes, which exceeds the limit of {limit}"
-            ))),
-            None => Ok(()),
-        }
+        check_length("batch", self.payload.len(), MAX_PAYLOAD_LENGTH)?;
+        validate_producer_name(producer.map_or("", |producer| &producer.name))?;
+        check_length("cursor", cursor.map_or(0, String::len), MAX_CURSOR_LENGTH)
     }
+}
+
+/// Checks the length of `name`, which is a producer's name or the start of one.
+pub fn validate_producer_name(name: &str) -> Result<(), LogError> {
+    check_length("producer", name.len(), MAX_PRODUCER_NAME_LENGTH)
+}
+
+fn check_length(name: &str, length: usize, limit: usize) -> Result<(), LogError> {
+    if length <= limit {
+        return Ok(());
+    }
+    Err(LogError::Invalid(format!(
+        "{name} has {length} bytes, which exceeds the limit of {limit}"
+    )))
 }
 
 /// A partition at the moment that a new batch arrives.
@@ -101,6 +104,9 @@ pub(super) fn admit_batch(
             return Err(LogError::Refused(message.to_owned()));
         }
         _ => {}
+    }
+    if let Some(producer) = &request.producer {
+        state.producers().check_capacity(&producer.name)?;
     }
     if let Some(node) = load.full_member {
         return Err(LogError::Refused(format!(
@@ -164,23 +170,4 @@ pub(super) fn admit_batch(
         MAX_UNCOMMITTED_BYTES as u64,
         50,
     )
-}
-
-/// Returns the producer that `state` must forget in order to take `request`, if there is one.
-pub(super) fn admit_producer(
-    state: &PartitionState,
-    request: &AppendRequest,
-    current_minute: u32,
-) -> Result<Option<String>, LogError> {
-    let producer = request.producer.as_ref();
-    let is_new_producer = producer.is_some_and(|producer| producer.sequence == 0);
-    if !is_new_producer || state.count_producers() < MAX_PRODUCER_COUNT {
-        return Ok(None);
-    }
-    match state.find_expired_producer(current_minute) {
-        Some(name) => Ok(Some(name.to_owned())),
-        None => Err(LogError::Refused(format!(
-            "the partition has {MAX_PRODUCER_COUNT} producers, and none has expired; reuse a producer name"
-        ))),
-    }
 }

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::admission::{Environment, Load, PartitionsConfig, admit_batch, admit_producer};
+use super::admission::{Environment, Load, PartitionsConfig, admit_batch};
 use super::reader::read_page;
 use super::record::{Header, Source};
 use super::{
     AppendRequest, LogError, ObjectId, Outcome, PartitionRequest, PartitionResponse,
-    PartitionState, Receipt, RecordRange, RequestOrigin, Seal,
+    PartitionState, ProducerRange, Receipt, RecordRange, RequestOrigin, Seal,
 };
 use crate::{Epoch, Groups, ReadError};
 
@@ -35,6 +35,7 @@ pub(super) struct Context<Ticket> {
 enum Query {
     OpenEpoch,
     Producer(String),
+    Producers(ProducerRange),
     /// A read that reaches beyond the sealed epochs.
     Read(RecordRange),
     Rejection(LogError),
@@ -170,6 +171,20 @@ impl<Ticket> Leader<Ticket> {
             PartitionRequest::GetProducer(name) => {
                 self.start_query(ticket, Query::Producer(name), context);
             }
+            PartitionRequest::ListProducers(range) => {
+                self.start_query(ticket, Query::Producers(range), context);
+            }
+            PartitionRequest::RegisterProducer(name) => {
+                self.register_producer(ticket, name, context);
+            }
+            PartitionRequest::DeleteProducer(name) => {
+                let epoch = self.open_epoch();
+                self.commit_deletion(ticket, Header::ProducerDeleted { epoch, name }, context);
+            }
+            PartitionRequest::DeleteProducers(prefix) => {
+                let epoch = self.open_epoch();
+                self.commit_deletion(ticket, Header::ProducersDeleted { epoch, prefix }, context);
+            }
             // A deposed leader would end the read before the epochs that its successor has sealed.
             PartitionRequest::Read(range)
                 if !range.is_blocking && range.to_epoch >= self.count_sealed_epochs(context) =>
@@ -182,6 +197,24 @@ impl<Ticket> Leader<Ticket> {
                 self.serve_reads(context);
             }
         }
+    }
+
+    fn register_producer(&mut self, ticket: Ticket, name: String, context: &mut Context<Ticket>) {
+        let producers = self.projected_state.producers();
+        if let Err(error) = producers.check_capacity(&name) {
+            return self.start_query(ticket, Query::Rejection(error), context);
+        }
+        // For an existing producer, the commit proves that this leader knows the current status.
+        let status = producers.get_status(&name).unwrap_or_default();
+        let epoch = self.open_epoch();
+        let header = Header::ProducerRegistered { epoch, name };
+        self.propose(header, &Bytes::new(), context);
+        self.answer_after_commit(ticket, Ok(PartitionResponse::Producer(status)), context);
+    }
+
+    fn commit_deletion(&mut self, ticket: Ticket, header: Header, context: &mut Context<Ticket>) {
+        self.propose(header, &Bytes::new(), context);
+        self.answer_after_commit(ticket, Ok(PartitionResponse::Deleted), context);
     }
 
     /// Appends the batches whose epoch has opened, and refuses those that have waited too long.
@@ -216,8 +249,12 @@ impl<Ticket> Leader<Ticket> {
     ) {
         let seal_epoch = request.seal_epoch;
         match self.append(origin, request, context) {
-            // A deposed leader sees a gap where its successor has saved the missing batches.
-            Err(error @ LogError::SequenceGap { .. }) => {
+            // A deposed leader lacks the batches and producers that its successor has saved.
+            Err(
+                error @ (LogError::SequenceGap { .. }
+                | LogError::ProducerExpired { .. }
+                | LogError::TooManyProducers { .. }),
+            ) => {
                 self.start_query(ticket, Query::Rejection(error), context);
             }
             Err(error @ (LogError::Overloaded { .. } | LogError::Refused(_))) => {
@@ -244,12 +281,11 @@ impl<Ticket> Leader<Ticket> {
         request: AppendRequest,
         context: &mut Context<Ticket>,
     ) -> Result<Receipt, LogError> {
-        let current_minute = (context.environment.unix_time_millis / 60_000) as u32;
         let source = match &request.producer {
             Some(producer) => Source::Producer {
                 producer: producer.clone(),
                 payload_hash: xxhash_rust::xxh3::xxh3_64(&request.payload),
-                saved_at_minute: current_minute,
+                reserved: 0,
             },
             None => Source::Anonymous(origin),
         };
@@ -279,7 +315,6 @@ impl<Ticket> Leader<Ticket> {
             memory_budget: environment.memory_budget,
         };
         admit_batch(&context.config, &load, &request)?;
-        let expired_producer = admit_producer(state, &request, current_minute)?;
 
         let receipt = Receipt {
             epoch: open_epoch,
@@ -293,14 +328,6 @@ impl<Ticket> Leader<Ticket> {
             event_count: receipt.event_count,
             source,
         };
-        if let Some(name) = expired_producer {
-            let epoch = receipt.epoch;
-            self.propose(
-                Header::ProducerExpired { epoch, name },
-                &Bytes::new(),
-                context,
-            );
-        }
         self.propose(header, &request.payload, context);
         Ok(receipt)
     }
@@ -401,7 +428,12 @@ impl<Ticket> Leader<Ticket> {
         };
         let response = match query {
             Query::OpenEpoch => PartitionResponse::OpenEpoch(state.open_epoch()),
-            Query::Producer(name) => PartitionResponse::Producer(state.get_producer_status(&name)),
+            Query::Producer(name) => {
+                PartitionResponse::Producer(state.producers().get_status(&name).unwrap_or_default())
+            }
+            Query::Producers(range) => {
+                PartitionResponse::Producers(state.producers().list_page(&range))
+            }
             Query::Read(range) => {
                 self.blocked_reads
                     .push((ticket, range, context.environment.now));

@@ -10,15 +10,17 @@ mod admission;
 mod leader;
 mod offload;
 mod partitions;
+mod producers;
 mod protocol;
 mod reader;
 mod record;
 mod state;
 mod types;
 
-pub use admission::{Environment, MemoryBudget, PartitionsConfig};
+pub use admission::{Environment, MemoryBudget, PartitionsConfig, validate_producer_name};
 pub use offload::{ArchivePage, LogPosition, ObjectBuilder, ObjectId};
 pub use partitions::Partitions;
+pub use producers::{PRODUCER_PAGE_LENGTH, ProducerRange, TEMPORARY_PRODUCER_PREFIX};
 pub use protocol::{
     ArchivedRange, Outcome, PartitionRequest, PartitionResponse, RecordPage, RecordRange,
     RequestOrigin, SavedRecord, Seal,

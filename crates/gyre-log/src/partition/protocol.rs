@@ -1,8 +1,12 @@
 //! Requests to the leader of a partition, and its responses.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use super::{AppendRequest, LogError, ObjectId, ProducerStatus, Receipt, SavedBatch};
+use super::{
+    AppendRequest, LogError, ObjectId, ProducerRange, ProducerStatus, Receipt, SavedBatch,
+};
 use crate::{Epoch, NodeId};
 
 /// A request to a partition's leader. Repeating one, to the same or a later leader, is safe.
@@ -16,6 +20,14 @@ pub enum PartitionRequest {
     GetOpenEpoch,
     /// Returns [`PartitionResponse::Producer`] for the named producer.
     GetProducer(String),
+    /// Creates the named producer unless it exists, and returns [`PartitionResponse::Producer`].
+    RegisterProducer(String),
+    /// Returns [`PartitionResponse::Producers`].
+    ListProducers(ProducerRange),
+    /// Deletes the named producer, and returns [`PartitionResponse::Deleted`].
+    DeleteProducer(String),
+    /// Deletes the producers whose names have this prefix, and returns [`PartitionResponse::Deleted`].
+    DeleteProducers(String),
     /// Returns [`PartitionResponse::Records`] or [`PartitionResponse::Archived`].
     Read(RecordRange),
 }
@@ -99,6 +111,10 @@ pub enum PartitionResponse {
     OpenEpoch(Epoch),
     /// The producer's position, including every acknowledged batch.
     Producer(ProducerStatus),
+    /// One page of producers, by name.
+    Producers(BTreeMap<String, ProducerStatus>),
+    /// The deletion is committed.
+    Deleted,
     /// Saved records.
     Records(RecordPage),
     /// The caller must read the page from the archive.

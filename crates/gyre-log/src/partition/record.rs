@@ -24,8 +24,18 @@ pub(super) enum Header {
         epoch: Epoch,
         object: ObjectId,
     },
-    /// Forgets the producer `name`.
-    ProducerExpired {
+    /// Deletes the producer `name`.
+    ProducerDeleted {
+        epoch: Epoch,
+        name: String,
+    },
+    /// Deletes the producers whose names start with `prefix`.
+    ProducersDeleted {
+        epoch: Epoch,
+        prefix: String,
+    },
+    /// Adds the producer `name`, which may evict a temporary one.
+    ProducerRegistered {
         epoch: Epoch,
         name: String,
     },
@@ -37,8 +47,8 @@ pub(super) enum Source {
     Producer {
         producer: ProducerSequence,
         payload_hash: u64,
-        /// The leader's clock, in minutes since the Unix epoch.
-        saved_at_minute: u32,
+        /// Release 0.1.0 stored a time here. It is written as 0.
+        reserved: u32,
     },
     Anonymous(RequestOrigin),
 }
@@ -63,7 +73,9 @@ impl Header {
             Self::Batch { epoch, .. }
             | Self::Seal(Seal { epoch, .. })
             | Self::Archived { epoch, .. }
-            | Self::ProducerExpired { epoch, .. } => *epoch,
+            | Self::ProducerDeleted { epoch, .. }
+            | Self::ProducersDeleted { epoch, .. }
+            | Self::ProducerRegistered { epoch, .. } => *epoch,
         }
     }
 
@@ -81,7 +93,10 @@ impl Header {
                 payload,
             })),
             Self::Seal(seal) => Some(SavedRecord::Seal(seal)),
-            Self::Archived { .. } | Self::ProducerExpired { .. } => None,
+            Self::Archived { .. }
+            | Self::ProducerDeleted { .. }
+            | Self::ProducersDeleted { .. }
+            | Self::ProducerRegistered { .. } => None,
         }
     }
 }

@@ -6,21 +6,15 @@ use std::io;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::producers::ProducerTable;
 use super::record::{Header, Source};
-use super::{LogError, ObjectId, ProducerStatus, Receipt, RequestOrigin};
+use super::{LogError, ObjectId, Receipt, RequestOrigin};
 use crate::{Epoch, NodeId, StateMachine};
 
-/// The batches per producer whose retries get the original receipt.
-const RETAINED_RECEIPT_COUNT: usize = 64;
 /// The process runs per node whose anonymous batches are recognized.
 const RETAINED_SESSION_COUNT: usize = 4;
 /// The non-empty epochs whose sizes are known to admission control.
 const RETAINED_EPOCH_SIZE_COUNT: usize = 256;
-
-/// The idle minutes after which a full partition may forget a producer without a cursor.
-const MIN_IDLE_MINUTES: u32 = 60;
-/// The same for a producer with a cursor, which may be expected to resume much later.
-const MIN_IDLE_MINUTES_WITH_CURSOR: u32 = 30 * 24 * 60;
 
 /// The open epoch, the next offset and the deduplication tables of a partition.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -28,7 +22,7 @@ pub struct PartitionState {
     open_epoch: Epoch,
     next_offset: u64,
     last_sealed_at: u64,
-    producers: BTreeMap<String, Producer>,
+    producers: ProducerTable,
     /// Oldest first.
     sessions: BTreeMap<NodeId, VecDeque<Session>>,
     /// The payload bytes of the latest non-empty stream epochs, oldest first.
@@ -56,15 +50,6 @@ impl BatchPosition {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Producer {
-    status: ProducerStatus,
-    /// When the last batch was saved, in minutes since the Unix epoch.
-    saved_at_minute: u32,
-    /// The position and payload hash of the latest batches, oldest first.
-    batches: VecDeque<(BatchPosition, u64)>,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Session {
     id: u64,
     first_pending_number: u64,
@@ -86,30 +71,12 @@ impl PartitionState {
         self.last_sealed_at
     }
 
-    pub(super) fn count_producers(&self) -> usize {
-        self.producers.len()
+    pub(super) fn producers(&self) -> &ProducerTable {
+        &self.producers
     }
 
     pub(super) fn archive_head(&self) -> Option<ObjectId> {
         self.archive_head
-    }
-
-    /// Returns the name of the producer whose idle time passed its limit first, if any has.
-    pub(super) fn find_expired_producer(&self, current_minute: u32) -> Option<&str> {
-        let expiries = self.producers.iter().map(|(name, producer)| {
-            let idle_minutes = match producer.status.cursor {
-                Some(_) => MIN_IDLE_MINUTES_WITH_CURSOR,
-                None => MIN_IDLE_MINUTES,
-            };
-            (producer.saved_at_minute.saturating_add(idle_minutes), name)
-        });
-        let (expiry_minute, name) = expiries.min()?;
-        (expiry_minute < current_minute).then_some(name)
-    }
-
-    pub(super) fn get_producer_status(&self, name: &str) -> ProducerStatus {
-        let producer = self.producers.get(name);
-        producer.map_or_else(ProducerStatus::default, |producer| producer.status.clone())
     }
 
     /// Returns the payload bytes of the stream epochs from `epoch` on.
@@ -126,39 +93,8 @@ impl PartitionState {
                 producer,
                 payload_hash,
                 ..
-            } => self.find_producer_batch(&producer.name, producer.sequence, *payload_hash),
+            } => self.producers.find_batch(producer, *payload_hash),
             Source::Anonymous(origin) => self.find_anonymous_batch(origin),
-        }
-    }
-
-    fn find_producer_batch(
-        &self,
-        name: &str,
-        sequence: u64,
-        payload_hash: u64,
-    ) -> Result<Option<BatchPosition>, LogError> {
-        let producer = self.producers.get(name);
-        let next_sequence = producer.map_or(0, |producer| producer.status.next_sequence);
-        if sequence == next_sequence {
-            return Ok(None);
-        }
-        let Some(producer) = producer.filter(|_| sequence < next_sequence) else {
-            return Err(LogError::SequenceGap {
-                sequence,
-                next_sequence,
-            });
-        };
-        let age = (next_sequence - 1 - sequence) as usize;
-        match producer.batches.iter().nth_back(age) {
-            Some(&(position, hash)) if hash == payload_hash => Ok(Some(position)),
-            Some(_) => Err(LogError::SequenceReused {
-                sequence,
-                next_sequence,
-            }),
-            None => Err(LogError::SequenceExpired {
-                sequence,
-                next_sequence,
-            }),
         }
     }
 
@@ -189,7 +125,9 @@ impl PartitionState {
                 self.last_sealed_at = seal.sealed_at;
             }
             Header::Archived { object, .. } => self.archive_head = Some(object),
-            Header::ProducerExpired { name, .. } => drop(self.producers.remove(&name)),
+            Header::ProducerDeleted { name, .. } => self.producers.delete_by_name(name),
+            Header::ProducersDeleted { prefix, .. } => self.producers.delete_by_prefix(&prefix),
+            Header::ProducerRegistered { name, .. } => self.producers.register(name),
             Header::Batch {
                 epoch,
                 offset,
@@ -228,17 +166,8 @@ impl PartitionState {
             Source::Producer {
                 producer,
                 payload_hash,
-                saved_at_minute,
-            } => {
-                let entry = self.producers.entry(producer.name).or_default();
-                entry.saved_at_minute = saved_at_minute;
-                let Producer {
-                    status, batches, ..
-                } = entry;
-                status.next_sequence = producer.sequence + 1;
-                status.cursor = producer.cursor.or(status.cursor.take());
-                push_bounded(batches, (position, payload_hash), RETAINED_RECEIPT_COUNT);
-            }
+                ..
+            } => (self.producers).record_batch(producer, position, payload_hash),
             Source::Anonymous(origin) => {
                 let sessions = self.sessions.entry(origin.node).or_default();
                 let index = sessions
@@ -259,7 +188,7 @@ impl PartitionState {
     }
 }
 
-fn push_bounded<T>(queue: &mut VecDeque<T>, value: T, max_length: usize) {
+pub(super) fn push_bounded<T>(queue: &mut VecDeque<T>, value: T, max_length: usize) {
     if queue.len() == max_length {
         queue.pop_front();
     }

@@ -128,6 +128,24 @@ pub enum LogError {
         /// The sequence that the log expects.
         next_sequence: u64,
     },
+    /// A batch named a temporary producer that the partition does not have.
+    #[error(
+        "temporary producer {name:?} has been evicted or deleted, together with its receipts; create another producer"
+    )]
+    ProducerExpired {
+        /// The producer's name.
+        name: String,
+    },
+    /// The partition has no room for another permanent producer.
+    #[error(
+        "cannot create producer {name:?}: its partition has reached the limit of {producer_count} permanent producers; reuse a name, use a temporary producer, or remove unused names with `gyre producers delete`"
+    )]
+    TooManyProducers {
+        /// The producer's name.
+        name: String,
+        /// The partition's permanent producers.
+        producer_count: usize,
+    },
     /// An initial batch arrived after epoch 0 was sealed.
     #[error("epoch 0 is already sealed; send the batch as stream input instead")]
     InitialLoadFinished,

@@ -16,7 +16,7 @@ use crate::codec::{decode, encode, encode_into};
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYRE_SEG",
-    version: 1,
+    version: 2,
 };
 
 /// A block ends at the entry that reaches one of these limits. Smaller blocks cost more syncs;
@@ -119,7 +119,7 @@ impl SegmentReader {
     pub fn open(file_system: &dyn FileSystem, path: PathBuf) -> io::Result<Self> {
         let file = file_system.open_file(&path)?;
         let header = read_frame(&*file, &path, 0, file.get_length()?)?;
-        FORMAT.strip_header(&path, &header)?;
+        FORMAT.strip_compatible_header(1, &path, &header)?;
         Ok(Self {
             path,
             file,

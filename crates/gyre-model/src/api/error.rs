@@ -45,6 +45,10 @@ pub enum ErrorCode {
     SequenceConflict,
     /// 409: the receipt of this sequence is no longer stored. Nothing was saved.
     SequenceExpired,
+    /// 409: the temporary producer has been evicted or deleted. Nothing was saved.
+    ProducerExpired,
+    /// 409: the partition has no room for another permanent producer. Nothing was saved.
+    TooManyProducers,
     /// 409: the request contradicts the state of the cluster.
     Conflict,
     /// 410: the epoch was pruned.
@@ -78,9 +82,12 @@ impl ErrorCode {
             Self::NotFound | Self::EpochNotComplete => 404,
             Self::MethodNotAllowed => 405,
             Self::RequestTimeout => 408,
-            Self::SequenceGap | Self::SequenceConflict | Self::SequenceExpired | Self::Conflict => {
-                409
-            }
+            Self::SequenceGap
+            | Self::SequenceConflict
+            | Self::SequenceExpired
+            | Self::ProducerExpired
+            | Self::TooManyProducers
+            | Self::Conflict => 409,
             Self::EpochPruned => 410,
             Self::PayloadTooLarge => 413,
             Self::Overloaded => 429,

@@ -43,6 +43,34 @@ pub struct ProducerReply {
     pub cursor: Option<String>,
 }
 
+/// The reply to `POST /v1/producers`, and an entry of a [`ProducerList`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NamedProducer {
+    /// The producer's name.
+    pub name: String,
+    /// The producer's position.
+    #[serde(flatten)]
+    pub position: ProducerReply,
+}
+
+/// The reply to `GET /v1/producers`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ProducerList {
+    /// The producers, in order of name.
+    pub producers: Vec<NamedProducer>,
+    /// The `after` parameter of the next page, or null on the last page.
+    pub next_after: Option<String>,
+}
+
+/// The reply to `GET /v1/log`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LogEpochs {
+    /// No batch that was acknowledged before the request has a later epoch.
+    pub open_epoch: Epoch,
+    /// The number of epochs that every partition has sealed. No later batch is saved in them.
+    pub sealed_epoch_count: u64,
+}
+
 /// The reply to `POST /v1/epochs/seal`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SealReply {

@@ -8,13 +8,13 @@ use axum::http::{HeaderMap, header};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use gyre_cluster::input::{AppendRequest, ProducerSequence};
-use gyre_model::api::{ErrorCode, ErrorReply, ProducerReply, Receipt, SealReply};
+use gyre_model::api::{ErrorCode, ErrorReply, LogEpochs, Receipt, SealReply};
 use gyre_model::{Epoch, MAX_BATCH_BYTES};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::Server;
-use crate::extract::{Path, Query};
+use crate::extract::Query;
 use crate::{ApiError, EncodedBatch, Scope};
 
 /// A longer body is encoded on the blocking pool, so that it does not delay other requests.
@@ -158,24 +158,23 @@ async fn encode_batch(
         .map_err(|error| ApiError::new(ErrorCode::Internal, error))?
 }
 
-/// Get the next sequence and the cursor of a producer.
+/// Get the open epoch and the number of sealed epochs.
+///
+/// Unlike the status, it asks the leader of every partition, so it is never stale.
 #[utoipa::path(
-    get, path = "/v1/producers/{name}", tag = "input",
-    params(("name" = String, Path, description = "The producer's name, percent-encoded.")),
-    responses((status = 200, description = "The position after every acknowledged batch.", body = ProducerReply)),
+    get, path = "/v1/log", tag = "input",
+    responses((status = 200, description = "The epochs of the input log.", body = LogEpochs)),
 )]
-pub(super) async fn get_producer(
+pub(super) async fn get_log_epochs(
     State(server): State<Arc<Server>>,
-    Path(name): Path<String>,
-) -> Result<Json<ProducerReply>, ApiError> {
-    let status = server
-        .node
-        .get_producer(name)
-        .await
-        .map_err(ApiError::from_log_read)?;
-    Ok(Json(ProducerReply {
-        next_sequence: status.next_sequence,
-        cursor: status.cursor,
+) -> Result<Json<LogEpochs>, ApiError> {
+    let node = &server.node;
+    // In this order, sealed_epoch_count never exceeds open_epoch.
+    let sealed_epoch_count = (node.count_sealed_epochs().await).map_err(ApiError::from_log_read)?;
+    let open_epoch = (node.get_open_epoch().await).map_err(ApiError::from_log_read)?;
+    Ok(Json(LogEpochs {
+        open_epoch,
+        sealed_epoch_count,
     }))
 }
 

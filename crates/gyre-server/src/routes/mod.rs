@@ -3,6 +3,7 @@
 mod input;
 mod membership;
 mod monitoring;
+mod producers;
 mod retention;
 mod settings;
 mod subscribe;
@@ -125,7 +126,17 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
         OpenApiRouter::with_openapi(openapi::BaseDescription::openapi())
             .routes(routes!(input::append_events))
             .routes(routes!(validation::validate_events))
-            .routes(routes!(input::get_producer))
+            .routes(routes!(
+                producers::get_producer,
+                producers::register_producer,
+                producers::delete_producer
+            ))
+            .routes(routes!(
+                producers::list_producers,
+                producers::create_temporary_producer,
+                producers::delete_producers
+            ))
+            .routes(routes!(input::get_log_epochs))
             .routes(routes!(input::seal_epoch))
             .routes(routes!(retention::list_pins))
             .routes(routes!(retention::add_pin, retention::delete_pin))

@@ -10,7 +10,6 @@ use gyre_workload::{ProducerStream, Workload};
 
 use crate::connection::Cluster;
 use crate::receipts::StreamReceipts;
-use crate::upload::generate_producer_name;
 
 /// About 1.5 MB of JSON, and a few milliseconds of generation.
 pub(super) const MAX_BATCH_EVENTS: u64 = 20_000;
@@ -70,14 +69,12 @@ impl StreamSender {
                 config.mix,
                 config.producer_count,
             );
-            format!(
-                "bench-{:016x}",
-                xxhash_rust::xxh3::xxh3_64(&serde_json::to_vec(&identity)?)
-            )
+            let hash = xxhash_rust::xxh3::xxh3_64(&serde_json::to_vec(&identity)?);
+            Some(format!("bench-{hash:016x}"))
         } else {
-            generate_producer_name("scenario")
+            None
         };
-        let producer = cluster.open_producer(&group_name, stream_index).await?;
+        let producer = (cluster.open_producer(group_name.as_deref(), stream_index)).await?;
         let first_index = producer.cursor().map_or(Ok(0), str::parse)?;
         Ok(Self {
             stream: Arc::new(workload.build_stream(stream_index)),

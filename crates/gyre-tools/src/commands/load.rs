@@ -12,7 +12,7 @@ use crate::input::{EdgeListArgs, Table, can_read_twice, is_standard_input};
 use crate::output::{format_counts, ignore_closed_pipe, print_report};
 use crate::parallel::{map_in_parallel, run_blocking, split_range};
 use crate::shard::Shard;
-use crate::upload::{Upload, UploadTotals, encode_graph_events, generate_producer_name};
+use crate::upload::{Upload, UploadTotals, encode_graph_events};
 use crate::workload_args::{WorkloadArgs, parse_count};
 
 const GENERATED_EDGES_PER_BATCH: u64 = 1 << 15;
@@ -68,16 +68,9 @@ impl LoadArgs {
             "--finish would cut off the other shards; run `gyre load --finish` after all have ended",
         );
         let is_initial = self.initial || self.finish;
-        let default_name = || {
-            if is_initial {
-                "initial".to_owned()
-            } else {
-                generate_producer_name("load")
-            }
-        };
         let loader = Loader {
             cluster: self.connection.discover_cluster().await?,
-            name_prefix: self.producer.unwrap_or_else(default_name),
+            name_prefix: (self.producer).or_else(|| is_initial.then(|| "initial".to_owned())),
             is_initial,
             shard: self.shard,
         };
@@ -125,7 +118,8 @@ pub async fn load_initial(
 /// count, and each producer to one shard.
 pub(crate) struct Loader {
     cluster: Cluster,
-    name_prefix: String,
+    /// Without it, the producers are temporary.
+    name_prefix: Option<String>,
     is_initial: bool,
     shard: Shard,
 }
@@ -142,7 +136,7 @@ impl Loader {
         let cluster = Cluster::connect_locally(urls).await?;
         Ok(Self {
             cluster,
-            name_prefix: "initial".to_owned(),
+            name_prefix: Some("initial".to_owned()),
             is_initial: true,
             shard: Shard::WHOLE,
         })
@@ -256,12 +250,13 @@ impl Loader {
         batches: impl Iterator<Item = Result<(u64, BatchWriter)>> + Send + 'static,
     ) -> Result<UploadTotals> {
         let producer_count = self.count_producers();
-        let group_name = format!("{}-{input_name}-{producer_count}", self.name_prefix);
+        let group_name = (self.name_prefix.as_ref())
+            .map(|prefix| format!("{prefix}-{input_name}-{producer_count}"));
         let indexes = self.shard.select_items(producer_count);
         let producers = try_join_all(
             indexes
                 .clone()
-                .map(|index| self.cluster.open_producer(&group_name, index)),
+                .map(|index| self.cluster.open_producer(group_name.as_deref(), index)),
         )
         .await?;
         let upload = Upload {

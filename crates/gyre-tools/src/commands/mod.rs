@@ -3,6 +3,7 @@
 mod export;
 mod generate;
 pub(crate) mod load;
+mod producers;
 mod query;
 mod reference;
 mod results;
@@ -29,6 +30,9 @@ pub enum SocialCommand {
     /// Copy a Kafka topic into the cluster, exactly once
     #[cfg(feature = "kafka")]
     Kafka(crate::kafka::KafkaArgs),
+    /// List or delete producers
+    #[command(subcommand)]
+    Producers(producers::ProducersCommand),
     /// Show the epochs, the nodes and what completion waits for
     Status(status::StatusArgs),
     /// Follow iterations as they converge and epochs as they complete
@@ -59,6 +63,7 @@ impl SocialCommand {
             Self::Load(args) => args.run().await,
             #[cfg(feature = "kafka")]
             Self::Kafka(args) => args.run().await,
+            Self::Producers(command) => command.run().await,
             Self::Status(args) => args.run().await,
             Self::Watch(args) => args.run().await,
             Self::Query(args) => args.run().await,
@@ -80,6 +85,9 @@ pub enum JobCommand {
     /// Copy a Kafka topic into the cluster, exactly once
     #[cfg(feature = "kafka")]
     Kafka(crate::kafka::KafkaArgs),
+    /// List or delete producers
+    #[command(subcommand)]
+    Producers(producers::ProducersCommand),
     /// Show the epochs, the nodes and what completion waits for
     Status(status::StatusArgs),
     /// Follow epochs as they complete, and keys as they converge
@@ -95,6 +103,7 @@ impl JobCommand {
             Self::Send(args) => args.run(EventFormat::Json(events)).await,
             #[cfg(feature = "kafka")]
             Self::Kafka(args) => args.run().await,
+            Self::Producers(command) => command.run().await,
             Self::Status(args) => args.run().await,
             Self::Watch(args) => args.run().await,
             Self::Query(args) => args.run().await,

@@ -9,7 +9,7 @@ use crate::connection::ConnectionArgs;
 use crate::input::{can_read_twice, read_batches_to_send};
 use crate::output::print_report;
 use crate::parallel::run_blocking;
-use crate::upload::{Upload, generate_producer_name};
+use crate::upload::Upload;
 
 /// The arguments of `gyre send`.
 #[derive(clap::Args)]
@@ -43,10 +43,11 @@ impl SendArgs {
             event_count = Some(run_blocking(|| counts.sum::<Result<u64>>()).await?);
         }
         let client = self.connection.discover_cluster().await?.client;
-        let name = self
-            .producer
-            .unwrap_or_else(|| generate_producer_name("send"));
-        let producers = [(0, client.open_producer(&name).await?)].into();
+        let producer = match &self.producer {
+            Some(name) => client.open_producer(name).await?,
+            None => client.create_temporary_producer(None).await?,
+        };
+        let producers = [(0, producer)].into();
         let batches = run_blocking(move || read_batches_to_send(&self.file, format)).await?;
         let upload = Upload {
             producers,

@@ -2,13 +2,12 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use gyre_client::{ClientError, EventBatch, Producer};
 use gyre_model::api::ErrorCode;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::RETRY_DELAY;
 use super::batch::{Batch, Record};
@@ -19,9 +18,6 @@ use super::monitor::TopicMonitor;
 use super::progress::Progress;
 use crate::connection::Cluster;
 use crate::output::escape_text;
-
-/// An idle partition saves its cursor again after this time, so that its producer never expires.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// A record, and its share of the memory for records that are not saved yet.
 pub(super) type QueuedRecord = (Record, OwnedSemaphorePermit);
@@ -63,7 +59,7 @@ macro_rules! retry_request {
 impl PartitionWriter {
     pub async fn open(destination: Arc<Destination>, partition: i32) -> Result<Self> {
         let (cluster, group) = (&destination.cluster, &destination.producer_group);
-        let producer = retry_request!(cluster.open_producer(group, partition as u64))?;
+        let producer = retry_request!(cluster.open_producer(Some(group), partition as u64))?;
         let writer = Self {
             destination,
             partition,
@@ -113,21 +109,7 @@ impl PartitionWriter {
         mut self,
         mut queue: mpsc::UnboundedReceiver<QueuedRecord>,
     ) -> Result<()> {
-        loop {
-            let record = match timeout(KEEPALIVE_INTERVAL, queue.recv()).await {
-                Ok(Some(record)) => record,
-                Ok(None) => return Ok(()),
-                Err(_) => {
-                    let cursor = self.require_cursor()?;
-                    let batch = self.create_event_batch(
-                        Vec::new(),
-                        cursor.next_offset,
-                        cursor.last_record,
-                    )?;
-                    self.send_batch(&batch).await?;
-                    continue;
-                }
-            };
+        while let Some(record) = queue.recv().await {
             self.pending.push_back(record);
             self.pending
                 .extend(std::iter::from_fn(|| queue.try_recv().ok()));
@@ -136,11 +118,12 @@ impl PartitionWriter {
                 self.save_prefix().await?;
             }
         }
+        Ok(())
     }
 
     fn require_cursor(&self) -> Result<Cursor> {
         let cursor = self.get_cursor()?;
-        cursor.with_context(|| format!("producer {:?} has expired", self.producer.name()))
+        cursor.with_context(|| format!("producer {:?} was deleted", self.producer.name()))
     }
 
     /// Returns whether any record remains.

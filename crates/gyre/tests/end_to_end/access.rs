@@ -125,6 +125,9 @@ fn api_requires_tls_and_a_token_with_the_scope() {
     ] {
         write.post(path, body).expect_error(403, "forbidden");
     }
+    for path in ["/v1/producers/a", "/v1/producers?prefix=a"] {
+        Reply::receive(write.create_request(Method::DELETE, path)).expect_error(403, "forbidden");
+    }
     write.post("/v1/events", FOLLOW).expect_json();
     admin.post("/v1/events", add_seed).expect_json();
     admin.post("/v1/epochs/seal", "").expect_json();

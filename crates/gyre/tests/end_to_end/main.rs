@@ -16,6 +16,7 @@ mod lost_disks;
 mod membership;
 mod memory;
 mod monitoring;
+mod producers;
 mod queries;
 mod recovery;
 mod scenarios;

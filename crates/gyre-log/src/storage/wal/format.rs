@@ -10,7 +10,7 @@ use gyre_storage::frame::{self, HEADER_LENGTH};
 
 pub(super) const FORMAT: FileFormat = FileFormat {
     magic: *b"GYRE_WAL",
-    version: 2,
+    version: 3,
 };
 
 /// The valid prefix of one file.

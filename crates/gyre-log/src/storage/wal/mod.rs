@@ -87,7 +87,7 @@ impl Wal {
         let mut records = Vec::new();
         for (frame_index, &payload) in scans[active_file].payloads.iter().enumerate() {
             let mut remaining = match frame_index {
-                0 => FORMAT.strip_header(&paths[active_file], payload)?,
+                0 => FORMAT.strip_compatible_header(2, &paths[active_file], payload)?,
                 _ => payload,
             };
             while !remaining.is_empty() {

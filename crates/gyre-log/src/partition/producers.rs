@@ -1,0 +1,181 @@
+//! The table by which a partition recognizes the retries of named producers.
+//!
+//! A batch with sequence 0 creates a permanent producer. If the table dropped one, a retry of that
+//! batch would be saved again, so only an operator deletes them. A temporary producer is created
+//! only by registration, under a name that is never reused, so evicting it is safe: all its later
+//! batches are rejected.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
+
+use serde::{Deserialize, Serialize};
+
+use super::state::{BatchPosition, push_bounded};
+use super::{LogError, ProducerSequence, ProducerStatus};
+
+/// The start of the name of every temporary producer.
+pub const TEMPORARY_PRODUCER_PREFIX: &str = "gyre-temporary-";
+/// The most producers in one page of a listing.
+pub const PRODUCER_PAGE_LENGTH: usize = 1000;
+/// The producers of each kind per partition. It keeps a partition's snapshot within one message.
+const MAX_PRODUCER_COUNT: usize = 20_000;
+/// The batches per producer whose retries get the original receipt.
+const RETAINED_RECEIPT_COUNT: usize = 64;
+
+/// Selects one page of producers, in order of name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProducerRange {
+    /// The start of the names.
+    pub prefix: String,
+    /// The last name of the previous page, or an empty string.
+    pub after: String,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Producer {
+    status: ProducerStatus,
+    /// Orders temporary producers by their last use. It has no meaning for permanent ones.
+    use_number: u64,
+    /// The position and payload hash of the latest batches, oldest first.
+    batches: VecDeque<(BatchPosition, u64)>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "BTreeMap<String, Producer>")]
+pub(super) struct ProducerTable {
+    producers: BTreeMap<String, Producer>,
+    /// The `use_number` and name of each temporary producer.
+    #[serde(skip)]
+    eviction_order: BTreeSet<(u64, String)>,
+}
+
+impl From<BTreeMap<String, Producer>> for ProducerTable {
+    fn from(producers: BTreeMap<String, Producer>) -> Self {
+        let eviction_order = (producers.iter())
+            .filter(|(name, _)| is_temporary(name))
+            .map(|(name, producer)| (producer.use_number, name.clone()))
+            .collect();
+        Self {
+            producers,
+            eviction_order,
+        }
+    }
+}
+
+impl ProducerTable {
+    pub fn get_status(&self, name: &str) -> Option<ProducerStatus> {
+        Some(self.producers.get(name)?.status.clone())
+    }
+
+    pub fn list_page(&self, range: &ProducerRange) -> BTreeMap<String, ProducerStatus> {
+        let start = match range.after < range.prefix {
+            true => Bound::Included(range.prefix.as_str()),
+            false => Bound::Excluded(range.after.as_str()),
+        };
+        (self.producers.range::<str, _>((start, Bound::Unbounded)))
+            .take_while(|(name, _)| name.starts_with(&range.prefix))
+            .take(PRODUCER_PAGE_LENGTH)
+            .map(|(name, producer)| (name.clone(), producer.status.clone()))
+            .collect()
+    }
+
+    /// Fails if the producer `name` is new and the table has no room for it.
+    pub fn check_capacity(&self, name: &str) -> Result<(), LogError> {
+        let producer_count = self.producers.len() - self.eviction_order.len();
+        let has_room = producer_count < MAX_PRODUCER_COUNT || is_temporary(name);
+        if has_room || self.producers.contains_key(name) {
+            return Ok(());
+        }
+        Err(LogError::TooManyProducers {
+            name: name.to_owned(),
+            producer_count,
+        })
+    }
+
+    /// Returns the position of `batch` if it is saved, and `None` if it is the next one.
+    pub fn find_batch(
+        &self,
+        batch: &ProducerSequence,
+        payload_hash: u64,
+    ) -> Result<Option<BatchPosition>, LogError> {
+        let (producer, sequence) = (self.producers.get(&batch.name), batch.sequence);
+        if producer.is_none() && is_temporary(&batch.name) {
+            let name = batch.name.clone();
+            return Err(LogError::ProducerExpired { name });
+        }
+        let next_sequence = producer.map_or(0, |producer| producer.status.next_sequence);
+        if sequence == next_sequence {
+            return Ok(None);
+        }
+        let Some(producer) = producer.filter(|_| sequence < next_sequence) else {
+            return Err(LogError::SequenceGap {
+                sequence,
+                next_sequence,
+            });
+        };
+        let age = (next_sequence - 1 - sequence) as usize;
+        match producer.batches.iter().nth_back(age) {
+            Some(&(position, hash)) if hash == payload_hash => Ok(Some(position)),
+            Some(_) => Err(LogError::SequenceReused {
+                sequence,
+                next_sequence,
+            }),
+            None => Err(LogError::SequenceExpired {
+                sequence,
+                next_sequence,
+            }),
+        }
+    }
+
+    /// Adds the producer `name` if it is new, and marks it as the most recently used.
+    pub fn register(&mut self, name: String) {
+        self.use_producer(name);
+        if self.eviction_order.len() > MAX_PRODUCER_COUNT
+            && let Some((_, name)) = self.eviction_order.pop_first()
+        {
+            self.producers.remove(&name);
+        }
+    }
+
+    pub fn record_batch(
+        &mut self,
+        batch: ProducerSequence,
+        position: BatchPosition,
+        payload_hash: u64,
+    ) {
+        let Producer {
+            status, batches, ..
+        } = self.use_producer(batch.name);
+        status.next_sequence = batch.sequence + 1;
+        status.cursor = batch.cursor.or(status.cursor.take());
+        push_bounded(batches, (position, payload_hash), RETAINED_RECEIPT_COUNT);
+    }
+
+    pub fn delete_by_name(&mut self, name: String) {
+        if let Some(producer) = self.producers.remove(&name) {
+            self.eviction_order.remove(&(producer.use_number, name));
+        }
+    }
+
+    pub fn delete_by_prefix(&mut self, prefix: &str) {
+        self.producers.retain(|name, _| !name.starts_with(prefix));
+        (self.eviction_order).retain(|(_, name)| !name.starts_with(prefix));
+    }
+
+    fn use_producer(&mut self, name: String) -> &mut Producer {
+        if !is_temporary(&name) {
+            return self.producers.entry(name).or_default();
+        }
+        let use_number = (self.eviction_order.last()).map_or(0, |(number, _)| number + 1);
+        let producer = self.producers.entry(name.clone()).or_default();
+        let previous_key = (producer.use_number, name);
+        self.eviction_order.remove(&previous_key);
+        self.eviction_order.insert((use_number, previous_key.1));
+        producer.use_number = use_number;
+        producer
+    }
+}
+
+fn is_temporary(name: &str) -> bool {
+    name.starts_with(TEMPORARY_PRODUCER_PREFIX)
+}

@@ -1,0 +1,171 @@
+//! Creating, reading and deleting producers.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::{Extension, Json};
+use gyre_cluster::input::{
+    PRODUCER_PAGE_LENGTH, ProducerRange, ProducerStatus, TEMPORARY_PRODUCER_PREFIX,
+};
+use gyre_model::api::{ErrorReply, NamedProducer, ProducerList, ProducerReply};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::Server;
+use crate::extract::{Path, Query};
+use crate::{ApiError, Scope};
+
+fn convert_status(status: ProducerStatus) -> ProducerReply {
+    ProducerReply {
+        next_sequence: status.next_sequence,
+        cursor: status.cursor,
+    }
+}
+
+/// Get the next sequence and the cursor of a producer.
+#[utoipa::path(
+    get, path = "/v1/producers/{name}", tag = "input",
+    params(("name" = String, Path, description = "The producer's name, percent-encoded.")),
+    responses((status = 200, description = "The position after every acknowledged batch.", body = ProducerReply)),
+)]
+pub(super) async fn get_producer(
+    State(server): State<Arc<Server>>,
+    Path(name): Path<String>,
+) -> Result<Json<ProducerReply>, ApiError> {
+    let result = server.node.get_producer(name).await;
+    Ok(Json(convert_status(
+        result.map_err(ApiError::from_log_read)?,
+    )))
+}
+
+/// Create a permanent producer, unless it exists.
+///
+/// Its first batch would create it too. This request finds a full partition before anything is sent.
+#[utoipa::path(
+    put, path = "/v1/producers/{name}", tag = "input",
+    params(("name" = String, Path, description = "The producer's name, percent-encoded.")),
+    responses(
+        (status = 200, description = "The producer exists.", body = ProducerReply),
+        (status = 409, description = "The partition has too many producers.", body = ErrorReply),
+    ),
+)]
+pub(super) async fn register_producer(
+    State(server): State<Arc<Server>>,
+    Extension(scope): Extension<Scope>,
+    Path(name): Path<String>,
+) -> Result<Json<ProducerReply>, ApiError> {
+    scope.require(Scope::Write, "creating a producer")?;
+    if name.starts_with(TEMPORARY_PRODUCER_PREFIX) {
+        return Err(ApiError::invalid_request(format!(
+            "name must not start with {TEMPORARY_PRODUCER_PREFIX:?}; POST /v1/producers creates a temporary producer"
+        )));
+    }
+    let status = server.node.register_producer(name).await?;
+    Ok(Json(convert_status(status)))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct CreateParameters {
+    /// The producer's partition, modulo the number of partitions. By default it is random.
+    partition: Option<u64>,
+}
+
+/// Create a temporary producer with a new name.
+///
+/// A partition keeps the 20,000 most recently used ones, and rejects the batches of all others.
+#[utoipa::path(
+    post, path = "/v1/producers", tag = "input", params(CreateParameters),
+    responses((status = 200, description = "The new producer.", body = NamedProducer)),
+)]
+pub(super) async fn create_temporary_producer(
+    State(server): State<Arc<Server>>,
+    Extension(scope): Extension<Scope>,
+    Query(parameters): Query<CreateParameters>,
+) -> Result<Json<NamedProducer>, ApiError> {
+    scope.require(Scope::Write, "creating a producer")?;
+    let mut name = format!("{TEMPORARY_PRODUCER_PREFIX}{:032x}", rand::random::<u128>());
+    name.extend(parameters.partition.map(|number| format!("@{number}")));
+    let position = convert_status(server.node.register_producer(name.clone()).await?);
+    Ok(Json(NamedProducer { name, position }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ListParameters {
+    /// List only the names that start with this text.
+    prefix: Option<String>,
+    /// The `next_after` of the previous page.
+    after: Option<String>,
+}
+
+/// List the producers in order of name, 1,000 per page.
+#[utoipa::path(
+    get, path = "/v1/producers", tag = "input", params(ListParameters),
+    responses((status = 200, description = "One page of producers.", body = ProducerList)),
+)]
+pub(super) async fn list_producers(
+    State(server): State<Arc<Server>>,
+    Query(parameters): Query<ListParameters>,
+) -> Result<Json<ProducerList>, ApiError> {
+    let range = ProducerRange {
+        prefix: parameters.prefix.unwrap_or_default(),
+        after: parameters.after.unwrap_or_default(),
+    };
+    let page = (server.node.list_producers(range).await).map_err(ApiError::from_log_read)?;
+    let next_after = page.keys().nth(PRODUCER_PAGE_LENGTH - 1).cloned();
+    let producers = page.into_iter().map(|(name, status)| NamedProducer {
+        name,
+        position: convert_status(status),
+    });
+    Ok(Json(ProducerList {
+        producers: producers.collect(),
+        next_after,
+    }))
+}
+
+/// Delete a producer's sequence, cursor and receipts.
+///
+/// Its events stay saved, and its name starts again at sequence 0. It needs the admin token.
+#[utoipa::path(
+    delete, path = "/v1/producers/{name}", tag = "input",
+    params(("name" = String, Path, description = "The producer's name, percent-encoded.")),
+    responses((status = 204, description = "The producer does not exist.")),
+)]
+pub(super) async fn delete_producer(
+    State(server): State<Arc<Server>>,
+    Extension(scope): Extension<Scope>,
+    Path(name): Path<String>,
+) -> Result<StatusCode, ApiError> {
+    scope.require(Scope::Admin, "deleting a producer")?;
+    server.node.delete_producer(name).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct DeleteParameters {
+    /// The start of the names to delete. It must not be empty.
+    prefix: String,
+}
+
+/// Delete every producer whose name starts with a prefix.
+///
+/// It needs the admin token.
+#[utoipa::path(
+    delete, path = "/v1/producers", tag = "input", params(DeleteParameters),
+    responses((status = 204, description = "No such producer exists.")),
+)]
+pub(super) async fn delete_producers(
+    State(server): State<Arc<Server>>,
+    Extension(scope): Extension<Scope>,
+    Query(DeleteParameters { prefix }): Query<DeleteParameters>,
+) -> Result<StatusCode, ApiError> {
+    scope.require(Scope::Admin, "deleting producers")?;
+    if prefix.is_empty() {
+        return Err(ApiError::invalid_request("prefix must not be empty"));
+    }
+    server.node.delete_producers(prefix).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
