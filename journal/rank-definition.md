@@ -30,3 +30,25 @@ epochs at the default precision needed 67 to 932 messages per edge event, 237 on
 With one dither per account, all edges of an account carry the same share. Its adjacency list is then
 read only if that share changes, and a single record can describe the whole fan-out. `rank.md` covers
 the implementation.
+
+## The error has no general bound
+
+The README promised 1.5%, which had been measured only on the standard graph. The price of one dither per account is
+that the roundings of its edges do not cancel: a seed with a million targets gives each 3.57 units, rounds them all the
+same way, and is off by 8.5%.
+
+The manual also advised comparing `rank` across a rescale. My first attempt to refute that used the standard graph,
+where only 1% to 2% of the accounts move by over 10%. The deciding quantity is units per account, and the rule scales with
+edges: on random graphs of 2^20 edges and one seed, 4%, 23% and 42% move at 10, 5 and 3 edges per account. The definition
+stays, and the manual now gives these limits.
+
+## Overflow with pinned units
+
+`units_per_seed = 2^44` with 1,048,577 seeds wrapped `total_rank_units`. The limit on their product was only documented.
+
+| Option | Verdict |
+|---|---|
+| Refuse `add_seed` | Partitions acknowledge independently and seeds are a set, so the count is unknown until the epoch runs |
+| Ignore surplus seeds, or stop the job | Drops accepted input, or stops the cluster for good |
+| Lower the setting's range until 2^32 seeds fit | At most 2^26 with 30 iterations, less than the automatic value at the target size |
+| Halve the pinned value while the product is too large (chosen) | A function of the seed count, so it needs no state; it reuses the rescale, and the summary shows it |

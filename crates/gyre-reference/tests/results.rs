@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use gyre_model::{Digests, Event, JobSettings, TopicCount, mix};
 use gyre_reference::Reference;
-use gyre_testing::{GRAPHALYTICS_COMPONENT_CASES, compute_float_ranks, read_rows};
-use gyre_workload::{Workload, WorkloadConfig};
+use gyre_testing::{GRAPHALYTICS_COMPONENT_CASES, read_rows};
 use proptest::prelude::*;
 
 fn follow(source: u64, target: u64) -> Event {
@@ -128,32 +127,6 @@ fn shares_above_32_bits_are_propagated() {
         reference.compute_results().get_account(2).rank_units,
         85 << 32
     );
-}
-
-#[test]
-fn rank_is_within_one_and_a_half_percent_of_float64() {
-    let workload = Workload::new(WorkloadConfig::standard(1_000_000)).unwrap();
-    let mut reference = Reference::new(&JobSettings::default());
-    reference.apply_epoch(workload.initial_events());
-    let results = reference.compute_results();
-
-    let accounts: Vec<_> = results.accounts().collect();
-    let indexes: HashMap<_, _> = accounts
-        .iter()
-        .enumerate()
-        .map(|(index, row)| (row.account, index))
-        .collect();
-    let edges: Vec<_> = workload
-        .initial_edges()
-        .map(|(source, target)| (indexes[&source], indexes[&target]))
-        .collect();
-    let seeds = workload.seeds().map(|seed| indexes[&seed]);
-    let ranks = compute_float_ranks(accounts.len(), &edges, seeds);
-    let total_units = results.summary().content.total_rank_units as f64;
-    let error: f64 = (accounts.iter().zip(&ranks))
-        .map(|(row, rank)| (row.rank_units as f64 / total_units - rank).abs())
-        .sum();
-    assert!(error < 0.015, "L1 error is {error}");
 }
 
 #[test]
