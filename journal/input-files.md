@@ -34,3 +34,30 @@ times say little. Time is linear in the size, and no format needed work.
 | The same, quoted, with semicolons and a third column | 1,020 MB | 3.2 to 3.7 |
 | The same in UTF-16 | 1,600 MB | 3.1 to 3.5 |
 | 1.5 million events | 110 MB | 0.19 to 0.21 |
+
+## Guessing less
+
+Sixteen exports of common tools (pandas, R, Gephi, Neo4j, Spark, NetworkX) were misread or refused without their cause.
+The rule "otherwise the first two columns" took row indexes for sources, with at most a warning.
+
+| Option | Verdict |
+|---|---|
+| Refuse extra columns unless a header or an option names the ids | Certain, but refuses SNAP's `source target time`, a promised form |
+| Score the columns by their values | Still a guess, and harder to predict |
+| Keep the default, and refuse on any evidence of another reading (chosen) | Four of the sixteen are read correctly and twelve are refused with a remedy |
+
+A first column that counts the rows is such evidence, except that small paths and rings look the same, so rows that
+chain are exempt. Two stray quotes and a real multi-line field are the same bytes, so no parser can tell them apart; the
+reader refuses only if the joined lines are valid rows, and `--quoted-newlines` settles it. An adjacency list of constant
+degree without a header leaves no evidence.
+
+The variants of the new samples found one more misread: a first row whose ids were grouped with no-break spaces was
+skipped as a header.
+
+## The identity of a load
+
+Producer names held a hash of the first 512 KiB, so two files with the same start shared their producers. They now hold
+a hash of all encoded batches, which also covers `--undirected` and the column options. For that, and to count Matrix
+Market entries, every shard parses the whole file in its first pass, and a pipe is first copied to a temporary file.
+`--generate` had the same fault with its first edge, and hashes its whole configuration. `gyre send` was not affected:
+its cursor is a hash of every batch so far.

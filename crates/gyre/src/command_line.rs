@@ -14,7 +14,7 @@ use gyre_tools::{JobCommand, SocialCommand, print_outcome};
 use crate::{init, logging, membership, node, process, prune, settings, up};
 
 /// The options of `up` and `init` that load the social job's graph.
-const SOCIAL_OPTIONS: [&str; 8] = [
+const SOCIAL_OPTIONS: [&str; 9] = [
     "edges",
     "seeds",
     "demo",
@@ -23,6 +23,7 @@ const SOCIAL_OPTIONS: [&str; 8] = [
     "target_column",
     "seed_column",
     "undirected",
+    "quoted_newlines",
 ];
 
 const JOB_EXAMPLES: &str = "Examples:

@@ -6,9 +6,10 @@ use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use gyre_model::{BatchWriter, GraphEvent};
 use gyre_workload::{Workload, WorkloadConfig};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::connection::{Cluster, ConnectionArgs};
-use crate::input::{EdgeListArgs, Table, can_read_twice, is_standard_input};
+use crate::input::{EdgeListArgs, Source, Table, is_standard_input};
 use crate::output::{format_counts, ignore_closed_pipe, print_report};
 use crate::parallel::{map_in_parallel, run_blocking, split_range};
 use crate::shard::Shard;
@@ -127,8 +128,10 @@ pub(crate) struct Loader {
 /// A validated input file.
 struct InputFile<const N: usize> {
     table: Table<N>,
-    /// The number of this shard's events, unless the file can be read only once.
-    event_count: Option<u64>,
+    /// The number of this shard's events.
+    event_count: u64,
+    /// A hash of all batches of all shards. Only a load of the same batches resumes this one.
+    fingerprint: u64,
 }
 
 impl Loader {
@@ -143,14 +146,9 @@ impl Loader {
     }
 
     pub async fn load_generated(&self, config: WorkloadConfig) -> Result<UploadTotals> {
+        let fingerprint = xxh3_64(&serde_json::to_vec(&config)?);
         let workload = Workload::new(config)?;
         let edge_count = workload.initial_edge_count();
-        let identity = (
-            edge_count,
-            workload.get_initial_edge(0),
-            workload.seeds().count(),
-        );
-        let fingerprint = xxhash_rust::xxh3::xxh3_64(&serde_json::to_vec(&identity)?);
         let is_selected = self.build_batch_filter();
         let chunks = || (0..).zip(split_range(0..edge_count, GENERATED_EDGES_PER_BATCH));
         let event_count = chunks()
@@ -171,7 +169,7 @@ impl Loader {
         );
         self.upload(
             &format!("generated-{fingerprint:016x}"),
-            Some(event_count),
+            event_count,
             batches,
         )
         .await
@@ -188,10 +186,10 @@ impl Loader {
             "only one of the edge list and --seeds can be standard input",
         );
         let seed_args = args.clone();
-        let open_seeds = move |path: &Path| Table::open_seeds(path, &seed_args);
+        let open_seeds = move |source| Table::open_seeds(source, &seed_args);
         let seeds = self.open_file(seeds, open_seeds).await?;
         let edges = self
-            .open_file(edges, move |path| Table::open_edges(path, &args))
+            .open_file(edges, move |source| Table::open_edges(source, &args))
             .await?;
         let mut totals = self.upload_file("edges", edges).await?;
         totals.add(self.upload_file("seeds", seeds).await?);
@@ -202,25 +200,28 @@ impl Loader {
     async fn open_file<const N: usize>(
         &self,
         path: Option<&Path>,
-        open_table: impl Fn(&Path) -> Result<Table<N>> + Send + 'static,
+        open_table: impl Fn(Source) -> Result<Table<N>> + Send + 'static,
     ) -> Result<Option<InputFile<N>>> {
         let Some(path) = path.map(Path::to_owned) else {
             return Ok(None);
         };
         let is_selected = self.build_batch_filter();
         run_blocking(move || {
-            let mut event_count = None;
-            if can_read_twice(&path) {
-                let blocks = open_table(&path)?.read_selected_blocks(is_selected);
-                event_count = Some(
-                    blocks
-                        .map(|block| Ok(block?.1.len() as u64))
-                        .sum::<Result<_>>()?,
-                );
+            let mut source = Source::open_seekable(&path)?;
+            let blocks = open_table(source.rewind()?)?.read_events();
+            let batches = map_in_parallel(blocks, |events| events.map(encode_graph_events));
+            let (mut event_count, mut fingerprint) = (0, 0);
+            for (index, batch) in (0..).zip(batches) {
+                let batch = batch?;
+                if is_selected(index) {
+                    event_count += u64::from(batch.event_count());
+                }
+                fingerprint = xxh3_64_with_seed(&batch.finish(), fingerprint);
             }
             Ok(Some(InputFile {
-                table: open_table(&path)?,
+                table: open_table(source.rewind()?)?,
                 event_count,
+                fingerprint,
             }))
         })
         .await
@@ -231,14 +232,19 @@ impl Loader {
         kind: &str,
         file: Option<InputFile<N>>,
     ) -> Result<UploadTotals> {
-        let Some(InputFile { table, event_count }) = file else {
+        let Some(InputFile {
+            table,
+            event_count,
+            fingerprint,
+        }) = file
+        else {
             return Ok(UploadTotals::default());
         };
         table.print_warnings();
-        let name = format!("{kind}-{:016x}", table.compute_fingerprint());
+        let name = format!("{kind}-{fingerprint:016x}");
         let blocks = table.read_selected_blocks(self.build_batch_filter());
         let batches =
-            blocks.map(|block| block.map(|(index, events)| (index, encode_graph_events(events))));
+            blocks.map(|block| block.map(|block| (block.index, encode_graph_events(block.events))));
         self.upload(&name, event_count, batches).await
     }
 
@@ -246,7 +252,7 @@ impl Loader {
     async fn upload(
         &self,
         input_name: &str,
-        event_count: Option<u64>,
+        event_count: u64,
         batches: impl Iterator<Item = Result<(u64, BatchWriter)>> + Send + 'static,
     ) -> Result<UploadTotals> {
         let producer_count = self.count_producers();
@@ -262,7 +268,7 @@ impl Loader {
         let upload = Upload {
             producers: indexes.zip(producers).collect(),
             is_initial: self.is_initial,
-            event_count,
+            event_count: Some(event_count),
         };
         upload
             .run(

@@ -6,7 +6,9 @@ use anyhow::{Result, ensure};
 use gyre_model::{Batch, Epoch};
 use gyre_reference::Reference;
 
-use crate::input::{EdgeListArgs, Table, is_standard_input, read_event_batches, read_job_settings};
+use crate::input::{
+    EdgeListArgs, Source, Table, is_standard_input, read_event_batches, read_job_settings,
+};
 use crate::output::print_json;
 
 /// The arguments of `gyre reference`.
@@ -55,10 +57,16 @@ impl ReferenceArgs {
         let settings = read_job_settings(self.job.as_deref())?;
         let mut reference = Reference::new(&settings);
         for path in &self.edges {
-            apply_table(&mut reference, Table::open_edges(path, &self.edge_list)?)?;
+            apply_table(
+                &mut reference,
+                Table::open_edges(Source::open(path)?, &self.edge_list)?,
+            )?;
         }
         if let Some(path) = &self.seeds {
-            apply_table(&mut reference, Table::open_seeds(path, &self.edge_list)?)?;
+            apply_table(
+                &mut reference,
+                Table::open_seeds(Source::open(path)?, &self.edge_list)?,
+            )?;
         }
         self.finish_epoch(&mut reference)?;
         for path in &self.epoch_files[..last_epoch as usize] {

@@ -1,26 +1,17 @@
-//! Opening a text file and cutting it into blocks of whole rows.
+//! Cutting a text file into blocks of whole rows.
 
-use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read};
-use std::path::Path;
+use std::io::{self, Read};
 
-use anyhow::{Context, Result, ensure};
-use encoding_rs_io::DecodeReaderBytesBuilder;
-use flate2::bufread::MultiGzDecoder;
+use anyhow::{Context, Result, bail, ensure};
 use gyre_model::MAX_BATCH_BYTES;
+
+use super::source::Source;
 
 /// Small enough that a block's events fit in one batch, even as two directions of `1 2`.
 const BLOCK_BYTES: usize = 512 << 10;
-const GZIP_MAGIC: &[u8] = &[0x1F, 0x8B];
 
-pub(crate) fn is_standard_input(path: &Path) -> bool {
-    path == Path::new("-")
-}
-
-/// Returns whether `path` is a regular file, unlike a pipe or standard input.
-pub(crate) fn can_read_twice(path: &Path) -> bool {
-    !is_standard_input(path) && path.is_file()
-}
+/// The length of the prefix that shows whether a file is binary.
+const SIGNATURE_BYTES: usize = 1024;
 
 /// Whole rows of UTF-8 text.
 pub(super) struct Block {
@@ -49,14 +40,9 @@ pub(super) struct BlockReader {
 }
 
 impl BlockReader {
-    /// Opens `path`, or standard input for `-`. Gzip and a byte order mark are decoded.
-    pub fn open(path: &Path, framing: Framing) -> Result<Self> {
-        let name = if is_standard_input(path) {
-            "standard input".to_owned()
-        } else {
-            path.display().to_string()
-        };
-        let reader = open_text(path).with_context(|| format!("cannot read {name}"))?;
+    pub fn open(source: Source, framing: Framing) -> Result<Self> {
+        let name = source.name.clone();
+        let reader = source.decode_text()?;
         Ok(Self {
             name,
             reader,
@@ -71,6 +57,9 @@ impl BlockReader {
             let byte_count = self
                 .fill_buffer()
                 .with_context(|| format!("cannot read {}", self.name))?;
+            if self.next_line_number == 1 {
+                self.check_file_type()?;
+            }
             if byte_count == 0 {
                 break self.buffer.len();
             }
@@ -95,6 +84,21 @@ impl BlockReader {
             text,
             first_line_number,
         }))
+    }
+
+    /// Refuses a file whose start is in `buffer` if it has the signature of a binary format.
+    fn check_file_type(&self) -> Result<()> {
+        // Text can start with a short signature by chance.
+        let is_binary = (self.buffer.iter().take(SIGNATURE_BYTES))
+            .any(|byte| byte.is_ascii_control() && !byte.is_ascii_whitespace());
+        if is_binary && let Some(file_type) = infer::get(&self.buffer) {
+            bail!(
+                "{}: the file has the format {}; decompress it, or export it as text, which may be gzipped",
+                self.name,
+                file_type.extension()
+            );
+        }
+        Ok(())
     }
 
     fn fill_buffer(&mut self) -> io::Result<usize> {
@@ -140,24 +144,4 @@ impl Iterator for BlockReader {
     fn next(&mut self) -> Option<Self::Item> {
         self.read_block().transpose()
     }
-}
-
-pub(super) fn open_text(path: &Path) -> io::Result<Box<dyn Read + Send>> {
-    let source: Box<dyn Read + Send> = if is_standard_input(path) {
-        Box::new(io::stdin())
-    } else {
-        Box::new(File::open(path)?)
-    };
-    let mut source = BufReader::new(source);
-    let bytes: Box<dyn Read + Send> = if source.fill_buf()?.starts_with(GZIP_MAGIC) {
-        Box::new(MultiGzDecoder::new(source))
-    } else {
-        Box::new(source)
-    };
-    Ok(Box::new(
-        DecodeReaderBytesBuilder::new()
-            .utf8_passthru(true)
-            .strip_bom(true)
-            .build(bytes),
-    ))
 }

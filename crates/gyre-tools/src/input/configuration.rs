@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use gyre_model::JobSettings;
 
-use super::blocks::open_text;
+use super::source::Source;
 
 /// Reads the text file at `path`, or standard input for `-`, with every line end as LF.
 ///
@@ -15,7 +15,7 @@ use super::blocks::open_text;
 /// Fails if the file is neither UTF-8 nor UTF-16 with a byte order mark.
 pub fn read_text(path: &Path) -> Result<String> {
     let mut text = String::new();
-    (open_text(path).and_then(|mut reader| reader.read_to_string(&mut text)))
+    (Source::open(path)?.decode_text()?.read_to_string(&mut text))
         .with_context(|| format!("cannot read {}", path.display()))?;
     Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
 }

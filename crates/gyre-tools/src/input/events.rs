@@ -6,7 +6,8 @@ use anyhow::{Result, anyhow};
 use gyre_client::EventBatch;
 use gyre_model::{BatchWriter, EventFormat, LineError, parse_json_lines};
 
-use super::blocks::{Block, BlockReader, Framing, can_read_twice};
+use super::blocks::{Block, BlockReader, Framing};
+use super::source::{Source, can_read_twice};
 use crate::parallel::map_in_parallel;
 use crate::upload::CountedBatch;
 
@@ -38,7 +39,7 @@ fn parse_blocks<T: Send + 'static>(
 ) -> Result<Batches<T>> {
     let is_file = can_read_twice(path);
     let blocks = BlockReader::open(
-        path,
+        Source::open(path)?,
         if is_file {
             Framing::Lines
         } else {

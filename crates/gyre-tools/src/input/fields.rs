@@ -45,7 +45,7 @@ impl Separator {
         let mut remainder = Some(row);
         std::iter::from_fn(move || {
             let text = if self == Self::Whitespace {
-                remainder?.trim_ascii_start()
+                Some(remainder?.trim_ascii_start()).filter(|text| !text.is_empty())?
             } else {
                 remainder?
             };
@@ -85,9 +85,35 @@ pub(super) struct Row<'a> {
     pub text: &'a [u8],
     /// The position of the row in its block.
     pub offset: usize,
+    pub has_line_break: bool,
+}
+
+/// An error and the position in its block of the row that caused it.
+pub(super) struct RowError {
+    pub offset: usize,
+    pub reason: String,
 }
 
 impl<'a> Row<'a> {
+    pub fn reject(self, reason: impl Into<String>) -> RowError {
+        RowError {
+            offset: self.offset,
+            reason: reason.into(),
+        }
+    }
+
+    /// Returns the separators that occur in the row, in the order of trial.
+    pub fn list_separators(self) -> impl Iterator<Item = Separator> {
+        let occurs =
+            move |separator: &Separator| self.text.iter().any(|&byte| separator.matches(byte));
+        Separator::ALL.into_iter().filter(occurs)
+    }
+
+    /// Returns whether the row is neither a comment nor blank.
+    pub fn has_content(self) -> bool {
+        self.get_comment().is_none() && !self.is_blank()
+    }
+
     /// Returns the text after the marker if the row is a comment, which a spreadsheet may quote.
     pub fn get_comment(self) -> Option<&'a [u8]> {
         match self.text.trim_ascii_start() {
@@ -111,14 +137,14 @@ impl<'a> Row<'a> {
     }
 }
 
-/// Splits `text` into rows at LF, CRLF and CR.
-pub(super) fn split_rows(text: &[u8]) -> impl Iterator<Item = Row<'_>> {
+/// Splits `text` into rows at LF, CRLF and CR, except inside quotes if `has_quoted_newlines`.
+pub(super) fn split_rows(text: &[u8], has_quoted_newlines: bool) -> impl Iterator<Item = Row<'_>> {
     let mut offset = 0;
     std::iter::from_fn(move || {
         let remainder = text
             .get(offset..)
             .filter(|remainder| !remainder.is_empty())?;
-        let mut end = 0;
+        let (mut end, mut has_quote) = (0, false);
         loop {
             end += memchr::memchr3(b'\n', b'\r', b'"', &remainder[end..])
                 .unwrap_or(remainder.len() - end);
@@ -132,7 +158,8 @@ pub(super) fn split_rows(text: &[u8]) -> impl Iterator<Item = Row<'_>> {
                     .get(end + length)
                     .is_none_or(|&byte| is_any_separator(byte) || byte.is_ascii_whitespace())
             };
-            end += (is_field_start && !matches!(remainder[0], b'#' | b'%'))
+            has_quote = true;
+            end += (has_quoted_newlines && is_field_start && !matches!(remainder[0], b'#' | b'%'))
                 .then(|| measure_quoted_field(&remainder[end..]).filter(is_field_end))
                 .flatten()
                 .unwrap_or(1);
@@ -140,6 +167,7 @@ pub(super) fn split_rows(text: &[u8]) -> impl Iterator<Item = Row<'_>> {
         let row = Row {
             text: &remainder[..end],
             offset,
+            has_line_break: has_quote && memchr::memchr2(b'\n', b'\r', &remainder[..end]).is_some(),
         };
         offset += end
             + if remainder[end..].starts_with(b"\r\n") {
@@ -173,7 +201,7 @@ pub(super) fn parse_id(field: &[u8]) -> Option<AccountId> {
 pub(super) fn is_numeric(field: &[u8]) -> bool {
     field.iter().any(u8::is_ascii_digit)
         && String::from_utf8_lossy(field)
-            .replace([',', '.', ' '], "")
+            .replace([',', '.', ' ', '\'', '\u{a0}', '\u{202f}'], "")
             .parse::<f64>()
             .is_ok()
 }
@@ -212,10 +240,16 @@ pub(super) fn find_rounded_id(ids: impl Iterator<Item = AccountId>) -> Option<Ac
     long_ids.first().copied().filter(|_| is_suspicious)
 }
 
+/// Returns the start of untrusted `text` in quotes, with control characters escaped.
+pub(super) fn quote_excerpt(text: &[u8]) -> String {
+    let excerpt: String = String::from_utf8_lossy(text).chars().take(40).collect();
+    format!("{excerpt:?}")
+}
+
 /// Explains why `field` of the column `column_name` is not an id.
 pub(super) fn describe_invalid_id(column_name: &str, field: &[u8]) -> String {
-    let excerpt: String = String::from_utf8_lossy(field).chars().take(40).collect();
-    let is_rounded = is_numeric(field) && (excerpt.contains(['e', 'E']) || excerpt.ends_with(".0"));
+    let excerpt = quote_excerpt(field);
+    let is_rounded = is_numeric(field) && (excerpt.contains(['e', 'E']) || field.ends_with(b".0"));
     let remedy = if is_rounded {
         "; a spreadsheet or a floating-point column has rounded this id, so export the original ids as text"
     } else if is_formatted_number(field) {
@@ -225,5 +259,5 @@ pub(super) fn describe_invalid_id(column_name: &str, field: &[u8]) -> String {
     } else {
         ""
     };
-    format!("{column_name} must be an unsigned 64-bit integer, got {excerpt:?}{remedy}")
+    format!("{column_name} must be an unsigned 64-bit integer, got {excerpt}{remedy}")
 }

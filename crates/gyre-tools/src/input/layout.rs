@@ -1,191 +1,181 @@
-//! Detecting a table's layout from its first rows.
+//! Reading the ids of a table's rows, once its layout is known.
 
 use gyre_model::AccountId;
 
-use super::columns::{Column, ColumnSelector};
+use super::columns::Columns;
+use super::declaration::Declaration;
 use super::fields::{
-    Row, Separator, describe_invalid_id, is_formatted_number, is_numeric, parse_id, split_rows,
+    Row, RowError, Separator, describe_invalid_id, is_formatted_number, parse_id, split_rows,
 };
-
-/// The number of title and header rows after which a file is taken to hold no ids.
-const MAX_PREAMBLE_ROWS: usize = 10;
-
-/// An error and the position in its block of the row that caused it.
-pub(super) struct RowError {
-    pub offset: usize,
-    pub reason: String,
-}
 
 /// Where the `N` ids of each row are.
 pub(super) struct Layout<const N: usize> {
-    separator: Separator,
-    indexes: [usize; N],
-    names: [&'static str; N],
+    pub columns: Columns<N>,
+    pub separator: Separator,
+    pub indexes: [usize; N],
     /// Whether a row may be one id alone, so that a comma or a space may be part of a number.
-    may_have_one_column: bool,
+    pub may_have_one_column: bool,
+    /// The value of `--quoted-newlines`.
+    pub quoted_newlines: Option<bool>,
+    pub declaration: Declaration,
+    /// Absent if options or the format define the columns.
+    pub shape: Option<Shape>,
+    /// The index of Gephi's column `Type`.
+    pub type_index: Option<usize>,
     /// The position of the first data row in the first block.
     pub data_offset: usize,
-    /// Whether the file declares that each row stands for both directions.
-    pub is_symmetric: bool,
     /// The positions of the rows that were taken for titles or for headers with unknown names.
     pub skipped_offsets: Vec<usize>,
 }
 
+/// The fields of the header and the first row, from which the columns were inferred.
+pub(super) struct Shape {
+    field_count: usize,
+    /// For each field of the first row, whether it is an integer that no header explains.
+    is_unnamed_integer: Vec<bool>,
+}
+
 impl<const N: usize> Layout<N> {
-    /// Skips the comments, titles and headers at the start of `text` and finds `columns`.
-    pub fn detect(text: &[u8], columns: &[Column; N]) -> Result<Self, RowError> {
-        let declaration =
-            Declaration::parse(text).map_err(|reason| RowError { offset: 0, reason })?;
-        let mut has_size_row = declaration.has_size_row;
-        let mut layout = Self {
-            separator: Separator::Whitespace,
-            indexes: std::array::from_fn(|index| match columns[index].selector {
-                Some(ColumnSelector::Index(selected_index)) => selected_index,
-                _ => index,
-            }),
-            names: columns.each_ref().map(|column| column.name),
-            may_have_one_column: N == 1 && columns[0].selector.is_none(),
-            data_offset: text.len(),
-            is_symmetric: declaration.is_symmetric,
-            skipped_offsets: Vec::new(),
-        };
-        let mut missing_name = columns.iter().find_map(|column| match &column.selector {
-            Some(ColumnSelector::Name(name)) => Some(name),
-            _ => None,
+    pub fn expect_shape(&mut self, header_count: usize, first_row: &[&[u8]]) {
+        let fields = first_row.iter().enumerate();
+        self.shape = Some(Shape {
+            field_count: header_count.max(first_row.len()),
+            is_unnamed_integer: fields
+                .map(|(index, field)| index >= header_count && parse_id(field).is_some())
+                .collect(),
         });
-        let mut preamble = Vec::new();
-        let mut has_header = false;
-        for row in split_rows(text).filter(|row| !row.is_blank()) {
-            // A comment serves as the header only for columns that the user has named.
-            let header = row
-                .get_comment()
-                .map_or(Some(row.text), |comment| missing_name.and(Some(comment)));
-            if let Some(header) = header
-                && let Some((separator, indexes)) = match_header(header, columns)
-            {
-                layout.may_have_one_column = separator.split_fields(header).count() == 1;
-                (layout.separator, layout.indexes, missing_name) = (separator, indexes, None);
-                has_header = true;
-                preamble.clear();
-                continue;
-            }
-            if row.get_comment().is_some() || std::mem::take(&mut has_size_row) {
-                continue;
-            }
-            if let Some(separator) = layout.find_data_separator(row, has_header) {
-                (layout.separator, layout.data_offset) = (separator, row.offset);
-                break;
-            }
-            preamble.push(row);
-            if preamble.len() > MAX_PREAMBLE_ROWS {
-                break;
-            }
-        }
-
-        if let Some(name) = missing_name {
-            return Err(RowError {
-                offset: 0,
-                reason: format!("no header row has all selected columns, such as {name:?}"),
-            });
-        }
-        if let Some(&row) = preamble.get(1).filter(|_| layout.data_offset == text.len()) {
-            let occurs =
-                |separator: &Separator| row.text.iter().any(|&byte| separator.matches(byte));
-            layout.separator = Separator::ALL
-                .into_iter()
-                .find(occurs)
-                .unwrap_or(layout.separator);
-            layout.parse_row(row)?;
-        }
-        if N > 1 && layout.indexes[0] == layout.indexes[N - 1] {
-            let reason = format!(
-                "{} both select column {}",
-                layout.names.join(" and "),
-                layout.indexes[0] + 1
-            );
-            return Err(RowError { offset: 0, reason });
-        }
-        // A header with unknown names shows the number of columns too.
-        if let Some(row) = preamble
-            .last()
-            .filter(|_| layout.separator != Separator::Whitespace)
-        {
-            layout.may_have_one_column &= layout.separator.split_fields(row.text).count() == 1;
-        }
-        layout.skipped_offsets = preamble.iter().map(|row| row.offset).collect();
-        Ok(layout)
     }
 
-    /// Returns the separator of `row` unless it is a title or a header. A row after the header or
-    /// with a malformed number is data, so that it is reported rather than skipped.
-    fn find_data_separator(&self, row: Row, has_header: bool) -> Option<Separator> {
-        let has_number = |&separator: &Separator| {
-            let fields: Vec<_> = separator.split_fields(row.text).collect();
-            // A title such as `Export 2024 of followers` has a number as its second word.
-            let checked_count = if separator == Separator::Whitespace && fields.len() > N {
-                1
-            } else {
-                N
-            };
-            let is_number =
-                |&index: &usize| fields.get(index).is_some_and(|field| is_numeric(field));
-            self.indexes[..checked_count].iter().any(is_number)
-        };
-        let occurs = |separator: &Separator| row.text.iter().any(|&byte| separator.matches(byte));
-        let is_valid = |&separator: &Separator| self.parse_fields(separator, row).is_ok();
-        let mut separators: Vec<_> = Separator::ALL.into_iter().filter(occurs).collect();
-        if separators.is_empty() || has_header && occurs(&self.separator) {
-            separators = vec![self.separator];
-        }
-        let separators = separators.into_iter();
-        let find_invalid = || {
-            separators
-                .clone()
-                .find(|separator| has_header || has_number(separator))
-        };
-        separators.clone().find(is_valid).or_else(find_invalid)
+    /// Returns the rows of a block's `text` that must hold ids.
+    pub fn split_data_rows<'a>(
+        &self,
+        text: &'a [u8],
+        is_first_block: bool,
+    ) -> impl Iterator<Item = Row<'a>> {
+        let data_offset = if is_first_block { self.data_offset } else { 0 };
+        split_rows(text, self.quoted_newlines != Some(false))
+            .skip_while(move |row| row.offset < data_offset)
+            .filter(|&row| row.has_content() || self.may_hide_ids(row))
     }
 
-    /// Returns the ids of a data row. A row that lacks the file's separator may use another.
+    /// Returns whether a comment may be a row that starts with text such as `#rust`, or several rows.
+    pub fn may_hide_ids(&self, row: Row) -> bool {
+        self.parse_fields(self.separator, row).is_ok() || self.check_quoted_lines(row, 0).is_err()
+    }
+
+    /// Returns whether `row` stands for both directions.
+    pub fn is_undirected(&self, row: Row) -> bool {
+        let get_field = |index| self.separator.split_fields(row.text).nth(index);
+        self.declaration.is_symmetric
+            || (self.type_index.and_then(get_field))
+                .is_some_and(|field| field.eq_ignore_ascii_case(b"undirected"))
+    }
+
+    /// Returns the ids of a data row.
     pub fn parse_row(&self, row: Row) -> Result<[AccountId; N], RowError> {
+        self.check_formatted_number(row)?;
+        self.check_quoted_lines(row, 1)?;
+        if row.get_comment().is_some() {
+            return Err(row.reject(
+                "the line may be a comment or a row; delete it, or the # or % at its start",
+            ));
+        }
+        let (separator, ids) = self.parse_ids(row)?;
+        if let Some(shape) = &self.shape {
+            self.check_shape(shape, separator, row)?;
+        }
+        if let Some(size) = self.declaration.matrix_size
+            && ids
+                .iter()
+                .zip(size.dimensions)
+                .any(|(&id, max_id)| id > max_id)
+        {
+            return Err(row.reject(format!(
+                "entry {ids:?} lies outside the dimensions {:?}; correct the size line",
+                size.dimensions
+            )));
+        }
+        Ok(ids)
+    }
+
+    /// Refuses a row such as `1,234`, which may be one number.
+    pub fn check_formatted_number(&self, row: Row) -> Result<(), RowError> {
         let text = row.text.trim_ascii();
         if self.may_have_one_column && is_formatted_number(text) {
-            return Err(RowError {
-                offset: row.offset,
-                reason: describe_invalid_id(self.names[0], text),
-            });
+            return Err(row.reject(describe_invalid_id(self.columns.0[0].name, text)));
         }
-        self.parse_fields(self.separator, row)
-            .or_else(|(column, field)| {
-                let lacks_separator = !row
-                    .text
-                    .trim_ascii()
-                    .iter()
-                    .any(|&byte| self.separator.matches(byte));
-                let parse_otherwise = || {
-                    Separator::ALL
-                        .iter()
-                        .find_map(|&other| self.parse_fields(other, row).ok())
-                };
-                lacks_separator
-                    .then(parse_otherwise)
-                    .flatten()
-                    .ok_or_else(|| RowError {
-                        offset: row.offset,
-                        reason: match field {
-                            Some(field) => describe_invalid_id(self.names[column], field),
-                            None => format!(
-                                "the row has no column {} for {}",
-                                self.indexes[column] + 1,
-                                self.names[column]
-                            ),
-                        },
-                    })
-            })
+        Ok(())
+    }
+
+    /// Refuses a `row` of which more than `max_row_count` lines are valid rows by themselves. Two
+    /// stray quotes in an unused column join all lines between them.
+    pub fn check_quoted_lines(&self, row: Row, max_row_count: usize) -> Result<(), RowError> {
+        if !row.has_line_break || self.quoted_newlines.is_some() {
+            return Ok(());
+        }
+        let lines = split_rows(row.text, false);
+        match lines.filter(|&line| self.parse_ids(line).is_ok()).count() {
+            row_count if row_count > max_row_count => Err(row.reject(format!(
+                "quotes join several lines here, of which {row_count} are valid rows by themselves; \
+                 pass --quoted-newlines false if each line is a row, or true if they are one field"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Refuses a `row` whose number of fields casts doubt on the inferred columns.
+    fn check_shape(&self, shape: &Shape, separator: Separator, row: Row) -> Result<(), RowError> {
+        let (field_count, expected_count) =
+            (separator.split_fields(row.text).count(), shape.field_count);
+        if field_count == expected_count {
+            return Ok(());
+        }
+        let surplus_field = separator.split_fields(row.text).nth(expected_count);
+        // Whitespace cannot delimit an empty field.
+        let may_be_shifted = separator == Separator::Whitespace
+            || surplus_field.is_some_and(|field| !field.is_empty());
+        let doubt = if may_be_shifted && self.indexes.iter().any(|&index| index >= N) {
+            "so its ids may be in other columns"
+        } else if surplus_field.and_then(parse_id).is_some()
+            || shape.is_unnamed_integer.get(field_count) == Some(&true)
+        {
+            match N {
+                1 => "so it may list several seeds, which need a row each",
+                _ => "as in an adjacency list, which must be converted to one edge per row",
+            }
+        } else {
+            return Ok(());
+        };
+        let cause =
+            format!("the row has {field_count} fields instead of {expected_count}, {doubt}");
+        Err(row.reject(self.columns.describe_ambiguity(cause)))
+    }
+
+    /// Returns the separator and the ids. A row that lacks the file's separator may use another.
+    fn parse_ids(&self, row: Row) -> Result<(Separator, [AccountId; N]), RowError> {
+        let (position, field) = match self.parse_fields(self.separator, row) {
+            Ok(ids) => return Ok((self.separator, ids)),
+            Err(invalid_field) => invalid_field,
+        };
+        let text = row.text.trim_ascii();
+        let parse_with = |separator| Some((separator, self.parse_fields(separator, row).ok()?));
+        if !text.iter().any(|&byte| self.separator.matches(byte))
+            && let Some(parsed_row) = Separator::ALL.into_iter().find_map(parse_with)
+        {
+            return Ok(parsed_row);
+        }
+        let name = self.columns.0[position].name;
+        Err(row.reject(match field {
+            Some(field) => describe_invalid_id(name, field),
+            None => format!(
+                "the row has no column {} for {name}",
+                self.indexes[position] + 1
+            ),
+        }))
     }
 
     /// Returns the ids, or the first column that has none and its field.
-    fn parse_fields<'a>(
+    pub fn parse_fields<'a>(
         &self,
         separator: Separator,
         row: Row<'a>,
@@ -206,78 +196,5 @@ impl<const N: usize> Layout<N> {
             ids[column] = field.and_then(parse_id).ok_or((column, field))?;
         }
         Ok(ids)
-    }
-}
-
-/// Returns the separator and the column indexes if `row` is a header that names all `columns`.
-fn match_header<const N: usize>(
-    row: &[u8],
-    columns: &[Column; N],
-) -> Option<(Separator, [usize; N])> {
-    let is_indexed = |column: &Column| matches!(column.selector, Some(ColumnSelector::Index(_)));
-    if columns.iter().all(is_indexed) {
-        return None;
-    }
-    let has_named_column = columns
-        .iter()
-        .any(|column| matches!(column.selector, Some(ColumnSelector::Name(_))));
-    let match_with = |separator: Separator| {
-        let headers: Vec<_> = separator.split_fields(row).collect();
-        let mut indexes = [0; N];
-        for (position, column) in columns.iter().enumerate() {
-            let default_index = (has_named_column && column.selector.is_none()).then_some(position);
-            indexes[position] = column.find_index(&headers).or(default_index)?;
-        }
-        // The words of a title such as `Edges from 2020 to 2024` are not column names.
-        let is_title = separator == Separator::Whitespace && indexes.iter().min() != Some(&0);
-        (has_named_column || !is_title).then_some((separator, indexes))
-    };
-    Separator::ALL.into_iter().find_map(match_with)
-}
-
-/// What the first line of a Matrix Market or KONECT file says.
-#[derive(Default)]
-struct Declaration {
-    has_size_row: bool,
-    is_symmetric: bool,
-}
-
-impl Declaration {
-    fn parse(text: &[u8]) -> Result<Self, String> {
-        if text.starts_with(b"PK\x03\x04") {
-            return Err(
-                "the file is a ZIP archive or a workbook; extract it, or save it as CSV".into(),
-            );
-        }
-        let first_line = split_rows(text)
-            .find(|row| !row.is_blank())
-            .map_or(&[][..], |row| row.text);
-        let first_line = String::from_utf8_lossy(first_line).to_lowercase();
-        match first_line.split_whitespace().collect::<Vec<_>>()[..] {
-            [
-                "%%matrixmarket" | "%matrixmarket",
-                _,
-                "coordinate",
-                ref qualifiers @ ..,
-            ] => Ok(Self {
-                has_size_row: true,
-                is_symmetric: qualifiers
-                    .get(1)
-                    .is_some_and(|&symmetry| symmetry != "general"),
-            }),
-            ["%%matrixmarket", ..] => {
-                Err("only Matrix Market files in the coordinate format list edges".into())
-            }
-            ["%", "sym", ..] => Ok(Self {
-                has_size_row: false,
-                is_symmetric: true,
-            }),
-            ["%", "bip", ..] => Err(
-                "a bipartite KONECT file numbers both sides from 1, so one id names two \
-                                     nodes; renumber one side and delete this line"
-                    .into(),
-            ),
-            _ => Ok(Self::default()),
-        }
     }
 }

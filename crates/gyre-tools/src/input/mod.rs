@@ -3,15 +3,18 @@
 mod blocks;
 mod columns;
 mod configuration;
+mod declaration;
+mod detection;
 mod events;
 mod fields;
 mod layout;
+mod source;
 mod table;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use blocks::{can_read_twice, is_standard_input};
 pub use configuration::{read_job_settings, read_text};
 pub(crate) use events::{read_batches_to_send, read_event_batches};
+pub(crate) use source::{Source, can_read_twice, is_standard_input};
 pub use table::EdgeListArgs;
 pub(crate) use table::Table;

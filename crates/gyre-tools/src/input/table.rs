@@ -1,14 +1,13 @@
 //! Edge lists and seeds files.
 
-use std::path::Path;
-
 use anyhow::{Result, anyhow};
 use gyre_model::{AccountId, GraphEvent};
 
 use super::blocks::{Block, BlockReader, Framing};
-use super::columns::{Column, ColumnSelector};
-use super::fields::{find_rounded_id, split_rows};
-use super::layout::{Layout, RowError};
+use super::columns::{Column, ColumnSelector, Columns};
+use super::fields::{RowError, find_rounded_id};
+use super::layout::Layout;
+use super::source::Source;
 use crate::output::print_diagnostic;
 use crate::parallel::map_in_parallel;
 
@@ -28,23 +27,37 @@ pub struct EdgeListArgs {
     /// Column of the seeds file: a header, or an index from 1
     #[arg(long, value_name = "COLUMN")]
     pub(crate) seed_column: Option<ColumnSelector>,
+    /// Whether a quoted field can span lines [default: yes, but refuse if they look like rows]
+    #[arg(long, value_name = "BOOL")]
+    pub(crate) quoted_newlines: Option<bool>,
 }
+
+/// Appends the events of a row, given its ids and whether it is undirected.
+type AppendEvents<const N: usize> = fn([AccountId; N], bool, &mut Vec<GraphEvent>);
 
 /// An open file with `N` account ids per row.
 pub(crate) struct Table<const N: usize> {
     first_block: Block,
     blocks: BlockReader,
     layout: Layout<N>,
-    append_events: fn([AccountId; N], &mut Vec<GraphEvent>),
+    append_events: AppendEvents<N>,
+}
+
+/// The events of one block of a table.
+pub(crate) struct ParsedBlock {
+    pub index: u64,
+    row_count: u64,
+    pub events: Vec<GraphEvent>,
 }
 
 impl Table<2> {
     /// Opens an edge list, whose rows become follows.
-    pub fn open_edges(path: &Path, args: &EdgeListArgs) -> Result<Self> {
+    pub fn open_edges(file: Source, args: &EdgeListArgs) -> Result<Self> {
         let columns = [
             Column {
                 name: "source",
-                usual_headers: &["source", "src", "from", "follower"],
+                usual_headers: &["source", "src", "from", "follower", "startid"],
+                fallback_header: None,
                 selector: args.source_column.clone(),
             },
             Column {
@@ -57,35 +70,37 @@ impl Table<2> {
                     "followee",
                     "followed",
                     "following",
+                    "endid",
                 ],
+                fallback_header: None,
                 selector: args.target_column.clone(),
             },
         ];
-        let mut table = Self::open(path, &columns, |[source, target], events| {
+        let append_events: AppendEvents<2> = |[source, target], is_undirected, events| {
             events.push(GraphEvent::Follow { source, target });
-        })?;
-        if args.undirected || table.layout.is_symmetric {
-            table.append_events = |[source, target], events| {
-                events.push(GraphEvent::Follow { source, target });
-                events.extend((source != target).then_some(GraphEvent::Follow {
+            if is_undirected && source != target {
+                events.push(GraphEvent::Follow {
                     source: target,
                     target: source,
-                }));
-            };
-        }
+                });
+            }
+        };
+        let mut table = Self::open(file, Columns(columns), args, append_events)?;
+        table.layout.declaration.is_symmetric |= args.undirected;
         Ok(table)
     }
 }
 
 impl Table<1> {
     /// Opens a seeds file, whose rows become `add_seed` events.
-    pub fn open_seeds(path: &Path, args: &EdgeListArgs) -> Result<Self> {
+    pub fn open_seeds(file: Source, args: &EdgeListArgs) -> Result<Self> {
         let column = Column {
             name: "seed",
-            usual_headers: &["seed", "account", "user", "id"],
+            usual_headers: &["seed", "account", "user"],
+            fallback_header: Some("id"),
             selector: args.seed_column.clone(),
         };
-        Self::open(path, &[column], |[source], events| {
+        Self::open(file, Columns([column]), args, |[source], _, events| {
             events.push(GraphEvent::AddSeed { source })
         })
     }
@@ -93,16 +108,17 @@ impl Table<1> {
 
 impl<const N: usize> Table<N> {
     fn open(
-        path: &Path,
-        columns: &[Column; N],
-        append_events: fn([AccountId; N], &mut Vec<GraphEvent>),
+        file: Source,
+        columns: Columns<N>,
+        args: &EdgeListArgs,
+        append_events: AppendEvents<N>,
     ) -> Result<Self> {
-        let mut blocks = BlockReader::open(path, Framing::Rows)?;
+        let mut blocks = BlockReader::open(file, Framing::Rows)?;
         let first_block = blocks.next().transpose()?.unwrap_or(Block {
             text: Vec::new(),
             first_line_number: 1,
         });
-        let layout = Layout::detect(&first_block.text, columns)
+        let layout = Layout::detect(&first_block.text, columns, args.quoted_newlines)
             .map_err(|error| locate_error(&blocks.name, &first_block, error))?;
         Ok(Self {
             first_block,
@@ -131,7 +147,7 @@ impl<const N: usize> Table<N> {
         if self.layout.data_offset == block.text.len() {
             warnings.push(format!("{name}: no row of ids was found"));
         }
-        let data_rows = split_rows(&block.text[self.layout.data_offset..]);
+        let data_rows = self.layout.split_data_rows(&block.text, true);
         let ids = data_rows.filter_map(|row| self.layout.parse_row(row).ok());
         if let Some(id) = find_rounded_id(ids.flatten()) {
             warnings.push(format!(
@@ -149,22 +165,38 @@ impl<const N: usize> Table<N> {
             .for_each(|warning| print_diagnostic(format_args!("warning: {warning}")));
     }
 
-    /// Returns a hash of the file's first block.
-    pub fn compute_fingerprint(&self) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(&self.first_block.text)
-    }
-
-    /// Returns the events of all rows, in order, a block at a time.
+    /// Returns the events of all rows, in order, a block at a time, and last an error if the file
+    /// declares another number of rows.
     pub fn read_events(self) -> impl Iterator<Item = Result<Vec<GraphEvent>>> + Send {
-        self.read_selected_blocks(|_| true)
-            .map(|block| Ok(block?.1))
+        let name = self.blocks.name.clone();
+        let mut declared_size = (self.layout.declaration.matrix_size).map(|size| {
+            (
+                size.entry_count,
+                find_line_number(&self.first_block, size.offset),
+            )
+        });
+        let mut blocks = self.read_selected_blocks(|_| true).fuse();
+        let mut row_count = 0;
+        std::iter::from_fn(move || match blocks.next() {
+            Some(block) => Some(block.map(|block| {
+                row_count += block.row_count;
+                block.events
+            })),
+            None => {
+                let (entry_count, line_number) = declared_size.take()?;
+                (entry_count != row_count).then(|| Err(anyhow!(
+                    "{name}:{line_number}: the size line declares {entry_count} entries, but the \
+                         file has {row_count}; restore the whole file, or correct or add the size line"
+                )))
+            }
+        })
     }
 
-    /// Returns the index and the events of each block for whose index `is_selected` holds.
+    /// Parses each block for whose index `is_selected` holds.
     pub fn read_selected_blocks(
         self,
         is_selected: impl Fn(u64) -> bool + Send,
-    ) -> impl Iterator<Item = Result<(u64, Vec<GraphEvent>)>> + Send {
+    ) -> impl Iterator<Item = Result<ParsedBlock>> + Send {
         let Self {
             first_block,
             blocks,
@@ -177,17 +209,18 @@ impl<const N: usize> Table<N> {
             blocks.filter(move |(index, block)| block.is_err() || is_selected(*index));
         map_in_parallel(selected_blocks, move |(index, block)| {
             let block = block?;
-            let data_offset = if index == 0 { layout.data_offset } else { 0 };
-            let mut events = Vec::new();
-            for row in split_rows(&block.text).skip_while(|row| row.offset < data_offset) {
-                if row.get_comment().is_none() && !row.is_blank() {
-                    let ids = layout
-                        .parse_row(row)
-                        .map_err(|error| locate_error(&name, &block, error))?;
-                    append_events(ids, &mut events);
-                }
+            let (mut row_count, mut events) = (0, Vec::new());
+            for row in layout.split_data_rows(&block.text, index == 0) {
+                let ids =
+                    (layout.parse_row(row)).map_err(|error| locate_error(&name, &block, error))?;
+                append_events(ids, layout.is_undirected(row), &mut events);
+                row_count += 1;
             }
-            Ok((index, events))
+            Ok(ParsedBlock {
+                index,
+                row_count,
+                events,
+            })
         })
     }
 }

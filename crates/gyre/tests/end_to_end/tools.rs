@@ -4,7 +4,9 @@ use std::fs;
 
 use serde_json::Value;
 
-use crate::support::{Cluster, MANUAL_SEAL_JOB, Process, read_json, run_gyre, send_signal};
+use crate::support::{
+    Cluster, MANUAL_SEAL_JOB, Process, create_command, read_json, run_gyre, send_signal,
+};
 
 const LOAD: &str = "--edges 20k --rate 2000";
 
@@ -237,4 +239,34 @@ fn closed_loop_bench_fills_each_epoch_and_verify_detects_a_wrong_digest() {
     ] {
         assert!(output.contains(expected_text), "{output}");
     }
+}
+
+#[test]
+fn initial_loads_with_an_equal_start_are_separate_and_each_resumes() {
+    let cluster = Cluster::start_awaiting_load(MANUAL_SEAL_JOB);
+    let load = |arguments: &str| {
+        let output = cluster.run_client(0, &format!("load --initial --json {arguments}"));
+        parse_json_lines(&output)[0]["saved_event_count"].clone()
+    };
+    let common_start = "1 2\n".to_owned() + &"# A long license text\n".repeat(30_000);
+    for (name, last_row) in [("first", "3 4"), ("second", "5 6")] {
+        fs::write(cluster.path().join(name), common_start.clone() + last_row).unwrap();
+        assert_eq!([load(name), load(name)], [2, 0]);
+    }
+    assert_eq!(load("second --undirected"), 4);
+    let output = create_command(env!("CARGO_BIN_EXE_gyre"))
+        .args([
+            "load",
+            "-",
+            "--finish",
+            "--url",
+            &cluster.ports.get_address(0),
+        ])
+        .stdin(fs::File::open(cluster.path().join("first")).unwrap())
+        .output();
+    let output = String::from_utf8(output.unwrap().stdout).unwrap();
+    assert!(
+        output.contains("2 were already saved") && output.contains("8 events, 5 edges"),
+        "{output}"
+    );
 }

@@ -1,9 +1,11 @@
+mod ambiguity;
+
 use std::io::Write;
 
 use gyre_model::GraphEvent;
 use tempfile::NamedTempFile;
 
-use super::{EdgeListArgs, Table, read_event_batches, read_job_settings};
+use super::{EdgeListArgs, Source, Table, read_event_batches, read_job_settings};
 
 const EDGES: [(u64, u64); 2] = [(1, 2), (u64::MAX, 30)];
 
@@ -20,7 +22,7 @@ fn read_edges(text: &str, args: &EdgeListArgs) -> Result<Vec<(u64, u64)>, String
 
 fn read_bytes(content: &[u8], args: &EdgeListArgs) -> Result<Vec<(u64, u64)>, String> {
     let file = create_file(content);
-    let blocks = Table::open_edges(file.path(), args)
+    let blocks = Table::open_edges(Source::open(file.path()).unwrap(), args)
         .and_then(|table| table.read_events().collect::<anyhow::Result<Vec<_>>>())
         .map_err(|error| error.to_string().replace(file.path().to_str().unwrap(), ""))?;
     let get_edge = |event| match event {
@@ -50,7 +52,7 @@ fn common_formats_give_the_same_edges() {
         "1.0,2.0\nMAX,30.0\n",
         "# Directed graph, \"quoted\n# FromNodeId\tToNodeId\n1\t2\n# more\"\nMAX\t30\n",
         "% asym unweighted\n% 2 4 4\n1 2 1 1082040961\nMAX 30 1 1082155839\n",
-        "%%MatrixMarket matrix coordinate real general\n%\n4 4 2\n1 2 1e-3\nMAX 30 7\n",
+        "%%MatrixMarket matrix coordinate real general\n%\nMAX MAX 2\n1 2 1e-3\nMAX 30 7\n",
         "\u{feff}\"a\";\"b\"\r\n\"1\";\"2\"\r\n;\r\n\"MAX\";\"30\"\r\n;\r\n",
         "sep=;\nExport 2024 of followers;;\n;;\nwho;whom;weight\n1;2;0,5\nMAX;30;1,5\n",
         "Edges from 2020 to 2024\n1 2\nMAX 30\n",
@@ -64,7 +66,7 @@ fn common_formats_give_the_same_edges() {
             "{text:?}"
         );
     }
-    for text in ["", "\n", "source,target\n", "a,b\n", "# nothing\n"] {
+    for text in ["", "\n", "source,target\n", "# nothing\n"] {
         assert_eq!(
             read_edges(text, &EdgeListArgs::default()),
             Ok(Vec::new()),
@@ -152,6 +154,7 @@ fn errors_name_the_line_and_the_cause() {
         ("a,b\r\n1.23E+18,2\r\n", ":2: source", "spreadsheet"),
         ("a;b\n1;2\n2;1,23E+18\n", ":3: target", "spreadsheet"),
         ("1,2\n9007199254740992.0,2\n", ":2: source", "rounded"),
+        ("1\u{a0}000;2\u{a0}000\n3;4\n", ":1: source", "grouping"),
         ("1.000;2.000\n", ":1: source", "got \"1.000\""),
         ("\"1,000\",\"2,000\"\n", ":1: source", "got \"1,000\""),
         ("1 2\r18446744073709551616 2\r", ":2: source", "64-bit"),
@@ -183,7 +186,7 @@ fn rows_and_line_numbers_survive_block_boundaries() {
         ("\n", 1),
         ("\r\n", 1),
         ("\r", 1),
-        (",\"7,8\n9,10\n\"\n", 3),
+        (",\"7,8\n9 of 10\n\"\n", 3),
         (",5\" disk\n", 1),
     ] {
         let text: String = expected_edges
@@ -211,9 +214,10 @@ fn seeds_files_take_a_header_and_extra_columns() {
         "7 Ada\n8 Bo\n",
     ] {
         let file = create_file(text);
-        let blocks = Table::open_seeds(file.path(), &EdgeListArgs::default())
-            .unwrap()
-            .read_events();
+        let blocks =
+            Table::open_seeds(Source::open(file.path()).unwrap(), &EdgeListArgs::default())
+                .unwrap()
+                .read_events();
         let events: Vec<_> = blocks.flat_map(Result::unwrap).collect();
         assert_eq!(
             events,
@@ -236,7 +240,7 @@ fn unrecognized_rows_and_empty_files_cause_warnings() {
             .map(|suffix| format!("{}{suffix}", file.path().display()))
             .collect();
         assert_eq!(
-            Table::open_seeds(file.path(), &EdgeListArgs::default())
+            Table::open_seeds(Source::open(file.path()).unwrap(), &EdgeListArgs::default())
                 .unwrap()
                 .list_warnings(),
             expected_warnings
@@ -267,7 +271,7 @@ fn read_seeds(text: &str, column: Option<&str>) -> Result<Vec<u64>, String> {
         ..EdgeListArgs::default()
     };
     let file = create_file(text);
-    let blocks = Table::open_seeds(file.path(), &args)
+    let blocks = Table::open_seeds(Source::open(file.path()).unwrap(), &args)
         .and_then(|table| table.read_events().collect::<anyhow::Result<Vec<_>>>());
     let get_seed = |event| match event {
         GraphEvent::AddSeed { source } => source,
@@ -298,7 +302,6 @@ fn formatted_seed_is_never_cut_into_a_smaller_id() {
         ("seed,weight\n5,100\n", None),
         ("who,weight\n5,100\n", None),
         ("5,100\n", Some("1")),
-        ("5,10\n", None),
         ("id;Trusted Account\n1;5\n", Some("trusted account")),
     ] {
         assert_eq!(read_seeds(text, column), Ok(vec![5]), "{text:?}");
@@ -313,7 +316,8 @@ fn ids_that_are_all_rounded_to_15_digits_cause_a_warning() {
         ("1234567890123450 1000000\n", 0),
     ] {
         let file = create_file(text);
-        let table = Table::open_edges(file.path(), &EdgeListArgs::default()).unwrap();
+        let table = Table::open_edges(Source::open(file.path()).unwrap(), &EdgeListArgs::default())
+            .unwrap();
         assert_eq!(table.list_warnings().len(), warning_count, "{text:?}");
     }
 }

@@ -1,0 +1,221 @@
+//! Files that allow several readings, and similar ones that do not.
+
+use gyre_testing::find_test_data;
+
+use super::{EdgeListArgs, read_bytes, read_edges, read_seeds, select_columns};
+
+const EDGES: [(u64, u64); 2] = [(70, 80), (90, 60)];
+
+#[track_caller]
+fn assert_refused<T: std::fmt::Debug>(result: Result<T, String>, expected_parts: &[&str]) {
+    let is_expected = |error: &String| expected_parts.iter().all(|part| error.contains(part));
+    assert!(
+        result.as_ref().is_err_and(is_expected),
+        "expected {expected_parts:?}, got {result:?}"
+    );
+}
+
+#[test]
+fn certain_columns_are_read_without_options() {
+    for text in [
+        "id,to_account_id,from_account_id\n1,80,70\n2,60,90\n",
+        ":START_ID,age:int,:END_ID\n70,3,80\n90,4,60\n",
+        "n source target\n1 70 80\n2 90 60\n",
+        "node1,node2,weight,created_at\n70,80,1,17\n90,60,2,18\n",
+        "user_id,following_id\n70,80\n90,60\n",
+        "Source Id Target Id\n70 80\n90 60\n",
+        "source,target\n70,80,0.5\n90,60,1\n",
+        "source,target,weight\n70,80\n90,60,1\n",
+        "source,target\n70 80\n90 60\n",
+        "Follows,,\n70,80,5\n90,60,6\n",
+        "70 80 1\n90 60 0.5 # checked\n",
+        "70 80 {}\n90 60 {'weight': 3}\n",
+    ] {
+        assert_eq!(
+            read_edges(text, &EdgeListArgs::default()),
+            Ok(EDGES.into()),
+            "{text:?}"
+        );
+    }
+    let ring = read_edges("1 2 7\n2 3 7\n3 1 7\n", &EdgeListArgs::default());
+    assert_eq!(ring, Ok(vec![(1, 2), (2, 3), (3, 1)]));
+}
+
+#[test]
+fn uncertain_columns_are_refused_until_options_select_them() {
+    for (text, expected_cause, source, target) in [
+        (",fan,idol\n0,70,80\n1,90,60\n", "row index", "fan", "idol"),
+        ("pk;fan;idol\n8;70;80\n3;90;60\n", "primary key", "2", "3"),
+        ("link,fan,idol\n8,70,80\n3,90,60\n", "ids too", "2", "3"),
+        ("user,follower\n80,70\n60,90\n", "position", "2", "1"),
+        ("source,from,to\n1,70,80\n1,90,60\n", "both", "from", "to"),
+        (" src dst\n0 70 80\n1 90 60\n", "has 2 fields", "2", "3"),
+        ("a,b\n\"5\",70,80\n\"9\",90,60\n", "has 2 fields", "2", "3"),
+        ("to id from id\n80 70\n60 90\n", "has 4 fields", "2", "1"),
+        ("0,70,80\n1,90,60\n", "counts the rows", "2", "3"),
+        (
+            "# time src dst\n9 70 80\n5 90 60\n",
+            "comment",
+            "src",
+            "dst",
+        ),
+        ("70 80 90\n90 60\n", "adjacency list", "1", "2"),
+        ("70 80\n90 60 70\n", "adjacency list", "1", "2"),
+        ("x,src,dst\na,70,80\nb,90,60,5\n", "other columns", "2", "3"),
+    ] {
+        let expected_parts = [expected_cause, "--source-column and --target-column"];
+        assert_refused(read_edges(text, &EdgeListArgs::default()), &expected_parts);
+        assert_eq!(
+            read_edges(text, &select_columns(source, target)),
+            Ok(EDGES.into()),
+            "{text:?}"
+        );
+    }
+    // Names cannot select columns under a header that is too short.
+    assert_refused(
+        read_edges("a b\n1 70 80\n", &select_columns("a", "b")),
+        &["by index"],
+    );
+}
+
+#[test]
+fn index_or_key_is_never_read_as_the_seed() {
+    for text in [
+        ",account\n0,70\n1,90\n",
+        "id,user_id\n1,70\n2,90\n",
+        "id,name\n70,Ada\n90,Bo\n",
+        "name,id\nAda,70\nBo,90\n",
+        "User Id\n70\n90\n",
+    ] {
+        assert_eq!(read_seeds(text, None), Ok(vec![70, 90]), "{text:?}");
+    }
+    for text in [
+        ",trusted\n0,70\n1,90\n",
+        "id,trusted\n1,70\n2,90\n",
+        "\"x\"\n\"1\" 70\n\"2\" 90\n",
+        " seed\n0 70\n1 90\n",
+        "seed\n0,70\n1,90\n",
+        "4,70\n8,90\n",
+    ] {
+        assert_refused(read_seeds(text, None), &["--seed-column"]);
+        assert_eq!(read_seeds(text, Some("2")), Ok(vec![70, 90]), "{text:?}");
+    }
+    assert_refused(read_seeds("60\n70,90\n", None), &[":2:", "several seeds"]);
+}
+
+#[test]
+fn lines_between_quotes_are_neither_dropped_nor_read_without_the_option() {
+    let read_with = |text, quoted_newlines| {
+        read_edges(
+            text,
+            &EdgeListArgs {
+                quoted_newlines,
+                ..EdgeListArgs::default()
+            },
+        )
+    };
+    for (text, joined_edges) in [
+        ("70\t80\tsaid \"hi\n90\t60\t7\"\n", &EDGES[..1]),
+        ("70,80,\"7\\\"\"\n90,60,\", b\"\n", &EDGES[..1]),
+        ("src,dst,\"size\n70,80,7\"\n90,60,8\n", &EDGES[1..]),
+    ] {
+        assert_refused(read_with(text, None), &[":1:", "--quoted-newlines"]);
+        assert_eq!(read_with(text, Some(false)), Ok(EDGES.into()));
+        assert_eq!(read_with(text, Some(true)), Ok(joined_edges.into()));
+    }
+}
+
+#[test]
+fn type_column_gives_the_direction_of_each_row() {
+    let text = "Source;Target;Type\n1;2;Directed\n3;4;Undirected\n";
+    for args in [EdgeListArgs::default(), select_columns("1", "2")] {
+        assert_eq!(read_edges(text, &args), Ok(vec![(1, 2), (3, 4), (4, 3)]));
+    }
+}
+
+#[test]
+fn matrix_market_file_must_agree_with_its_size_line() {
+    for (body, expected_cause) in [
+        ("", "expected the Matrix Market size line"),
+        (
+            "% 4 4 2\n1 2\n3 4\n",
+            ":3: expected the Matrix Market size line",
+        ),
+        (
+            "4 4 2\n1 2\n",
+            ":2: the size line declares 2 entries, but the file has 1",
+        ),
+        ("4 4 1\n1 2\n3 4\n", "the file has 2"),
+        ("1 2 1\n3 4 1\n", ":3: entry [3, 4] lies outside"),
+    ] {
+        let text = format!("%%MatrixMarket matrix coordinate pattern symmetric\n{body}");
+        assert_refused(
+            read_edges(&text, &EdgeListArgs::default()),
+            &[expected_cause],
+        );
+    }
+}
+
+#[test]
+fn other_formats_are_refused_by_name() {
+    for (content, expected_cause) in [
+        (&b"[[1,2],[3,4]]"[..], "JSON"),
+        (b"{\n \"edges\": []\n}", "JSON"),
+        (b"BZh91AY&SY\x00\x01", "bz2"),
+        (b"\x28\xB5\x2F\xFD\x00\x01", "zst"),
+        (b"PK\x03\x04\x00\x00", "zip"),
+        (b"<graphml></graphml>", "got \"<graphml>"),
+        (b"alice,bob\n", "got \"alice\""),
+        (b"0 1 1\n1 0 0\n0 1 0\n", "adjacency matrix"),
+        (
+            b"tag,src,dst\nnews,1,2\n#rust,3,4\n",
+            ":3: the line may be a comment",
+        ),
+        (
+            b"tag,src,dst\n#rust,3,4\nnews,1,2\n",
+            ":2: the line may be a comment",
+        ),
+    ] {
+        assert_refused(
+            read_bytes(content, &EdgeListArgs::default()),
+            &[expected_cause],
+        );
+    }
+}
+
+#[test]
+fn exports_of_common_tools_are_read_correctly_or_refused() {
+    let Some(directory) = find_test_data("ambiguous-files") else {
+        return;
+    };
+    let read_file = |name| {
+        read_bytes(
+            &std::fs::read(directory.join(name)).unwrap(),
+            &EdgeListArgs::default(),
+        )
+    };
+    for (name, expected_edges) in [
+        ("gephi-undirected.csv", vec![(11, 12), (12, 11)]),
+        ("neo4j-admin-property.csv", vec![(11, 12)]),
+        ("sql-primary-key.csv", vec![(11, 12), (12, 13)]),
+    ] {
+        assert_eq!(read_file(name), Ok(expected_edges), "{name}");
+    }
+    for (name, expected_cause) in [
+        ("bigquery.jsonl", "JSON"),
+        ("commented-size-line.mtx", "size line"),
+        ("edges.csv.bz2", "format bz2"),
+        ("networkx.adjlist", "adjacency list"),
+        ("pandas-index-other-names.csv", "row index"),
+        ("pandas-index-space.txt", "row index"),
+        ("pandas-records.json", "JSON"),
+        ("r-write-table.txt", "row index"),
+        ("spark-backslash-quote.csv", "--quoted-newlines"),
+        ("truncated.mtx", "declares 3 entries"),
+        ("unquoted-text.tsv", "--quoted-newlines"),
+    ] {
+        assert_refused(read_file(name), &[expected_cause]);
+    }
+    let seeds = std::fs::read_to_string(directory.join("seeds-pandas-user-id.csv")).unwrap();
+    assert_eq!(read_seeds(&seeds, None), Ok(vec![11, 13]));
+}
