@@ -37,19 +37,22 @@ times say little. Time is linear in the size, and no format needed work.
 
 ## Guessing less
 
-Sixteen exports of common tools (pandas, R, Gephi, Neo4j, Spark, NetworkX) were misread or refused without their cause.
+Fifteen exports of common tools (pandas, R, Gephi, Neo4j, Spark, NetworkX) were misread or refused without their cause.
 The rule "otherwise the first two columns" took row indexes for sources, with at most a warning.
 
 | Option | Verdict |
 |---|---|
 | Refuse extra columns unless a header or an option names the ids | Certain, but refuses SNAP's `source target time`, a promised form |
 | Score the columns by their values | Still a guess, and harder to predict |
-| Keep the default, and refuse on any evidence of another reading (chosen) | Four of the sixteen are read correctly and twelve are refused with a remedy |
+| Keep the default, and refuse on any evidence of another reading (chosen) | Four of the fifteen are read correctly and eleven are refused with a remedy |
 
 A first column that counts the rows is such evidence, except that small paths and rings look the same, so rows that
 chain are exempt. Two stray quotes and a real multi-line field are the same bytes, so no parser can tell them apart; the
 reader refuses only if the joined lines are valid rows, and `--quoted-newlines` settles it. An adjacency list of constant
 degree without a header leaves no evidence.
+
+Counting the fields of every row has a price: 3 million rows of three columns take 1.84 to 1.88 processor seconds instead
+of 1.01 to 1.27 (`gyre reference`, test profile, busy machine, three alternating runs). Selected columns skip that check.
 
 The variants of the new samples found one more misread: a first row whose ids were grouped with no-break spaces was
 skipped as a header.
