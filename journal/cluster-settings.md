@@ -43,7 +43,8 @@ their original bundle. `is_final` records the end.
 0.1.0 documented "restart every node with `--job`". Ignoring that option would keep pruning for an operator who believes
 `max_age` is removed. Applying it at each start would let one old unit file undo a change, and applying it whenever all
 nodes agree would let a plain restart of `gyre up` do so. The cluster therefore stores the values last agreed on, and
-applies an option only if all live nodes have the same different value.
+applies an option only if all live nodes have the same different value. The first version required that for every change,
+which let one node's veto keep a deletion going. A majority now suffices to prune less.
 
 ## Tokens without a quorum
 

@@ -3,10 +3,12 @@
 //! One node never decides, unless the cluster has fewer than three:
 //!
 //! - The first value of a key, in a new cluster or one that release 0.1.0 stored, is the majority's.
-//! - An option changes a key once every live member runs with it.
+//! - An option changes a key once every live member runs with it. A majority suffices to keep
+//!   history longer, so that one stale node cannot keep a deletion going.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::{ClusterSettings, ClusterView, NodeState, SettingsProposal};
 use crate::{Instant, NodeId};
@@ -36,7 +38,9 @@ impl SettingsVote {
         self.proposals
             .retain(|node, (expires_at, _)| now < *expires_at && is_member(node));
         let proposals = Vec::from_iter(self.proposals.values().map(|(_, proposal)| &**proposal));
-        let first_proposal = proposals.first()?;
+        if proposals.is_empty() {
+            return None;
+        }
         let members = view.nodes.keys().filter(|node| is_member(node));
         let member_count = members.clone().count();
         let live_count = members
@@ -58,11 +62,18 @@ impl SettingsVote {
         } else if view.settings.is_none() {
             return None;
         }
-        if proposals.len() >= live_count.max(majority_count) {
-            for (key, value) in settings.list_changed_options(first_proposal) {
-                if (proposals.iter()).all(|other| other.option_values.get(key) == Some(value)) {
-                    settings.adopt_agreed_value(key, value);
-                }
+        let mut vote_counts = BTreeMap::<_, usize>::new();
+        for proposal in &proposals {
+            for option in settings.list_changed_options(proposal) {
+                *vote_counts.entry(option).or_default() += 1;
+            }
+        }
+        for ((key, value), vote_count) in vote_counts {
+            let is_unanimous = vote_count == live_count;
+            if vote_count >= majority_count
+                && (is_unanimous || settings.is_retention_extended(key, value))
+            {
+                settings.adopt_agreed_value(key, value);
             }
         }
         // A declaration must not replace the build that the majority runs.
@@ -115,6 +126,15 @@ impl ClusterSettings {
             !self.agreed_values.contains_key(key)
         });
         keys
+    }
+
+    /// Returns whether setting `key` to `value` prunes less.
+    fn is_retention_extended(&self, key: &str, value: &str) -> bool {
+        let next_max_age = humantime::parse_duration(value).unwrap_or(Duration::MAX);
+        key == Self::MAX_AGE
+            && self
+                .get_max_age()
+                .is_some_and(|max_age| max_age < next_max_age)
     }
 
     fn adopt_agreed_value(&mut self, key: &str, value: &str) {

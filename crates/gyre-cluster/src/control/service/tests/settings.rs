@@ -107,15 +107,27 @@ fn unchanged_files_and_options_revert_nothing_even_on_all_nodes() {
 
 #[test]
 fn option_takes_effect_once_every_live_node_has_it() {
-    let mut network = start_network(5, "1s");
+    let mut network = start_network(5, "");
     network.cut_power(NodeId(4));
     for node in 0..4 {
-        assert_value(&mut network, "1s");
-        restart_node(&mut network, node, "1s", Some(""));
+        assert_value(&mut network, "");
+        restart_node(&mut network, node, "", Some("1s"));
     }
-    assert_value(&mut network, "");
-    restart_node(&mut network, 4, "1s", Some("1s"));
-    assert_value(&mut network, "");
+    assert_value(&mut network, "1s");
+    restart_node(&mut network, 4, "", Some(""));
+    assert_value(&mut network, "1s");
+}
+
+#[test]
+fn option_that_prunes_less_needs_only_a_majority() {
+    for value in ["", "7days"] {
+        let mut network = start_network(3, "1s");
+        restart_node(&mut network, 0, "1s", Some("1s"));
+        restart_node(&mut network, 1, "1s", Some(value));
+        assert_value(&mut network, "1s");
+        restart_node(&mut network, 2, "1s", Some(value));
+        assert_value(&mut network, value);
+    }
 }
 
 #[test]
