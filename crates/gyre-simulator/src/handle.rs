@@ -158,6 +158,7 @@ impl WorldHandle {
             let create_message = |request_id| {
                 WorkerMessage::Query {
                     request_id,
+                    generation: view.generation,
                     epoch,
                     request,
                 }

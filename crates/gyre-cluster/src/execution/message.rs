@@ -15,6 +15,9 @@ pub enum WorkerMessage {
     Query {
         /// Identifies the reply.
         request_id: RequestId,
+        /// The generation that must answer. A request may hold values from earlier replies, which
+        /// mean something else in another generation.
+        generation: u64,
         /// The epoch to read, or `None` for provisional values. The reply waits until the worker
         /// has retired the epoch.
         epoch: Option<Epoch>,

@@ -84,10 +84,10 @@ impl QueryQueue {
         self.queries.front().map(|&(deadline, _)| deadline)
     }
 
-    /// Refuses all queries, because the instance is stopping.
-    pub fn refuse_all(&mut self, outbox: &mut Outbox) {
+    /// Refuses all queries for `reason`.
+    pub fn refuse_all(&mut self, reason: &str, outbox: &mut Outbox) {
         for (_, query) in std::mem::take(self).queries {
-            query.refuse("the worker has moved to another node", outbox);
+            query.refuse(reason, outbox);
         }
     }
 }

@@ -25,6 +25,10 @@ use crate::{
 /// The time between reports to the Control service, and between retries.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
+/// Why a query is refused.
+const MOVED_WORKER_REASON: &str = "the worker has moved to another node";
+const OTHER_GENERATION_REASON: &str = "the workers' state was replaced during the request";
+
 /// Hosts this node's instance of one logical worker, or its warm standby.
 pub struct WorkerService {
     context: ServiceContext,
@@ -93,7 +97,7 @@ impl WorkerService {
     fn end_session(&mut self, outbox: &mut Outbox) {
         self.store.close_session(outbox);
         self.discard_instance(outbox);
-        self.queries.refuse_all(outbox);
+        self.queries.refuse_all(MOVED_WORKER_REASON, outbox);
     }
 
     /// Discards the instance if its job has failed.
@@ -133,6 +137,7 @@ impl WorkerService {
         }
         if previous.generation != self.view.generation {
             self.discard_instance(outbox);
+            self.queries.refuse_all(OTHER_GENERATION_REASON, outbox);
             self.standby = Standby::default();
             self.failures = FailureState::default();
         }
@@ -384,8 +389,21 @@ impl Service for WorkerService {
             (
                 WorkerMessage::Query {
                     request_id,
+                    generation,
+                    ..
+                },
+                ..,
+            ) if generation != self.view.generation => {
+                let reply: WorkerReply =
+                    Err(QueryError::Unavailable(OTHER_GENERATION_REASON.to_owned()));
+                outbox.reply(from, request_id, reply);
+            }
+            (
+                WorkerMessage::Query {
+                    request_id,
                     epoch,
                     request,
+                    ..
                 },
                 ..,
             ) => {
@@ -443,7 +461,7 @@ impl Service for WorkerService {
         self.handle_job_failure(now, outbox)?;
         let is_report_due = now >= self.report_time;
         if !self.is_hosted() {
-            self.queries.refuse_all(outbox);
+            self.queries.refuse_all(MOVED_WORKER_REASON, outbox);
             let epoch = self.view.checkpoint_epoch();
             return Ok((self.standby).poll(now, epoch, self.memory_limit, &self.store, outbox));
         }

@@ -66,6 +66,7 @@ impl PacketHandler for PacketReceiver {
             Some(Message::RelayQuery {
                 request_id: origin_request_id,
                 target,
+                generation,
                 epoch,
                 request,
             }) => {
@@ -78,6 +79,7 @@ impl PacketHandler for PacketReceiver {
                 self.relayed_queries.insert(request_id, query);
                 let message = WorkerMessage::Query {
                     request_id,
+                    generation,
                     epoch,
                     request,
                 };
@@ -165,6 +167,7 @@ mod tests {
             let message = Message::RelayQuery {
                 request_id: request.id,
                 target: Address::worker(NodeId(2), 2),
+                generation: 0,
                 epoch: None,
                 request: vec![7],
             };

@@ -16,10 +16,41 @@ use crate::{Address, Lane, Message, Reply};
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 impl NodeHandle {
+    /// Returns the [`generation`](ClusterView::generation) of the workers, as this node knows it.
+    pub fn get_generation(&self) -> u64 {
+        self.get_view().map_or(0, |view| view.generation)
+    }
+
+    /// Like [`QueryTransport::query`], but fails unless `worker` is of `generation`. Use one
+    /// generation for queries that depend on each other's replies.
+    pub async fn query_generation(
+        &self,
+        generation: u64,
+        worker: usize,
+        epoch: Option<Epoch>,
+        request: Vec<u8>,
+    ) -> WorkerReply {
+        let worker_count = self.cluster().worker_count();
+        if worker >= worker_count {
+            let reason = format!("worker {worker} does not exist: worker_count is {worker_count}");
+            return Err(QueryError::Invalid(reason));
+        }
+        let result = timeout(
+            REQUEST_TIMEOUT,
+            self.query_primary(generation, worker, epoch, &request),
+        )
+        .await;
+        result.unwrap_or_else(|_| {
+            let reason = format!("worker {worker} did not answer within {REQUEST_TIMEOUT:?}");
+            Err(QueryError::Unavailable(reason))
+        })
+    }
+
     /// Asks the primary instance of `worker`, again whenever its route changes or the request is
     /// lost. After a loss it uses no relay until the worker moves.
     async fn query_primary(
         &self,
+        generation: u64,
         worker: usize,
         epoch: Option<Epoch>,
         request: &[u8],
@@ -42,11 +73,13 @@ impl NodeHandle {
                     Some(_) => Message::RelayQuery {
                         request_id,
                         target,
+                        generation,
                         epoch,
                         request,
                     },
                     None => Message::Worker(WorkerMessage::Query {
                         request_id,
+                        generation,
                         epoch,
                         request,
                     }),
@@ -78,15 +111,7 @@ impl QueryTransport for NodeHandle {
         epoch: Option<Epoch>,
         request: Vec<u8>,
     ) -> Result<Vec<u8>, QueryError> {
-        let worker_count = self.cluster().worker_count();
-        if worker >= worker_count {
-            let reason = format!("worker {worker} does not exist: worker_count is {worker_count}");
-            return Err(QueryError::Invalid(reason));
-        }
-        let result = timeout(REQUEST_TIMEOUT, self.query_primary(worker, epoch, &request)).await;
-        result.unwrap_or_else(|_| {
-            let reason = format!("worker {worker} did not answer within {REQUEST_TIMEOUT:?}");
-            Err(QueryError::Unavailable(reason))
-        })
+        self.query_generation(self.get_generation(), worker, epoch, request)
+            .await
     }
 }

@@ -204,6 +204,7 @@ impl Cluster {
     pub fn send_query(&mut self, to: Address, request_id: u64, epoch: Option<Epoch>) {
         let query = WorkerMessage::Query {
             request_id: RequestId(request_id),
+            generation: self.view.generation,
             epoch,
             request: vec![7],
         };

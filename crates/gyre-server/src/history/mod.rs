@@ -113,9 +113,14 @@ impl History {
         let added_age = duration.as_micros().checked_div(epoch_micros).unwrap_or(0);
         let max_age = HISTORY_EPOCHS.saturating_sub(settings.max_epochs_in_flight as Epoch);
         if age <= RECENT_EPOCH_COUNT && age + added_age as Epoch <= max_age {
-            return Ok(EpochSource::Workers(self.node.clone()));
+            return Ok(self.get_workers());
         }
         self.get_replica(summary).await.map(EpochSource::Replica)
+    }
+
+    /// Returns the current generation of the live job.
+    pub fn get_workers(&self) -> EpochSource {
+        EpochSource::Workers(self.node.clone(), self.node.get_generation())
     }
 
     /// Returns the replica of the epoch of `summary`, and starts a rebuild if there is none.
@@ -172,8 +177,8 @@ fn encode_success(value: impl serde::Serialize) -> Vec<u8> {
 /// What answers the queries of one epoch.
 #[derive(Clone)]
 pub enum EpochSource {
-    /// The live job.
-    Workers(NodeHandle),
+    /// One [generation](NodeHandle::get_generation) of the live job.
+    Workers(NodeHandle, u64),
     /// A rebuilt copy of that epoch.
     Replica(Replica),
 }
@@ -181,7 +186,7 @@ pub enum EpochSource {
 impl QueryTransport for EpochSource {
     fn partitioner(&self) -> Partitioner {
         match self {
-            Self::Workers(node) => node.partitioner(),
+            Self::Workers(node, _) => node.partitioner(),
             Self::Replica(replica) => replica.partitioner(),
         }
     }
@@ -193,7 +198,10 @@ impl QueryTransport for EpochSource {
         request: Vec<u8>,
     ) -> Result<Vec<u8>, QueryError> {
         match self {
-            Self::Workers(node) => node.query(worker, epoch, request).await,
+            Self::Workers(node, generation) => {
+                node.query_generation(*generation, worker, epoch, request)
+                    .await
+            }
             Self::Replica(replica) => replica.query(worker, epoch, request).await,
         }
     }

@@ -27,15 +27,18 @@ const MAX_ROW_COUNT: usize = 10_000;
 
 const DEFAULT_PAGE_LENGTH: usize = 1000;
 
-/// The low bits of a neighbor cursor. The high bits identify the source, because the workers and
-/// each replica list neighbors in their own order.
+/// The low bits of a neighbor cursor. The high bits identify the source, because each replica and
+/// each generation of the workers lists neighbors in its own order.
 const CURSOR_POSITION_MASK: u64 = u32::MAX as u64;
 
-/// Returns the high bits of the cursors of `source`, which are 0 for the workers.
+/// The bit that is set in the cursors of a replica.
+const REPLICA_CURSOR_FLAG: u64 = 1 << u32::BITS;
+
+/// Returns the high bits of the cursors of `source`.
 fn get_cursor_tag(source: &EpochSource) -> u64 {
     match source {
-        EpochSource::Workers(_) => 0,
-        EpochSource::Replica(replica) => (replica.id() | 1) << u32::BITS,
+        EpochSource::Workers(_, generation) => generation << (u32::BITS + 1),
+        EpochSource::Replica(replica) => replica.id() << u32::BITS | REPLICA_CURSOR_FLAG,
     }
 }
 
@@ -101,7 +104,7 @@ impl Social {
         let limit = page.get_limit()?;
         let source = match page.after {
             None => self.context.history.select_source(summary).await?,
-            Some(0..=CURSOR_POSITION_MASK) => EpochSource::Workers(self.context.node.clone()),
+            Some(after) if after & REPLICA_CURSOR_FLAG == 0 => self.context.history.get_workers(),
             Some(_) => EpochSource::Replica(self.context.history.get_replica(summary).await?),
         };
         let create_expiry_error = || {

@@ -68,6 +68,8 @@ fn pruned_cluster_recomputes_its_state_after_the_loss_of_all_checkpoints() {
     // The second restart restores a checkpoint of the recomputed state.
     for is_lost in [true, false, true] {
         api.wait_until_healthy(3);
+        let page_path = format!("/v1/epochs/{OLDEST_EPOCH}/accounts/2/following?limit=1");
+        let page = api.get_with_retries(&page_path).expect_json();
         cluster.stop();
         for path in list_checkpoint_directories(cluster.path())
             .iter()
@@ -80,5 +82,9 @@ fn pruned_cluster_recomputes_its_state_after_the_loss_of_all_checkpoints() {
             complete_epoch();
         }
         assert_eq!(export_rows(), expected_rows);
+        // Recomputed workers list neighbors in another order.
+        let after = page["next_after"].as_str().unwrap();
+        let reply = api.get_with_retries(&format!("{page_path}&after={after}"));
+        assert_eq!(reply.status, if is_lost { 409 } else { 200 });
     }
 }
