@@ -1,18 +1,23 @@
 //! `gyre prune`.
 
-use anyhow::Result;
-use gyre_client::Method;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use gyre_client::{Client, Method};
 use gyre_model::Epoch;
-use gyre_model::api::Retention;
+use gyre_model::api::{PruneProgress, Retention, SnapshotState};
 use gyre_tools::{ConnectionArgs, print_outcome};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Delete old epochs, except those that are pinned
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   gyre prune --before-epoch 100000
 
-This cannot be undone, and `gyre verify` no longer works afterwards. Disk space is freed in the
-background, once a snapshot has replaced the input of the deleted epochs.")]
+This cannot be undone, and `gyre verify` no longer works afterwards. The command waits until a
+snapshot has replaced the input of the deleted epochs, and fails if none can be written. The
+cluster continues if the command is interrupted.")]
 pub struct PruneCommand {
     /// The first epoch to keep. It must be complete
     #[arg(long, value_name = "N")]
@@ -37,6 +42,37 @@ impl PruneCommand {
                 "The pinned epochs {pins:?} remain. No disk space is freed from epoch {first_pin} on."
             ))?;
         }
-        Ok(())
+        wait_for_snapshot(&client).await
+    }
+}
+
+/// Waits until the cluster has freed as much input as it can, and reports the outcome.
+async fn wait_for_snapshot(client: &Client) -> Result<()> {
+    let mut last_reason = None;
+    loop {
+        let progress: PruneProgress = client.request(Method::GET, "/v1/prune").await?;
+        if progress.snapshot == SnapshotState::Failed {
+            bail!(
+                "the pruned input cannot be freed: {}",
+                progress.reason.unwrap_or_default()
+            );
+        }
+        if let Some(reason) = progress
+            .reason
+            .filter(|reason| last_reason.as_ref() != Some(reason))
+        {
+            print_outcome(format_args!(
+                "The pruned input still takes disk space: {reason}."
+            ))?;
+            last_reason = Some(reason);
+        }
+        if progress.snapshot != SnapshotState::Running {
+            let epoch = progress.first_log_epoch;
+            print_outcome(format_args!(
+                "The log keeps the input from epoch {epoch} on."
+            ))?;
+            return Ok(());
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }

@@ -1,7 +1,7 @@
 //! The messages between Log services.
 
 use gyre_log::GroupMessage;
-use gyre_log::partition::{Outcome, PartitionRequest, RequestOrigin};
+use gyre_log::partition::{DiskShortage, Outcome, PartitionRequest, RequestOrigin};
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, NodeId};
@@ -14,7 +14,7 @@ pub struct PeerMessage {
     /// A recent epoch that the sender knows to have a batch.
     pub(super) active_epoch: Epoch,
     /// Whether the sender's disk is nearly full.
-    pub(super) is_disk_full: bool,
+    pub(super) disk_shortage: Option<DiskShortage>,
     pub(super) body: PeerBody,
 }
 

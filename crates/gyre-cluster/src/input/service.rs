@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use gyre_archive::Archive;
 use gyre_log::partition::{
-    MemoryBudget, PartitionRequest, PartitionResponse, Partitions, PartitionsConfig,
+    DiskShortage, MemoryBudget, PartitionRequest, PartitionResponse, Partitions, PartitionsConfig,
 };
 use gyre_log::{Groups, GroupsConfig, Placement};
 
@@ -52,7 +52,7 @@ pub struct LogService {
     archive_writer: Option<ArchiveWriter>,
     health: Health,
     peers: PeerQueue,
-    is_disk_full: bool,
+    disk_shortage: Option<DiskShortage>,
     next_housekeeping_at: Instant,
 }
 
@@ -90,7 +90,7 @@ impl LogService {
             archive_writer: ArchiveWriter::new(&context),
             health: Health::new(&context.metrics),
             peers: PeerQueue::new(),
-            is_disk_full: false,
+            disk_shortage: None,
             next_housekeeping_at: Instant::ZERO,
             context,
         })
@@ -150,10 +150,10 @@ impl LogService {
         environment.unix_time_millis = self.context.clock.unix_time_micros() / 1000;
     }
 
-    fn record_disk_state(&mut self, node: NodeId, is_full: bool) {
+    fn record_disk_state(&mut self, node: NodeId, shortage: Option<DiskShortage>) {
         let full_nodes = &mut self.partitions.environment_mut().full_nodes;
-        full_nodes.retain(|&full_node| full_node != node.0);
-        full_nodes.extend(is_full.then_some(node.0));
+        full_nodes.retain(|&(full_node, _)| full_node != node.0);
+        full_nodes.extend(shortage.map(|shortage| (node.0, shortage)));
     }
 
     fn handle_peer_body(
@@ -323,7 +323,7 @@ impl LogService {
             let message = LogMessage::Peer(PeerMessage {
                 sealed_epoch: self.sealer.sealed_epoch(),
                 active_epoch: self.sealer.active_epoch(),
-                is_disk_full: self.is_disk_full,
+                disk_shortage: self.disk_shortage,
                 body,
             });
             if is_bulk {
@@ -337,8 +337,9 @@ impl LogService {
     fn run_housekeeping(&mut self, now: Instant, outbox: &mut Outbox) -> Result<(), Fatal> {
         self.next_housekeeping_at = now + HOUSEKEEPING_INTERVAL;
         let available_bytes = self.context.file_system.get_disk_space()?.available_bytes;
-        self.is_disk_full = available_bytes < self.context.settings.min_free_disk_bytes;
-        self.record_disk_state(self.context.node_id, self.is_disk_full);
+        self.disk_shortage =
+            DiskShortage::from_space(available_bytes, self.context.settings.min_free_disk_bytes);
+        self.record_disk_state(self.context.node_id, self.disk_shortage);
 
         for (owner, result) in self.router.expire_requests(now) {
             self.handle_result(now, owner, result, outbox);
@@ -369,7 +370,7 @@ impl Service for LogService {
             (Message::Log(LogMessage::Peer(message)), ServiceId::Log) => {
                 self.sealer.record_sealed_epoch(message.sealed_epoch);
                 self.sealer.record_active_epoch(message.active_epoch);
-                self.record_disk_state(from.node, message.is_disk_full);
+                self.record_disk_state(from.node, message.disk_shortage);
                 self.handle_peer_body(now, from.node, message.body, outbox);
             }
             (
@@ -430,7 +431,7 @@ impl Service for LogService {
             Notice::PeerDisconnected(node) => {
                 self.partitions.groups_mut().handle_disconnect(node.0);
                 self.router.handle_disconnect(now, node);
-                self.record_disk_state(node, false);
+                self.record_disk_state(node, None);
             }
             _ => {}
         }

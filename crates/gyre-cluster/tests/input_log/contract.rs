@@ -339,6 +339,21 @@ fn nearly_full_disk_of_any_replica_refuses_input() {
 }
 
 #[test]
+fn snapshot_may_use_half_of_the_space_that_events_must_leave() {
+    let mut cluster = Cluster::start(1, 3, 1, Settings::default());
+    let part = AppendRequest {
+        payload: gyre_cluster::input::encode_snapshot_part(1, 0, 0, b"edges"),
+        ..AppendRequest::default()
+    };
+    for (capacity, is_part_saved) in [(100 << 20, false), (200 << 20, true)] {
+        cluster.nodes[2].disk.set_capacity(capacity);
+        cluster.run_for(500);
+        assert!(cluster.append(1, create_batch(None, "refused")).is_err());
+        assert_eq!(cluster.append(1, part.clone()).is_ok(), is_part_saved);
+    }
+}
+
+#[test]
 fn reads_page_through_sealed_epochs_only() {
     let mut cluster = Cluster::start(1, 3, 1, create_manual_settings());
     fill_epochs(&mut cluster, 12);

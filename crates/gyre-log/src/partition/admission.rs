@@ -38,11 +38,35 @@ pub struct Environment {
     /// the node serves no partition, because it could not tell that one has lost its records.
     pub is_completion_known: bool,
     /// The nodes whose disks are nearly full.
-    pub full_nodes: Vec<NodeId>,
+    pub full_nodes: Vec<(NodeId, DiskShortage)>,
     /// Why the cluster takes only batches that remove data, if it does.
     pub refusal_reason: Option<String>,
     /// The pending input that the workers have memory for, if that is the tighter limit.
     pub memory_budget: Option<MemoryBudget>,
+}
+
+/// What a nearly full disk has no space for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum DiskShortage {
+    /// Events. It still takes the parts of a snapshot, without which pruning frees no input.
+    Events,
+    /// Any batch.
+    AllBatches,
+}
+
+impl DiskShortage {
+    /// Classifies a disk with `available_bytes`, of which events must leave `min_free_bytes`.
+    pub fn from_space(available_bytes: u64, min_free_bytes: u64) -> Option<Self> {
+        if available_bytes < min_free_bytes / 2 {
+            return Some(Self::AllBatches);
+        }
+        (available_bytes < min_free_bytes).then_some(Self::Events)
+    }
+
+    /// Returns whether the disk has no space for `request`.
+    pub(super) fn refuses_batch(self, request: &AppendRequest) -> bool {
+        self == Self::AllBatches || !request.is_snapshot_part()
+    }
 }
 
 /// Payload bytes of stream epochs that may be incomplete at one time.
@@ -109,8 +133,12 @@ pub(super) fn admit_batch(
         state.producers().check_capacity(&producer.name)?;
     }
     if let Some(node) = load.full_member {
+        let remedy = match request.is_snapshot_part() {
+            true => "free space on it for the snapshot",
+            false => "free space on it or prune old epochs",
+        };
         return Err(LogError::Refused(format!(
-            "the disk of node {node} is nearly full; free space on it or prune old epochs"
+            "the disk of node {node} is nearly full; {remedy}"
         )));
     }
 

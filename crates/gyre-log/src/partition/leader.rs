@@ -300,6 +300,7 @@ impl<Ticket> Leader<Ticket> {
         let environment = &context.environment;
         if let Some(reason) = &environment.refusal_reason
             && !request.is_removal
+            && !request.is_snapshot_part()
         {
             return Err(LogError::Refused(reason.clone()));
         }
@@ -310,7 +311,9 @@ impl<Ticket> Leader<Ticket> {
         let load = Load {
             state,
             uncommitted_bytes: self.uncommitted_bytes,
-            full_member: environment.full_nodes.iter().copied().find(is_member),
+            full_member: (environment.full_nodes.iter())
+                .filter_map(|&(node, shortage)| shortage.refuses_batch(&request).then_some(node))
+                .find(is_member),
             first_incomplete_epoch: environment.first_incomplete_epoch,
             memory_budget: environment.memory_budget,
         };

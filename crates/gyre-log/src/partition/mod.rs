@@ -17,7 +17,9 @@ mod record;
 mod state;
 mod types;
 
-pub use admission::{Environment, MemoryBudget, PartitionsConfig, validate_producer_name};
+pub use admission::{
+    DiskShortage, Environment, MemoryBudget, PartitionsConfig, validate_producer_name,
+};
 pub use offload::{ArchivePage, LogPosition, ObjectBuilder, ObjectId};
 pub use partitions::Partitions;
 pub use producers::{PRODUCER_PAGE_LENGTH, ProducerRange, TEMPORARY_PRODUCER_PREFIX};

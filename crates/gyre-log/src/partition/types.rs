@@ -86,8 +86,19 @@ pub const SNAPSHOT_PART_PREFIX: &[u8] = b"gyre-snapshot";
 impl SavedBatch {
     /// Returns whether the batch is a compacted copy of older input, which workers never receive.
     pub fn is_snapshot_part(&self) -> bool {
-        self.event_count == 0 && self.payload.starts_with(SNAPSHOT_PART_PREFIX)
+        is_snapshot_part(self.event_count, &self.payload)
     }
+}
+
+impl AppendRequest {
+    /// See [`SavedBatch::is_snapshot_part`].
+    pub fn is_snapshot_part(&self) -> bool {
+        is_snapshot_part(self.event_count, &self.payload)
+    }
+}
+
+fn is_snapshot_part(event_count: u32, payload: &[u8]) -> bool {
+    event_count == 0 && payload.starts_with(SNAPSHOT_PART_PREFIX)
 }
 
 /// Why a request to the input log failed.

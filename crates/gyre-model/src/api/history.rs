@@ -74,3 +74,28 @@ pub struct Retention {
     /// The input of earlier epochs has been replaced by a snapshot.
     pub first_log_epoch: Epoch,
 }
+
+/// How far the cluster has got in freeing the input of pruned epochs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PruneProgress {
+    /// What the snapshot that replaces the input is doing.
+    pub snapshot: SnapshotState,
+    /// The input of earlier epochs has been replaced by a snapshot.
+    pub first_log_epoch: Epoch,
+    /// Why no more input is freed now, if pruned input is left.
+    pub reason: Option<String>,
+}
+
+/// The `snapshot` of a [`PruneProgress`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SnapshotState {
+    /// No snapshot is due.
+    Idle,
+    /// A snapshot is being written or verified.
+    Running,
+    /// The snapshot continues after an event that `reason` names.
+    Waiting,
+    /// The snapshot cannot be written. The cluster keeps trying.
+    Failed,
+}

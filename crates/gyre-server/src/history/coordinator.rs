@@ -30,6 +30,8 @@ pub(super) struct Coordinator {
     cache: Mutex<Cache>,
     /// Held by the one task that is running. Waiters get it in order.
     pub runner: tokio::sync::Mutex<Runner>,
+    /// Why a shard of that task cannot continue.
+    pub stall_cause: Mutex<Option<ApiError>>,
 }
 
 /// Returns whether `error` comes from an outage or from a concurrent prune.
@@ -44,6 +46,7 @@ impl Coordinator {
             runner: Runner::new(Arc::clone(&environment)).into(),
             environment,
             cache: Mutex::default(),
+            stall_cause: Mutex::default(),
         });
         tokio::spawn(Arc::clone(&coordinator).maintain_replicas());
         coordinator
@@ -129,7 +132,9 @@ impl Coordinator {
         loop {
             self.get_view()?;
             let plan = Arc::new(runner.create_plan(task.clone(), avoids_critical).await?);
-            let error = match self.run_plan(runner, &plan, &report_progress).await {
+            let result = self.run_plan(runner, &plan, &report_progress).await;
+            *self.stall_cause.lock() = None;
+            let error = match result {
                 Ok(statuses) => return Ok((plan, statuses)),
                 Err(error) => error,
             };
@@ -160,8 +165,13 @@ impl Coordinator {
                 ShardStatus::Running(progress) => Some(*progress),
                 _ => None,
             });
+            *self.stall_cause.lock() = statuses.iter().find_map(|status| match status {
+                ShardStatus::Stalled(cause) => Some(cause.clone()),
+                _ => None,
+            });
             match progress.reduce(RebuildProgress::merge) {
                 Some(progress) => report_progress(progress),
+                None if self.stall_cause.lock().is_some() => {}
                 None => return Ok(statuses),
             }
             sleep(runner.get_poll_interval()).await;

@@ -21,14 +21,14 @@ mod snapshot;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use gyre_cluster::NodeHandle;
 use gyre_cluster::control::Summary;
+use gyre_cluster::{NodeHandle, NodeId};
 use gyre_dataflow::codec::encode;
 use gyre_dataflow::{
     HISTORY_EPOCHS, MAX_EPOCHS_IN_FLIGHT, Partitioner, QueryError, QueryTransport,
 };
 use gyre_model::Epoch;
-use gyre_model::api::ErrorCode;
+use gyre_model::api::{ErrorCode, PruneProgress};
 use parking_lot::Mutex;
 
 use self::coordinator::Coordinator;
@@ -37,6 +37,7 @@ pub use self::method::{InputCompactor, InputFolding, RebuildMethod};
 use self::placement::find_coordinator;
 use self::protocol::{Plan, Request};
 pub use self::replica::Replica;
+use self::retention::InputPruner;
 use crate::calls::{CallRouter, call_node};
 use crate::{ApiError, EpochTracker};
 
@@ -61,6 +62,7 @@ pub(crate) struct Environment {
 pub struct History {
     node: NodeHandle,
     coordinator: Arc<Coordinator>,
+    pruner: Arc<InputPruner>,
     host: Arc<Host>,
     /// The replicas that this node has located recently, and when.
     locations: Mutex<Vec<(Instant, Arc<Plan>)>>,
@@ -75,14 +77,14 @@ impl History {
     /// Panics outside a Tokio runtime.
     pub(crate) fn start(environment: Environment, calls: &CallRouter) -> Arc<Self> {
         let (node, environment) = (environment.node.clone(), Arc::new(environment));
+        let coordinator = Coordinator::start(Arc::clone(&environment));
         let history = Arc::new(Self {
             node: node.clone(),
-            coordinator: Coordinator::start(Arc::clone(&environment)),
+            pruner: InputPruner::start(Arc::clone(&coordinator)),
+            coordinator,
             host: Host::start(environment),
             locations: Mutex::default(),
         });
-        let coordinator = Arc::clone(&history.coordinator);
-        tokio::spawn(retention::replace_pruned_input(coordinator));
         tokio::spawn(max_age::enforce_max_age(node.clone()));
         let server = Arc::clone(&history);
         calls.add_handler(move |request| Arc::clone(&server).answer_call(request));
@@ -132,10 +134,7 @@ impl History {
         let plan = match self.find_location(summary.epoch) {
             Some(plan) => plan,
             None => {
-                let view = self.node.get_view().unwrap_or_default();
-                let coordinator = find_coordinator(&view).ok_or_else(|| {
-                    ApiError::new(ErrorCode::Unavailable, "no metadata replica is reachable")
-                })?;
+                let coordinator = self.locate_coordinator()?;
                 let request = Request::Locate(summary.clone());
                 let plan: Arc<Plan> = call_node(&self.node, coordinator, &request).await?;
                 (self.locations.lock()).push((Instant::now(), Arc::clone(&plan)));
@@ -143,6 +142,20 @@ impl History {
             }
         };
         Ok(Replica::new(self.node.clone(), plan))
+    }
+
+    /// Returns how far the cluster has got in freeing the input of the epochs that this node knows
+    /// to be pruned.
+    pub async fn get_prune_progress(&self) -> Result<PruneProgress, ApiError> {
+        let view = self.node.get_view().unwrap_or_default();
+        let request = Request::GetPruneProgress(view.get_first_stored_epoch());
+        call_node(&self.node, self.locate_coordinator()?, &request).await
+    }
+
+    fn locate_coordinator(&self) -> Result<NodeId, ApiError> {
+        find_coordinator(&self.node.get_view().unwrap_or_default()).ok_or_else(|| {
+            ApiError::new(ErrorCode::Unavailable, "no metadata replica is reachable")
+        })
     }
 
     fn find_location(&self, epoch: Epoch) -> Option<Arc<Plan>> {
@@ -164,6 +177,7 @@ impl History {
             Request::Renew(ids) => encode_success(host.renew_shards(&ids)),
             Request::Deliver(shard, delivery) => encode(&host.deliver(shard, delivery)),
             Request::Query(shard, query) => encode(&host.answer_query(shard, query).await),
+            Request::GetPruneProgress(epoch) => encode(&self.pruner.get_progress(epoch)),
             Request::CountInput(read) => encode(&retention::count_page(&self.node, read).await),
             Request::ReadClock => encode_success(max_age::read_clock()),
         }

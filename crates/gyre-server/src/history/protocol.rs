@@ -71,6 +71,8 @@ pub(super) enum ShardStatus {
     Ready {
         idle_time: Duration,
     },
+    /// The log keeps refusing a part of a snapshot, which the shard retries.
+    Stalled(ApiError),
     /// The shard has appended these parts of a snapshot.
     Written(InputSnapshot),
     Failed(ApiError),
@@ -113,6 +115,8 @@ pub(super) enum Request {
     Query(ShardId, Query),
     /// Returns the payload bytes of one page of the log, and the cursor of the next page.
     CountInput(ReadRequest),
+    /// Returns the progress in freeing the input before this epoch. It goes to the coordinator.
+    GetPruneProgress(Epoch),
     /// Returns the node's wall clock, in milliseconds since the Unix epoch.
     ReadClock,
 }

@@ -2,12 +2,14 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use gyre_cluster::NodeHandle;
 use gyre_cluster::control::{AdminCommand, ClusterView, InputSnapshot};
 use gyre_cluster::input::ReadRequest;
 use gyre_model::Epoch;
+use gyre_model::api::{PruneProgress, SnapshotState};
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::coordinator::{Coordinator, is_retryable};
@@ -21,28 +23,80 @@ use crate::log_scan::find_reader;
 /// The pause after a snapshot has failed for a reason that a retry is unlikely to remove.
 const FAILED_SNAPSHOT_DELAY: Duration = Duration::from_secs(600);
 
+/// The state of the snapshot, and the reason for which it frees no more input.
+type Outcome = (SnapshotState, Option<String>);
+
 /// Commits a new snapshot whenever enough input has been pruned, which lets the log delete it.
-pub(super) async fn replace_pruned_input(coordinator: Arc<Coordinator>) {
-    let RebuildMethod::Fold(folding) = &coordinator.environment.method else {
-        return;
-    };
-    let mut snapshotter = Snapshotter {
-        coordinator: &coordinator,
-        expired_epochs: 0..0,
-        expired_bytes: 0,
-        uncommitted_snapshot: None,
-    };
-    loop {
-        sleep(MAINTENANCE_INTERVAL).await;
-        let Ok(view) = coordinator.get_view() else {
-            continue;
-        };
-        let next_epoch = folding.get_window_start(view.get_first_stored_epoch());
-        if let Err(error) = snapshotter.update_snapshot(&view, next_epoch).await {
-            tracing::warn!(%error, "cannot write a snapshot, so the log keeps the pruned input");
-            if !is_retryable(&error) {
-                sleep(FAILED_SNAPSHOT_DELAY).await;
+pub(super) struct InputPruner {
+    coordinator: Arc<Coordinator>,
+    /// The outcome of the last attempt, and the first stored epoch at its start.
+    last_attempt: Mutex<Option<(Epoch, Outcome)>>,
+}
+
+impl InputPruner {
+    /// Spawns the task that writes snapshots while this node coordinates.
+    pub fn start(coordinator: Arc<Coordinator>) -> Arc<Self> {
+        let last_attempt = Mutex::default();
+        let pruner = Arc::new(Self {
+            coordinator,
+            last_attempt,
+        });
+        tokio::spawn(Arc::clone(&pruner).replace_pruned_input());
+        pruner
+    }
+
+    /// Returns the progress in freeing the input that only epochs before `first_stored_epoch` need.
+    pub fn get_progress(&self, first_stored_epoch: Epoch) -> Result<PruneProgress, ApiError> {
+        let attempt = (self.last_attempt.lock().clone()).filter(|it| it.0 >= first_stored_epoch);
+        let stall_cause = self.coordinator.stall_cause.lock().clone();
+        let (snapshot, reason) = match (&self.coordinator.environment.method, stall_cause, attempt)
+        {
+            (RebuildMethod::Replay(_), ..) => {
+                let reason = "a job with results of its own needs its input from epoch 0";
+                (SnapshotState::Idle, Some(reason.to_owned()))
             }
+            (_, Some(cause), _) => (SnapshotState::Failed, Some(cause.to_string())),
+            (_, None, Some((_, outcome))) => outcome,
+            (_, None, None) => (SnapshotState::Running, None),
+        };
+        let first_log_epoch = self.coordinator.get_view()?.get_first_log_epoch();
+        Ok(PruneProgress {
+            snapshot,
+            first_log_epoch,
+            reason,
+        })
+    }
+
+    async fn replace_pruned_input(self: Arc<Self>) {
+        let RebuildMethod::Fold(folding) = &self.coordinator.environment.method else {
+            return;
+        };
+        let mut snapshotter = Snapshotter {
+            coordinator: &self.coordinator,
+            expired_epochs: 0..0,
+            expired_bytes: 0,
+            uncommitted_snapshot: None,
+        };
+        let (mut outcome, mut attempt_time) = ((SnapshotState::Running, None), Instant::now());
+        loop {
+            sleep(MAINTENANCE_INTERVAL).await;
+            let Ok(view) = self.coordinator.get_view() else {
+                continue;
+            };
+            let first_stored_epoch = view.get_first_stored_epoch();
+            if Instant::now() >= attempt_time {
+                let next_epoch = folding.get_window_start(first_stored_epoch);
+                let result = snapshotter.update_snapshot(&view, next_epoch).await;
+                outcome = result.unwrap_or_else(|error| {
+                    tracing::warn!(%error, "cannot write a snapshot, so the log keeps the pruned input");
+                    if is_retryable(&error) {
+                        return (SnapshotState::Running, Some(error.to_string()));
+                    }
+                    attempt_time = Instant::now() + FAILED_SNAPSHOT_DELAY;
+                    (SnapshotState::Failed, Some(error.to_string()))
+                });
+            }
+            *self.last_attempt.lock() = Some((first_stored_epoch, outcome.clone()));
         }
     }
 }
@@ -62,13 +116,21 @@ impl Snapshotter<'_> {
         &mut self,
         view: &ClusterView,
         next_epoch: Epoch,
-    ) -> Result<(), ApiError> {
+    ) -> Result<Outcome, ApiError> {
         let environment = &self.coordinator.environment;
         let first_epoch = view.get_first_log_epoch();
+        let explain = |state, reason: &str| Ok((state, Some(reason.to_owned())));
+        if next_epoch <= first_epoch {
+            return Ok((SnapshotState::Idle, None));
+        }
+        // The workers may be reading the current snapshot.
+        if view.committed_checkpoint.is_none() {
+            return explain(SnapshotState::Running, "the workers have no checkpoint yet");
+        }
         let is_newer = |snapshot: &InputSnapshot| snapshot.next_epoch > first_epoch;
         let snapshot = match self.uncommitted_snapshot.filter(is_newer) {
             Some(snapshot) => snapshot,
-            None if next_epoch > first_epoch && self.is_snapshot_due(view, next_epoch).await? => {
+            None if self.is_snapshot_due(view, next_epoch).await? => {
                 let goal = Goal::Snapshot { next_epoch };
                 let statuses = self.run_task(view.input_snapshot, goal).await?;
                 let parts = statuses.into_iter().filter_map(|status| match status {
@@ -78,8 +140,22 @@ impl Snapshotter<'_> {
                 let snapshot = parts.reduce(merge_parts).expect("a plan has a shard");
                 *self.uncommitted_snapshot.insert(snapshot)
             }
-            None => return Ok(()),
+            None => {
+                return explain(
+                    SnapshotState::Idle,
+                    "it is less than half the size of a new snapshot",
+                );
+            }
         };
+        let complete_epoch = *environment.node.watch_complete().borrow();
+        if environment.node.settings().epoch_interval.is_zero()
+            && complete_epoch < Some(snapshot.last_part_epoch)
+        {
+            return explain(
+                SnapshotState::Waiting,
+                "its snapshot takes effect after the next seal",
+            );
+        }
         (environment.epochs)
             .wait_until_announced(snapshot.last_part_epoch)
             .await;
@@ -90,7 +166,7 @@ impl Snapshotter<'_> {
         environment.node.administer(command).await?;
         let (next_epoch, byte_count) = (snapshot.next_epoch, snapshot.byte_count);
         tracing::info!(next_epoch, byte_count, "committed a snapshot of the input");
-        Ok(())
+        Ok((SnapshotState::Running, None))
     }
 
     /// Runs a task for the first stored epoch.

@@ -22,12 +22,18 @@ const PART_INTERVAL: Duration = Duration::from_millis(200);
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// The failed attempts at one part after which the cause is reported. A failover takes fewer.
+const STALLED_ATTEMPT_COUNT: usize = 5;
+
 /// Appends `batches` as the parts of `shard` in the snapshot of the epochs before `next_epoch`.
+///
+/// Calls `report_stall` with the cause while a part cannot be saved, and then with `None`.
 pub(super) async fn write_parts(
     node: &NodeHandle,
     shard: ShardId,
     next_epoch: Epoch,
     batches: Vec<InputBatch>,
+    report_stall: impl Fn(Option<ApiError>),
 ) -> Result<InputSnapshot, ApiError> {
     let mut snapshot = InputSnapshot {
         next_epoch,
@@ -42,7 +48,8 @@ pub(super) async fn write_parts(
             &batch.payload,
         );
         let byte_count = payload.len() as u64;
-        let Receipt { epoch, .. } = append_part(node, payload).await?;
+        let Receipt { epoch, .. } = append_part(node, payload, &report_stall).await?;
+        report_stall(None);
         let part = InputSnapshot {
             first_part_epoch: epoch,
             last_part_epoch: epoch,
@@ -72,14 +79,23 @@ pub(super) fn merge_parts(left: InputSnapshot, right: InputSnapshot) -> InputSna
 }
 
 /// Retries until `payload` is saved. The reader skips the duplicates that this can create.
-async fn append_part(node: &NodeHandle, payload: Bytes) -> Result<Receipt, ApiError> {
+async fn append_part(
+    node: &NodeHandle,
+    payload: Bytes,
+    report_stall: impl Fn(Option<ApiError>),
+) -> Result<Receipt, ApiError> {
     let request = AppendRequest {
         payload,
         ..AppendRequest::default()
     };
+    let mut attempt_count = 0;
     loop {
+        attempt_count += 1;
         match node.append(request.clone()).await.map_err(ApiError::from) {
-            Err(error) if error.is_transient() => sleep(RETRY_DELAY).await,
+            Err(error) if error.is_transient() => {
+                report_stall((attempt_count >= STALLED_ATTEMPT_COUNT).then_some(error));
+                sleep(RETRY_DELAY).await;
+            }
             result => return result,
         }
     }

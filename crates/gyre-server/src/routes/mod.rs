@@ -53,6 +53,7 @@ struct Server {
     node: NodeHandle,
     job: Arc<dyn JobApi>,
     epochs: EpochTracker,
+    history: Arc<History>,
     body_budget: BodyBudget,
     metrics: Arc<ServerMetrics>,
     config: ServerConfig,
@@ -96,6 +97,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
         epochs: epochs.clone(),
         body_budget: body_budget.clone(),
     };
+    let history = Arc::clone(&context.history);
     let job: Arc<dyn JobApi> = if job.application().is_built_in() {
         Arc::new(SocialApi::new(context, job.settings().clone()))
     } else {
@@ -103,6 +105,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
     };
     let job_routes = job.create_routes();
     let server = Arc::new(Server {
+        history,
         node,
         job,
         epochs,
@@ -140,7 +143,10 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
             .routes(routes!(input::seal_epoch))
             .routes(routes!(retention::list_pins))
             .routes(routes!(retention::add_pin, retention::delete_pin))
-            .routes(routes!(retention::prune_epochs))
+            .routes(routes!(
+                retention::prune_epochs,
+                retention::get_prune_progress
+            ))
             .routes(routes!(settings::list_settings))
             .routes(routes!(settings::set_setting, settings::unset_setting))
             .routes(routes!(settings::list_tokens, settings::add_token))

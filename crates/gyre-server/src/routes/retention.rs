@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::{Extension, Json};
 use gyre_cluster::control::{AdminCommand, ClusterView};
 use gyre_model::Epoch;
-use gyre_model::api::{ErrorCode, Retention};
+use gyre_model::api::{ErrorCode, PruneProgress, Retention};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -84,6 +84,17 @@ pub(super) async fn prune_epochs(
 ) -> Result<Json<Retention>, ApiError> {
     let command = AdminCommand::PruneBefore(parameters.before_epoch);
     change_retention(&server, scope, command).await
+}
+
+/// Show whether the input of the pruned epochs has been replaced, so that its disk space is freed.
+#[utoipa::path(
+    get, path = "/v1/prune", tag = "history",
+    responses((status = 200, description = "The state of the snapshot.", body = PruneProgress)),
+)]
+pub(super) async fn get_prune_progress(
+    State(server): State<Arc<Server>>,
+) -> Result<Json<PruneProgress>, ApiError> {
+    server.history.get_prune_progress().await.map(Json)
 }
 
 async fn change_retention(

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use gyre_model::mix;
+use gyre_storage::{FileSystem, OsFileSystem};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -323,6 +324,47 @@ fn max_age_frees_log_segments_and_keeps_the_graph() {
         .take();
     let path = format!("/v1/epochs/{epoch}/accounts/2/followers");
     assert_eq!(api.get(&path).expect_json()["followers"], json!(["1"]));
-    api.get_after_rebuild(&format!("{path}?after={}", 2_u64 << 32))
+    api.get_after_rebuild(&format!("{path}?after={}", 3_u64 << 32))
         .expect_error(409, "conflict");
+}
+
+#[test]
+fn prune_frees_input_on_a_nearly_full_disk_or_fails_with_the_cause() {
+    let mut cluster = Cluster::start("[trending]\nwindow_epochs = 1\n");
+    let api = cluster.get_api(0);
+    let follow = r#"{"type":"follow","source":1,"target":2}"#;
+    let receipt = api.send_events(
+        "/v1/events",
+        [serde_json::from_str::<Value>(follow).unwrap()],
+    );
+    let epoch = receipt["epoch"].as_u64().unwrap() + 1;
+    api.wait_for_summary(epoch);
+    let command = format!(
+        "prune --before-epoch {epoch} --url {}",
+        cluster.ports.get_address(0)
+    );
+    let mut prune_with_limit = |free_space_percent: u64| {
+        cluster.stop();
+        let space = OsFileSystem::new(cluster.path()).unwrap().get_disk_space();
+        let min_free_bytes = space.unwrap().available_bytes / free_space_percent * 100;
+        cluster.up_arguments += &format!(" --set min_free_disk_bytes={min_free_bytes}");
+        cluster.restart();
+        wait_until("a refusal", || {
+            api.post("/v1/events", follow)
+                .text
+                .contains("is nearly full")
+        });
+        run_gyre(cluster.path(), &command)
+    };
+    api.wait_until_healthy(3);
+    let output = prune_with_limit(10).unwrap_err();
+    assert!(
+        output.contains("free space on it for the snapshot"),
+        "{output}"
+    );
+    let output = prune_with_limit(70).unwrap();
+    assert!(
+        output.contains(&format!("from epoch {epoch} on")),
+        "{output}"
+    );
 }

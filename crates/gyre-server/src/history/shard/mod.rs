@@ -146,7 +146,13 @@ impl Shard {
                     rebuild: self.plan.id,
                     index: self.index,
                 };
-                let parts = write_parts(&environment.node, id, next_epoch, input).await?;
+                let running = self.status.borrow().clone();
+                let report_stall = |cause: Option<ApiError>| {
+                    self.status
+                        .send_replace(cause.map_or(running.clone(), ShardStatus::Stalled));
+                };
+                let parts =
+                    write_parts(&environment.node, id, next_epoch, input, report_stall).await?;
                 self.status.send_replace(ShardStatus::Written(parts));
                 return Ok(());
             }
