@@ -1,6 +1,8 @@
 //! Jobs that panic, differ between runs, or never finish.
 
-use gyre_testing::{Api, Cluster, MANUAL_SEAL_JOB, Process, wait_for};
+use gyre_testing::{
+    Api, Cluster, MANUAL_SEAL_JOB, Process, list_checkpoint_directories, wait_for, wait_until,
+};
 use serde_json::{Value, json};
 
 use crate::{FAULTY_JOB, set_value};
@@ -105,6 +107,39 @@ fn nondeterminism_is_reported_when_the_whole_cluster_restarts() {
     assert_clean_shutdown(&mut cluster);
     let mut up = Process::spawn_program(FAULTY_JOB.as_ref(), cluster.path(), &cluster.up_arguments);
     up.wait_for_output("the job is nondeterministic");
+}
+
+#[test]
+fn former_checkpoints_outlast_a_failed_recomputation_and_are_restored_once_complete() {
+    let mut cluster = start_cluster("--set checkpoint_interval=1ms");
+    let api = cluster.get_api(0);
+    let epoch = api.send_epoch([json!({"type": "process_id"})]);
+    let process_ids = api.get_rows::<u32, u32>("process_ids", epoch);
+    wait_until("a checkpoint of the epoch", || {
+        api.get_with_retries("/v1/status").expect_json()["checkpoint_epoch"] == epoch
+    });
+    cluster.stop();
+    let directories = list_checkpoint_directories(cluster.path());
+    let rename_worker = |from, to| {
+        for directory in directories.iter().filter(|path| path.join(from).exists()) {
+            _ = std::fs::remove_dir(directory.join(to));
+            std::fs::rename(directory.join(from), directory.join(to)).unwrap();
+        }
+    };
+    rename_worker("1", "hidden");
+    cluster.restart();
+    let entry = wait_for_block(&api, "nondeterministic");
+    let explanation = entry["explanation"].as_str().unwrap();
+    assert!(
+        explanation.contains(&format!("summary of epoch {epoch} differs")),
+        "{explanation}"
+    );
+
+    cluster.stop();
+    rename_worker("hidden", "1");
+    cluster.restart();
+    let epoch = api.send_epoch([set_value("a", 1)]);
+    assert_eq!(api.get_rows("process_ids", epoch), process_ids);
 }
 
 #[test]

@@ -193,6 +193,26 @@ fn only_copy_of_a_checkpoint_is_awaited_before_the_log_is_replayed() {
 }
 
 #[test]
+fn holder_that_returns_during_the_recomputation_ends_it() {
+    let mut model = Model::start(9, 3, 9);
+    let holders = model.view.committed_holders(4).to_vec();
+    model.stopped_nodes.extend(&holders);
+    model.run_for_seconds(60);
+    let checkpoint_epoch = model.view.checkpoint_epoch();
+    model.run_until(|model| model.view.generation > 0);
+    model.stuck_nodes.extend(model.view.nodes.keys());
+    model.run_for_seconds(5);
+    assert_eq!(model.view.committed_checkpoint, None);
+
+    model.stopped_nodes.remove(&holders[1]);
+    model.run_until(|model| model.view.generation == 0);
+    assert_eq!(model.view.checkpoint_epoch(), checkpoint_epoch);
+    assert_eq!(model.view.committed_holders(4), [holders[1]]);
+    model.stuck_nodes.clear();
+    model.run_until(|model| model.view.checkpoint_epoch() > checkpoint_epoch);
+}
+
+#[test]
 fn checkpoint_that_every_holder_has_lost_restarts_the_job_from_the_log() {
     let mut model = Model::start(4, 0, 4);
     model.stored.retain(|&(_, worker), _| worker != 2);

@@ -21,6 +21,8 @@ const STEP: Duration = Duration::from_millis(100);
 const EPOCHS_PER_CHECKPOINT: Epoch = 30;
 const RESTORE_TIME: Duration = Duration::from_millis(500);
 
+type StoredEpochs = BTreeMap<(NodeId, usize), BTreeSet<Epoch>>;
+
 pub struct Model {
     pub view: ClusterView,
     pub now: Instant,
@@ -61,7 +63,9 @@ pub struct Model {
     /// Whether epoch 0 is held open.
     pub awaits_load: bool,
     /// The checkpoint epochs by node and worker.
-    pub stored: BTreeMap<(NodeId, usize), BTreeSet<Epoch>>,
+    pub stored: StoredEpochs,
+    /// The same for each generation but the current one.
+    former_stored: BTreeMap<u64, StoredEpochs>,
     /// Every instance that was started after the first view.
     pub started_instances: Vec<(NodeId, usize)>,
     running_from: BTreeMap<(NodeId, usize), Instant>,
@@ -102,6 +106,7 @@ impl Model {
             heavy_worker: None,
             stuck_nodes: BTreeSet::new(),
             wait_fractions: Vec::new(),
+            former_stored: BTreeMap::new(),
             stalled_store: None,
             full_disk_node: None,
             checkpoint_bytes: 1 << 20,
@@ -260,7 +265,9 @@ impl Model {
 
     fn commit_view(&mut self, mut next: ClusterView) {
         if next.generation != self.view.generation {
-            self.stored.clear();
+            let stored = self.former_stored.remove(&next.generation);
+            let stored = std::mem::replace(&mut self.stored, stored.unwrap_or_default());
+            self.former_stored.insert(self.view.generation, stored);
             self.running_from.clear();
         }
         ViewDelta::between(&self.view, &next).apply_to(&mut self.view);
@@ -401,15 +408,17 @@ impl Model {
     pub fn build_report(&mut self, node: NodeId) -> NodeReport {
         self.sequence += 1;
         let view = &self.view;
-        let checkpoints =
-            self.stored
-                .range((node, 0)..=(node, usize::MAX))
-                .map(|(&(_, worker), epochs)| StoredCheckpoints {
-                    worker,
-                    generation: view.generation,
-                    epochs: epochs.iter().copied().collect(),
-                    byte_count: self.checkpoint_bytes,
-                });
+        let byte_count = self.checkpoint_bytes;
+        let generations = (self.former_stored.iter()).chain([(&view.generation, &self.stored)]);
+        let checkpoints = generations.flat_map(|(&generation, stored)| {
+            let entries = stored.range((node, 0)..=(node, usize::MAX));
+            entries.map(move |(&(_, worker), epochs)| StoredCheckpoints {
+                worker,
+                generation,
+                epochs: epochs.iter().copied().collect(),
+                byte_count,
+            })
+        });
         let led_partitions = view
             .partitions
             .iter()
