@@ -117,7 +117,13 @@ impl ClusterConfig {
             entry.map_or("unset", |(_, value)| value).to_owned()
         };
         let pairs = self.job_identity.iter().chain(identity);
-        for (key, _) in pairs.filter(|(key, _)| !is_format_key(key)) {
+        // The operators that the library builds for a user's job may change with its format.
+        let has_other_format = (pairs.clone()).any(|(key, _)| {
+            is_format_key(key) && get_value(&self.job_identity, key) != get_value(identity, key)
+        });
+        let may_differ =
+            |key: &str| is_format_key(key) || has_other_format && key == "operator_graph";
+        for (key, _) in pairs.filter(|(key, _)| !may_differ(key)) {
             let (expected, actual) = (get_value(&self.job_identity, key), get_value(identity, key));
             if expected != actual {
                 return Err(JobMismatch {
@@ -149,4 +155,26 @@ pub struct JobMismatch {
     pub expected: String,
     /// The job's value.
     pub actual: String,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_format_is_accepted_and_may_have_other_operators() {
+        let create_identity = |values: [u32; 3]| {
+            let pairs = ["version", "result_format_version", "operator_graph"]
+                .into_iter()
+                .zip(values);
+            Vec::from_iter(pairs.map(|(key, value)| (key.to_owned(), value.to_string())))
+        };
+        let cluster = ClusterConfig {
+            job_identity: create_identity([1, 1, 1]),
+            ..crate::control::testing::build_cluster(1, 0, 1)
+        };
+        let is_accepted = |values| cluster.check_job_identity(&create_identity(values)).is_ok();
+        let outcomes = [[1, 2, 1], [1, 2, 2], [1, 1, 2], [2, 2, 1]].map(is_accepted);
+        assert_eq!(outcomes, [true, true, false, false]);
+    }
 }
