@@ -12,6 +12,7 @@ use gyre_dataflow::growth::{MIN_HOOKED_BYTES, set_reallocation_hook};
 use mimalloc::sys::{
     mi_option_arena_purge_min_size, mi_option_purge_delay, mi_option_remap_threshold,
 };
+use rlimit::Resource;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -28,6 +29,42 @@ const ALLOCATOR_PURGE_DELAY: Duration = Duration::from_hours(24);
 
 /// The size in KiB from which mimalloc gives any reallocated block its own address space by default.
 const DEFAULT_REMAP_KIBIBYTES: usize = 32 << 10;
+
+/// Runs before `main`, because the first allocation would map an arena of 1 GiB.
+#[cfg(target_os = "linux")]
+#[used]
+#[unsafe(link_section = ".init_array.00100")]
+static CONSTRUCTOR: extern "C" fn() = conserve_address_space;
+
+/// Returns whether a resource limit counts mapped memory, whether or not it is resident.
+fn is_address_space_limited() -> bool {
+    [Resource::DATA, Resource::AS].into_iter().any(|resource| {
+        resource
+            .get_soft()
+            .is_ok_and(|limit| limit != rlimit::INFINITY)
+    })
+}
+
+/// Under such a limit, makes the allocators map little more than is in use, and unmap large blocks
+/// when they are freed. The mapped bytes then show how much the node can still allocate.
+#[cfg(target_os = "linux")]
+extern "C" fn conserve_address_space() {
+    use mimalloc::sys::{mi_option_arena_max_object_size, mi_option_arena_reserve};
+
+    if !is_address_space_limited() {
+        return;
+    }
+    // The sizes are in KiB.
+    mimalloc::option_set(mi_option_arena_reserve, 32 << 10);
+    mimalloc::option_set(mi_option_arena_max_object_size, 1 << 10);
+    mimalloc::option_set(mi_option_remap_threshold, 0);
+    // By default glibc reserves 64 MiB for each thread.
+    #[cfg(target_env = "gnu")]
+    // SAFETY: `mallopt` takes no pointers, and no other thread runs yet.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+    }
+}
 
 /// What to do after one observation.
 #[derive(Debug, PartialEq, Eq)]
@@ -106,7 +143,9 @@ pub async fn manage_pages(node: NodeHandle) {
         mi_option_purge_delay,
         ALLOCATOR_PURGE_DELAY.as_millis() as _,
     );
-    set_reallocation_hook(remap_array);
+    if !is_address_space_limited() {
+        set_reallocation_hook(remap_array);
+    }
     let mut policy = PurgePolicy::new(Instant::now());
     let mut complete_epoch = node.watch_complete();
     while let Ok(has_completed) = complete_epoch.has_changed() {

@@ -161,6 +161,7 @@ mod tests {
             Some(MemoryReading {
                 resident_bytes: RESIDENT_MEBIBYTES.load(Ordering::Relaxed) << 20,
                 available_bytes: 1 << 40,
+                mappable_bytes: u64::MAX,
             })
         },
     };

@@ -1,6 +1,8 @@
 //! How much memory the process uses, and how much more the system would give it.
 
 mod guard;
+#[cfg(target_os = "linux")]
+mod linux;
 mod reserve;
 
 pub use guard::GuardedAllocator;
@@ -17,8 +19,10 @@ use crate::control::{ClusterView, MemoryUsage};
 pub struct MemoryReading {
     /// The resident bytes of the process.
     pub resident_bytes: u64,
-    /// The bytes that both the machine and the process's control group can still provide.
+    /// The bytes that both the machine and the process's control groups can still provide.
     pub available_bytes: u64,
+    /// The further resident bytes that fit in `RLIMIT_DATA` and `RLIMIT_AS`, which are per process.
+    pub mappable_bytes: u64,
 }
 
 /// What a node's memory limit is derived from.
@@ -48,9 +52,12 @@ impl MemoryLimit {
     /// Reads the node's usage and limit, with `growth_bytes` 0.
     pub fn measure_usage(self) -> Option<MemoryUsage> {
         let reading = (self.measure_memory)()?;
-        let get_limit = |available_bytes| match self.configured_bytes {
-            0 => reading.resident_bytes + available_bytes,
-            configured_bytes => configured_bytes.min(reading.resident_bytes + available_bytes),
+        let get_limit = |available_bytes: u64| {
+            let system_bytes = reading.resident_bytes + available_bytes.min(reading.mappable_bytes);
+            match self.configured_bytes {
+                0 => system_bytes,
+                configured_bytes => configured_bytes.min(system_bytes),
+            }
         };
         Some(MemoryUsage {
             resident_bytes: reading.resident_bytes,
@@ -68,15 +75,12 @@ pub(crate) fn measure_memory() -> Option<MemoryReading> {
     let process_id = sysinfo::get_current_pid().ok()?;
     let details = ProcessRefreshKind::nothing().with_memory().without_tasks();
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&[process_id]), false, details);
-    let process = system.process(process_id)?;
-    // `free_memory` would count the page cache, which the kernel reclaims before it kills.
-    let group_bytes = process
-        .cgroup_limits()
-        .map(|limits| limits.total_memory.saturating_sub(limits.rss));
-    Some(MemoryReading {
-        resident_bytes: process.memory(),
-        available_bytes: system
-            .available_memory()
-            .min(group_bytes.unwrap_or(u64::MAX)),
-    })
+    let reading = MemoryReading {
+        resident_bytes: system.process(process_id)?.memory(),
+        available_bytes: system.available_memory(),
+        mappable_bytes: u64::MAX,
+    };
+    #[cfg(target_os = "linux")]
+    let reading = linux::apply_process_limits(reading);
+    Some(reading)
 }

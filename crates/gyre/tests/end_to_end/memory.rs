@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use gyre_model::mix;
 use gyre_testing::{wait_for, wait_until};
+use rlimit::Resource;
 
+use crate::environment::RestartedNode;
 use crate::support::{Api, Cluster};
 
 const LIMIT_BYTES: u64 = 256 << 20;
@@ -142,4 +144,19 @@ fn failover_onto_full_nodes_stays_within_the_limit() {
     std::thread::sleep(Duration::from_secs(2));
     assert_eq!(api.wait_for_summary(epoch), summary);
     assert_within_limit(&pids);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn flood_is_refused_before_a_resource_limit_aborts_the_node() {
+    for (resource, limit_bytes) in [(Resource::DATA, 384 << 20), (Resource::AS, 512 << 20)] {
+        let cluster = Cluster::start("");
+        let _node = RestartedNode::start_with_limit(&cluster, 2, resource, limit_bytes);
+        let api = cluster.get_api(2);
+        api.wait_until_healthy(CLUSTER_SIZE);
+        let edge_count = fill_memory(&api).len() as u64 * EDGES_PER_BATCH;
+        assert!(edge_count > 0, "no input fits under {resource:?}");
+        let summary = api.wait_for_summary(select_future_epoch(&api));
+        assert_eq!(summary["edge_count"], edge_count);
+    }
 }
