@@ -13,6 +13,8 @@
 
 mod checker;
 mod faults;
+#[cfg(test)]
+mod full_disks;
 mod handle;
 mod operator;
 mod readers;

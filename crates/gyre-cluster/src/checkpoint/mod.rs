@@ -10,6 +10,7 @@ mod client;
 mod compaction;
 mod delta;
 mod directory;
+mod disk_pressure;
 mod download;
 mod file_closer;
 mod generations;

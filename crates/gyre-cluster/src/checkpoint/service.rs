@@ -6,6 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use super::StoreEvent;
+use super::disk_pressure::DiskPressure;
 use super::generations::{FormerGenerations, open_generation};
 use super::metrics::StoreMetrics;
 use super::pacing::select_merge_pause;
@@ -21,6 +22,7 @@ pub struct StoreService {
     view: Option<Arc<ClusterView>>,
     stores: BTreeMap<usize, WorkerStore>,
     former_generations: FormerGenerations,
+    disk_pressure: DiskPressure,
     last_report: Option<StoreReport>,
     /// When the next slice of a merge is due.
     merge_time: Instant,
@@ -36,6 +38,7 @@ impl StoreService {
             view: None,
             stores: BTreeMap::new(),
             former_generations: FormerGenerations::default(),
+            disk_pressure: DiskPressure::default(),
             last_report: None,
             merge_time: Instant::ZERO,
             metrics,
@@ -139,6 +142,7 @@ impl StoreService {
             .chain(self.former_generations.iterate_checkpoints());
         let report = StoreReport {
             checkpoints: checkpoints.collect(),
+            is_disk_full: self.disk_pressure.is_full(),
         };
         let list_current_epochs = |report: &StoreReport| -> Vec<_> {
             let entries = report.checkpoints.iter();
@@ -148,6 +152,8 @@ impl StoreService {
                 .collect()
         };
         if self.last_report.as_ref().map(list_current_epochs) != Some(list_current_epochs(&report))
+            || (self.last_report.as_ref())
+                .is_some_and(|last| last.is_disk_full != report.is_disk_full)
         {
             let message = ControlMessage::StoreReport(report.clone());
             outbox.send(Address::control(self.context.node_id), message);
@@ -207,6 +213,7 @@ impl Service for StoreService {
             };
             (self.former_generations).remove_through(&self.context, epoch)?;
         }
+        deadlines.extend((self.disk_pressure).update_state(now, is_disk_full, &self.context)?);
         if is_disk_full {
             let node = self.context.node_id;
             for worker in view.hosted_workers(node) {

@@ -35,6 +35,8 @@ pub enum ControlMessage {
     },
     /// The state of a worker instance on this node.
     WorkerReport(WorkerReport),
+    /// The workers whose threads are stuck, including those that the view has since moved.
+    StuckWorkers(Vec<usize>),
     /// The state of this node's checkpoint store.
     StoreReport(StoreReport),
     /// The state of this node's log replicas.

@@ -49,6 +49,10 @@ pub struct NodeReport {
     /// The recent fraction of the time for which the hypervisor kept the machine from running.
     pub steal_fraction: f32,
     pub instances: Vec<InstanceReport>,
+    /// The workers whose threads have work but do not run.
+    pub stuck_workers: Vec<usize>,
+    /// See [`StoreReport::is_disk_full`].
+    pub is_disk_full: bool,
     /// `None` until the Store has read its disk.
     pub checkpoints: Option<Vec<StoredCheckpoints>>,
     pub led_partitions: Vec<PartitionReport>,
@@ -131,6 +135,8 @@ pub(super) struct Reporter {
     process_id: u32,
     next_sequence: u64,
     instances: BTreeMap<usize, Instance>,
+    stuck_workers: Vec<usize>,
+    is_disk_full: bool,
     checkpoints: Option<Vec<StoredCheckpoints>>,
     log: LogReport,
     memory: Option<MemoryUsage>,
@@ -147,6 +153,8 @@ impl Reporter {
             process_id,
             next_sequence: 0,
             instances: BTreeMap::new(),
+            stuck_workers: Vec::new(),
+            is_disk_full: false,
             checkpoints: None,
             log: LogReport::default(),
             memory: None,
@@ -216,7 +224,13 @@ impl Reporter {
         };
     }
 
+    pub fn record_stuck_workers(&mut self, workers: Vec<usize>) {
+        self.has_significant_change |= workers != self.stuck_workers;
+        self.stuck_workers = workers;
+    }
+
     pub fn record_store(&mut self, report: StoreReport) {
+        self.is_disk_full = report.is_disk_full;
         self.has_significant_change = true;
         self.checkpoints = Some(report.checkpoints);
     }
@@ -288,6 +302,8 @@ impl Reporter {
                 .map(|instance| instance.report.clone())
                 .collect(),
             pending_event_count: self.log.pending_event_count,
+            stuck_workers: self.stuck_workers.clone(),
+            is_disk_full: self.is_disk_full,
             memory: self.memory,
             reference_time: self.reference_time,
             steal_fraction: self.steal_fraction,

@@ -107,6 +107,8 @@ pub enum WaitCause {
 pub struct StoreReport {
     /// One entry per worker and generation with at least one checkpoint on this node.
     pub checkpoints: Vec<StoredCheckpoints>,
+    /// Whether checkpoints cannot be written for lack of space.
+    pub is_disk_full: bool,
 }
 
 /// The checkpoints of one worker on one node.

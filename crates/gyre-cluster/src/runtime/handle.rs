@@ -71,6 +71,11 @@ impl NodeHandle {
         &self.supervisor.context.settings
     }
 
+    /// Returns the services whose threads have work but have not run for ten failure timeouts.
+    pub fn list_stuck_services(&self) -> Vec<ServiceId> {
+        self.supervisor.watchdog.list_stuck_services()
+    }
+
     /// Returns the node's counters and gauges.
     pub fn metrics(&self) -> &Registry {
         &self.supervisor.context.metrics

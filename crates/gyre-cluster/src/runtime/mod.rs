@@ -12,6 +12,7 @@ mod realtime;
 mod receiver;
 mod router;
 mod supervisor;
+mod watchdog;
 mod worker_queries;
 
 use std::io;
@@ -137,6 +138,7 @@ impl Node {
         for (service, mailbox) in PERMANENT_SERVICES.into_iter().zip(mailboxes) {
             node.supervisor.spawn_service(service, mailbox)?;
         }
+        node.supervisor.spawn_watchdog()?;
         Ok(node)
     }
 

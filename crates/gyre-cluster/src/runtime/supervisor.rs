@@ -12,9 +12,12 @@ use tokio::sync::watch;
 
 use super::mailbox::{Closure, Mailbox};
 use super::router::{Dispatcher, Router};
-use crate::control::ClusterView;
+use super::watchdog::Watchdog;
+use crate::control::{ClusterView, ControlMessage};
 use crate::memory::is_any_thread_blocked;
-use crate::{Delivery, Fatal, Notice, Outbox, Output, ServiceContext, ServiceId, create_service};
+use crate::{
+    Address, Delivery, Fatal, Notice, Outbox, Output, ServiceContext, ServiceId, create_service,
+};
 
 /// Starts and stops services, and keeps the latest notices for those that start later.
 pub struct Supervisor {
@@ -22,6 +25,7 @@ pub struct Supervisor {
     pub context: ServiceContext,
     pub view: watch::Sender<Option<Arc<ClusterView>>>,
     pub complete_epoch: watch::Sender<Option<Epoch>>,
+    pub watchdog: Watchdog,
     job: Arc<dyn Job>,
     /// The most recent thread of each service that has ever run.
     threads: Mutex<HashMap<ServiceId, JoinHandle<()>>>,
@@ -34,6 +38,7 @@ impl Supervisor {
             context,
             view: watch::Sender::new(None),
             complete_epoch: watch::Sender::new(None),
+            watchdog: Watchdog::default(),
             job,
             threads: Mutex::default(),
         }
@@ -53,8 +58,8 @@ impl Supervisor {
             if let Some(thread) = previous_thread {
                 _ = thread.join();
             }
-            if let Err(error) = Fatal::catch_panic(|| supervisor.run_at_priority(service, &mailbox))
-            {
+            let run = || Fatal::catch_panic(|| supervisor.run_at_priority(service, &mailbox));
+            if let Err(error) = supervisor.watchdog.monitor_service(service, &mailbox, run) {
                 tracing::error!(%service, %error, "stopping the node");
                 supervisor
                     .router
@@ -63,6 +68,35 @@ impl Supervisor {
         };
         let builder = std::thread::Builder::new().name(service.to_string());
         threads.insert(service, builder.spawn(run)?);
+        Ok(())
+    }
+
+    /// Starts a thread that reports the stuck workers to the Control service once per
+    /// `failure_timeout`, for as long as the supervisor exists.
+    pub fn spawn_watchdog(self: &Arc<Self>) -> io::Result<()> {
+        let (supervisor, interval) = (Arc::downgrade(self), self.context.settings.failure_timeout);
+        let run = move || {
+            while (supervisor.upgrade()).is_some_and(|it| it.report_stuck_workers().is_ok()) {
+                std::thread::sleep(interval);
+            }
+        };
+        let builder = std::thread::Builder::new().name("watchdog".to_owned());
+        builder.spawn(run).map(drop)
+    }
+
+    fn report_stuck_workers(self: &Arc<Self>) -> Result<(), Fatal> {
+        self.watchdog.sample_threads();
+        let services = self.watchdog.list_stuck_services();
+        let workers = services.into_iter().filter_map(|service| match service {
+            ServiceId::Worker(index) => Some(index),
+            _ => None,
+        });
+        let mut outbox = Outbox::default();
+        let message = ControlMessage::StuckWorkers(workers.collect());
+        outbox.send(Address::control(self.context.node_id), message);
+        let mut dispatcher = Dispatcher::new(Arc::clone(&self.router));
+        self.dispatch_outbox(ServiceId::Control, &mut outbox, &mut dispatcher)?;
+        dispatcher.flush();
         Ok(())
     }
 

@@ -1,6 +1,8 @@
 //! A job with a map and a loop, whose events can also trigger each way in which a job can fail.
 
+use std::fs::File;
 use std::path::Path;
+use std::sync::LazyLock;
 
 use gyre::dataflow::Context;
 use gyre::{Application, JobBuilder, Stream, upsert};
@@ -20,6 +22,8 @@ enum Event {
     Undecodable,
     /// Never returns.
     Hang,
+    /// Blocks all workers of the first node that processes it.
+    HangOnce,
     /// Makes the job refuse further input.
     Full,
 }
@@ -57,6 +61,13 @@ fn trigger_faults(events: &Stream<Event>) -> Stream<((u32, u32), i64)> {
     events
         .filter(|event| matches!(event, Event::Undecodable))
         .broadcast();
+    let hang_requests = events.flat_map(|event| matches!(event, Event::HangOnce).then_some(0_u8));
+    hang_requests.broadcast().map(|_| {
+        static IS_FIRST_NODE: LazyLock<bool> = LazyLock::new(|| File::create_new("hung").is_ok());
+        while *IS_FIRST_NODE {
+            std::thread::park();
+        }
+    });
     let mut builder = events.scope().new_operator("faults");
     let input = builder.new_input(events);
     let (output, process_ids) = builder.new_output();

@@ -194,3 +194,17 @@ fn operator_that_never_returns_is_visible_and_does_not_block_shutdown() {
     });
     assert_clean_shutdown(&mut cluster);
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn stuck_worker_on_a_live_node_is_replaced() {
+    let mut cluster = start_cluster("");
+    let api = cluster.get_api(0);
+    let epoch = api.send_epoch([json!({"type": "hang_once"}), set_value("key", 7)]);
+    assert_eq!(api.get_rows("values", epoch), [("key".to_owned(), 7)]);
+    let mut statuses = [0, 1, 2].map(|node| cluster.get_api(node).get("/healthz").status);
+    statuses.sort_unstable();
+    assert_eq!(statuses, [200, 200, 503]);
+    api.complete_epochs(40);
+    assert_clean_shutdown(&mut cluster);
+}

@@ -19,13 +19,22 @@ use crate::metrics::Exposition;
 /// How long a scrape waits for each value that needs a request to another service.
 const SCRAPE_STEP_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Check that the process serves requests.
+/// Check that the process serves requests, and that none of its threads is stuck.
 #[utoipa::path(
     get, path = "/healthz", tag = "operations", security(()),
-    responses((status = 200, description = "The process is alive.", body = String)),
+    responses(
+        (status = 200, description = "The process is alive.", body = String),
+        (status = 503, description = "A thread is stuck, and the node should be restarted.", body = ErrorReply),
+    ),
 )]
-pub(super) async fn check_health() -> &'static str {
-    "ok\n"
+pub(super) async fn check_health(
+    State(server): State<Arc<Server>>,
+) -> Result<&'static str, ApiError> {
+    let Some(service) = server.node.list_stuck_services().pop() else {
+        return Ok("ok\n");
+    };
+    let message = format!("the thread of {service} is stuck; check the disk, and restart the node");
+    Err(ApiError::new(ErrorCode::Unavailable, message))
 }
 
 /// Check that the node has a complete epoch to answer from.

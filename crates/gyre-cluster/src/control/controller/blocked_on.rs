@@ -8,6 +8,9 @@ use crate::control::node_report::count_epochs;
 use crate::control::{BlockReason, BlockedOn, ClusterView, MemoryUsage, WaitCause, WorkerWait};
 use crate::{Epoch, Instant, NodeId};
 
+const STUCK_EXPLANATION: &str =
+    "the worker's thread is stuck; check the node's disk, and the job for a blocking call";
+
 pub(super) fn describe_block(
     node: NodeId,
     reason: BlockReason,
@@ -140,6 +143,7 @@ pub(super) fn list_blocking_workers(
         let memory = observations
             .get_report(now, node)
             .and_then(|report| report.memory);
+        let is_stuck = observations.is_stuck(now, node, worker);
         let own_wait = instance.and_then(|instance| instance.wait.as_ref());
         let is_awaited = waits_for[worker].is_some();
         // If all workers stop taking input at the same epoch, none of them waits for another.
@@ -155,6 +159,7 @@ pub(super) fn list_blocking_workers(
                 BlockReason::NodeDown
             }
             (_, Some(WaitCause::Failure { .. })) => continue,
+            _ if is_stuck => BlockReason::BatchesMissing,
             // A new leader has no reports yet.
             (None, _) if !is_awaited && observations.get_report(now, node).is_none() => continue,
             (None, _) => BlockReason::Restoring,
@@ -175,6 +180,7 @@ pub(super) fn list_blocking_workers(
             operator: wait.and_then(|wait| wait.operator.clone()),
             iteration: wait.and_then(|wait| wait.iteration),
             explanation: match view.is_live(node) {
+                true if is_stuck => Some(STUCK_EXPLANATION.to_owned()),
                 true => explain_memory_wait(memory),
                 false => explain_missing_replacement(now, view, observations),
             }

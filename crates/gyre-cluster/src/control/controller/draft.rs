@@ -148,6 +148,12 @@ impl<'a> Draft<'a> {
         self.get_slowdown(node) >= MIN_NOTABLE_SLOWDOWN
     }
 
+    /// Returns whether `node` reports a full disk or a stuck worker.
+    pub fn is_impaired(&self, node: NodeId) -> bool {
+        (self.observations.get_report(self.state.now, node))
+            .is_some_and(|report| report.is_disk_full || !report.stuck_workers.is_empty())
+    }
+
     /// Returns whether the job is far behind its input, so that optional copying should wait.
     pub fn is_backlogged(&self) -> bool {
         self.backlog_epoch_count * 4 >= self.settings.max_epochs_in_flight as u64 * 3

@@ -104,6 +104,11 @@ impl Observations {
         (now - *received_at < self.report_lifetime).then_some(report)
     }
 
+    /// Returns whether `node` reports that its thread of `worker` is stuck.
+    pub fn is_stuck(&self, now: Instant, node: NodeId, worker: usize) -> bool {
+        (self.get_report(now, node)).is_some_and(|report| report.stuck_workers.contains(&worker))
+    }
+
     /// Returns the reports that are not stale, by ascending node.
     pub fn list_reports(&self, now: Instant) -> impl Iterator<Item = &NodeReport> {
         (self.reports.values())

@@ -1,10 +1,14 @@
 //! Marks the nodes that keep delaying the others as slow, and ends their quarantine.
+//!
+//! A straggler is inferred from timings, which can mislead, so few are marked at a time. A node that
+//! reports a full disk or a stuck worker is impaired, and is marked regardless of that limit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::draft::Draft;
 use super::worker_loads::find_stragglers;
+use crate::control::layout::CHECKPOINT_COPY_COUNT;
 use crate::control::{BlockReason, NodeState};
 use crate::{Epoch, Instant, NodeId};
 
@@ -53,6 +57,8 @@ pub(super) struct StragglerPlanner {
     moves: BTreeMap<usize, (Instant, NodeId)>,
     /// The committed checkpoint and the only node that keeps it from advancing, and since when.
     lagging_holder: Option<(Option<Epoch>, NodeId, Instant)>,
+    /// The complete epoch, and the workers that have been replaced for being stuck since then.
+    replaced_workers: (Option<Epoch>, BTreeSet<usize>),
 }
 
 impl StragglerPlanner {
@@ -63,6 +69,7 @@ impl StragglerPlanner {
             quarantines: BTreeMap::new(),
             moves: BTreeMap::new(),
             lagging_holder: None,
+            replaced_workers: Default::default(),
         }
     }
 
@@ -79,6 +86,7 @@ impl StragglerPlanner {
         self.planned_at = now;
         self.moves
             .retain(|_, (moved_at, _)| now - *moved_at < MOVE_MEMORY);
+        self.quarantine_impaired_nodes(draft);
         self.end_quarantines(draft);
         self.stragglers
             .retain(|&node, straggler| draft.view.workers[straggler.worker].primary == node);
@@ -128,6 +136,47 @@ impl StragglerPlanner {
         }
     }
 
+    fn quarantine_impaired_nodes(&mut self, draft: &mut Draft) {
+        if self.replaced_workers.0 != draft.state.complete_epoch {
+            self.replaced_workers = (draft.state.complete_epoch, BTreeSet::new());
+        }
+        let (impaired_reports, healthy_reports): (Vec<_>, Vec<_>) =
+            (draft.observations.list_reports(draft.state.now))
+                .filter(|report| {
+                    matches!(
+                        draft.get_state(report.node),
+                        NodeState::Up | NodeState::Slow
+                    )
+                })
+                .partition(|report| draft.is_impaired(report.node));
+        if impaired_reports.is_empty() || healthy_reports.is_empty() {
+            return;
+        }
+        for report in impaired_reports {
+            // A worker that is stuck on a second node too is blocked by the job's own code.
+            let replaced_workers = &mut self.replaced_workers.1;
+            let reason = if !draft.view.is_up(report.node) {
+                continue;
+            } else if report.is_disk_full {
+                "its disk is full"
+            } else if (report.stuck_workers.iter()).any(|worker| !replaced_workers.contains(worker))
+            {
+                replaced_workers.extend(&report.stuck_workers);
+                "a worker is stuck"
+            } else {
+                continue;
+            };
+            self.start_quarantine(draft, report.node, reason);
+        }
+        // A node that was only slow, or has recovered, is a better host than an impaired one.
+        let (up_reports, slow_reports): (Vec<_>, Vec<_>) =
+            (healthy_reports.into_iter()).partition(|report| draft.view.is_up(report.node));
+        let missing_count = CHECKPOINT_COPY_COUNT.saturating_sub(up_reports.len());
+        for report in slow_reports.into_iter().take(missing_count) {
+            draft.set_state(report.node, NodeState::Up, "other nodes are impaired");
+        }
+    }
+
     fn quarantine_lagging_holder(&mut self, draft: &mut Draft) {
         let (now, epoch) = (draft.state.now, draft.view.checkpoint_epoch());
         let previous = self.lagging_holder.take();
@@ -149,8 +198,8 @@ impl StragglerPlanner {
     fn quarantine_node(&mut self, draft: &mut Draft, node: NodeId, reason: &str) -> bool {
         let nodes = &draft.view.nodes;
         let slow_count = nodes
-            .values()
-            .filter(|info| info.state == NodeState::Slow)
+            .iter()
+            .filter(|&(&node, info)| info.state == NodeState::Slow && !draft.is_impaired(node))
             .count();
         if !draft.settings.move_stragglers
             || !draft.view.is_up(node)
@@ -159,6 +208,11 @@ impl StragglerPlanner {
         {
             return false;
         }
+        self.start_quarantine(draft, node, reason);
+        true
+    }
+
+    fn start_quarantine(&mut self, draft: &mut Draft, node: NodeId, reason: &str) {
         let started_at = draft.state.now;
         let previous = self.quarantines.get(&node);
         let duration = previous.map_or(INITIAL_QUARANTINE, |previous| {
@@ -172,7 +226,6 @@ impl StragglerPlanner {
             },
         );
         draft.set_state(node, NodeState::Slow, reason);
-        true
     }
 
     fn end_quarantines(&mut self, draft: &mut Draft) {
@@ -191,7 +244,7 @@ impl StragglerPlanner {
                 duration: INITIAL_QUARANTINE,
             };
             let quarantine = self.quarantines.entry(node).or_insert(initial);
-            if now - quarantine.started_at >= quarantine.duration {
+            if now - quarantine.started_at >= quarantine.duration && !draft.is_impaired(node) {
                 draft.set_state(node, NodeState::Up, "its quarantine is over");
             }
         }

@@ -51,7 +51,9 @@ impl WorkerPlanner {
             }
             replace_failed_primary(draft, worker);
             self.advance_copy(draft, worker);
-            if may_start_copies && now >= self.next_move_at {
+            // Completion waits for such a move, so no condition that delays it would ever end.
+            let is_urgent = draft.is_impaired(draft.view.workers[worker].primary);
+            if is_urgent || (may_start_copies && now >= self.next_move_at) {
                 start_required_copy(draft, worker);
             }
         }
@@ -79,6 +81,9 @@ impl WorkerPlanner {
             if !may_return_first {
                 draft.place_worker(worker, primary, None);
             }
+        } else if !draft.view.is_up(primary) && draft.observations.is_stuck(now, primary, worker) {
+            // Copies read from primaries, so those of two stuck neighbors would never catch up.
+            draft.place_worker(worker, copy, None);
         } else if !draft.is_caught_up(copy, worker) {
             if now - lagging_since < MOVE_TIMEOUT + draft.get_max_transfer_time(worker) {
                 self.lagging_since.insert(worker, lagging_since);

@@ -43,8 +43,12 @@ pub struct Model {
     pub wait_fractions: Vec<(usize, usize, f32)>,
     /// A node that stores no new checkpoints.
     pub stalled_store: Option<NodeId>,
-    /// A node whose workers wait for their checkpoints to be saved.
-    pub full_disk_node: Option<NodeId>,
+    /// Nodes whose workers wait for their checkpoints to be saved.
+    pub full_disk_nodes: BTreeSet<NodeId>,
+    /// Whether those nodes have been full for long enough to report it.
+    pub reports_full_disks: bool,
+    /// The instances whose threads are stuck.
+    pub stuck_threads: BTreeSet<(NodeId, usize)>,
     pub checkpoint_bytes: u64,
     pub backlog_epoch_count: u64,
     /// Why the job refuses input, by worker.
@@ -108,7 +112,9 @@ impl Model {
             wait_fractions: Vec::new(),
             former_stored: BTreeMap::new(),
             stalled_store: None,
-            full_disk_node: None,
+            full_disk_nodes: BTreeSet::new(),
+            reports_full_disks: false,
+            stuck_threads: BTreeSet::new(),
             checkpoint_bytes: 1 << 20,
             backlog_epoch_count: 4,
             resident_bytes: BTreeMap::new(),
@@ -449,6 +455,10 @@ impl Model {
                 .hosted_workers(node)
                 .map(|worker| self.describe_instance(node, worker))
                 .collect(),
+            stuck_workers: (self.stuck_threads.iter())
+                .filter_map(|&(host, worker)| (host == node).then_some(worker))
+                .collect(),
+            is_disk_full: self.reports_full_disks && self.full_disk_nodes.contains(&node),
             checkpoints: Some(checkpoints.collect()),
             led_partitions: led_partitions
                 .map(|(partition, placement)| self.describe_group(partition, &placement.replicas))
@@ -460,7 +470,7 @@ impl Model {
 
     fn describe_instance(&self, node: NodeId, worker: usize) -> InstanceReport {
         let is_running = self.is_instance_running(node, worker);
-        let is_disk_full = self.full_disk_node == Some(node);
+        let is_disk_full = self.full_disk_nodes.contains(&node);
         let record_factor = self
             .heavy_worker
             .filter(|&(heavy, _)| heavy == worker)

@@ -121,7 +121,7 @@ fn holder_that_stalls_the_checkpoints_is_replaced() {
 #[test]
 fn worker_that_cannot_save_checkpoints_degrades_the_redundancy() {
     let mut model = Model::start(5, 0, 5);
-    model.full_disk_node = Some(NodeId(3));
+    model.full_disk_nodes.insert(NodeId(3));
     model.run_for_seconds(1);
     let status = model.get_status();
     assert_eq!(status.redundancy, Redundancy::Degraded);
@@ -134,7 +134,7 @@ fn worker_that_cannot_save_checkpoints_degrades_the_redundancy() {
 #[test]
 fn worker_that_cannot_save_checkpoints_is_listed_although_none_waits_for_it() {
     let mut model = Model::start(5, 0, 5);
-    model.full_disk_node = Some(NodeId(3));
+    model.full_disk_nodes.insert(NodeId(3));
     model.run_for_seconds(1);
     assert_eq!(
         list_blocking_reasons(&model),
@@ -195,4 +195,64 @@ fn overloaded_backup_holder_gives_up_its_logs_instead_of_the_worker() {
     model.wait_fractions.clear();
     model.run_for_seconds(30);
     assert_eq!(model.started_instances, [(backup, 20)]);
+}
+
+#[test]
+fn every_full_disk_loses_its_workers_until_it_has_space() {
+    let mut model = Model::start(5, 0, 5);
+    model.reports_full_disks = true;
+    for node in [NodeId(3), NodeId(1)] {
+        model.full_disk_nodes.insert(node);
+        let elapsed = model.run_until(|model| model.count_primaries(node) == 0);
+        assert!(elapsed <= Duration::from_secs(2), "took {elapsed:?}");
+    }
+    model.full_disk_nodes.remove(&NodeId(3));
+    model.run_for_seconds(200);
+    let states = [3, 1].map(|id| model.view.nodes[&NodeId(id)].state);
+    assert_eq!(states, [NodeState::Up, NodeState::Slow]);
+}
+
+#[test]
+fn recovered_node_leaves_its_quarantine_early_if_another_disk_fills() {
+    let mut model = Model::start(3, 0, 3);
+    model.reports_full_disks = true;
+    for node in [0, 1, 2, 0].map(NodeId) {
+        model.full_disk_nodes = [node].into();
+        model.run_for_seconds(10);
+        let mut placements = model.view.workers.iter();
+        assert!(
+            placements.all(|placement| !placement.checkpoint_holders.contains(&node)),
+            "node {node}"
+        );
+    }
+}
+
+#[test]
+fn stuck_worker_is_replaced_although_another_node_is_slow() {
+    let mut model = Model::start(5, 0, 5);
+    model.slow_nodes.insert(NodeId(1));
+    model.run_until(|model| model.count_primaries(NodeId(1)) == 0);
+    model.stuck_threads.insert((NodeId(3), 3));
+    let elapsed = model.run_until(|model| model.count_primaries(NodeId(3)) == 0);
+    assert!(elapsed <= Duration::from_secs(2), "took {elapsed:?}");
+    model.run_for_seconds(300);
+    assert_eq!(model.view.nodes[&NodeId(3)].state, NodeState::Slow);
+}
+
+#[test]
+fn worker_that_is_stuck_on_every_node_is_replaced_once() {
+    let mut model = Model::new(5, 0, 5, Settings::default());
+    model.awaits_load = true;
+    for _ in 0..5 {
+        model
+            .stuck_threads
+            .insert((model.view.workers[3].primary, 3));
+        model.run_for_seconds(10);
+    }
+    let workers: Vec<_> = model
+        .started_instances
+        .iter()
+        .map(|&(_, worker)| worker)
+        .collect();
+    assert_eq!(workers, [3]);
 }
