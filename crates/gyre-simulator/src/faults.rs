@@ -32,7 +32,8 @@ pub enum Fault {
     ResetConnections,
     SlowMachine,
     SlowDisk,
-    ClockJump,
+    /// The wall clock jumps, and stays wrong until another one does.
+    WrongClock,
     /// Free space falls below the limit at which input is refused.
     NearlyFullDisk,
     FullDisk,
@@ -130,12 +131,7 @@ pub async fn run_fault(
             handle.sleep_millis(1000..15_000).await;
             handle.world().restore_disk_speed(machine);
         }
-        Fault::ClockJump => {
-            const DAY_MICROS: u64 = 86_400_000_000;
-            let forward_micros = handle.draw_number(0..2 * DAY_MICROS);
-            let origin = &mut handle.world().machines[machine].wall_clock_origin;
-            *origin = *origin + forward_micros - DAY_MICROS;
-        }
+        Fault::WrongClock => set_wrong_clock(handle, machine).await,
         Fault::NearlyFullDisk => {
             let min_free_bytes = handle.world().scenario.settings.min_free_disk_bytes;
             disk.set_capacity(disk.count_used_bytes() + min_free_bytes / 2);
@@ -157,9 +153,9 @@ pub async fn run_fault(
                 initial_image
             };
             handle.sleep_millis(0..5000).await;
-            handle.world().stop_process(machine, Shutdown::PowerLoss);
-            handle.world().has_damaged_disk = true;
-            disk.restore_image(&image);
+            handle
+                .world()
+                .replace_disk(machine, Shutdown::PowerLoss, &image);
             hold_outage(handle).await?;
         }
         Fault::EmptyDisk => {
@@ -208,7 +204,10 @@ pub async fn run_fault(
             let new_machine = handle.world().add_machine(NodeId(u32::MAX));
             replace_node(handle, new_machine).await?;
         }
-        Fault::ClusterRestart(shutdown) => restart_cluster(handle, shutdown).await,
+        Fault::ClusterRestart(shutdown) => {
+            let machines = (0..handle.world().machines.len()).collect();
+            restart_machines(handle, machines, shutdown).await;
+        }
     }
     tracing::info!(time = ?handle.now(), "undoing {fault:?} on machine {machine}");
     // A node that fails again on a damaged disk is left for the operator to replace.
@@ -244,8 +243,36 @@ async fn hold_outage(handle: &WorldHandle) -> Result<(), Violation> {
     Ok(())
 }
 
-async fn restart_cluster(handle: &WorldHandle, shutdown: Shutdown) {
-    let mut machines: Vec<_> = (0..handle.world().machines.len()).collect();
+/// Makes the wall clock of `machine` the only wrong one. A single node has no other clock to use.
+pub async fn set_wrong_clock(handle: &WorldHandle, machine: MachineIndex) {
+    /// The time within which the nodes forget their readings of a clock that has been corrected.
+    const CORRECTION_DELAY: Duration = Duration::from_secs(8);
+    const DAY_SECONDS: i64 = 86_400;
+    if handle.world().scenario.node_count == 1 {
+        return;
+    }
+    if std::mem::replace(&mut handle.world().is_correcting_clock, true) {
+        return;
+    }
+    let former_fault = handle.world().wrong_clock.take();
+    if former_fault.is_some() {
+        handle.sleep(CORRECTION_DELAY).await;
+    }
+    let magnitudes = [60, DAY_SECONDS, 30 * DAY_SECONDS, 30 * DAY_SECONDS];
+    let magnitude = choose(&mut handle.random(), &magnitudes);
+    let error_seconds = choose(&mut handle.random(), &[-magnitude, magnitude]);
+    tracing::info!(time = ?handle.now(), machine, error_seconds, "setting a wall clock");
+    let world = &mut *handle.world();
+    world.wrong_clock = Some((machine, error_seconds * 1_000_000));
+    world.is_correcting_clock = false;
+}
+
+/// Stops `machines` at once, and starts them in random order.
+pub async fn restart_machines(
+    handle: &WorldHandle,
+    mut machines: Vec<MachineIndex>,
+    shutdown: Shutdown,
+) {
     for &machine in &machines {
         mark_faulty(handle, machine);
         handle.world().stop_process(machine, shutdown);
@@ -295,7 +322,8 @@ pub fn list_pairs(
     pairs.flatten().collect()
 }
 
-fn mark_faulty(handle: &WorldHandle, machine: MachineIndex) {
+/// Allows the workers on `machine` to restore their state.
+pub fn mark_faulty(handle: &WorldHandle, machine: MachineIndex) {
     let mut world = handle.world();
     let node_id = world.machines[machine].node_id;
     world.checker.faulty_nodes.insert(node_id);

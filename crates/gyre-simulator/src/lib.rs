@@ -12,6 +12,7 @@
 //! ```
 
 mod checker;
+mod compound_faults;
 mod faults;
 #[cfg(test)]
 mod full_disks;
@@ -57,6 +58,12 @@ pub enum Violation {
     /// An announcement went backwards, left a gap or changed.
     #[error("wrong announcement: {0}")]
     WrongAnnouncement(String),
+    /// A `sealed_at` changed, decreased or is far from the true time.
+    #[error("wrong time: {0}")]
+    WrongTime(String),
+    /// An epoch was pruned although the operator had not asked for that.
+    #[error("lost history: {0}")]
+    LostHistory(String),
     /// Two executions of a worker produced different bytes for one batch.
     #[error("divergent batch: {0}")]
     DivergentBatch(String),
@@ -187,7 +194,13 @@ fn run_world(
 
 async fn run_clients(handle: WorldHandle) -> Result<(), Violation> {
     let handle = &handle;
-    let machine_count = handle.world().machines.len();
+    let (machine_count, profile) = {
+        let world = handle.world();
+        (world.machines.len(), world.scenario.profile)
+    };
+    if profile != Profile::Calm && handle.draw_bool(0.3) {
+        faults::set_wrong_clock(handle, handle.draw_machine()).await;
+    }
     for machine in 0..machine_count {
         handle.world().start_process(machine);
         handle.sleep_millis(0..100).await;
@@ -235,7 +248,7 @@ async fn audit_history(handle: &WorldHandle) -> Result<(), Violation> {
     let last_epoch = wait_until(handle, "the completion of all receipts", is_complete).await?;
     handle.world().checker.input.check_order()?;
 
-    let mut next_epoch = handle.world().oldest_epoch;
+    let mut next_epoch = handle.world().checker.get_oldest_epoch();
     wait_until(handle, "all summaries", async || {
         next_epoch +=
             readers::read_summaries(handle, handle.draw_machine(), next_epoch, last_epoch).await?;

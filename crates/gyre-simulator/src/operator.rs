@@ -84,6 +84,22 @@ pub async fn wait_for_health(handle: &WorldHandle) -> Result<(), Violation> {
     wait_for_progress(handle).await
 }
 
+/// Polls the status without a pause, and returns at the first one that is healthy.
+pub async fn wait_for_first_full_status(handle: &WorldHandle) -> Result<(), Violation> {
+    wait_until(handle, "a status with full redundancy", async || {
+        let deadline = handle.now() + Duration::from_secs(3);
+        while handle.now() < deadline {
+            if (get_status(handle).await).is_some_and(|status| is_healthy(handle, &status)) {
+                return Ok(Some(()));
+            }
+            handle.sleep_millis(0..10).await;
+        }
+        Ok(None)
+    })
+    .await
+}
+
+/// Returns whether `status` lists every running process, and is as redundant as it can be.
 fn is_healthy(handle: &WorldHandle, status: &ClusterStatus) -> bool {
     let world = handle.world();
     let expected = if world.scenario.node_count < 3 {
@@ -91,16 +107,11 @@ fn is_healthy(handle: &WorldHandle, status: &ClusterStatus) -> bool {
     } else {
         Redundancy::Full
     };
-    let mut running_machines = world
-        .machines
-        .iter()
-        .filter(|machine| machine.process.is_some());
+    let mut processes = world.machines.iter().flat_map(|machine| &machine.process);
     status.redundancy == expected
-        && running_machines.all(|machine| {
-            status
-                .nodes
-                .iter()
-                .any(|node| node.id == machine.node_id && node.state.is_live())
+        && processes.all(|process| {
+            let pid = Some(process.context.process_id);
+            (status.nodes.iter()).any(|node| node.pid == pid && node.state.is_live())
         })
 }
 
@@ -173,10 +184,10 @@ pub async fn remove_node(handle: &WorldHandle, machine: MachineIndex) -> Result<
 
 /// Deletes the history before a random complete epoch.
 pub async fn prune_history(handle: &WorldHandle) -> Result<(), Violation> {
-    let oldest_epoch = handle.world().oldest_epoch;
+    let oldest_epoch = handle.world().checker.get_oldest_epoch();
     let announced_epoch = handle.world().checker.announced_epoch.unwrap_or(0);
     let epoch = handle.draw_number(oldest_epoch..announced_epoch + 1);
-    handle.world().oldest_epoch = epoch;
+    handle.world().checker.times.requested_oldest_epoch = epoch;
     // The simulator rebuilds no epoch, so its snapshot needs no parts.
     let snapshot = InputSnapshot {
         next_epoch: epoch,

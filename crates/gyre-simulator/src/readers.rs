@@ -30,7 +30,7 @@ pub async fn run_latest_reader(handle: &WorldHandle) -> Result<Infallible, Viola
             )));
         }
         if let Some(summary) = summary {
-            handle.world().checker.check_summary(&summary)?;
+            handle.world().check_summary(&summary)?;
         }
     }
 }
@@ -76,7 +76,7 @@ pub async fn read_summaries(
                 summary.epoch
             )));
         }
-        handle.world().checker.check_summary(summary)?;
+        handle.world().check_summary(summary)?;
     }
     Ok(summaries.len() as u64)
 }
@@ -124,7 +124,7 @@ pub async fn read_partition(
     to_epoch: Epoch,
 ) -> Result<bool, Violation> {
     let machine = handle.draw_machine();
-    let from_epoch = handle.world().oldest_epoch;
+    let from_epoch = handle.world().checker.get_oldest_epoch();
     let mut request = ReadRequest {
         partition,
         from_epoch,

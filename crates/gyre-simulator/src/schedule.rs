@@ -5,7 +5,8 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use rand::seq::SliceRandom;
 
-use crate::faults::{Fault, list_pairs, record_fault, run_fault, set_blocked};
+use crate::compound_faults::{run_long_outage, run_rolling_wipe, run_stale_quorum};
+use crate::faults::{Fault, run_fault};
 use crate::handle::WorldHandle;
 use crate::operator::wait_for_health;
 use crate::scenario::choose;
@@ -43,7 +44,7 @@ const TRANSIENT_FAULTS: [Fault; 16] = [
     Fault::ResetConnections,
     Fault::SlowMachine,
     Fault::SlowDisk,
-    Fault::ClockJump,
+    Fault::WrongClock,
     Fault::NearlyFullDisk,
 ];
 
@@ -66,8 +67,14 @@ pub async fn inject_faults(handle: &WorldHandle) -> Result<(), Violation> {
             true => wait_for_view_change(handle).await,
             false => handle.sleep_millis(0..1000).await,
         }
+        let can_damage_disk = !has_failing_disk(&handle.world());
         match scenario.profile {
             Profile::Calm => {}
+            Profile::Sequential
+                if scenario.node_count >= 3 && can_damage_disk && handle.draw_bool(0.1) =>
+            {
+                run_rolling_wipe(handle).await?
+            }
             Profile::Sequential => {
                 run_fault(handle, draw_single_fault(handle), handle.draw_machine()).await?
             }
@@ -75,6 +82,13 @@ pub async fn inject_faults(handle: &WorldHandle) -> Result<(), Violation> {
                 if !is_forming && scenario.node_count >= 3 && handle.draw_bool(0.15) =>
             {
                 run_stale_quorum(handle).await;
+            }
+            Profile::Overlapping if !is_forming && handle.draw_bool(0.1) => {
+                let shutdown = choose(&mut handle.random(), &SHUTDOWNS);
+                if handle.draw_bool(0.5) {
+                    run_fault(handle, Fault::Prune, 0).await?;
+                }
+                run_long_outage(handle, shutdown).await;
             }
             Profile::Overlapping => run_burst(handle, is_forming).await?,
         }
@@ -167,44 +181,6 @@ async fn run_burst(handle: &WorldHandle, is_forming: bool) -> Result<(), Violati
         run_fault(handle, Fault::ClusterRestart(shutdown), 0).await?;
     }
     Ok(())
-}
-
-/// Leaves the newest entries of one group only on an unreachable machine, while the other two
-/// members, one lagging and one with an old disk, could form a quorum.
-async fn run_stale_quorum(handle: &WorldHandle) {
-    let mut members = {
-        let world = &mut *handle.world();
-        let view = world.checker.view.as_ref().expect("the cluster is healthy");
-        let groups = view.partitions.iter().map(|partition| &partition.replicas);
-        let groups: Vec<_> = groups.chain([&view.metadata_replicas]).collect();
-        let replicas = choose(&mut world.scheduler.random, &groups);
-        let machines = 0..world.machines.len();
-        machines
-            .filter(|&index| replicas.contains(&world.machines[index].node_id))
-            .collect::<Vec<_>>()
-    };
-    members.shuffle(&mut *handle.random());
-    let [lagging, rolled_back, current, ..] = members[..] else {
-        return;
-    };
-    record_fault(handle, "StaleQuorum".to_owned(), rolled_back);
-    let disk = handle.world().machines[rolled_back].disk.clone();
-    let image = disk.capture_image();
-    let lagging_pairs = list_pairs(handle, lagging, true, true);
-    set_blocked(handle, &lagging_pairs, true);
-    handle.sleep_millis(200..4000).await;
-
-    handle
-        .world()
-        .stop_process(rolled_back, Shutdown::PowerLoss);
-    handle.world().has_damaged_disk = true;
-    disk.restore_image(&image);
-    set_blocked(handle, &lagging_pairs, false);
-    let current_pairs = list_pairs(handle, current, true, true);
-    set_blocked(handle, &current_pairs, true);
-    handle.world().start_process(rolled_back);
-    handle.sleep_millis(3000..12_000).await;
-    set_blocked(handle, &current_pairs, false);
 }
 
 /// Waits until just after the next view, or for a few seconds, so that the next fault interrupts a

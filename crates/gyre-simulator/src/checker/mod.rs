@@ -2,6 +2,7 @@
 
 mod input;
 mod results;
+mod times;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::input::{BatchId, InputHistory};
 pub use self::results::ResultHistory;
+pub use self::times::TimeHistory;
 use crate::{FaultRecord, Profile, Scenario, Violation};
 
 /// Identifies a sealed batch, whichever instances exchange it.
@@ -30,6 +32,7 @@ struct BatchKey {
 pub struct Checker {
     pub input: InputHistory,
     pub results: ResultHistory,
+    pub times: TimeHistory,
     /// The last epoch that any node has announced.
     pub announced_epoch: Option<Epoch>,
     /// When `announced_epoch` last advanced.
@@ -57,6 +60,7 @@ impl Checker {
         Self {
             input: InputHistory::new(scenario.worker_count),
             results: ResultHistory::new(scenario),
+            times: TimeHistory::new(scenario),
             announced_epoch: None,
             announcement_time: Duration::ZERO,
             faults: Vec::new(),
@@ -71,15 +75,23 @@ impl Checker {
         }
     }
 
+    /// Returns the first epoch that neither the operator nor `max_age` has pruned.
+    pub fn get_oldest_epoch(&self) -> Epoch {
+        let oldest_epoch = self.view.as_ref().map_or(0, |view| view.oldest_epoch);
+        oldest_epoch.max(self.times.requested_oldest_epoch)
+    }
+
     /// Checks a message at the moment that it leaves its sender.
     pub fn observe_message(
         &mut self,
+        now: Duration,
         from: Address,
         to: Address,
         message: &Message,
     ) -> Result<(), Violation> {
         match (from.service, to.service, message) {
             (_, ServiceId::Worker(partition), Message::Worker(WorkerMessage::Input(delivery))) => {
+                self.times.record_seal(now, delivery.epoch);
                 self.input
                     .record_delivery(partition, delivery.epoch, &delivery.batches)
             }
@@ -96,6 +108,10 @@ impl Checker {
             (_, _, Message::Control(ControlMessage::OfferSummary(summary))) => self
                 .results
                 .check_payload(&self.input, summary.epoch, &summary.payload),
+            (_, _, Message::Control(ControlMessage::Sealed { epoch, .. })) => {
+                self.times.record_seal(now, *epoch);
+                Ok(())
+            }
             (_, _, Message::Control(ControlMessage::WorkerReport(report))) => {
                 self.check_worker_report(from, report)
             }
@@ -127,11 +143,11 @@ impl Checker {
     }
 
     /// Checks a summary that a node has served as complete.
-    pub fn check_summary(&mut self, summary: &Summary) -> Result<(), Violation> {
+    pub fn check_summary(&mut self, now: Duration, summary: &Summary) -> Result<(), Violation> {
         self.announced_epoch = self.announced_epoch.max(Some(summary.epoch));
         self.results
             .check_payload(&self.input, summary.epoch, &summary.payload)?;
-        self.results.check_seal_time(summary)
+        self.times.check_seal_time(now, summary)
     }
 
     /// Checks a view that a node has adopted at time `now`.
@@ -155,6 +171,9 @@ impl Checker {
             return Err(Violation::UnconfinedRecovery(format!(
                 "view {version} restarts all workers"
             )));
+        }
+        if view.oldest_epoch > self.get_oldest_epoch() {
+            self.times.check_pruning(now, view.oldest_epoch)?;
         }
         self.demoted_nodes
             .extend(view.nodes.keys().filter(|&&node| !view.is_up(node)));

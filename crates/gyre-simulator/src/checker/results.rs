@@ -1,8 +1,5 @@
 //! Compares announcements, summaries and query results with the reference.
 
-use std::collections::BTreeMap;
-
-use gyre_cluster::control::Summary;
 use gyre_dataflow::Epoch;
 use gyre_model::api::AccountRow;
 use gyre_model::{Batch, CommunityRow, SummaryContent};
@@ -16,7 +13,6 @@ pub struct ResultHistory {
     partition_count: usize,
     reference: Reference,
     expected: Vec<Results>,
-    seal_times: BTreeMap<Epoch, u64>,
 }
 
 impl ResultHistory {
@@ -25,7 +21,6 @@ impl ResultHistory {
             partition_count: scenario.worker_count,
             reference: Reference::new(&scenario.job),
             expected: Vec::new(),
-            seal_times: BTreeMap::new(),
         }
     }
 
@@ -70,24 +65,6 @@ impl ResultHistory {
         let expected = &self.compute_expected(input, epoch)?.summary().content;
         let actual = SummaryContent::decode(payload).ok();
         compare_values("the summary", epoch, &actual.as_ref(), &Some(expected))
-    }
-
-    /// Checks that the `sealed_at` of a served summary never changes and never decreases.
-    pub fn check_seal_time(&mut self, summary: &Summary) -> Result<(), Violation> {
-        let Summary {
-            epoch, sealed_at, ..
-        } = *summary;
-        let earlier = self.seal_times.range(..=epoch).next_back();
-        let later = self.seal_times.range(epoch..).next();
-        if earlier.is_some_and(|(_, &time)| time > sealed_at)
-            || later.is_some_and(|(_, &time)| time < sealed_at)
-        {
-            return Err(Violation::WrongAnnouncement(format!(
-                "epoch {epoch} has sealed_at {sealed_at}, which is not between {earlier:?} and {later:?}"
-            )));
-        }
-        self.seal_times.insert(epoch, sealed_at);
-        Ok(())
     }
 
     /// Checks an account at the complete `epoch`.

@@ -21,8 +21,8 @@ pub struct Machine {
     /// The disk before the node first started.
     pub initial_image: DiskImage,
     pub process: Option<Process>,
-    /// The wall clock at the start of the run, in microseconds since 1970.
-    pub wall_clock_origin: u64,
+    /// How far the wall clock is ahead of the true time while it has no fault.
+    pub clock_skew: Duration,
     /// The factor by which computation takes longer than normal.
     pub slowdown: u32,
     /// The factor by which an fsync takes longer than normal.

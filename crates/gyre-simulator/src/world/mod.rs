@@ -11,11 +11,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_archive::Archive;
+use gyre_cluster::control::Summary;
 use gyre_cluster::{
     Clock, ClusterConfig, ClusterId, Fatal, Instant, NodeDescriptor, NodeId, PERMANENT_SERVICES,
     ServiceContext, ServiceId,
 };
-use gyre_dataflow::{Epoch, Job};
+use gyre_dataflow::Job;
 use gyre_social::SocialJob;
 use gyre_storage::{DiskImage, SimulatedFileSystem};
 use rand::Rng;
@@ -29,6 +30,11 @@ use crate::{Scenario, Violation};
 
 /// The index of a machine in [`World::machines`].
 pub type MachineIndex = usize;
+
+/// The true time at the start of a run, since the Unix epoch.
+pub const START_TIME: Duration = Duration::from_secs(1_800_000_000);
+/// The bound on [`Machine::clock_skew`].
+pub const MAX_CLOCK_SKEW: Duration = Duration::from_secs(2);
 
 /// The typical computation between two readings of the clock.
 const TIME_PER_READING: Duration = Duration::from_micros(10);
@@ -65,10 +71,14 @@ pub struct World {
     pub removed_nodes: BTreeSet<NodeId>,
     /// The time until which producers send nothing.
     pub idle_until: Duration,
-    /// The first epoch that the operator has not tried to prune.
-    pub oldest_epoch: Epoch,
+    /// The machine whose wall clock is wrong, and the error in microseconds.
+    pub wrong_clock: Option<(MachineIndex, i64)>,
+    /// Whether a wrong clock has just been corrected, so that another would be a second failure.
+    pub is_correcting_clock: bool,
     /// The machines whose process has stopped with an error and has not been started again.
     pub failed_machines: BTreeSet<MachineIndex>,
+    /// The number of processes started so far, which gives each its id.
+    process_count: u32,
     archive: Option<Arc<Archive>>,
     job: Arc<dyn Job>,
     /// Whether a client's future has been woken since the clients last ran.
@@ -111,7 +121,9 @@ impl World {
             has_damaged_disk: false,
             removed_nodes: BTreeSet::new(),
             idle_until: Duration::ZERO,
-            oldest_epoch: 0,
+            wrong_clock: None,
+            is_correcting_clock: false,
+            process_count: 0,
             failed_machines: BTreeSet::new(),
             archive: (scenario.has_archive).then(|| Arc::new(Archive::create_in_memory())),
             job,
@@ -131,7 +143,7 @@ impl World {
             disk: SimulatedFileSystem::new(random.random()),
             initial_image: DiskImage::default(),
             process: None,
-            wall_clock_origin: 1_800_000_000_000_000 + random.random_range(0..2_000_000),
+            clock_skew: random.random_range(Duration::ZERO..MAX_CLOCK_SKEW),
             slowdown: 1,
             disk_slowdown: 1,
             may_fail: false,
@@ -149,6 +161,7 @@ impl World {
             return;
         }
         self.failed_machines.remove(&index);
+        self.process_count += 1;
         let clock = Arc::new(VirtualClock::default());
         let context = ServiceContext {
             node_id: machine.node_id,
@@ -160,7 +173,7 @@ impl World {
             clock: clock.clone(),
             archive: self.archive.clone(),
             measure_memory: || None,
-            process_id: 1,
+            process_id: self.process_count,
             metrics: Arc::default(),
         };
         machine.process = Some(Process {
@@ -196,6 +209,13 @@ impl World {
         };
         self.network
             .set_listener(index, listener, &mut self.scheduler);
+    }
+
+    /// Stops the process on machine `index`, and gives its disk the content of `image`.
+    pub fn replace_disk(&mut self, index: MachineIndex, shutdown: Shutdown, image: &DiskImage) {
+        self.stop_process(index, shutdown);
+        self.has_damaged_disk = true;
+        self.machines[index].disk.restore_image(image);
     }
 
     /// Ends the slowdown of the disk of machine `index`. Fsyncs in progress end within 30 s.
@@ -258,6 +278,11 @@ impl World {
         Some(copies.take(required_count).count()).filter(|&count| count < required_count)
     }
 
+    /// Checks a summary that a node has just served as complete.
+    pub fn check_summary(&mut self, summary: &Summary) -> Result<(), Violation> {
+        self.checker.check_summary(self.scheduler.now(), summary)
+    }
+
     /// Processes events until one of them wakes a client.
     pub fn run_until_client_wakes(&mut self) -> Result<(), Violation> {
         loop {
@@ -317,7 +342,9 @@ impl World {
 
         let start = Instant::from_origin(now - process.start_time);
         let time_per_reading = self.scheduler.draw_delay(TIME_PER_READING) * machine.slowdown;
-        let wall_micros = machine.wall_clock_origin + now.as_micros() as u64;
+        let wrong_clock = self.wrong_clock.filter(|&(other, _)| other == index);
+        let wall_micros = ((START_TIME + now + machine.clock_skew).as_micros() as u64)
+            .saturating_add_signed(wrong_clock.map_or(0, |(_, error_micros)| error_micros));
         process.clock.set_time(start, wall_micros, time_per_reading);
         let initial_sync_count = machine.disk.statistics().sync_count;
         let random_seed = self.scheduler.random.random();

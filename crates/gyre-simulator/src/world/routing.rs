@@ -57,7 +57,8 @@ impl World {
                 Output::Send(envelope) => {
                     let Envelope { to, message, .. } = &envelope;
                     tracing::trace!(target: "messages", "{:?} {sender} -> {to}: {message:?}", self.scheduler.now());
-                    self.checker.observe_message(sender, *to, message)?;
+                    self.checker
+                        .observe_message(self.scheduler.now(), sender, *to, message)?;
                     self.send_envelope(index, from, envelope);
                 }
                 Output::Publish(notice) => self.publish_output(index, from, notice)?,

@@ -1,0 +1,114 @@
+//! Faults that involve several machines in a fixed order.
+
+use gyre_cluster::NodeId;
+use gyre_cluster::control::ClusterView;
+use rand::seq::SliceRandom;
+
+use crate::Violation;
+use crate::faults::{list_pairs, mark_faulty, record_fault, restart_machines, set_blocked};
+use crate::handle::WorldHandle;
+use crate::operator::wait_for_first_full_status;
+use crate::scenario::choose;
+use crate::world::{MachineIndex, Shutdown};
+
+/// Leaves the newest entries of one group only on an unreachable machine, while the other two
+/// members, one lagging and one with an old disk, could form a quorum.
+pub async fn run_stale_quorum(handle: &WorldHandle) {
+    let members = draw_group(handle, list_raft_groups);
+    let [lagging, rolled_back, current, ..] = members[..] else {
+        return;
+    };
+    record_fault(handle, "StaleQuorum".to_owned(), rolled_back);
+    let image = handle.world().machines[rolled_back].disk.capture_image();
+    let lagging_pairs = list_pairs(handle, lagging, true, true);
+    set_blocked(handle, &lagging_pairs, true);
+    handle.sleep_millis(200..4000).await;
+
+    handle
+        .world()
+        .replace_disk(rolled_back, Shutdown::PowerLoss, &image);
+    set_blocked(handle, &lagging_pairs, false);
+    let current_pairs = list_pairs(handle, current, true, true);
+    set_blocked(handle, &current_pairs, true);
+    handle.world().start_process(rolled_back);
+    handle.sleep_millis(3000..12_000).await;
+    set_blocked(handle, &current_pairs, false);
+}
+
+/// Stops several machines for longer than any timeout of the controller. Their disks stay intact.
+pub async fn run_long_outage(handle: &WorldHandle, shutdown: Shutdown) {
+    let machines = match handle.draw_bool(0.7) {
+        true => draw_group(handle, |view| {
+            let workers = 0..view.workers.len();
+            workers.map(|index| view.committed_holders(index)).collect()
+        }),
+        false => vec![
+            handle.draw_machine(),
+            handle.draw_machine(),
+            handle.draw_machine(),
+        ],
+    };
+    let Some(&first_machine) = machines.first() else {
+        return;
+    };
+    record_fault(handle, "LongOutage".to_owned(), first_machine);
+    for &machine in &machines {
+        handle.world().stop_process(machine, shutdown);
+    }
+    if handle.draw_bool(0.5) {
+        let others = (0..handle.world().machines.len()).filter(|index| !machines.contains(index));
+        restart_machines(handle, others.collect(), shutdown).await;
+    }
+    handle.sleep_millis(130_000..200_000).await;
+    restart_machines(handle, machines, shutdown).await;
+}
+
+/// Restarts up to three machines in turn with an empty or an old disk and their former ids. Each
+/// restarts before it is marked down, and the next one at the first status that says `full`.
+pub async fn run_rolling_wipe(handle: &WorldHandle) -> Result<(), Violation> {
+    let machines = draw_group(handle, |view| {
+        let holders = (view.workers.iter()).map(|worker| &worker.checkpoint_holders[..]);
+        holders.chain(list_raft_groups(view)).collect()
+    });
+    let is_empty = handle.draw_bool(0.7);
+    let capture_image = |&index: &MachineIndex| {
+        let machine = &handle.world().machines[index];
+        match is_empty {
+            true => machine.initial_image.clone(),
+            false => machine.disk.capture_image(),
+        }
+    };
+    let images: Vec<_> = machines.iter().take(3).map(capture_image).collect();
+    handle.sleep_millis(0..5000).await;
+    for (machine, image) in machines.into_iter().zip(images) {
+        record_fault(handle, "RollingWipe".to_owned(), machine);
+        mark_faulty(handle, machine);
+        handle
+            .world()
+            .replace_disk(machine, Shutdown::Crash, &image);
+        handle.sleep_millis(0..20).await;
+        handle.world().start_process(machine);
+        wait_for_first_full_status(handle).await?;
+    }
+    Ok(())
+}
+
+fn list_raft_groups(view: &ClusterView) -> Vec<&[NodeId]> {
+    let partitions = (view.partitions.iter()).map(|partition| &partition.replicas[..]);
+    partitions.chain([&view.metadata_replicas[..]]).collect()
+}
+
+/// Returns the machines of a random one of the newest view's groups, in random order.
+fn draw_group(
+    handle: &WorldHandle,
+    list_groups: fn(&ClusterView) -> Vec<&[NodeId]>,
+) -> Vec<MachineIndex> {
+    let world = &mut *handle.world();
+    let view = world.checker.view.as_ref().expect("the cluster is healthy");
+    let nodes = choose(&mut world.scheduler.random, &list_groups(view));
+    let mut machines: Vec<_> = (0..world.machines.len())
+        .filter(|&index| nodes.contains(&world.machines[index].node_id))
+        .collect();
+    machines.shuffle(&mut world.scheduler.random);
+    machines
+}
