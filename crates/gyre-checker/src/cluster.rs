@@ -65,10 +65,21 @@ impl Cluster {
 
     /// Starts a request for `path` on the node with index `node`.
     pub fn build_request(&self, method: Method, node: usize, path: &str) -> RequestBuilder {
+        self.build_request_with_token(method, node, path, self.token.as_deref())
+    }
+
+    /// Like [`Self::build_request`], with `token` instead of the connection's.
+    pub fn build_request_with_token(
+        &self,
+        method: Method,
+        node: usize,
+        path: &str,
+        token: Option<&str>,
+    ) -> RequestBuilder {
         let request = self
             .client
             .request(method, format!("{}{path}", self.urls[node]));
-        match &self.token {
+        match token {
             Some(token) => request.bearer_auth(token),
             None => request,
         }

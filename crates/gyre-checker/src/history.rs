@@ -13,7 +13,7 @@ use gyre_model::{AccountId, CommunityRow, Epoch, Event, JobSettings, Summary};
 use serde::{Deserialize, Serialize};
 
 /// The version of the history format.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 
 /// The name of the history in a run's directory.
 pub const HISTORY_FILE: &str = "history.jsonl";
@@ -33,7 +33,7 @@ pub const SECOND: Time = 1_000_000;
 /// The first line of a history.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Header {
-    /// Always [`FORMAT_VERSION`].
+    /// The recorder's [`FORMAT_VERSION`]. Version 2 only has fewer kinds of records.
     pub format_version: u32,
     /// The wall clock at time 0. It also starts the names of this run's batches and producers.
     pub started_at_unix_ms: u64,
@@ -90,6 +90,13 @@ pub enum Operation {
     },
     /// A request to seal the open epoch, which the reply names.
     Seal { reply: Reply<Epoch> },
+    /// A request to delete the epochs before `before_epoch`.
+    Prune {
+        before_epoch: Epoch,
+        reply: Reply<()>,
+    },
+    /// A request for the latest summary with a token that has been revoked.
+    RevokedRead { reply: Reply<()> },
     /// A `complete` event, where the subscription had to continue with `expected_epoch`.
     Announcement {
         expected_epoch: Epoch,
@@ -237,6 +244,8 @@ pub struct Status {
     pub has_quorum: bool,
     pub redundancy: String,
     pub checkpoint_epoch: Option<Epoch>,
+    #[serde(default)]
+    pub oldest_epoch: Epoch,
     pub worker_count: u32,
     pub nodes: Vec<Member>,
 }
@@ -288,8 +297,8 @@ impl History {
             .filter(|line| line.ends_with('\n'));
         let header: Header = serde_json::from_str(lines.next().context("the history is empty")?)?;
         ensure!(
-            header.format_version == FORMAT_VERSION,
-            "format_version is {}, expected {FORMAT_VERSION}",
+            (2..=FORMAT_VERSION).contains(&header.format_version),
+            "format_version is {}, expected 2 to {FORMAT_VERSION}",
             header.format_version,
         );
         let mut records = lines

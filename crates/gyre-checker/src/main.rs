@@ -2,7 +2,6 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
@@ -19,13 +18,8 @@ enum Command {
     /// Runs clients against all nodes and writes DIRECTORY/history.jsonl.
     Record {
         directory: PathBuf,
-        /// The length of the run. SIGTERM ends it early.
-        #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
-        duration: Duration,
-        /// Also changes seeds, seals on request, exports and queries old epochs. This needs the
-        /// admin token and a graph that is exported within 2 s, and it distorts the timings.
-        #[arg(long)]
-        extended: bool,
+        #[command(flatten)]
+        options: record::RecordOptions,
         #[command(flatten)]
         connection: ConnectionArgs,
     },
@@ -52,12 +46,10 @@ async fn main() -> Result<ExitCode> {
     match Command::parse() {
         Command::Record {
             directory,
-            duration,
-            extended,
+            options,
             connection,
         } => {
-            record::record_history(Cluster::new(&connection)?, &directory, duration, extended)
-                .await?;
+            record::record_history(Cluster::new(&connection)?, &directory, options).await?;
         }
         Command::Download {
             directory,

@@ -1,5 +1,6 @@
 //! Downloads the cluster's input log to files, and reads them back.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufReader, Read, Write};
 use std::path::{Path, PathBuf};
@@ -31,33 +32,43 @@ pub struct SavedBatch {
     pub events: Vec<Event>,
 }
 
-/// Replaces `directory/log` with epochs 0 to `last_epoch`, read through random nodes.
+/// Extends `directory/log` through `last_epoch`, reading through random nodes.
 pub async fn download_log(cluster: &Cluster, directory: &Path, last_epoch: Epoch) -> Result<()> {
     let directory = &directory.join("log");
-    if directory.exists() {
-        std::fs::remove_dir_all(directory)?;
-    }
-    std::fs::create_dir(directory)?;
-    let downloads = (0..=last_epoch)
+    std::fs::create_dir_all(directory)?;
+    let last_file = list_files(directory)?.pop_last();
+    let downloads = (last_file.map_or(0, |(to_epoch, _)| to_epoch + 1)..=last_epoch)
         .step_by(EPOCHS_PER_FILE)
         .map(|from_epoch| async move {
             let to_epoch = last_epoch.min(from_epoch + EPOCHS_PER_FILE as u64 - 1);
             let path =
                 format!("/v1/events?format=batches&from_epoch={from_epoch}&to_epoch={to_epoch}");
-            let output_path = directory.join(format!("{from_epoch:020}"));
+            let output_path = directory.join(format!("{to_epoch:020}.part"));
+            let mut result = download_file(cluster, &path, &output_path).await;
             for _ in 1..MAX_ATTEMPTS {
-                match download_file(cluster, &path, &output_path).await {
-                    Ok(()) => return Ok(()),
-                    Err(error) => eprintln!("retrying {path}: {error:#}"),
+                if result.is_err() {
+                    result = download_file(cluster, &path, &output_path).await;
                 }
             }
-            let result = download_file(cluster, &path, &output_path).await;
-            result.with_context(|| format!("cannot download {path}"))
+            (result.map(|()| output_path)).with_context(|| format!("cannot download {path}"))
         });
+    // The files get their final names in order, so an interrupted download leaves no gap.
     futures::stream::iter(downloads)
-        .buffer_unordered(CONCURRENT_DOWNLOADS)
-        .try_collect()
+        .buffered(CONCURRENT_DOWNLOADS)
+        .try_for_each(|path| async move { Ok(std::fs::rename(&path, path.with_extension(""))?) })
         .await
+}
+
+/// Returns the finished files in `log_directory`, by their last epoch.
+fn list_files(log_directory: &Path) -> Result<BTreeMap<Epoch, PathBuf>> {
+    let mut files = BTreeMap::new();
+    for entry in std::fs::read_dir(log_directory)? {
+        let entry = entry?;
+        if let Ok(to_epoch) = entry.file_name().to_string_lossy().parse() {
+            files.insert(to_epoch, entry.path());
+        }
+    }
+    Ok(files)
 }
 
 async fn download_file(cluster: &Cluster, path: &str, output_path: &Path) -> Result<()> {
@@ -74,15 +85,11 @@ async fn download_file(cluster: &Cluster, path: &str, output_path: &Path) -> Res
 
 /// Returns the batches in `directory/log` in their saved order. Another thread decodes them.
 pub fn read_log(directory: &Path) -> Result<impl Iterator<Item = Result<SavedBatch>> + use<>> {
-    let entries = std::fs::read_dir(directory.join("log"))
-        .context("cannot list the log; run download first")?;
-    let mut paths = entries
-        .map(|entry| Ok(entry?.path()))
-        .collect::<Result<Vec<PathBuf>>>()?;
-    paths.sort();
+    let files =
+        list_files(&directory.join("log")).context("cannot list the log; run download first")?;
     let (sender, receiver) = std::sync::mpsc::sync_channel(64);
     std::thread::spawn(move || {
-        let result = paths.iter().try_for_each(|path| {
+        let result = files.values().try_for_each(|path| {
             let mut reader = BufReader::new(File::open(path)?);
             while let Some(batch) =
                 read_batch(&mut reader).with_context(|| format!("invalid batch in {path:?}"))?

@@ -1,6 +1,7 @@
 //! Each test breaks one promise in a valid history, and expects the rule for it to fail.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use gyre_checker::check::{Report, Rule, Timings, check_against_log, check_history};
 use gyre_checker::history::*;
@@ -56,6 +57,7 @@ fn build_status() -> Operation {
         has_quorum: true,
         redundancy: "full".into(),
         checkpoint_epoch: None,
+        oldest_epoch: 0,
         worker_count: 2,
         nodes,
     })
@@ -95,7 +97,7 @@ impl Run {
                     .flat_map(|batch| &batch.events),
             );
             let results = reference.compute_results();
-            let sealed_at = Some(format!("2027-01-01T00:00:0{epoch}Z").parse().unwrap());
+            let sealed_at = Some(format!("1970-01-01T00:00:0{epoch}Z").parse().unwrap());
             let body = Some(Box::new(Summary {
                 sealed_at,
                 ..results.summary().clone()
@@ -337,7 +339,20 @@ define_test!(detects_decreasing_seal_time, AnnouncementOrder, |run| run
     .sealed_at =
     run.get_body("epoch 0").sealed_at);
 define_test!(detects_changed_summary, SummaryIsStable, "latest", Operation::Summary { reply: Ok(summary), .. } => summary.fingerprint = 7);
-define_test!(detects_unrequested_pruning, SummaryIsStable, "latest", Operation::Summary { reply, .. } => *reply = Err(build_failure(410, "epoch_pruned")));
+define_test!(detects_unrequested_pruning, PruningIsRequested, "latest", Operation::Summary { reply, .. } => *reply = Err(build_failure(410, "epoch_pruned")));
+define_test!(detects_clock_behind, SealTimeIsTrue, |run| run
+    .get_body("epoch 1")
+    .sealed_at =
+    "1969-12-02T00:00:00Z".parse().ok());
+define_test!(detects_clock_ahead, SealTimeIsTrue, |run| run
+    .get_body("epoch 2")
+    .sealed_at =
+    "1970-01-31T00:00:00Z".parse().ok());
+define_test!(
+    detects_accepted_revoked_token,
+    RevokedTokenIsRefused,
+    |run| run.push("read", Operation::RevokedRead { reply: Ok(()) })
+);
 define_test!(detects_unreadable_summaries, SummaryIsStable, |run| run
     .push("end", Operation::RereadTimeout));
 define_test!(detects_unfinished_drain, AcknowledgedCompletes, |run| run
@@ -457,4 +472,36 @@ fn failed_node_may_restart_and_its_worker_may_restore_elsewhere() {
             "1.5", "crash", "[1]", "true", "7.0", "6.5", "0.0", "7", "0", "0"
         ]
     );
+}
+
+#[test]
+fn pruning_needs_a_request_or_the_age() {
+    for (before_epoch, max_age_seconds, is_allowed) in [
+        (0, None, false),
+        (1, None, true),
+        (0, Some(60), false),
+        (0, Some(15), true),
+    ] {
+        let mut run = Run::new();
+        run.history.header.settings.retention.max_age = max_age_seconds.map(Duration::from_secs);
+        let reply = Ok(());
+        run.push(
+            "prune",
+            Operation::Prune {
+                before_epoch,
+                reply,
+            },
+        );
+        run.push("pruned status", build_status());
+        if let Operation::Status(status) = run.get_operation("pruned status") {
+            status.oldest_epoch = 1;
+        }
+        let report = run.check();
+        let expected_rules = Vec::from_iter((!is_allowed).then_some(&Rule::PruningIsRequested));
+        assert_eq!(
+            Vec::from_iter(report.violations.keys()),
+            expected_rules,
+            "{report}"
+        );
+    }
 }

@@ -6,6 +6,7 @@ mod own_graph;
 mod reads;
 mod results;
 mod seals;
+mod times;
 mod timings;
 
 use std::collections::BTreeMap;
@@ -48,6 +49,12 @@ pub enum Rule {
     AnnouncementOrder,
     /// An epoch's summary is the same on every node at every time, and stays available.
     SummaryIsStable,
+    /// `sealed_at` lies between the epoch's first batch and its announcement.
+    SealTimeIsTrue,
+    /// An epoch is pruned only on request, or at the age of `max_age`.
+    PruningIsRequested,
+    /// No node answers a request with a revoked token.
+    RevokedTokenIsRefused,
     /// After any node has called an epoch complete, no node answers as if it were not.
     LatestIsLinearizable,
     /// A 200 reply has the documented form, and is about what was asked.
@@ -120,6 +127,7 @@ pub fn check_history(history: &History) -> Report {
     input::check_receipts(history, &mut report);
     seals::check_seals(history, &mut report);
     reads::check_reads(history, &mut report);
+    times::check_times(history, &mut report);
     confinement::check_confinement(history, &mut report);
     report
 }

@@ -57,7 +57,6 @@ pub(super) fn check_reads(history: &History, report: &mut Report) {
                 failure.status != Some(200),
                 describe,
             );
-            report.require(Rule::SummaryIsStable, failure.status != Some(410), describe);
             let is_documented = is_documented_failure(record, failure, &completions);
             report.require(Rule::FailureIsDocumented, is_documented, describe);
         }
@@ -108,6 +107,9 @@ pub(super) fn check_reads(history: &History, report: &mut Report) {
                     describe,
                 );
             }
+            Operation::RevokedRead { reply } => {
+                report.require(Rule::RevokedTokenIsRefused, reply.is_err(), describe)
+            }
             Operation::CompletionTimeout => {
                 report.require(Rule::AcknowledgedCompletes, false, describe)
             }
@@ -131,7 +133,9 @@ fn is_documented_failure(record: &Record, failure: &Failure, completions: &Compl
         | (409, "sequence_gap" | "sequence_conflict", Operation::Append { .. })
         | (409, "conflict", Operation::Query { .. })
         | (503, "refused" | "outcome_unknown", Operation::Append { .. } | Operation::Seal { .. })
+        | (401, _, Operation::RevokedRead { .. })
         | (404, "epoch_not_complete", _)
+        | (410, "epoch_pruned", _)
         | (408, "request_timeout", _)
         | (429, "overloaded", _)
         | (507, "insufficient_memory", _) => true,
@@ -176,7 +180,7 @@ fn check_summaries(history: &History, report: &mut Report) {
     }
 }
 
-fn get_failure(record: &Record) -> Option<&Failure> {
+pub(super) fn get_failure(record: &Record) -> Option<&Failure> {
     match &record.operation {
         Operation::Append {
             reply: Err(failure),
@@ -201,13 +205,20 @@ fn get_failure(record: &Record) -> Option<&Failure> {
         | Operation::Seal {
             reply: Err(failure),
         }
+        | Operation::Prune {
+            reply: Err(failure),
+            ..
+        }
+        | Operation::RevokedRead {
+            reply: Err(failure),
+        }
         | Operation::Failed { failure, .. } => Some(failure),
         _ => None,
     }
 }
 
 /// Returns the start of the record's JSON, which is enough to find it in the history.
-fn describe_record(record: &Record) -> String {
+pub(super) fn describe_record(record: &Record) -> String {
     serde_json::to_string(record)
         .expect("a record must serialize")
         .chars()

@@ -3,18 +3,20 @@
 mod producers;
 mod queries;
 mod readers;
+mod retention;
 mod subscribers;
 
 use std::collections::HashSet;
 use std::fs::File;
 use std::io::{BufWriter, Write};
+use std::num::NonZero;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
-use gyre_model::{Epoch, Summary, fnv1a_64};
+use gyre_model::{Epoch, JobSettings, Summary, fnv1a_64};
 use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
@@ -37,11 +39,28 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
 const READER_COUNT: usize = 4;
 const ANONYMOUS_PRODUCER_COUNT: usize = 2;
 
+/// What a run does.
+#[derive(clap::Args)]
+pub struct RecordOptions {
+    /// The length of the run. SIGTERM ends it early.
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// Also changes seeds, seals on request, exports and queries old epochs. This needs the
+    /// admin token and a graph that is exported within 2 s, and it distorts the timings.
+    #[arg(long)]
+    extended: bool,
+    /// Keeps pruning all but this many epochs, after saving their input. This needs the admin token.
+    #[arg(long, value_name = "COUNT")]
+    retained_epochs: Option<NonZero<u64>>,
+    /// A token that has been revoked, and that every node must refuse.
+    #[arg(long, env = "GYRE_REVOKED_TOKEN", hide_env_values = true)]
+    revoked_token: Option<String>,
+}
+
 /// The state that all clients share.
 struct Recorder {
     cluster: Cluster,
-    /// Whether the clients also send the requests that distort timings.
-    is_extended: bool,
+    options: RecordOptions,
     started_at: Instant,
     run_id: u64,
     records: mpsc::UnboundedSender<Record>,
@@ -50,32 +69,34 @@ struct Recorder {
     complete_epoch: watch::Sender<Epoch>,
     /// The highest epoch in any receipt.
     acknowledged_epoch: AtomicU64,
+    /// The highest `oldest_epoch` in any status.
+    oldest_epoch: AtomicU64,
     is_stopping: AtomicBool,
 }
 
-/// Records for `duration` or until SIGTERM, then waits for completion and rereads all summaries.
-///
-/// With `is_extended`, the clients also change seeds, seal epochs, export and query old epochs.
+/// Records for the duration or until SIGTERM, then waits for completion and rereads all summaries.
 pub async fn record_history(
     cluster: Cluster,
     directory: &Path,
-    duration: Duration,
-    is_extended: bool,
+    options: RecordOptions,
 ) -> Result<()> {
     let mut termination = signal(SignalKind::terminate())?;
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let recorder = Arc::new(Recorder {
         cluster,
-        is_extended,
+        options,
         started_at: Instant::now(),
         run_id: SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?,
         records: sender,
         fingerprints: Mutex::default(),
         complete_epoch: watch::Sender::new(0),
         acknowledged_epoch: AtomicU64::new(0),
+        oldest_epoch: AtomicU64::new(0),
         is_stopping: AtomicBool::new(false),
     });
-    let settings = recorder.get_required("/v1/job").await?;
+    let settings: JobSettings = recorder.get_required("/v1/job").await?;
+    let is_pruned =
+        settings.retention.max_age.is_some() || recorder.options.retained_epochs.is_some();
     let status: Status = recorder.get_required("/v1/status").await?;
     let latest: Summary = recorder.get_required("/v1/epochs/latest").await?;
     recorder.complete_epoch.send_replace(latest.epoch);
@@ -113,7 +134,14 @@ pub async fn record_history(
         observers.spawn(readers::query_at_random(recorder.clone()));
     }
     observers.spawn(readers::query_after_announcements(recorder.clone()));
-    if is_extended {
+    observers.spawn(readers::query_with_revoked_token(recorder.clone()));
+    if is_pruned {
+        observers.spawn(retention::download_and_prune(
+            recorder.clone(),
+            directory.into(),
+        ));
+    }
+    if recorder.options.extended {
         observers.spawn(producers::seal_at_random(recorder.clone()));
         observers.spawn(readers::query_old_epochs(recorder.clone()));
     }
@@ -121,7 +149,7 @@ pub async fn record_history(
     observers.spawn(subscribers::follow_random_nodes(recorder.clone()));
 
     tokio::select! {
-        () = sleep(duration) => {}
+        () = sleep(recorder.options.duration) => {}
         _ = termination.recv() => {}
     }
     drain_cluster(&recorder, producers).await;

@@ -147,7 +147,7 @@ fn build_batch(recorder: &Recorder, name: String) -> SentBatch {
             },
         }
     }));
-    if recorder.is_extended && random_bool(0.02) {
+    if recorder.options.extended && random_bool(0.02) {
         let source = random_range(OWN_ACCOUNTS) / SEED_SPACING * SEED_SPACING;
         events.push(match random_bool(0.7) {
             true => Event::AddSeed { source },

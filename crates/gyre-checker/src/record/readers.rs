@@ -1,6 +1,7 @@
 //! Clients that query results, status and metrics.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -69,9 +70,10 @@ pub(super) async fn query_old_epochs(recorder: Arc<Recorder>) {
     loop {
         let epoch = Some(random_range(0..=*recorder.complete_epoch.borrow()));
         for _ in 0..MAX_EXPORT_ATTEMPTS {
-            if run_query(&recorder, choose_node(), epoch, Query::Export)
-                .await
-                .is_ok()
+            let reply = run_query(&recorder, choose_node(), epoch, Query::Export).await;
+            if reply
+                .err()
+                .is_none_or(|failure| failure.status == Some(410))
             {
                 break;
             }
@@ -82,6 +84,19 @@ pub(super) async fn query_old_epochs(recorder: Arc<Recorder>) {
             _ = run_query(&recorder, choose_node(), epoch, choose_query()).await;
             sleep(QUERY_INTERVAL).await;
         }
+    }
+}
+
+/// Asks random nodes for `latest` with the revoked token, if there is one.
+pub(super) async fn query_with_revoked_token(recorder: Arc<Recorder>) {
+    while let Some(token) = &recorder.options.revoked_token {
+        let (node, invoked_at) = (recorder.cluster.choose_node(), recorder.get_time());
+        let path = "/v1/epochs/latest?allow_stale=true";
+        let request =
+            (recorder.cluster).build_request_with_token(Method::GET, node, path, Some(token));
+        let reply = send_request(request).await.map(drop);
+        recorder.add_record(node, invoked_at, Operation::RevokedRead { reply });
+        sleep(QUERY_INTERVAL).await;
     }
 }
 
@@ -158,6 +173,7 @@ async fn query_status(recorder: &Recorder, node: usize) {
     let invoked_at = recorder.get_time();
     match recorder.get_json::<Status>(node, "/v1/status").await {
         Ok(mut status) => {
+            (recorder.oldest_epoch).fetch_max(status.oldest_epoch, Ordering::Relaxed);
             for member in &mut status.nodes {
                 let suffix = format!("//{}", member.http_address);
                 member.node = recorder

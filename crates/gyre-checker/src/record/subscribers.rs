@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use eventsource_stream::Eventsource;
@@ -37,7 +38,7 @@ pub(super) async fn follow_random_nodes(recorder: Arc<Recorder>) {
     }
 }
 
-/// Receives all complete epochs again, from random nodes.
+/// Receives all retained epochs again, from random nodes.
 pub(super) async fn reread_summaries(recorder: &Recorder) {
     let end_epoch = *recorder.complete_epoch.borrow() + 1;
     let mut next_epoch = 0;
@@ -57,8 +58,12 @@ async fn receive_epochs(
 ) {
     let invoked_at = recorder.get_time();
     if let Err(failure) = read_subscription(recorder, node, epochs, is_provisional).await {
+        let is_pruned = failure.status == Some(410);
         recorder.add_failure(node, invoked_at, "/v1/subscribe", failure);
         sleep(RECONNECT_DELAY).await;
+        if is_pruned {
+            epochs.start = (epochs.start).max(recorder.oldest_epoch.load(Ordering::Relaxed));
+        }
     }
 }
 
