@@ -7,7 +7,7 @@ use rand::seq::SliceRandom;
 use crate::Violation;
 use crate::faults::{list_pairs, mark_faulty, record_fault, restart_machines, set_blocked};
 use crate::handle::WorldHandle;
-use crate::operator::wait_for_first_full_status;
+use crate::operator::{prune_history, wait_for_first_full_status};
 use crate::scenario::choose;
 use crate::world::{MachineIndex, Shutdown};
 
@@ -36,7 +36,11 @@ pub async fn run_stale_quorum(handle: &WorldHandle) {
 }
 
 /// Stops several machines for longer than any timeout of the controller. Their disks stay intact.
-pub async fn run_long_outage(handle: &WorldHandle, shutdown: Shutdown) {
+pub async fn run_long_outage(handle: &WorldHandle, shutdown: Shutdown) -> Result<(), Violation> {
+    if handle.draw_bool(0.5) {
+        prune_history(handle).await?;
+        handle.sleep_millis(0..8000).await;
+    }
     let machines = match handle.draw_bool(0.7) {
         true => draw_group(handle, |view| {
             let workers = 0..view.workers.len();
@@ -49,7 +53,7 @@ pub async fn run_long_outage(handle: &WorldHandle, shutdown: Shutdown) {
         ],
     };
     let Some(&first_machine) = machines.first() else {
-        return;
+        return Ok(());
     };
     record_fault(handle, "LongOutage".to_owned(), first_machine);
     for &machine in &machines {
@@ -61,6 +65,7 @@ pub async fn run_long_outage(handle: &WorldHandle, shutdown: Shutdown) {
     }
     handle.sleep_millis(130_000..200_000).await;
     restart_machines(handle, machines, shutdown).await;
+    Ok(())
 }
 
 /// Restarts up to three machines in turn with an empty or an old disk and their former ids. Each
@@ -89,6 +94,9 @@ pub async fn run_rolling_wipe(handle: &WorldHandle) -> Result<(), Violation> {
         handle.sleep_millis(0..20).await;
         handle.world().start_process(machine);
         wait_for_first_full_status(handle).await?;
+        let world = handle.world();
+        (0..world.scenario.worker_count)
+            .try_for_each(|worker| world.checker.check_checkpoint_copies(worker))?;
     }
     Ok(())
 }

@@ -22,6 +22,7 @@ mod readers;
 mod rehearsal;
 mod scenario;
 mod schedule;
+mod snapshots;
 mod workload;
 mod world;
 mod writers;
@@ -64,6 +65,9 @@ pub enum Violation {
     /// An epoch was pruned although the operator had not asked for that.
     #[error("lost history: {0}")]
     LostHistory(String),
+    /// The status claims redundancy that the cluster lacks.
+    #[error("wrong status: {0}")]
+    WrongStatus(String),
     /// Two executions of a worker produced different bytes for one batch.
     #[error("divergent batch: {0}")]
     DivergentBatch(String),
@@ -212,6 +216,7 @@ async fn run_clients(handle: WorldHandle) -> Result<(), Violation> {
             writers::run_producer(handle, "second").boxed_local(),
             writers::run_anonymous_producer(handle).boxed_local(),
             writers::run_sealer(handle).boxed_local(),
+            snapshots::run_snapshot_writer(handle).boxed_local(),
             readers::run_latest_reader(handle).boxed_local(),
             readers::run_result_reader(handle).boxed_local(),
         ];
@@ -248,8 +253,9 @@ async fn audit_history(handle: &WorldHandle) -> Result<(), Violation> {
     let last_epoch = wait_until(handle, "the completion of all receipts", is_complete).await?;
     handle.world().checker.input.check_order()?;
 
-    let mut next_epoch = handle.world().checker.get_oldest_epoch();
+    let mut next_epoch = 0;
     wait_until(handle, "all summaries", async || {
+        next_epoch = next_epoch.max(handle.world().checker.get_oldest_epoch());
         next_epoch +=
             readers::read_summaries(handle, handle.draw_machine(), next_epoch, last_epoch).await?;
         Ok((next_epoch > last_epoch).then_some(()))
@@ -267,7 +273,8 @@ async fn audit_history(handle: &WorldHandle) -> Result<(), Violation> {
     let machine_count = handle.world().machines.len();
     for machine in 0..machine_count {
         let is_answered = async || {
-            Ok(readers::read_account(handle, machine, last_epoch)
+            let epoch = last_epoch.max(handle.world().checker.get_oldest_epoch());
+            Ok(readers::read_account(handle, machine, epoch)
                 .await?
                 .then_some(()))
         };

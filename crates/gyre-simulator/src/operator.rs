@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use gyre_cluster::control::{
-    AdminCommand, ClusterStatus, ControlReply, ControlRequest, ControlResult, InputSnapshot,
-    Redundancy, save_view,
+    AdminCommand, ClusterStatus, ControlReply, ControlRequest, ControlResult, Redundancy, save_view,
 };
 use gyre_storage::SimulatedFileSystem;
 
@@ -188,24 +187,17 @@ pub async fn prune_history(handle: &WorldHandle) -> Result<(), Violation> {
     let announced_epoch = handle.world().checker.announced_epoch.unwrap_or(0);
     let epoch = handle.draw_number(oldest_epoch..announced_epoch + 1);
     handle.world().checker.times.requested_oldest_epoch = epoch;
-    // The simulator rebuilds no epoch, so its snapshot needs no parts.
-    let snapshot = InputSnapshot {
-        next_epoch: epoch,
-        ..InputSnapshot::default()
-    };
-    for command in [
-        AdminCommand::PruneBefore(epoch),
-        AdminCommand::CommitSnapshot(snapshot),
-    ] {
-        wait_until(handle, "a pruning", async || {
-            Ok(administer(handle, command.clone()).await.ok().map(drop))
-        })
-        .await?;
-    }
-    Ok(())
+    wait_until(handle, "a pruning", async || {
+        Ok(administer(handle, AdminCommand::PruneBefore(epoch))
+            .await
+            .ok()
+            .map(drop))
+    })
+    .await
 }
 
-async fn administer(handle: &WorldHandle, command: AdminCommand) -> ControlResult {
+/// Sends `command` through a random running machine.
+pub async fn administer(handle: &WorldHandle, command: AdminCommand) -> ControlResult {
     handle
         .request_control(
             draw_running_machine(handle),

@@ -96,6 +96,8 @@ pub async fn read_account(
     let result = result.await;
     let checker = &handle.world().checker;
     match result {
+        // The server replies 410, and workers that started from a snapshot have no such epoch.
+        _ if epoch < checker.get_oldest_epoch() => Ok(false),
         Ok((rows, community)) => {
             checker.results.check_account(epoch, &rows[0])?;
             checker
@@ -138,7 +140,7 @@ pub async fn read_partition(
         else {
             return Ok(false);
         };
-        batches.extend(page.batches);
+        batches.extend((page.batches.into_iter()).filter(|batch| !batch.is_snapshot_part()));
         request.cursor = page.next_cursor;
         if request.cursor.is_none() {
             break;

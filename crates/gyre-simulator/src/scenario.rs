@@ -81,6 +81,10 @@ impl Scenario {
             spare_count = choose(random, &[4, 4, 6, compute_count + 6]);
             node_count = compute_count + spare_count;
         }
+        // The other nodes of a cluster with one worker hold only replicas.
+        if seed % 10 == 3 {
+            spare_count = node_count - 1;
+        }
         let mut job = JobSettings::default();
         // With short epochs a run outlasts the recent history, and idle accounts' indexes are reused.
         job.epochs.interval_ms = match node_count <= 4 && random.random_bool(0.1) {

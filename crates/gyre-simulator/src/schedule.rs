@@ -85,10 +85,7 @@ pub async fn inject_faults(handle: &WorldHandle) -> Result<(), Violation> {
             }
             Profile::Overlapping if !is_forming && handle.draw_bool(0.1) => {
                 let shutdown = choose(&mut handle.random(), &SHUTDOWNS);
-                if handle.draw_bool(0.5) {
-                    run_fault(handle, Fault::Prune, 0).await?;
-                }
-                run_long_outage(handle, shutdown).await;
+                run_long_outage(handle, shutdown).await?;
             }
             Profile::Overlapping => run_burst(handle, is_forming).await?,
         }

@@ -69,3 +69,12 @@ fn voting_with_an_old_disk_loses_committed_entries() {
         },
     );
 }
+
+#[test]
+fn trusting_the_local_clock_falsifies_sealed_at() {
+    assert_caught(
+        PlantedBug::TrustLocalClock,
+        Profile::Sequential,
+        |violation| matches!(violation, Violation::WrongTime(_)),
+    );
+}

@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_cluster::control::{ClusterView, ControlMessage, Summary, WorkerReport};
+use gyre_cluster::control::{ClusterView, ControlMessage, StoreReport, Summary, WorkerReport};
 use gyre_cluster::execution::{ExchangeMessage, Fragment, WorkerMessage};
+use gyre_cluster::input::LogMessage;
 use gyre_cluster::{Address, Message, NodeId, ServiceId};
 use gyre_dataflow::Epoch;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -22,6 +23,7 @@ use crate::{FaultRecord, Profile, Scenario, Violation};
 /// Identifies a sealed batch, whichever instances exchange it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct BatchKey {
+    generation: u64,
     sender: usize,
     receiver: usize,
     epoch: Epoch,
@@ -47,11 +49,15 @@ pub struct Checker {
     pub demoted_nodes: BTreeSet<NodeId>,
     /// The number of batches that were sent more than once, each time with the same bytes.
     pub repeated_batch_count: u64,
+    /// The last report of each node's checkpoint store, unless its disk has been replaced since.
+    pub store_reports: BTreeMap<NodeId, StoreReport>,
     /// Whether failures stay within the model under which recovery must be confined.
     expects_confined_recovery: bool,
     batch_hashes: HashMap<BatchKey, u64>,
     /// The fragments so far of the batch that one instance is sending to another.
     partial_batches: BTreeMap<(Address, Address), Vec<u8>>,
+    /// The worker, subscription and epoch of each delivery that holds a snapshot instead of input.
+    snapshot_deliveries: BTreeSet<(Address, u64, Epoch)>,
     worker_reports: BTreeMap<Address, WorkerReport>,
 }
 
@@ -68,9 +74,11 @@ impl Checker {
             faulty_nodes: BTreeSet::new(),
             demoted_nodes: BTreeSet::new(),
             repeated_batch_count: 0,
+            store_reports: BTreeMap::new(),
             expects_confined_recovery: scenario.profile != Profile::Overlapping,
             batch_hashes: HashMap::new(),
             partial_batches: BTreeMap::new(),
+            snapshot_deliveries: BTreeSet::new(),
             worker_reports: BTreeMap::new(),
         }
     }
@@ -90,6 +98,29 @@ impl Checker {
         message: &Message,
     ) -> Result<(), Violation> {
         match (from.service, to.service, message) {
+            (
+                _,
+                _,
+                Message::Log(LogMessage::Subscribe {
+                    subscription_id,
+                    from_epoch,
+                    snapshot: Some(_),
+                    ..
+                }),
+            ) => {
+                self.snapshot_deliveries
+                    .insert((from, *subscription_id, *from_epoch));
+                Ok(())
+            }
+            (_, _, Message::Worker(WorkerMessage::Input(delivery)))
+                if (self.snapshot_deliveries).contains(&(
+                    to,
+                    delivery.subscription_id,
+                    delivery.epoch,
+                )) =>
+            {
+                Ok(())
+            }
             (_, ServiceId::Worker(partition), Message::Worker(WorkerMessage::Input(delivery))) => {
                 self.times.record_seal(now, delivery.epoch);
                 self.input
@@ -100,16 +131,20 @@ impl Checker {
                 ServiceId::Worker(receiver),
                 Message::Worker(WorkerMessage::Exchange {
                     message: ExchangeMessage::Batches { fragments, .. },
-                    ..
+                    generation,
                 }),
             ) => fragments.iter().try_for_each(|fragment| {
-                self.check_fragment((from, to), sender, receiver, fragment)
+                self.check_fragment((from, to), *generation, sender, receiver, fragment)
             }),
             (_, _, Message::Control(ControlMessage::OfferSummary(summary))) => self
                 .results
                 .check_payload(&self.input, summary.epoch, &summary.payload),
             (_, _, Message::Control(ControlMessage::Sealed { epoch, .. })) => {
                 self.times.record_seal(now, *epoch);
+                Ok(())
+            }
+            (_, _, Message::Control(ControlMessage::StoreReport(report))) => {
+                self.store_reports.insert(from.node, report.clone());
                 Ok(())
             }
             (_, _, Message::Control(ControlMessage::WorkerReport(report))) => {
@@ -181,6 +216,20 @@ impl Checker {
         Ok(())
     }
 
+    /// Checks that two nodes store a checkpoint of `worker`, as a status of `full` claims.
+    pub fn check_checkpoint_copies(&self, worker: usize) -> Result<(), Violation> {
+        let copy_count = (self.store_reports.values())
+            .flat_map(|report| &report.checkpoints)
+            .filter(|stored| stored.worker == worker && !stored.epochs.is_empty())
+            .count();
+        if copy_count < 2 {
+            return Err(Violation::WrongStatus(format!(
+                "redundancy is full while {copy_count} nodes store a checkpoint of worker {worker}"
+            )));
+        }
+        Ok(())
+    }
+
     /// Notes that a new worker instance has started at `address`.
     pub fn observe_worker_start(&mut self, address: Address) {
         self.worker_reports.remove(&address);
@@ -190,6 +239,7 @@ impl Checker {
     fn check_fragment(
         &mut self,
         route: (Address, Address),
+        generation: u64,
         sender: usize,
         receiver: usize,
         fragment: &Fragment,
@@ -202,6 +252,7 @@ impl Checker {
             data,
         } = fragment;
         let key = BatchKey {
+            generation,
             sender,
             receiver,
             epoch: position.epoch,

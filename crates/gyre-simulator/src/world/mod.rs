@@ -216,6 +216,7 @@ impl World {
         self.stop_process(index, shutdown);
         self.has_damaged_disk = true;
         self.machines[index].disk.restore_image(image);
+        (self.checker.store_reports).remove(&self.machines[index].node_id);
     }
 
     /// Ends the slowdown of the disk of machine `index`. Fsyncs in progress end within 30 s.
