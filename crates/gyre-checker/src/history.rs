@@ -90,11 +90,8 @@ pub enum Operation {
     },
     /// A request to seal the open epoch, which the reply names.
     Seal { reply: Reply<Epoch> },
-    /// A request to delete the epochs before `before_epoch`.
-    Prune {
-        before_epoch: Epoch,
-        reply: Reply<()>,
-    },
+    /// A request to delete the epochs before `before_epoch` is about to be sent.
+    Prune { before_epoch: Epoch },
     /// A request for the latest summary with a token that has been revoked.
     RevokedRead { reply: Reply<()> },
     /// A `complete` event, where the subscription had to continue with `expected_epoch`.

@@ -16,7 +16,7 @@ use crate::cluster::Cluster;
 
 const EPOCHS_PER_FILE: usize = 200;
 const CONCURRENT_DOWNLOADS: usize = 8;
-const MAX_ATTEMPTS: usize = 5;
+const MAX_ATTEMPTS: usize = 20;
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// One batch of the log.

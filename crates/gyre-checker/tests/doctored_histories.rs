@@ -484,14 +484,7 @@ fn pruning_needs_a_request_or_the_age() {
     ] {
         let mut run = Run::new();
         run.history.header.settings.retention.max_age = max_age_seconds.map(Duration::from_secs);
-        let reply = Ok(());
-        run.push(
-            "prune",
-            Operation::Prune {
-                before_epoch,
-                reply,
-            },
-        );
+        run.push("prune", Operation::Prune { before_epoch });
         run.push("pruned status", build_status());
         if let Operation::Status(status) = run.get_operation("pruned status") {
             status.oldest_epoch = 1;

@@ -205,10 +205,6 @@ pub(super) fn get_failure(record: &Record) -> Option<&Failure> {
         | Operation::Seal {
             reply: Err(failure),
         }
-        | Operation::Prune {
-            reply: Err(failure),
-            ..
-        }
         | Operation::RevokedRead {
             reply: Err(failure),
         }

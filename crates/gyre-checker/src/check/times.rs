@@ -64,7 +64,7 @@ fn check_pruning(history: &History, open_times: &OpenTimes, report: &mut Report)
     // One client sends these in ascending order, and a failed request may still take effect.
     let mut request_times = BTreeMap::from([(0, 0)]);
     for record in &history.records {
-        if let Operation::Prune { before_epoch, .. } = record.operation {
+        if let Operation::Prune { before_epoch } = record.operation {
             (request_times.entry(before_epoch)).or_insert(record.invoked_at);
         }
     }

@@ -2,7 +2,6 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use reqwest::Method;
@@ -20,21 +19,17 @@ pub(super) async fn download_and_prune(recorder: Arc<Recorder>, directory: PathB
     loop {
         let last_epoch = *recorder.complete_epoch.borrow();
         let download = download_log(&recorder.cluster, &directory, last_epoch).await;
-        // A request that the end of the run cancels would be missing from the history.
         if download.is_ok()
-            && !recorder.is_stopping.load(Ordering::Relaxed)
             && let Some(epoch_count) = recorder.options.retained_epochs
         {
             let before_epoch = (last_epoch + 1).saturating_sub(epoch_count.get());
             let (node, invoked_at) = (recorder.cluster.choose_node(), recorder.get_time());
             let path = format!("/v1/prune?before_epoch={before_epoch}");
             let request = recorder.cluster.build_request(Method::POST, node, &path);
-            let reply = send_request(request).await.map(drop);
-            let operation = Operation::Prune {
-                before_epoch,
-                reply,
-            };
-            recorder.add_record(node, invoked_at, operation);
+            recorder.add_record(node, invoked_at, Operation::Prune { before_epoch });
+            if let Err(failure) = send_request(request).await {
+                recorder.add_failure(node, invoked_at, &path, failure);
+            }
         }
         sleep(DOWNLOAD_INTERVAL).await;
     }

@@ -1,6 +1,4 @@
-//! Runs the checker against real processes, with and without a planted bug.
-//!
-//! `GYRE_PLANTED_BINARY` names a `gyre` that was built with `gyre-cluster/planted-bugs`.
+//! A cluster of real processes on this machine, with a recorder.
 
 use std::fs::{File, OpenOptions};
 use std::io::Write;
@@ -11,9 +9,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use gyre_checker::history::{Fault, MARKER_ACCOUNT};
 use gyre_testing::PortRange;
+use serde_json::Value;
 use tempfile::TempDir;
 
-const WORKER_COUNT: usize = 3;
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A child process that is killed when it is dropped.
@@ -26,9 +24,36 @@ impl Drop for Process {
     }
 }
 
-struct LocalCluster {
+/// The nodes of a cluster, in the order of their ids, and its job file.
+#[derive(Clone, Copy)]
+pub struct Layout {
+    /// The founders that run one worker each.
+    pub worker_count: usize,
+    pub spare_count: usize,
+    /// The nodes that join once the founders run.
+    pub joining_count: usize,
+    pub job: &'static str,
+}
+
+impl Default for Layout {
+    fn default() -> Self {
+        Self {
+            worker_count: 3,
+            spare_count: 0,
+            joining_count: 0,
+            job: "",
+        }
+    }
+}
+
+pub struct LocalCluster {
     binary: PathBuf,
+    /// Further options of `gyre-checker record`.
+    pub recorder_options: Vec<String>,
+    /// The environment of the nodes that start from now on.
+    pub node_environment: Vec<(&'static str, String)>,
     bug: Option<&'static str>,
+    founder_count: usize,
     directory: TempDir,
     addresses: Vec<String>,
     nodes: Vec<Option<Process>>,
@@ -36,18 +61,31 @@ struct LocalCluster {
     _ports: PortRange,
 }
 
-fn run_command(command: &mut Command) {
+pub fn run_command(command: &mut Command) {
     let output = command.output().unwrap();
     assert!(output.status.success(), "{command:?} failed: {output:?}");
 }
 
+/// Returns the `gyre` to test, or reports the test as skipped.
+pub fn find_binary() -> Option<PathBuf> {
+    let path = std::env::var_os("GYRE_PLANTED_BINARY");
+    if path.is_none() {
+        gyre_testing::report_skipped("GYRE_PLANTED_BINARY is not set");
+    }
+    Some(std::fs::canonicalize(path?).unwrap())
+}
+
 impl LocalCluster {
-    fn start(binary: &Path, bug: Option<&'static str>, spare_count: usize) -> Self {
-        let node_count = WORKER_COUNT + spare_count;
+    pub fn start(binary: &Path, bug: Option<&'static str>, layout: Layout) -> Self {
+        let founder_count = layout.worker_count + layout.spare_count;
+        let node_count = founder_count + layout.joining_count;
         let ports = PortRange::reserve();
         let mut cluster = Self {
             binary: binary.into(),
+            recorder_options: Vec::new(),
+            node_environment: Vec::new(),
             bug,
+            founder_count,
             directory: TempDir::new().unwrap(),
             addresses: (0..node_count)
                 .map(|node| ports.get_address(node))
@@ -55,27 +93,38 @@ impl LocalCluster {
             nodes: (0..node_count).map(|_| None).collect(),
             _ports: ports,
         };
-        std::fs::write(cluster.get_path("hosts"), cluster.addresses.join("\n")).unwrap();
+        std::fs::write(
+            cluster.get_path("hosts"),
+            cluster.addresses[..founder_count].join("\n"),
+        )
+        .unwrap();
+        std::fs::write(cluster.get_path("job.toml"), layout.job).unwrap();
         run_command(cluster.build_command(binary).args([
             "init",
             "--hosts=hosts",
             "--output=bundle",
+            "--job=job.toml",
             "--workers-per-node=1",
-            &format!("--spares={spare_count}"),
+            &format!("--spares={}", layout.spare_count),
         ]));
-        (0..node_count).for_each(|node| cluster.start_node(node));
+        for node in 0..node_count {
+            if node >= founder_count {
+                cluster.wait_for_status(|_| true);
+            }
+            cluster.start_node(node);
+        }
         let seed = format!(r#"{{"type":"add_seed","source":{MARKER_ACCOUNT}}}"#);
         std::fs::write(cluster.get_path("seed.jsonl"), seed).unwrap();
         cluster.wait_for_redundancy();
-        run_command(cluster.build_client(binary).args(["send", "seed.jsonl"]));
+        cluster.run_client(&["send", "seed.jsonl"]);
         cluster
     }
 
-    fn get_path(&self, name: &str) -> PathBuf {
+    pub fn get_path(&self, name: &str) -> PathBuf {
         self.directory.path().join(name)
     }
 
-    fn build_command(&self, program: impl AsRef<Path>) -> Command {
+    pub fn build_command(&self, program: impl AsRef<Path>) -> Command {
         let mut command = gyre_testing::create_command(program.as_ref());
         command.current_dir(&self.directory);
         command
@@ -91,21 +140,34 @@ impl LocalCluster {
         command
     }
 
-    fn start_node(&mut self, node: usize) {
+    pub fn run_client(&self, arguments: &[&str]) {
+        run_command(self.build_client(&self.binary).args(arguments));
+    }
+
+    pub fn start_node(&mut self, node: usize) {
         let mut command = self.build_command(&self.binary);
         command.args([
             "node",
             "--bundle=bundle",
-            &format!("--id={node}"),
             &format!("--data-dir=node-{node}"),
         ]);
+        match node < self.founder_count {
+            true => command.arg(format!("--id={node}")),
+            false => command.args([
+                "--join",
+                &self.addresses[0],
+                "--address",
+                &self.addresses[node],
+            ]),
+        };
         command
             .envs(self.bug.map(|bug| ("GYRE_PLANTED_BUG", bug)))
+            .envs(self.node_environment.clone())
             .stderr(Stdio::null());
         self.nodes[node] = Some(Process(command.spawn().unwrap()));
     }
 
-    fn kill_nodes(&mut self, nodes: &[usize]) {
+    pub fn kill_nodes(&mut self, nodes: &[usize]) {
         let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
         let fault = Fault {
             kind: "crash".into(),
@@ -121,7 +183,20 @@ impl LocalCluster {
         nodes.iter().for_each(|&node| self.nodes[node] = None);
     }
 
-    fn is_metadata_leader(&self, node: usize) -> bool {
+    /// Kills `node` and deletes its data directory.
+    pub fn wipe_node(&mut self, node: usize) {
+        self.kill_nodes(&[node]);
+        std::fs::remove_dir_all(self.get_path(&format!("node-{node}"))).unwrap();
+    }
+
+    /// Returns the nodes that store the checkpoints of worker 0.
+    pub fn list_checkpoint_holders(&self) -> Vec<usize> {
+        let status = self.wait_for_status(|_| true);
+        let is_holder = |&node: &usize| status["nodes"][node]["checkpoints"][0] == 0;
+        (0..self.nodes.len()).filter(is_holder).collect()
+    }
+
+    pub fn is_metadata_leader(&self, node: usize) -> bool {
         let token = std::fs::read_to_string(self.get_path("bundle/client/read.token")).unwrap();
         let mut command = self.build_command("curl");
         command.args([
@@ -136,7 +211,12 @@ impl LocalCluster {
         String::from_utf8_lossy(&output.unwrap().stdout).contains("\ngyre_metadata_leader 1")
     }
 
-    fn wait_for_redundancy(&self) {
+    pub fn wait_for_redundancy(&self) {
+        self.wait_for_status(|status| status["redundancy"] == "full");
+    }
+
+    /// Returns the first status that lists every started process and satisfies `condition`.
+    fn wait_for_status(&self, condition: fn(&Value) -> bool) -> Value {
         let deadline = Instant::now() + STARTUP_TIMEOUT;
         loop {
             let output = self
@@ -144,25 +224,28 @@ impl LocalCluster {
                 .args(["status", "--json"])
                 .output()
                 .unwrap();
-            let status: serde_json::Value =
-                serde_json::from_slice(&output.stdout).unwrap_or_default();
-            if status["redundancy"] == "full" && !status["complete_epoch"].is_null() {
-                return;
+            let status: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+            let members = status["nodes"].as_array().map_or(&[][..], Vec::as_slice);
+            let is_listed =
+                |process: &Process| members.iter().any(|it| it["pid"] == process.0.id());
+            if self.nodes.iter().flatten().all(is_listed)
+                && !status["complete_epoch"].is_null()
+                && condition(&status)
+            {
+                return status;
             }
-            assert!(
-                Instant::now() < deadline,
-                "redundancy is not full: {output:?}"
-            );
-            sleep(Duration::from_millis(200));
+            assert!(Instant::now() < deadline, "unexpected status: {output:?}");
+            sleep(Duration::from_millis(10));
         }
     }
 
     /// Records while `scenario` runs, and returns the output of the check.
-    fn check_scenario(mut self, scenario: fn(&mut Self)) -> String {
+    pub fn check_scenario(mut self, scenario: impl FnOnce(&mut Self)) -> String {
         let checker = env!("CARGO_BIN_EXE_gyre-checker");
         let mut recorder = Process(
             self.build_client(checker)
                 .args(["record", ".", "--duration=10m"])
+                .args(&self.recorder_options)
                 .spawn()
                 .unwrap(),
         );
@@ -192,88 +275,4 @@ impl LocalCluster {
         assert!(output.stderr.is_empty(), "{output:?}");
         String::from_utf8(output.stdout).unwrap()
     }
-}
-
-/// Expects no violation from `scenario` without a bug, and one of `rules` with `bug`.
-fn assert_detected(
-    bug: &'static str,
-    rules: &[&str],
-    spare_count: usize,
-    scenario: fn(&mut LocalCluster),
-) {
-    let Some(binary) = std::env::var_os("GYRE_PLANTED_BINARY") else {
-        return gyre_testing::report_skipped("GYRE_PLANTED_BINARY is not set");
-    };
-    let binary = std::fs::canonicalize(binary).unwrap();
-    let report = LocalCluster::start(&binary, None, spare_count).check_scenario(scenario);
-    assert!(!report.contains("VIOLATION"), "without a bug:\n{report}");
-    let report = LocalCluster::start(&binary, Some(bug), spare_count).check_scenario(scenario);
-    println!("with {bug}:\n{report}");
-    assert!(
-        rules
-            .iter()
-            .any(|rule| report.contains(&format!("VIOLATION {rule}"))),
-        "expected a violation of {rules:?}"
-    );
-}
-
-#[test]
-fn detects_skipped_replay() {
-    // The nodes stop if they notice that a replay differs. Otherwise the results are wrong.
-    assert_detected(
-        "SkipReplay",
-        &["AcknowledgedCompletes", "SummaryIsExact"],
-        0,
-        |cluster| {
-            for _ in 0..3 {
-                cluster.kill_nodes(&[0, 1, 2]);
-                (0..3).for_each(|node| cluster.start_node(node));
-                sleep(Duration::from_secs(5));
-            }
-        },
-    );
-}
-
-#[test]
-fn detects_early_completion() {
-    assert_detected("CompleteEarly", &["LatestIsLinearizable"], 3, |cluster| {
-        // The spares hold the metadata group, so the workers outlive the leader's followers.
-        let (leaders, followers): (Vec<_>, Vec<_>) =
-            (3..6).partition(|&node| cluster.is_metadata_leader(node));
-        cluster.kill_nodes(&followers);
-        sleep(Duration::from_secs(1));
-        cluster.kill_nodes(&[0, 1, 2, 3, 4, 5]);
-        std::fs::remove_dir_all(cluster.get_path(&format!("node-{}", leaders[0]))).unwrap();
-        (3..6).for_each(|node| cluster.start_node(node));
-        sleep(Duration::from_secs(5));
-        (0..3).for_each(|node| cluster.start_node(node));
-        sleep(Duration::from_secs(3));
-    });
-}
-
-#[test]
-fn detects_old_disk_that_votes() {
-    assert_detected(
-        "OldDiskVotes",
-        &["AcknowledgedIsSaved", "CompleteEpochIsClosed"],
-        0,
-        |cluster| {
-            // Nodes 0 and 1 save input that node 2 and the image of node 1 lack.
-            cluster.kill_nodes(&[1]);
-            run_command(cluster.build_command("cp").args(["-a", "node-1", "image"]));
-            cluster.start_node(1);
-            sleep(Duration::from_secs(2));
-            cluster.wait_for_redundancy();
-            cluster.kill_nodes(&[2]);
-            sleep(Duration::from_secs(4));
-            cluster.kill_nodes(&[0, 1, 2]);
-            std::fs::remove_dir_all(cluster.get_path("node-1")).unwrap();
-            std::fs::rename(cluster.get_path("image"), cluster.get_path("node-1")).unwrap();
-            cluster.start_node(1);
-            cluster.start_node(2);
-            sleep(Duration::from_secs(8));
-            cluster.start_node(0);
-            sleep(Duration::from_secs(3));
-        },
-    );
 }

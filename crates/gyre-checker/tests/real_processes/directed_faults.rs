@@ -1,0 +1,154 @@
+//! Faults that break a promise in release 0.1.0. The checker must report nothing under them.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use crate::cluster::{Layout, LocalCluster, find_binary};
+
+const SHORT_WINDOW_JOB: &str = "[trending]\nwindow_epochs = 5\n";
+
+/// Runs `prepare` on a new cluster, records during `scenario`, and expects no violation.
+fn assert_no_violation(
+    layout: Layout,
+    prepare: fn(&mut LocalCluster),
+    scenario: impl FnOnce(&mut LocalCluster),
+) {
+    let Some(binary) = find_binary() else { return };
+    let mut cluster = LocalCluster::start(&binary, None, layout);
+    prepare(&mut cluster);
+    let report = cluster.check_scenario(scenario);
+    assert!(!report.contains("VIOLATION"), "{report}");
+}
+
+fn enable_pruning(cluster: &mut LocalCluster) {
+    cluster.recorder_options = vec!["--retained-epochs=10".into()];
+}
+
+#[test]
+#[ignore = "takes three minutes; the simulator has the same fault"]
+fn pruned_cluster_survives_a_long_outage_of_two_checkpoint_holders() {
+    let layout = Layout {
+        spare_count: 9,
+        job: SHORT_WINDOW_JOB,
+        ..Layout::default()
+    };
+    assert_no_violation(layout, enable_pruning, |cluster| {
+        sleep(Duration::from_secs(5));
+        let holders = cluster.list_checkpoint_holders();
+        cluster.kill_nodes(&Vec::from_iter(0..12));
+        let other_nodes = (0..12).filter(|node| !holders.contains(node));
+        other_nodes.for_each(|node| cluster.start_node(node));
+        sleep(Duration::from_secs(170));
+        holders.iter().for_each(|&node| cluster.start_node(node));
+    });
+}
+
+#[test]
+fn next_node_can_be_wiped_at_the_first_full_status() {
+    let layout = Layout {
+        worker_count: 1,
+        spare_count: 2,
+        ..Layout::default()
+    };
+    assert_no_violation(
+        layout,
+        |_| {},
+        |cluster| {
+            for node in [1, 2, 0] {
+                cluster.wait_for_redundancy();
+                cluster.wipe_node(node);
+                cluster.start_node(node);
+            }
+        },
+    );
+}
+
+#[test]
+fn flipped_bit_in_the_configuration_changes_no_result() {
+    assert_no_violation(
+        Layout::default(),
+        |_| {},
+        |cluster| {
+            let path = cluster.get_path("node-1/node.json");
+            let original_text = std::fs::read_to_string(&path).unwrap();
+            let seed_index = original_text.find("\"seed\"").unwrap();
+            let last_digit_index = seed_index + original_text[seed_index..].find(',').unwrap() - 1;
+            let mut corrupt_bytes = original_text.clone().into_bytes();
+            corrupt_bytes[last_digit_index] ^= 1;
+            for bytes in [&corrupt_bytes, original_text.as_bytes()] {
+                cluster.kill_nodes(&[1]);
+                std::fs::write(&path, bytes).unwrap();
+                cluster.start_node(1);
+                sleep(Duration::from_secs(8));
+            }
+        },
+    );
+}
+
+#[test]
+fn node_with_the_original_bundle_applies_the_current_settings() {
+    let layout = Layout {
+        job: "[retention]\nmax_age = \"20s\"\n",
+        ..Layout::default()
+    };
+    let change_settings = |cluster: &mut LocalCluster| {
+        let token = std::fs::read_to_string(cluster.get_path("bundle/client/read.token")).unwrap();
+        cluster.recorder_options = vec![format!("--revoked-token={}", token.trim())];
+        cluster.run_client(&["settings", "unset", "retention.max_age"]);
+        cluster.run_client(&["token", "revoke", token.trim()]);
+    };
+    assert_no_violation(layout, change_settings, |cluster| {
+        cluster.wipe_node(0);
+        cluster.start_node(0);
+        sleep(Duration::from_secs(20));
+    });
+}
+
+#[test]
+fn wiped_sole_founder_forms_no_second_cluster() {
+    let layout = Layout {
+        worker_count: 1,
+        joining_count: 3,
+        ..Layout::default()
+    };
+    assert_no_violation(
+        layout,
+        |_| {},
+        |cluster| {
+            cluster.wipe_node(0);
+            sleep(Duration::from_secs(10));
+            cluster.start_node(0);
+            sleep(Duration::from_secs(5));
+            cluster.kill_nodes(&[0]);
+        },
+    );
+}
+
+#[test]
+fn wrong_clock_affects_neither_sealed_at_nor_max_age() {
+    let architecture = std::env::consts::ARCH;
+    let library = format!("/usr/lib/{architecture}-linux-gnu/faketime/libfaketimeMT.so.1");
+    if !std::fs::exists(&library).unwrap() {
+        return gyre_testing::report_skipped("libfaketime is not installed");
+    }
+    let layout = Layout {
+        job: "[retention]\nmax_age = \"2m\"\n",
+        ..Layout::default()
+    };
+    assert_no_violation(
+        layout,
+        |_| {},
+        |cluster| {
+            for offset in ["-30d", "+30d"] {
+                cluster.node_environment = vec![
+                    ("LD_PRELOAD", library.clone()),
+                    ("FAKETIME", offset.into()),
+                    ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into()),
+                ];
+                cluster.kill_nodes(&[0]);
+                cluster.start_node(0);
+                sleep(Duration::from_secs(18));
+            }
+        },
+    );
+}
