@@ -15,6 +15,8 @@ pub enum PlantedBug {
     CompleteEarly,
     /// The metadata leader takes the time from its own wall clock alone.
     TrustLocalClock,
+    /// The metadata leader prunes by the `max_age` in its own files.
+    TrustLocalSettings,
 }
 
 thread_local! {
@@ -29,6 +31,7 @@ fn read_environment() -> Option<PlantedBug> {
         "SkipReplay" => PlantedBug::SkipReplay,
         "CompleteEarly" => PlantedBug::CompleteEarly,
         "TrustLocalClock" => PlantedBug::TrustLocalClock,
+        "TrustLocalSettings" => PlantedBug::TrustLocalSettings,
         name => panic!("GYRE_PLANTED_BUG is {name:?}, which is not a variant of PlantedBug"),
     })
 }

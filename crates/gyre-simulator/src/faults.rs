@@ -11,6 +11,7 @@ use crate::operator::{
     prune_history, remove_node, replace_node, retire_node, wait_for_health, wait_for_progress,
 };
 use crate::scenario::choose;
+use crate::settings::change_max_age;
 use crate::world::{MachineIndex, Shutdown};
 use crate::{FaultRecord, Profile, Violation};
 
@@ -52,6 +53,8 @@ pub enum Fault {
     RemoveAndJoin,
     /// The operator deletes old history.
     Prune,
+    /// The operator changes `max_age`, which makes every node's files stale.
+    ChangeMaxAge,
     /// All machines stop at once.
     ClusterRestart(Shutdown),
 }
@@ -200,6 +203,7 @@ pub async fn run_fault(
             replace_node(handle, machine).await?;
         }
         Fault::Prune => prune_history(handle).await?,
+        Fault::ChangeMaxAge => change_max_age(handle).await?,
         Fault::AddMachine => {
             let new_machine = handle.world().add_machine(NodeId(u32::MAX));
             replace_node(handle, new_machine).await?;

@@ -22,6 +22,7 @@ mod readers;
 mod rehearsal;
 mod scenario;
 mod schedule;
+mod settings;
 mod snapshots;
 mod workload;
 mod world;
@@ -204,6 +205,10 @@ async fn run_clients(handle: WorldHandle) -> Result<(), Violation> {
     };
     if profile != Profile::Calm && handle.draw_bool(0.3) {
         faults::set_wrong_clock(handle, handle.draw_machine()).await;
+    }
+    if profile != Profile::Calm && machine_count >= 3 && handle.draw_bool(0.3) {
+        let machine = handle.draw_machine();
+        handle.world().misconfigured_machine = Some(machine);
     }
     for machine in 0..machine_count {
         handle.world().start_process(machine);

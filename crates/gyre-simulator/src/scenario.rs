@@ -8,6 +8,8 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use crate::settings::MAX_AGES;
+
 /// The delay that a tunnel can need to set up the route between two machines.
 const MAX_FIRST_CONTACT_DELAY: Duration = Duration::from_secs(4);
 
@@ -94,6 +96,7 @@ impl Scenario {
         job.rank.iterations = choose(random, &[2, 5, 5, 12]);
         job.trending.window_epochs = choose(random, &[1, 4, 30]);
         job.trending.top_k = choose(random, &[2, 10]);
+        job.retention.max_age = choose(random, &MAX_AGES);
         let settings = Settings {
             stop_on_job_failure: true,
             epoch_interval: Duration::from_millis(job.epochs.interval_ms),

@@ -98,7 +98,7 @@ fn draw_single_fault(handle: &WorldHandle) -> Fault {
     let shutdown = choose(&mut world.scheduler.random, &SHUTDOWNS);
     let mut faults = TRANSIENT_FAULTS.to_vec();
     faults.extend([Fault::ClusterRestart(shutdown); 2]);
-    faults.push(Fault::Prune);
+    faults.extend([Fault::Prune, Fault::ChangeMaxAge]);
     if world.scenario.node_count >= 3 {
         faults.extend([
             Fault::OldDisk,
@@ -134,6 +134,9 @@ async fn run_burst(handle: &WorldHandle, is_forming: bool) -> Result<(), Violati
     machines.shuffle(&mut *handle.random());
     machines.truncate(1 + handle.draw_number(0..machine_count as u64) as usize);
     let mut special_faults = vec![None; 4];
+    if !is_forming {
+        special_faults.extend([Fault::Prune, Fault::ChangeMaxAge].map(Some));
+    }
     if machine_count >= 3 && !is_forming {
         special_faults.extend(
             [

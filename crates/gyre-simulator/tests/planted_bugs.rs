@@ -78,3 +78,12 @@ fn trusting_the_local_clock_falsifies_sealed_at() {
         |violation| matches!(violation, Violation::WrongTime(_)),
     );
 }
+
+#[test]
+fn trusting_the_local_settings_deletes_history() {
+    assert_caught(
+        PlantedBug::TrustLocalSettings,
+        Profile::Sequential,
+        |violation| matches!(violation, Violation::LostHistory(_)),
+    );
+}

@@ -116,7 +116,7 @@ impl ClusterSettings {
 
 impl ClusterView {
     /// Fails unless the settings have `expected_version`, on which a command is based.
-    pub(super) fn check_settings_version(&self, expected_version: u64) -> Result<(), ControlError> {
+    fn check_settings_version(&self, expected_version: u64) -> Result<(), ControlError> {
         match &self.settings {
             Some(settings) if settings.version == expected_version => Ok(()),
             _ => Err(ControlError::Unavailable(format!(

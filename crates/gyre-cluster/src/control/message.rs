@@ -126,13 +126,6 @@ pub enum AdminCommand {
     Remove(NodeId),
     /// Deletes the summaries of the epochs before this one, up to the first pin.
     PruneBefore(Epoch),
-    /// Like [`Self::PruneBefore`], on behalf of `retention.max_age`.
-    PruneExpired {
-        /// The first epoch to keep.
-        epoch: Epoch,
-        /// The version of the settings that the limit was read from. It must still be current.
-        settings_version: u64,
-    },
     /// Changes one of the cluster's settings.
     ChangeSetting {
         /// The key.

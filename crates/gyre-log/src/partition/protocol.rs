@@ -74,7 +74,8 @@ pub struct ArchivedRange {
 pub struct Seal {
     /// The epoch.
     pub epoch: Epoch,
-    /// Milliseconds since the Unix epoch, never decreasing. It is 0 except in partition 0.
+    /// The leader's own clock, in milliseconds since the Unix epoch. It is 0 except in partition 0.
+    /// A summary's `sealed_at` does not depend on it.
     pub sealed_at: u64,
     /// Whether workers checkpoint the epoch. It is false except in partition 0.
     pub checkpoint: bool,

@@ -7,7 +7,6 @@
 mod cache;
 mod coordinator;
 mod host;
-mod max_age;
 mod memory;
 mod method;
 mod placement;
@@ -69,8 +68,7 @@ pub struct History {
 }
 
 impl History {
-    /// Spawns the tasks that rebuild epochs, keep pins ready, prune epochs older than
-    /// `max_age`, and write snapshots.
+    /// Spawns the tasks that rebuild epochs, keep pins ready, and write snapshots.
     ///
     /// # Panics
     ///
@@ -85,7 +83,6 @@ impl History {
             host: Host::start(environment),
             locations: Mutex::default(),
         });
-        tokio::spawn(max_age::enforce_max_age(node.clone()));
         let server = Arc::clone(&history);
         calls.add_handler(move |request| Arc::clone(&server).answer_call(request));
         history
@@ -179,7 +176,6 @@ impl History {
             Request::Query(shard, query) => encode(&host.answer_query(shard, query).await),
             Request::GetPruneProgress(epoch) => encode(&self.pruner.get_progress(epoch)),
             Request::CountInput(read) => encode(&retention::count_page(&self.node, read).await),
-            Request::ReadClock => encode_success(max_age::read_clock()),
         }
     }
 }

@@ -117,8 +117,6 @@ pub(super) enum Request {
     CountInput(ReadRequest),
     /// Returns the progress in freeing the input before this epoch. It goes to the coordinator.
     GetPruneProgress(Epoch),
-    /// Returns the node's wall clock, in milliseconds since the Unix epoch.
-    ReadClock,
 }
 
 impl Call for Request {

@@ -14,7 +14,7 @@ use gyre_archive::Archive;
 use gyre_cluster::control::Summary;
 use gyre_cluster::{
     Clock, ClusterConfig, ClusterId, Fatal, Instant, NodeDescriptor, NodeId, PERMANENT_SERVICES,
-    ServiceContext, ServiceId,
+    ServiceContext, ServiceId, Settings,
 };
 use gyre_dataflow::Job;
 use gyre_social::SocialJob;
@@ -26,6 +26,7 @@ use self::network::{Listener, Network};
 pub use self::scheduler::{Event, Scheduler};
 pub use self::traffic::{Traffic, Volume};
 use crate::checker::Checker;
+use crate::settings::build_proposal;
 use crate::{Scenario, Violation};
 
 /// The index of a machine in [`World::machines`].
@@ -73,6 +74,8 @@ pub struct World {
     pub idle_until: Duration,
     /// The machine whose wall clock is wrong, and the error in microseconds.
     pub wrong_clock: Option<(MachineIndex, i64)>,
+    /// The machine whose job file has a `max_age` that the operator never chose.
+    pub misconfigured_machine: Option<MachineIndex>,
     /// Whether a wrong clock has just been corrected, so that another would be a second failure.
     pub is_correcting_clock: bool,
     /// The machines whose process has stopped with an error and has not been started again.
@@ -122,6 +125,7 @@ impl World {
             removed_nodes: BTreeSet::new(),
             idle_until: Duration::ZERO,
             wrong_clock: None,
+            misconfigured_machine: None,
             is_correcting_clock: false,
             process_count: 0,
             failed_machines: BTreeSet::new(),
@@ -162,13 +166,20 @@ impl World {
         }
         self.failed_machines.remove(&index);
         self.process_count += 1;
+        let max_age = match self.misconfigured_machine == Some(index) {
+            true => Some(Duration::from_secs(1)),
+            false => self.scenario.job.retention.max_age,
+        };
         let clock = Arc::new(VirtualClock::default());
         let context = ServiceContext {
             node_id: machine.node_id,
             incarnation: self.scheduler.random.random(),
             random_seed: 0,
             cluster: Arc::clone(&self.cluster),
-            settings: Arc::new(self.scenario.settings.clone()),
+            settings: Arc::new(Settings {
+                proposal: Some(build_proposal(&self.scenario, max_age)),
+                ..self.scenario.settings.clone()
+            }),
             file_system: Arc::new(machine.disk.clone()),
             clock: clock.clone(),
             archive: self.archive.clone(),

@@ -53,13 +53,6 @@ impl Controller {
                 view.oldest_epoch = view.oldest_epoch.max(epoch);
                 None
             }
-            AdminCommand::PruneExpired {
-                epoch,
-                settings_version,
-            } => {
-                view.check_settings_version(settings_version)?;
-                return self.plan_command(state, &AdminCommand::PruneBefore(epoch));
-            }
             AdminCommand::ChangeSetting {
                 ref key,
                 ref value,

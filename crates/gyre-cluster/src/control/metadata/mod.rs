@@ -208,6 +208,15 @@ impl MetadataReplica {
             .collect()
     }
 
+    /// Returns the last epoch sealed at or before `time`, if two clocks have confirmed that.
+    pub fn find_confirmed_epoch_at(&self, time: u64) -> Option<Epoch> {
+        let next_epoch = self.groups.get_state(GROUP)?.summaries.next_epoch();
+        let reader = SummaryReader::new(&self.groups);
+        let end = reader.find_epoch_after(time)?.unwrap_or(next_epoch);
+        let epoch = end.min(next_epoch).checked_sub(1)?;
+        reader.is_time_confirmed(epoch)?.then_some(epoch)
+    }
+
     /// Returns the last summary among `epochs` sealed at or before `time`, if there is one.
     ///
     /// The outer `None` means that the local replica cannot tell.

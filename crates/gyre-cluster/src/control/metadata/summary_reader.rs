@@ -67,6 +67,11 @@ impl<'a> SummaryReader<'a> {
         )
     }
 
+    /// Returns whether two clocks have confirmed the `sealed_at` of `epoch`.
+    pub fn is_time_confirmed(&self, epoch: Epoch) -> Option<bool> {
+        Some(self.search_epoch(epoch)?.1.is_time_confirmed)
+    }
+
     /// Returns the index of the first entry that is needed to read `epoch` and all later ones.
     pub fn find_first_needed_index(&self, epoch: Epoch) -> Option<u64> {
         let (index, record) = self.search_epoch(epoch)?;

@@ -14,7 +14,7 @@ use crate::control::node_report::NodeReport;
 use crate::control::peer_monitor::PeerMonitor;
 use crate::control::settings_vote::SettingsVote;
 use crate::control::view_delta::ViewDelta;
-use crate::control::{ClusterStatus, ClusterView, ControlReply, SettingsProposal};
+use crate::control::{AdminCommand, ClusterStatus, ClusterView, ControlReply, SettingsProposal};
 use crate::{Fatal, Instant, NodeId, Outbox};
 
 /// Planning takes time proportional to the cluster's size, so a burst of reports shares one step.
@@ -30,6 +30,7 @@ pub(super) struct Leadership {
     /// The version of the last view proposed. No other is proposed until it is committed.
     proposed_view_version: u64,
     settings_vote: SettingsVote,
+    max_age_checked_at: Instant,
     planned_at: Instant,
     next_plan_at: Instant,
     /// The replica to which the controller wants the leadership transferred.
@@ -185,13 +186,14 @@ impl ControlService {
             proposed_summaries,
             proposed_view_version,
             settings_vote: SettingsVote::default(),
+            max_age_checked_at: now,
             planned_at: now,
             next_plan_at: now,
             next_leader: None,
         })
     }
 
-    fn get_cluster_time(&self, instant: Instant, now: Instant) -> Option<ClusterTime> {
+    pub(super) fn get_cluster_time(&self, instant: Instant, now: Instant) -> Option<ClusterTime> {
         (self.cluster_clock).get_time_at(instant, now, &self.context, self.feed.view())
     }
 
@@ -269,9 +271,15 @@ impl ControlService {
         if let Some(next_view) = leadership.settings_vote.plan_view(now, self.feed.view()) {
             return Ok(Some(next_view));
         }
-        let plan = leadership
-            .controller
-            .plan(&self.describe_leader(now).ok_or(NotLeader)?);
+        let state = self.describe_leader(now).ok_or(NotLeader)?;
+        if let Some(epoch) = self.poll_expired_epoch(now, &mut leadership.max_age_checked_at)
+            && epoch > state.view.oldest_epoch
+            && let command = AdminCommand::PruneBefore(epoch)
+            && let Ok((next_view, _)) = leadership.controller.plan_command(&state, &command)
+        {
+            return Ok(Some(next_view));
+        }
+        let plan = leadership.controller.plan(&state);
         self.has_cluster_started |= leadership.controller.has_started();
         leadership.next_leader = plan.next_leader;
         leadership.planned_at = now;

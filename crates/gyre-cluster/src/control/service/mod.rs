@@ -3,6 +3,7 @@
 mod commit_latency;
 mod history_guard;
 mod leadership;
+mod max_age;
 mod memory_monitor;
 mod preconnect;
 mod publisher;

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use super::network::{Network, build_summary};
+use super::settings::start_network;
 use super::{LATEST, restart_cluster};
+use crate::control::metadata::Command;
 use crate::control::{ControlReply, Summary};
 use crate::{Epoch, NodeId};
 
@@ -72,4 +74,59 @@ fn new_leader_knows_when_an_incomplete_epoch_was_sealed() {
     for epoch in [1, 2] {
         assert_eq!(complete_epoch(&mut network, epoch), expected_time);
     }
+}
+
+fn get_oldest_epoch(network: &Network) -> Epoch {
+    network.get_view(NodeId(0)).oldest_epoch
+}
+
+/// Completes `epoch`, and expects the earlier ones to be pruned when it is 20 s old and no sooner.
+#[track_caller]
+fn assert_pruned_on_time(network: &mut Network, epoch: Epoch) {
+    complete_epoch(network, epoch);
+    network.run_for(Duration::from_secs(19));
+    assert_eq!(get_oldest_epoch(network), 0);
+    network.run_for(Duration::from_secs(4));
+    assert_eq!(get_oldest_epoch(network), epoch);
+}
+
+#[test]
+fn one_wrong_clock_does_not_affect_max_age() {
+    for (node, error_seconds) in list_clock_faults() {
+        let mut network = start_network(3, "20s");
+        network.set_clock_error(node, error_seconds);
+        assert_pruned_on_time(&mut network, 1);
+    }
+}
+
+#[test]
+fn two_clocks_that_disagree_delete_nothing() {
+    for (node, error_seconds) in list_clock_faults().take(4) {
+        let mut network = start_network(2, "20s");
+        complete_epoch(&mut network, 1);
+        network.set_clock_error(node, error_seconds);
+        restart_cluster(&mut network);
+        network.run_for(Duration::from_secs(30));
+        assert!(complete_epoch(&mut network, 2) <= network.get_true_time());
+        network.run_for(Duration::from_secs(3));
+        assert_eq!(get_oldest_epoch(&network), 0);
+
+        // The `sealed_at` of epoch 2 may be too early, like any that release 0.1.0 stored.
+        network.set_clock_error(node, 0);
+        network.run_for(Duration::from_secs(10));
+        assert!(get_oldest_epoch(&network) < 2);
+        complete_epoch(&mut network, 3);
+        network.run_for(Duration::from_secs(23));
+        assert_eq!(get_oldest_epoch(&network), 3);
+    }
+}
+
+#[test]
+fn sealed_at_of_release_0_1_is_not_confirmed() {
+    let (version, variant, epoch, sealed_at, same_as_epoch_0) = (4u8, 2u8, 1u64, 5u64, (1u8, 0u64));
+    let bytes = postcard::to_vec(&(version, variant, epoch, sealed_at, same_as_epoch_0)).unwrap();
+    let Ok(Command::AppendSummary(record)) = Command::decode(&bytes) else {
+        panic!("expected a summary record");
+    };
+    assert_eq!((record.sealed_at, record.is_time_confirmed), (5, false));
 }

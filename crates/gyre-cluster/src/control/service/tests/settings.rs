@@ -29,7 +29,8 @@ fn restart_node(network: &mut Network, node: u32, stored_value: &str, option_val
     network.start_node(NodeId(node));
 }
 
-fn start_network(node_count: u32, value: &str) -> Network {
+/// Starts a network whose `max_age` is `value`.
+pub(super) fn start_network(node_count: u32, value: &str) -> Network {
     let mut network = Network::start(node_count);
     (0..node_count).for_each(|node| restart_node(&mut network, node, value, None));
     assert_value(&mut network, value);
@@ -133,19 +134,10 @@ fn option_that_prunes_less_needs_only_a_majority() {
 #[test]
 fn commands_based_on_earlier_settings_are_refused() {
     let mut network = start_network(3, "1s");
-    complete_epochs(&mut network, 1..5, 1);
     let settings_version = get_version(&network);
     assert!(change_value(&mut network, "", settings_version));
     assert!(!change_value(&mut network, "2s", settings_version));
-    let command = AdminCommand::PruneExpired {
-        epoch: 3,
-        settings_version,
-    };
-    assert!(
-        network
-            .call(NodeId(0), ControlRequest::Administer(command))
-            .is_err()
-    );
+    complete_epochs(&mut network, 1..5, 1);
     assert_value(&mut network, "");
     assert_eq!(network.get_view(NodeId(0)).oldest_epoch, 0);
 }

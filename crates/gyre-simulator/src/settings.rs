@@ -1,0 +1,67 @@
+//! The settings in the nodes' files, and the operator's changes to those of the cluster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gyre_cluster::control::{
+    AdminCommand, ClusterSettings, ControlReply, SettingValues, SettingsProposal,
+};
+
+use crate::handle::WorldHandle;
+use crate::operator::{administer, wait_until};
+use crate::scenario::choose;
+use crate::{Scenario, Violation};
+
+/// The values of `retention.max_age` that a scenario and its operator choose from.
+pub const MAX_AGES: [Option<Duration>; 5] = [
+    None,
+    None,
+    None,
+    Some(Duration::from_secs(2)),
+    Some(Duration::from_secs(15)),
+];
+
+/// Returns what a node with the scenario's job file, but with `max_age`, asks the settings to be.
+pub fn build_proposal(scenario: &Scenario, max_age: Option<Duration>) -> Arc<SettingsProposal> {
+    let interval = scenario.job.epochs.interval_ms.to_string();
+    let values = SettingValues::from([
+        (ClusterSettings::EPOCH_INTERVAL.to_owned(), interval),
+        (ClusterSettings::MAX_AGE.to_owned(), format_max_age(max_age)),
+    ]);
+    Arc::new(SettingsProposal {
+        stored_values: values.clone(),
+        option_values: values,
+        ..SettingsProposal::default()
+    })
+}
+
+/// Sets or unsets the cluster's `max_age`. Every node's files and options keep the former value.
+pub async fn change_max_age(handle: &WorldHandle) -> Result<(), Violation> {
+    let max_age = choose(&mut handle.random(), &MAX_AGES);
+    let former_max_age = handle.world().checker.times.max_age;
+    handle.world().checker.times.max_age = max_age.into_iter().chain(former_max_age).min();
+    let view = wait_until(handle, "a change of max_age", async || {
+        let view = handle.world().checker.view.clone().unwrap_or_default();
+        let command = AdminCommand::ChangeSetting {
+            key: ClusterSettings::MAX_AGE.to_owned(),
+            value: format_max_age(max_age),
+            settings_version: view
+                .settings
+                .as_ref()
+                .map_or(0, |settings| settings.version),
+        };
+        Ok(match administer(handle, command).await {
+            Ok(ControlReply::Applied { view, .. }) => Some(view),
+            _ => None,
+        })
+    })
+    .await?;
+    let world = &mut *handle.world();
+    world.checker.observe_view(world.scheduler.now(), &view)?;
+    world.checker.times.max_age = max_age;
+    Ok(())
+}
+
+fn format_max_age(max_age: Option<Duration>) -> String {
+    max_age.map_or_else(String::new, |max_age| format!("{}s", max_age.as_secs()))
+}
