@@ -1,5 +1,9 @@
 //! Attributes each mention in the window to its author's current group.
+//!
+//! One follow can move every mention of many authors, and an expiry needs no input at all. So the
+//! changes leave in parts of a bounded size, one per round.
 
+use std::cell::Cell;
 use std::hash::BuildHasher;
 
 use gyre_dataflow::{
@@ -11,8 +15,15 @@ use hashbrown::{DefaultHashBuilder, HashTable};
 
 use super::mentions::Mention;
 use super::topic::Topic;
-use super::window::Window;
+use super::window::{Position, Window};
 use crate::communities::{Communities, CommunityIndex, DEFAULT_GROUP, Group, GroupChange};
+
+/// The memory of the changes after which a worker continues in the next round. The standard load
+/// reaches it at about 40,000 events per worker and epoch.
+const MAX_ROUND_BYTES: usize = 4 << 20;
+
+/// The mentions per segment of the window. A segment is one checkpoint record, and expires at once.
+const MAX_SEGMENT_LENGTH: usize = 4096;
 
 /// A change of the number of mentions of `topic` in `group`.
 #[derive(Clone, Debug)]
@@ -90,6 +101,7 @@ pub(super) fn build(
         index: communities.index.clone(),
         window_epochs,
         window: Window::new(),
+        backlog: Backlog::default(),
     };
     builder.build(operator);
     change_stream
@@ -103,15 +115,34 @@ struct Authors {
     index: CommunityIndex,
     window_epochs: u64,
     window: Window<Group>,
+    backlog: Backlog,
+}
+
+/// The input that the current epoch has yet to process. It is empty between epochs.
+#[derive(Default)]
+struct Backlog {
+    group_changes: std::vec::IntoIter<GroupChange>,
+    /// The change that is being applied, and its author's next mention.
+    current_move: Option<(GroupChange, Option<Position>)>,
+    mentions: Vec<Mention>,
+    appended_count: usize,
+    is_started: bool,
 }
 
 impl Operator for Authors {
     fn run(&mut self, context: &mut Context) {
-        let epoch = context.epoch();
-        let mentions = self.mentions.take(context);
+        let (epoch, backlog, window) = (context.epoch(), &mut self.backlog, &mut self.window);
+        if !std::mem::replace(&mut backlog.is_started, true) {
+            self.expirations.take(context);
+            backlog.group_changes = self.group_changes.take(context).into_iter();
+            backlog.mentions = self.mentions.take(context);
+        }
         let mut changes = self.changes.buffer();
-        changes.reserve(2 * mentions.len());
-        let mut emit = |group, topic, difference| {
+        changes
+            .reserve((2 * backlog.mentions.len()).min(MAX_ROUND_BYTES / size_of::<CountChange>()));
+        let byte_count = Cell::new(0);
+        let mut emit = |group, topic: Topic, difference| {
+            byte_count.update(|sum| sum + size_of::<CountChange>() + topic.count_heap_bytes());
             changes.push(CountChange {
                 group,
                 topic,
@@ -119,24 +150,37 @@ impl Operator for Authors {
             })
         };
 
-        self.expirations.take(context);
-        if let Some(expired_epoch) = epoch.checked_sub(self.window_epochs) {
-            self.window
-                .expire_epoch(expired_epoch, |group, topic| emit(group, topic, -1));
-        }
-        for GroupChange { account, old, new } in self.group_changes.take(context) {
-            self.window.relabel_author(account, new, |topic| {
-                emit(old, topic.clone(), -1);
-                emit(new, topic, 1);
-            });
-        }
-        if !mentions.is_empty() {
-            let list_groups = |accounts: &[_]| self.index.list_groups(accounts, epoch);
-            self.window
-                .append_epoch(epoch, mentions, list_groups, |group, topic| {
+        let expired_epoch = epoch.checked_sub(self.window_epochs);
+        while byte_count.get() < MAX_ROUND_BYTES {
+            if let Some(expired_epoch) = expired_epoch
+                && window.expire_segment(expired_epoch, |group, topic| emit(group, topic, -1))
+            {
+                continue;
+            }
+            if let Some((change, cursor)) = &mut backlog.current_move
+                && let Some(topic) = window.read_mention(cursor)
+            {
+                emit(change.old, topic.clone(), -1);
+                emit(change.new, topic, 1);
+            } else if let Some(change) = backlog.group_changes.next() {
+                let cursor = window.relabel_author(change.account, change.new);
+                backlog.current_move = Some((change, cursor));
+            } else if let Some(mentions) = (backlog.mentions[backlog.appended_count..])
+                .chunks(MAX_SEGMENT_LENGTH)
+                .next()
+            {
+                backlog.appended_count += mentions.len();
+                let list_groups = |accounts: &[_]| self.index.list_groups(accounts, epoch);
+                window.append_segment(epoch, mentions, list_groups, |group, topic| {
                     emit(group, topic, 1)
                 });
+            } else {
+                *backlog = Backlog::default();
+                return;
+            }
         }
+        context.explain_delay("trending is adding, expiring or moving many mentions".to_owned());
+        context.resume_next_round();
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter<'_>) {

@@ -43,7 +43,9 @@ pub(super) fn build(
         top_k,
         groups: HashMap::new(),
         log: CountLog::default(),
+        current_epoch: EpochChanges::default(),
     };
+    builder.run_eagerly();
     builder.build(operator);
     (list_stream, digest_stream)
 }
@@ -111,6 +113,16 @@ struct Counts {
     top_k: usize,
     groups: HashMap<Group, GroupCounts>,
     log: CountLog,
+    current_epoch: EpochChanges,
+}
+
+/// What the rounds of an epoch have changed so far. It is empty between epochs.
+#[derive(Default)]
+struct EpochChanges {
+    /// The checksum that each changed group had before the epoch.
+    old_checksums: HashMap<Group, u64>,
+    changed_clusters: BTreeSet<ClusterId>,
+    cluster_changes: Vec<ClusterChange>,
 }
 
 impl Counts {
@@ -122,20 +134,26 @@ impl Counts {
         }
     }
 
-    /// Applies `changes`, and returns the checksum that each of their groups had before.
-    fn apply_changes(&mut self, changes: Vec<CountChange>) -> HashMap<Group, u64> {
-        let mut old_checksums = HashMap::new();
+    /// Takes the input of one round, and applies its changes to the counts.
+    fn apply_changes(&mut self, context: &mut Context) {
+        let EpochChanges {
+            old_checksums,
+            changed_clusters,
+            cluster_changes,
+        } = &mut self.current_epoch;
+        cluster_changes.extend(self.cluster_changes.take(context));
+        changed_clusters.extend(self.changed_clusters.take(context).into_iter().flatten());
+        let changes = self.changes.take(context);
         for run in changes.chunk_by(|left, right| left.group == right.group) {
             let group = run[0].group;
             let counts = self.groups.entry(group).or_default();
             old_checksums.entry(group).or_insert(counts.checksum);
             for change in run {
                 counts.add(&change.topic, change.difference, |count, position| {
-                    self.log.record(group, &change.topic, count, position);
+                    self.log.record(change, count, position);
                 });
             }
         }
-        old_checksums
     }
 
     fn get_checksum(&self, group: Group) -> u64 {
@@ -166,25 +184,30 @@ impl Counts {
 
 impl Operator for Counts {
     fn run(&mut self, context: &mut Context) {
-        let epoch = context.epoch();
+        self.apply_changes(context);
+        if !context.is_complete() {
+            return;
+        }
+        let (epoch, changes) = (context.epoch(), std::mem::take(&mut self.current_epoch));
         let weigh =
             |name: Option<AccountId>, checksum: u64| name.map_or(0, weight).wrapping_mul(checksum);
         let mut digest_change = 0_u64;
         // Every worker lists a large community anew, so that the merged list replaces the old one.
         let mut large_names = BTreeSet::new();
-        for ClusterChange { cluster, old, new } in self.cluster_changes.take(context) {
-            let checksum = self.get_checksum(Group::Large(cluster));
+        for ClusterChange { cluster, old, new } in changes.cluster_changes {
+            let group = Group::Large(cluster);
+            let old_checksum = changes.old_checksums.get(&group).copied();
+            let checksum = old_checksum.unwrap_or_else(|| self.get_checksum(group));
             digest_change = digest_change
                 .wrapping_add(weigh(new, checksum))
                 .wrapping_sub(weigh(old, checksum));
             large_names.extend(old.into_iter().chain(new));
         }
-        for cluster in self.changed_clusters.take(context).into_iter().flatten() {
+        for cluster in changes.changed_clusters {
             large_names.extend(self.find_name(Group::Large(cluster), epoch));
         }
-        let changes = self.changes.take(context);
         let mut changed_names = large_names.clone();
-        for (group, old_checksum) in self.apply_changes(changes) {
+        for (group, old_checksum) in changes.old_checksums {
             let name = self.find_name(group, epoch);
             let checksum_change = self.get_checksum(group).wrapping_sub(old_checksum);
             digest_change = digest_change.wrapping_add(weigh(name, checksum_change));

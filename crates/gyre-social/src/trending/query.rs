@@ -16,6 +16,9 @@ use crate::remote::query_worker;
 /// The number of communities in one page of an export.
 const EXPORT_PAGE_LENGTH: usize = 16_384;
 
+/// The bytes of topics at which a page ends early.
+const EXPORT_PAGE_BYTES: usize = 4 << 20;
+
 /// Both requests are answered with a `Vec<TopicList>`.
 #[derive(Serialize, Deserialize)]
 enum Request {
@@ -59,7 +62,20 @@ fn list_page(
         .map(|(&name, topics)| (name, topics))
         .collect();
     keep_first(&mut page, EXPORT_PAGE_LENGTH);
+    if let Some(last_index) = find_page_end(page.iter().map(|(_, topics)| *topics)) {
+        page.truncate(last_index + 1);
+    }
     page
+}
+
+/// Returns the index of the list that fills a page, if one of `lists` does.
+fn find_page_end<'a>(lists: impl Iterator<Item = &'a Vec<RankedTopic>>) -> Option<usize> {
+    let mut byte_count = 0;
+    lists.zip(1..).position(|(topics, list_count)| {
+        let lengths = topics.iter().map(|entry| entry.topic.as_bytes().len());
+        byte_count += lengths.sum::<usize>();
+        list_count == EXPORT_PAGE_LENGTH || byte_count >= EXPORT_PAGE_BYTES
+    })
 }
 
 /// Returns the top topics at `epoch` of the community whose name is `community`.
@@ -92,7 +108,8 @@ pub async fn export_page(
 ) -> Result<(Vec<ExportLine>, Option<AccountId>), QueryError> {
     let lists: Vec<TopicList> =
         query_worker(transport, worker, Some(epoch), &Request::Export { after }).await?;
-    let next_after = lists.get(EXPORT_PAGE_LENGTH - 1).map(|list| list.community);
+    let last_index = find_page_end(lists.iter().map(|list| &list.topics));
+    let next_after = last_index.map(|index| lists[index].community);
     let to_line = |list: &TopicList| ExportLine::Community {
         community: list.community,
         trending: to_topic_counts(&list.topics),

@@ -3,6 +3,7 @@
 use std::cmp::{Ordering, Reverse};
 use std::fmt;
 use std::hash::{Hash, Hasher};
+use std::sync::Arc;
 
 use gyre_dataflow::{DecodeError, codec};
 use gyre_model::TopicCount;
@@ -22,15 +23,15 @@ pub(super) enum Topic {
         length: u8,
         bytes: [u8; INLINE_LENGTH],
     },
-    /// Longer than [`INLINE_LENGTH`].
-    Boxed(Box<[u8]>),
+    /// Longer than [`INLINE_LENGTH`]. A count, its log entry and its lists share the bytes.
+    Shared(Arc<[u8]>),
 }
 
 impl Topic {
     #[inline]
     pub fn new(text: &[u8]) -> Self {
         if text.len() > INLINE_LENGTH {
-            return Self::Boxed(text.into());
+            return Self::Shared(text.into());
         }
         let (length, mut bytes) = (text.len() as u8, [0; INLINE_LENGTH]);
         bytes[..text.len()].copy_from_slice(text);
@@ -41,7 +42,16 @@ impl Topic {
     pub fn as_bytes(&self) -> &[u8] {
         match self {
             Self::Inline { length, bytes } => &bytes[..usize::from(*length)],
-            Self::Boxed(bytes) => bytes,
+            Self::Shared(bytes) => bytes,
+        }
+    }
+
+    /// Returns the length of the topic's allocation.
+    #[inline]
+    pub fn count_heap_bytes(&self) -> usize {
+        match self {
+            Self::Inline { .. } => 0,
+            Self::Shared(bytes) => bytes.len(),
         }
     }
 
@@ -82,7 +92,7 @@ impl Hash for Topic {
                 state.write_u64(u64::from_le_bytes(*tail.expect("bytes has a tail")));
                 state.write_u8(*length);
             }
-            Self::Boxed(bytes) => bytes.hash(state),
+            Self::Shared(bytes) => bytes.hash(state),
         }
     }
 }

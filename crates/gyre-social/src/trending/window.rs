@@ -13,12 +13,12 @@ use super::topic::Topic;
 use crate::state::{Decoder, Lookahead, write_varint};
 
 /// A byte offset into the concatenation of all segments ever appended, counted from 1.
-type Position = NonZeroU64;
+pub(super) type Position = NonZeroU64;
 
 /// A lower bound of the length of an encoded mention.
 const MIN_ENTRY_LENGTH: u64 = size_of::<AccountId>() as u64;
 
-/// The mentions of one epoch, each encoded as `(distance, author, topic)`. The distance leads back
+/// Some mentions of one epoch, each encoded as `(distance, author, topic)`. The distance leads back
 /// to the author's previous mention, and is 0 for the first.
 #[derive(Clone)]
 struct Segment {
@@ -92,19 +92,19 @@ impl<L: Copy> Window<L> {
         }
     }
 
-    /// Appends the `mentions` of `epoch` and passes each to `visit` with its author's label.
+    /// Appends `mentions` of `epoch` as a segment, and passes each to `visit` with its author's label.
     /// `list_labels` supplies the labels of the authors who are not yet in the window.
-    pub fn append_epoch(
+    pub fn append_segment(
         &mut self,
         epoch: Epoch,
-        mentions: Vec<Mention>,
+        mentions: &[Mention],
         list_labels: impl FnOnce(&[AccountId]) -> Vec<L>,
         mut visit: impl FnMut(L, Topic),
     ) {
         // A separate pass lets `list_labels` overlap its cache misses.
         let (mut new_accounts, mut is_new) = (Vec::new(), Vec::with_capacity(mentions.len()));
-        let mut lookahead = Lookahead::new(&mentions);
-        for mention in &mentions {
+        let mut lookahead = Lookahead::new(mentions);
+        for mention in mentions {
             lookahead.advance(|later| self.authors.prefetch(later.author));
             let is_absent = self.authors.get_mut(mention.author).is_none();
             new_accounts.extend(is_absent.then_some(mention.author));
@@ -112,7 +112,7 @@ impl<L: Copy> Window<L> {
         }
         let mut new_labels = list_labels(&new_accounts).into_iter();
         let mut bytes = Vec::with_capacity(32 * mentions.len());
-        for (Mention { author, topic }, is_new) in mentions.into_iter().zip(is_new) {
+        for (&Mention { author, ref topic }, is_new) in mentions.iter().zip(is_new) {
             let new_label = if is_new { new_labels.next() } else { None };
             let position = self.end.saturating_add(bytes.len() as u64);
             let get_label = || new_label.expect("each new account has a label");
@@ -120,7 +120,7 @@ impl<L: Copy> Window<L> {
             write_varint(&mut bytes, distance);
             bytes.extend_from_slice(&author.to_le_bytes());
             topic.write_to(&mut bytes);
-            visit(label, topic);
+            visit(label, topic.clone());
         }
         let segment = Segment {
             epoch,
@@ -131,14 +131,15 @@ impl<L: Copy> Window<L> {
         self.push_segment(segment);
     }
 
-    /// Removes the mentions of `epoch` if it is the oldest, and passes each to `visit`.
-    pub fn expire_epoch(&mut self, epoch: Epoch, mut visit: impl FnMut(L, Topic)) {
+    /// Removes the oldest segment if it belongs to `epoch`, and passes its mentions to `visit`.
+    /// Returns whether it did.
+    pub fn expire_segment(&mut self, epoch: Epoch, mut visit: impl FnMut(L, Topic)) -> bool {
         let Some(segment) = self.segments.pop_front_if(|segment| segment.epoch == epoch) else {
-            return;
+            return false;
         };
         self.expired_keys.push(segment.encode_key());
         let entries = segment.decode_entries(|entry| entry);
-        let entries = entries.expect("append_epoch wrote this segment");
+        let entries = entries.expect("append_segment wrote this segment");
         let mut lookahead = Lookahead::new(&entries);
         for entry in &entries {
             lookahead.advance(|later| self.authors.prefetch(later.author));
@@ -149,32 +150,26 @@ impl<L: Copy> Window<L> {
                 self.authors.remove(entry.author);
             }
         }
+        true
     }
 
-    /// Sets the label of `account`, and passes the topics of its mentions to `visit`, newest first.
-    pub fn relabel_author(&mut self, account: AccountId, label: L, mut visit: impl FnMut(Topic)) {
-        let Some(author) = self.authors.get_mut(account) else {
-            return;
-        };
+    /// Sets the label of `account`, and returns the position of its newest mention, if it has any.
+    pub fn relabel_author(&mut self, account: AccountId, label: L) -> Option<Position> {
+        let author = self.authors.get_mut(account)?;
         author.label = label;
-        let mut position = author.newest_mention.get();
-        loop {
-            let started_count =
-                (self.segments).partition_point(|segment| segment.start.get() <= position);
-            let Some(segment) = started_count
-                .checked_sub(1)
-                .map(|index| &self.segments[index])
-            else {
-                return;
-            };
-            let entry = segment.decode_entry(&mut ((position - segment.start.get()) as usize));
-            let entry = entry.expect("append_epoch wrote this entry");
-            visit(entry.topic);
-            if entry.distance == 0 {
-                return;
-            }
-            position -= entry.distance;
-        }
+        Some(author.newest_mention)
+    }
+
+    /// Returns the topic at `cursor`, and moves `cursor` to the same author's previous mention.
+    /// Returns `None` after the oldest one in the window.
+    pub fn read_mention(&self, cursor: &mut Option<Position>) -> Option<Topic> {
+        let position = cursor.take()?;
+        let started_count = (self.segments).partition_point(|segment| segment.start <= position);
+        let segment = &self.segments[started_count.checked_sub(1)?];
+        let entry = segment.decode_entry(&mut ((position.get() - segment.start.get()) as usize));
+        let entry = entry.expect("append_segment wrote this entry");
+        *cursor = Position::new(position.get() - entry.distance).filter(|_| entry.distance > 0);
+        Some(entry.topic)
     }
 
     /// Writes the new segments to `table`, and deletes the expired ones.
@@ -232,7 +227,7 @@ impl<L: Copy> Window<L> {
         let mut newest_mentions = Vec::new();
         for segment in self.segments.iter().rev() {
             let entries = segment.decode_entries(|it| (it.author, it.position, it.distance));
-            let entries = entries.expect("append_epoch wrote this segment");
+            let entries = entries.expect("append_segment wrote this segment");
             for (author, position, distance) in entries.into_iter().rev() {
                 if !has_successor[get_index(position.get())] {
                     newest_mentions.push((author, position));
@@ -282,9 +277,8 @@ mod tests {
     const ACCOUNT_COUNT: AccountId = 40;
 
     fn list_topics(window: &mut Window<AccountId>, account: AccountId) -> Vec<Topic> {
-        let mut topics = Vec::new();
-        window.relabel_author(account, account, |topic| topics.push(topic));
-        topics
+        let mut cursor = window.relabel_author(account, account);
+        std::iter::from_fn(|| window.read_mention(&mut cursor)).collect()
     }
 
     #[test]
@@ -293,13 +287,15 @@ mod tests {
         let mut window = Window::new();
         for epoch in 0..100_u64 {
             if let Some(expired_epoch) = epoch.checked_sub(5) {
-                window.expire_epoch(expired_epoch, |_, _| {});
+                while window.expire_segment(expired_epoch, |_, _| {}) {}
             }
             let mentions = (0..random.random_range(1..20)).map(|_| Mention {
                 author: random.random_range(0..ACCOUNT_COUNT),
                 topic: Topic::new(&vec![b'a'; random.random_range(1..30)]),
             });
-            window.append_epoch(epoch, mentions.collect(), <[_]>::to_vec, |_, _| {});
+            for segment in Vec::from_iter(mentions).chunks(8) {
+                window.append_segment(epoch, segment, <[_]>::to_vec, |_, _| {});
+            }
 
             let mut restored = Window::new();
             for segment in &window.segments {

@@ -1,5 +1,6 @@
 //! Tests of the whole job against the single-machine reference, under seeded schedules.
 
+mod amplification;
 mod datasets;
 mod example;
 mod fixture;

@@ -1,0 +1,59 @@
+//! Small input that changes many trending counts.
+
+use futures::TryStreamExt;
+use futures::executor::block_on;
+use gyre_model::{AccountId, Event, JobSettings};
+
+use crate::fixture::{Fixture, follow, unfollow};
+
+/// Returns the `index`th message of `source`, with 64 topics of 256 bytes that no other index has.
+fn post_long_topics(source: AccountId, index: u64) -> Event {
+    let topics = (64 * index..64 * (index + 1)).map(|number| format!("{number:0256}"));
+    Event::Message {
+        source,
+        topics: topics.collect(),
+    }
+}
+
+#[test]
+fn prolific_author_moves_and_expires_in_several_rounds() {
+    let mut settings = JobSettings::default();
+    settings.trending.window_epochs = 5;
+    settings.rank.iterations = 1;
+    let [light_rounds, heavy_rounds] = [1, 1000].map(|message_count| {
+        let mut fixture = Fixture::new(&settings, &[2, 2], 1);
+        fixture.cluster.set_checkpoint_interval(2);
+        let messages = (0..message_count).map(|index| post_long_topics(9, index % 700));
+        fixture.push_epoch(&Vec::from_iter(messages));
+        for event in [follow(9, 1), unfollow(9, 1), follow(9, 1), unfollow(9, 1)] {
+            fixture.push_epoch(&[event, post_long_topics(9, 3)]);
+        }
+        fixture.push_epoch(&[]);
+        fixture.complete_and_assert_summaries();
+        let round_counts = [1, 5].map(|epoch| fixture.cluster.count_rounds(epoch));
+
+        (0..fixture.worker_count).for_each(|worker| fixture.cluster.fail_worker(worker));
+        let epoch = fixture.push_epoch(&[follow(9, 2)]);
+        fixture.complete_and_assert_summaries();
+        fixture.assert_whole_results(epoch);
+        round_counts
+    });
+    // The move changes 39 MB and the expiry 19 MB, and a round takes about 4 MiB.
+    assert!(
+        heavy_rounds[0] >= light_rounds[0] + 8 && heavy_rounds[1] >= light_rounds[1] + 3,
+        "heavy_rounds {heavy_rounds:?}, light_rounds {light_rounds:?}"
+    );
+}
+
+#[test]
+fn export_of_long_lists_has_pages_of_a_bounded_size() {
+    let mut settings = JobSettings::default();
+    settings.trending.top_k = 64;
+    let mut fixture = Fixture::new(&settings, &[1], 1);
+    let messages = (0..600).map(|author| post_long_topics(author, 0));
+    let epoch = fixture.push_epoch(&Vec::from_iter(messages));
+    fixture.complete_and_assert_summaries();
+    fixture.assert_whole_results(epoch);
+    let pages: Vec<_> = block_on(fixture.reader().export_results(epoch).try_collect()).unwrap();
+    assert_eq!(pages.iter().map(Vec::len).max(), Some(256));
+}
