@@ -8,23 +8,31 @@ use gyre_dataflow::{Epoch, StateDelta, TableDelta};
 use super::run::{Key, PendingFile, Record, RunWriter};
 use super::{CheckpointId, RunId, RunInfo};
 
-/// An entry's first 12 key bytes above its 32-bit offset, so that one integer sort orders a table
-/// except for keys that agree in those bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct SortKey(u128);
+/// Packs an entry's first key bytes above its offset, so that one integer sort orders a table except
+/// for keys that agree in those bytes. They are 12 unless the table exceeds 4 GiB.
+#[derive(Clone, Copy)]
+struct SortKeyLayout {
+    offset_mask: u128,
+}
 
-impl SortKey {
-    fn new(key: &[u8], offset: usize) -> Self {
-        let offset = u32::try_from(offset).expect("a table delta is shorter than 4 GiB");
-        Self(Key::new(key).head >> 32 << 32 | u128::from(offset))
+impl SortKeyLayout {
+    fn new(table_byte_count: usize) -> Self {
+        let offset_limit = (table_byte_count as u128).next_power_of_two();
+        Self {
+            offset_mask: offset_limit.max(1 << 32) - 1,
+        }
     }
 
-    fn has_same_prefix(&self, other: &Self) -> bool {
-        self.0 >> 32 == other.0 >> 32
+    fn build_sort_key(self, key: &[u8], offset: usize) -> u128 {
+        self.get_prefix(Key::new(key).head) | offset as u128
     }
 
-    fn offset(self) -> usize {
-        self.0 as u32 as usize
+    fn get_prefix(self, sort_key: u128) -> u128 {
+        sort_key & !self.offset_mask
+    }
+
+    fn get_offset(self, sort_key: u128) -> usize {
+        (sort_key & self.offset_mask) as usize
     }
 }
 
@@ -36,8 +44,8 @@ pub struct DeltaWriter {
     parent: Option<CheckpointId>,
     /// The indexes of the unwritten tables, in descending order of id. The last is being written.
     table_indexes: Vec<usize>,
-    /// The entries of the table that is being written.
-    sort_keys: Vec<SortKey>,
+    /// The last entry for each key of the table that is being written.
+    sort_keys: Vec<u128>,
     written_count: usize,
     writer: RunWriter,
 }
@@ -64,20 +72,22 @@ impl DeltaWriter {
         let mut slice_byte_count = 0;
         while let Some(&table_index) = self.table_indexes.last() {
             let table = &delta.tables[table_index];
+            let layout = SortKeyLayout::new(table.byte_count());
             if self.sort_keys.is_empty() {
-                let keys = table.iterate_keys();
-                self.sort_keys
-                    .extend(keys.map(|(offset, key)| SortKey::new(key, offset)));
-                self.sort_keys.sort_unstable();
+                sort_entries(table, layout, &mut self.sort_keys);
             }
-            let unwritten = &mut self.sort_keys[self.written_count..];
-            for group in unwritten.chunk_by_mut(SortKey::has_same_prefix) {
+            for &sort_key in &self.sort_keys[self.written_count..] {
                 if slice_byte_count >= byte_count {
                     self.writer.flush()?;
                     return Ok(false);
                 }
-                slice_byte_count += write_group(table, group, &mut self.writer);
-                self.written_count += group.len();
+                let (key, value) = table.get_entry(layout.get_offset(sort_key));
+                self.writer.append_record(Record {
+                    key: Key::new(key),
+                    value,
+                });
+                slice_byte_count += key.len() + value.map_or(0, <[u8]>::len);
+                self.written_count += 1;
             }
             self.writer.finish_table(&table.id);
             self.table_indexes.pop();
@@ -101,21 +111,32 @@ impl DeltaWriter {
     }
 }
 
-/// Writes the last entry for each key of `group`, and returns the bytes of keys and values.
-#[inline]
-fn write_group(table: &TableDelta, group: &mut [SortKey], writer: &mut RunWriter) -> usize {
-    let get_key = |sort_key: &SortKey| table.get_entry(sort_key.offset()).0;
-    if group.len() > 1 {
-        group.sort_unstable_by_key(|sort_key| (get_key(sort_key), sort_key.offset()));
+/// Fills `sort_keys` with the last entry for each key of `table`, in order of key.
+fn sort_entries(table: &TableDelta, layout: SortKeyLayout, sort_keys: &mut Vec<u128>) {
+    let get_key = |sort_key| table.get_entry(layout.get_offset(sort_key)).0;
+    let has_same_prefix = |left, right| layout.get_prefix(left) == layout.get_prefix(right);
+    let keys = table.iterate_keys();
+    sort_keys.extend(keys.map(|(offset, key)| layout.build_sort_key(key, offset)));
+    sort_keys.sort_unstable();
+    for group in sort_keys.chunk_by_mut(|&left, &right| has_same_prefix(left, right)) {
+        group.sort_unstable_by_key(|&sort_key| (get_key(sort_key), Reverse(sort_key)));
     }
-    let mut byte_count = 0;
-    for versions in group.chunk_by(|left, right| get_key(left) == get_key(right)) {
-        let (key, value) = table.get_entry(versions[versions.len() - 1].offset());
-        writer.append_record(Record {
-            key: Key::new(key),
-            value,
-        });
-        byte_count += key.len() + value.map_or(0, <[u8]>::len);
+    sort_keys.dedup_by(|&mut left, &mut right| {
+        has_same_prefix(left, right) && get_key(left) == get_key(right)
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sort_keys_hold_offsets_beyond_4_gibibytes() {
+        for byte_count in [100, 1 << 32, (1 << 32) + 1, 1 << 40] {
+            let layout = SortKeyLayout::new(byte_count);
+            let sort_key = layout.build_sort_key(b"a key that is long", byte_count - 1);
+            assert_eq!(layout.get_offset(sort_key), byte_count - 1);
+            assert!(sort_key < layout.build_sort_key(b"b", 0));
+        }
     }
-    byte_count
 }

@@ -93,7 +93,8 @@ pub enum StoreEvent {
         #[serde(skip)]
         is_outdated: Arc<AtomicBool>,
     },
-    /// The session's oldest unsaved delta is durable on this node.
+    /// One of the session's deltas no longer counts as unsaved: it is durable on this node, or is
+    /// queued behind a much larger one.
     Saved {
         /// The session.
         session: u64,

@@ -16,8 +16,10 @@ pub struct Session {
     pub is_loading: bool,
     /// The checkpoint that the next delta applies to.
     head: Option<CheckpointId>,
-    /// The unsaved deltas, oldest first. The instance limits their number.
+    /// The unsaved deltas, oldest first. [`Self::take_credit`] limits them.
     deltas: VecDeque<StateDelta>,
+    /// The deltas for which [`Self::take_credit`] has not yet returned `true`.
+    uncredited_count: usize,
     writer: Option<DeltaWriter>,
 }
 
@@ -29,6 +31,7 @@ impl Session {
             is_loading: head.is_some(),
             head,
             deltas: VecDeque::new(),
+            uncredited_count: 0,
             writer: None,
         }
     }
@@ -51,6 +54,25 @@ impl Session {
     /// Queues `delta` to be saved.
     pub fn push_delta(&mut self, delta: StateDelta) {
         self.deltas.push_back(delta);
+        self.uncredited_count += 1;
+    }
+
+    /// Returns whether the instance may send one more delta.
+    ///
+    /// It may once a delta is saved. It also may while the deltas behind the oldest one have less
+    /// than half of its size, so that epochs continue while the checkpoint of a bulk load is written.
+    pub fn take_credit(&mut self) -> bool {
+        let has_credit = self.uncredited_count > self.deltas.len()
+            || (self.uncredited_count > 1 && self.is_backlog_small());
+        self.uncredited_count -= usize::from(has_credit);
+        has_credit
+    }
+
+    fn is_backlog_small(&mut self) -> bool {
+        let later_deltas = self.deltas.iter_mut().skip(1);
+        (later_deltas.flat_map(|delta| &mut delta.tables)).for_each(TableDelta::write_all_deferred);
+        let mut byte_counts = self.deltas.iter().map(count_bytes);
+        byte_counts.next().unwrap_or(0) / 2 > byte_counts.sum()
     }
 
     /// Writes a slice of the oldest unsaved delta, and returns its run once that is durable.
@@ -64,12 +86,8 @@ impl Session {
             Some(writer) => writer,
             None if !write_deferred_slice(delta) => return Ok(None),
             None => {
-                let byte_count: usize = delta.tables.iter().map(TableDelta::byte_count).sum();
-                DeltaWriter::new(
-                    directory.create_file("delta", byte_count as u64)?,
-                    self.head,
-                    delta,
-                )
+                let file = directory.create_file("delta", count_bytes(delta) as u64)?;
+                DeltaWriter::new(file, self.head, delta)
             }
         };
         if !writer.write_slice(delta, SLICE_LENGTH)? {
@@ -81,6 +99,10 @@ impl Session {
         self.deltas.pop_front();
         Ok(Some(run))
     }
+}
+
+fn count_bytes(delta: &StateDelta) -> usize {
+    delta.tables.iter().map(TableDelta::byte_count).sum()
 }
 
 /// Encodes a slice of the changes that the operators deferred, and returns whether none remain.
@@ -96,4 +118,41 @@ fn write_deferred_slice(delta: &mut StateDelta) -> bool {
         slice_byte_count += table.byte_count() - start_length;
     }
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use gyre_dataflow::{Iteration, TableId};
+
+    use super::*;
+
+    /// Queues deltas of about `byte_counts` without saving any, and returns whether each got credit.
+    fn list_credits(byte_counts: &[usize]) -> Vec<bool> {
+        let mut session = Session::new(1, None);
+        let push_delta = |(&byte_count, epoch): (&usize, u64)| {
+            let mut table = TableDelta::new(TableId {
+                operator: String::new(),
+                iteration: Iteration::default(),
+                table: 0,
+            });
+            match epoch {
+                0 => table.put(b"key", &vec![0; byte_count]),
+                _ => table.defer(move |table| table.put(b"key", &vec![0; byte_count])),
+            }
+            session.push_delta(StateDelta {
+                epoch,
+                previous_epoch: epoch.checked_sub(1),
+                tables: vec![table],
+            });
+            session.take_credit()
+        };
+        byte_counts.iter().zip(0..).map(push_delta).collect()
+    }
+
+    #[test]
+    fn only_small_deltas_behind_a_large_one_get_credit_before_they_are_saved() {
+        assert_eq!(list_credits(&[1000, 1000]), [false, false]);
+        let credits = list_credits(&[5000, 1000, 1000, 1000]);
+        assert_eq!(credits, [false, true, true, false]);
+    }
 }

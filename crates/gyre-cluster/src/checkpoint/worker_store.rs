@@ -263,10 +263,14 @@ impl WorkerStore {
         if let Some(session) = &mut self.session
             && let Some(run) = session.save_slice(&self.directory)?
         {
-            let session = session.id();
             self.metrics.saved_checkpoints.add(1);
             self.metrics.saved_bytes.add(run.byte_count);
             self.catalog.insert(run);
+        }
+        while let Some(session) = &mut self.session
+            && session.take_credit()
+        {
+            let session = session.id();
             self.send_event(StoreEvent::Saved { session }, outbox);
         }
         let is_restoring = self.is_restoring();
