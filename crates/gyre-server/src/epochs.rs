@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_cluster::NodeHandle;
-use gyre_cluster::control::Summary;
+use gyre_cluster::control::{Summary, limit_summaries};
 use gyre_model::Epoch;
 use gyre_model::api::ErrorCode;
 use jiff::Timestamp;
@@ -212,7 +212,9 @@ async fn follow_announcements(
                 recent.clear();
             }
             recent.extend(summaries);
-            recent.drain(..recent.len().saturating_sub(CACHE_CAPACITY));
+            let newest_summaries = recent.iter().rev().take(CACHE_CAPACITY);
+            let kept_count = limit_summaries(newest_summaries, |summary| &summary.payload).count();
+            recent.drain(..recent.len() - kept_count);
         });
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::node_report::count_epochs;
 use super::protocol::{Position, Update};
 use super::view_delta::ViewDelta;
-use super::{ClusterView, Summary};
+use super::{ClusterView, Summary, limit_summaries};
 use crate::Epoch;
 
 /// Older summaries are read from the metadata group's log.
@@ -23,7 +23,7 @@ pub(super) struct Feed {
     view: Arc<ClusterView>,
     /// The deltas that led to `view`, oldest first.
     deltas: VecDeque<Arc<ViewDelta>>,
-    /// Consecutive summaries that end with the latest known.
+    /// Consecutive summaries that end with the latest known. All of them fit in one message.
     summaries: VecDeque<Summary>,
 }
 
@@ -98,10 +98,10 @@ impl Feed {
         if summary.epoch > next_epoch {
             self.summaries.clear();
         }
-        if self.summaries.len() == MAX_CACHED_SUMMARIES {
-            self.summaries.pop_front();
-        }
         self.summaries.push_back(summary);
+        let newest_summaries = self.summaries.iter().rev().take(MAX_CACHED_SUMMARIES);
+        let kept_count = limit_summaries(newest_summaries, |summary| &summary.payload).count();
+        self.summaries.drain(..self.summaries.len() - kept_count);
     }
 
     pub fn record_update(&mut self, update: Update) {

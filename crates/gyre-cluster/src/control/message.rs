@@ -12,6 +12,24 @@ use crate::{Epoch, NodeId, RequestId};
 /// The most summaries that one [`ControlRequest::GetSummaries`] returns.
 pub const MAX_SUMMARIES_PER_REPLY: usize = 256;
 
+/// The payload bytes of the summaries in one message or one cache, unless it holds only one.
+pub const MAX_SUMMARY_LIST_BYTES: usize = 8 << 20;
+
+/// The longest payload of a summary. It leaves room for a view in the same record of the transport.
+pub const MAX_SUMMARY_BYTES: usize = 60 << 20;
+
+/// Returns the first of `summaries`, and the following ones within [`MAX_SUMMARY_LIST_BYTES`].
+pub fn limit_summaries<S>(
+    summaries: impl IntoIterator<Item = S>,
+    get_payload: impl Fn(&S) -> &Bytes,
+) -> impl Iterator<Item = S> {
+    summaries.into_iter().scan(0, move |byte_count, summary| {
+        let is_first = *byte_count == 0;
+        *byte_count += get_payload(&summary).len();
+        (is_first || *byte_count <= MAX_SUMMARY_LIST_BYTES).then_some(summary)
+    })
+}
+
 /// A message to the Control service. Other services address only the Control
 /// service of their own node, which forwards what the leader needs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,7 +96,8 @@ pub enum ControlRequest {
     },
     /// Returns [`ControlReply::Summaries`] for epochs `from`, `from + step`,
     /// ... up to `to`. The reply stops early at the last epoch that this node
-    /// knows to be complete and at [`MAX_SUMMARIES_PER_REPLY`]. To prove an
+    /// knows to be complete, at [`MAX_SUMMARIES_PER_REPLY`] and at
+    /// [`MAX_SUMMARY_LIST_BYTES`]. To prove an
     /// epoch incomplete, send [`ControlRequest::GetLatest`] first.
     GetSummaries {
         /// The first epoch.

@@ -50,7 +50,8 @@ pub use layout::build_initial_view;
 pub use memory_usage::MemoryUsage;
 pub use message::{
     AdminCommand, ControlError, ControlMessage, ControlReply, ControlRequest, ControlResult,
-    MAX_SUMMARIES_PER_REPLY, Summary, SummaryOffer,
+    MAX_SUMMARIES_PER_REPLY, MAX_SUMMARY_BYTES, MAX_SUMMARY_LIST_BYTES, Summary, SummaryOffer,
+    limit_summaries,
 };
 pub(crate) use query_routes::QueryRoutes;
 pub use report::{

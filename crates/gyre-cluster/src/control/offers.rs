@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::feed::Feed;
-use super::{MAX_SUMMARIES_PER_REPLY, SummaryOffer};
+use super::{MAX_SUMMARIES_PER_REPLY, SummaryOffer, limit_summaries};
 use crate::{Epoch, Fatal, Instant};
 
 /// Every node on the path to the leader keeps an offer, and repeats it, until it is announced.
@@ -86,11 +86,11 @@ impl Offers {
             self.retry_at = now + self.retry_interval;
             self.expedite_retry();
         }
-        let unsent = self
-            .summaries
-            .range(self.first_unsent_epoch..)
-            .take(MAX_SUMMARIES_PER_REPLY);
-        let unsent: Vec<_> = unsent.map(|(_, summary)| summary.clone()).collect();
+        // Later offers wait until earlier ones are announced, which bounds the bytes in flight.
+        let oldest_offers = self.summaries.values().take(MAX_SUMMARIES_PER_REPLY);
+        let unsent = limit_summaries(oldest_offers, |summary| &summary.payload)
+            .filter(|summary| summary.epoch >= self.first_unsent_epoch);
+        let unsent: Vec<_> = unsent.cloned().collect();
         if let Some(last) = unsent.last() {
             self.first_unsent_epoch = last.epoch + 1;
         }

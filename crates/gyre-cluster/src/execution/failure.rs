@@ -6,7 +6,7 @@
 use gyre_dataflow::{Epoch, EpochProgress, WorkerError};
 
 use crate::Instant;
-use crate::control::{BlockReason, WaitCause, WorkerWait};
+use crate::control::{BlockReason, MAX_SUMMARY_BYTES, WaitCause, WorkerWait};
 
 /// Why an instance cannot finish an epoch.
 #[derive(Clone, Debug)]
@@ -55,6 +55,20 @@ impl JobFailure {
             epoch,
             message,
         }
+    }
+
+    /// Returns a failure if the output of `epoch`, which has `byte_count` bytes, cannot be committed.
+    pub fn check_summary_length(epoch: Epoch, byte_count: usize) -> Option<Self> {
+        (byte_count > MAX_SUMMARY_BYTES).then(|| Self {
+            reason: BlockReason::OperatorFailed,
+            operator: None,
+            channel: None,
+            epoch,
+            message: format!(
+                "the summary of epoch {epoch} has {byte_count} bytes, which exceeds the limit of \
+                 {MAX_SUMMARY_BYTES}; the job must list fewer rows in it"
+            ),
+        })
     }
 
     /// Returns a failure if the epoch of `progress` has passed `max_round_count`.

@@ -411,6 +411,10 @@ impl Instance {
                     .publish(receiver, position, hop as u8, payload);
             }
             WorkerEvent::Output { epoch, payload } => {
+                if let Some(failure) = JobFailure::check_summary_length(epoch, payload.len()) {
+                    self.failure.get_or_insert(failure);
+                    return;
+                }
                 let summary = SummaryOffer {
                     epoch,
                     payload: payload.into(),

@@ -113,8 +113,15 @@ impl Dispatcher {
             to: to.service,
             message: Some(message),
         };
-        self.writer
-            .push(&self.router.transport, to.node, lane, &packet)
+        if let Err(error) = (self.writer).push(&self.router.transport, to.node, lane, &packet) {
+            // The message is too long. Stopping would not help, because the next node would repeat it.
+            tracing::error!("dropping a {error}");
+            self.deliver_undeliverable(from, to);
+            if matches!(packet.message, Some(Message::Reply { .. })) {
+                self.report_undeliverable(to, from)?;
+            }
+        }
+        Ok(())
     }
 
     /// Sends `notice` to every running service except `publisher`.

@@ -18,7 +18,7 @@ use crate::address::NodeAddress;
 use crate::bundle::{BootstrapConfig, Bundle};
 use crate::files::write_text;
 use crate::hosts::parse_hosts;
-use crate::job_file::configure_job;
+use crate::job_file::{check_new_job, configure_job};
 use crate::node::ServerFile;
 use crate::options::{check_load_options, choose_workers_per_node};
 use crate::process::get_program_name;
@@ -79,6 +79,7 @@ impl InitCommand {
         let node_count = addresses.len();
         check_load_options(application, self.await_load)?;
         let job = configure_job(application, self.job.as_deref())?;
+        check_new_job(&job)?;
 
         let workers_per_node = self.workers_per_node.map_or_else(
             || {

@@ -17,7 +17,7 @@ use gyre_model::EventFormat;
 use self::directory::{ClusterDirectory, Layout};
 use self::processes::{Exit, NodeProcesses};
 use crate::address::{DEFAULT_PORT, bind_listener};
-use crate::job_file::configure_job;
+use crate::job_file::{check_new_job, configure_job};
 use crate::logging::{LogFormat, start_logging};
 use crate::node::is_in_use;
 use crate::options::{RuntimeOptions, check_load_options, choose_workers_per_node};
@@ -83,6 +83,7 @@ impl UpCommand {
         let layout = self.choose_layout(stored_layout)?;
         let is_new = stored_layout.is_none();
         if is_new {
+            check_new_job(&job)?;
             directory.create_cluster(layout, &job)?;
         }
 

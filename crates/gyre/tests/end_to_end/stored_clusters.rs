@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::support::*;
 
 const JOB: &str = "[epochs]\ninterval_ms = 0\n[rank]\niterations = 6\n\
-                   [trending]\nwindow_epochs = 3\ntop_k = 1000\n";
+                   [trending]\nwindow_epochs = 3\ntop_k = 100\n";
 const BATCHES_FILE: &str = "batches.json";
 pub const BUCKET_DIRECTORY: &str = "bucket";
 const PINNED_EPOCH: u64 = 7;
@@ -67,10 +67,11 @@ impl Batches {
         }
     }
 
-    fn assert_summaries_match_reference(&self, api: &Api, last_epoch: u64) {
+    fn assert_summaries_match_reference(&self, cluster: &Cluster, api: &Api, last_epoch: u64) {
+        let job = std::fs::read_to_string(cluster.path().join("job.toml")).unwrap();
         let mut batches = Vec::from_iter(self.0.values().flatten());
         batches.sort_by_key(|(_, receipt)| (receipt.partition, receipt.offset));
-        let mut reference = Reference::new(&JobSettings::from_toml(JOB).unwrap());
+        let mut reference = Reference::new(&JobSettings::from_toml(&job).unwrap());
         for epoch in 0..=last_epoch {
             let batches = batches.iter().filter(|(_, receipt)| receipt.epoch == epoch);
             reference.apply_epoch(batches.flat_map(|(events, _)| events));
@@ -119,7 +120,7 @@ fn cluster_of_every_release_is_restored_and_continues() {
         batches.assert_retries_are_deduplicated(&api);
         // The first of these has the stored unsealed batches. The last has no stored message left.
         let [.., last_epoch] = [0; 4].map(|count| batches.complete_epoch(&api, count));
-        batches.assert_summaries_match_reference(&api, last_epoch);
+        batches.assert_summaries_match_reference(&cluster, &api, last_epoch);
 
         // The stored epochs are then rebuilt from the snapshot, the archive and the segments.
         api.complete_epochs(EXPIRY_EPOCH_COUNT);
@@ -191,7 +192,7 @@ fn store_cluster() {
     cluster.write_last_checkpoints(|| batches.complete_epoch(&api, 0));
     let [_, last_epoch] = [0; 2].map(|count| batches.complete_epoch(&api, count));
     batches.send_mixed_events(&api);
-    batches.assert_summaries_match_reference(&api, last_epoch);
+    batches.assert_summaries_match_reference(&cluster, &api, last_epoch);
 
     write_json(&cluster.path().join(BATCHES_FILE), &batches);
     std::os::unix::fs::symlink(bucket_path, cluster.path().join(BUCKET_DIRECTORY)).unwrap();

@@ -68,17 +68,17 @@ fn subscription_adds_the_rows_that_it_names() {
 #[test]
 fn subscriber_that_does_not_read_stalls_nothing_and_misses_nothing() {
     // Each summary has about 260 kB, so the events exceed the socket buffers.
-    let cluster = Cluster::start(&format!("{MANUAL_SEAL_JOB}[trending]\ntop_k = 1000"));
+    let cluster = Cluster::start(&format!("{MANUAL_SEAL_JOB}[trending]\ntop_k = 100"));
     let api = cluster.get_api(0);
     let subscription = api.subscribe("from_epoch=0", None);
-    let messages = (0..1000).map(|index| {
-        format!("{{\"type\":\"message\",\"source\":1,\"topics\":[\"{index:0240}\"]}}\n")
+    let events = (0..1000).flat_map(|index| {
+        let source = index % 10;
+        [
+            json!({"type": "message", "source": source, "topics": [format!("{index:0240}")]}),
+            json!({"type": "follow", "source": source, "target": 10 + source}),
+        ]
     });
-    api.post(
-        "/v1/events",
-        &(messages.collect::<String>() + r#"{"type":"follow","source":1,"target":2}"#),
-    )
-    .expect_json();
+    api.send_events("/v1/events", events);
     for epoch in 1..=150 {
         api.post(&format!("/v1/epochs/seal?epoch={epoch}"), "")
             .expect_json();

@@ -13,7 +13,7 @@ pub(super) use self::state::{Command, MetadataState, SummaryTail};
 use self::summary_reader::SummaryReader;
 use super::feed::Feed;
 use super::protocol::PeerMessage;
-use super::{ClusterView, ControlMessage, PartitionReport, Summary};
+use super::{ClusterView, ControlMessage, PartitionReport, Summary, limit_summaries};
 use crate::{Address, Epoch, Fatal, Instant, NodeId, Outbox, ServiceContext};
 
 /// The metadata group is the only group in its directory.
@@ -199,13 +199,18 @@ impl MetadataReplica {
             .map(|_| Instant::from_origin(self.groups.get_deadline()))
     }
 
-    /// Returns the summaries of the ascending `epochs`, or `None` if the local replica lacks one.
+    /// Returns the summaries of the ascending `epochs` that fit in one message, or `None` if the
+    /// local replica lacks one.
     pub fn read_summaries(&self, epochs: &[Epoch]) -> Option<Vec<Summary>> {
         let mut reader = SummaryReader::new(&self.groups);
-        epochs
-            .iter()
-            .map(|&epoch| reader.read_summary(epoch))
-            .collect()
+        let mut is_missing = false;
+        let summaries = epochs.iter().map_while(|&epoch| {
+            let summary = reader.read_summary(epoch);
+            is_missing = summary.is_none();
+            summary
+        });
+        let summaries = limit_summaries(summaries, |summary| &summary.payload).collect();
+        (!is_missing).then_some(summaries)
     }
 
     /// Returns the last epoch sealed at or before `time`, if two clocks have confirmed that.
