@@ -10,6 +10,7 @@ mod feed;
 mod health;
 mod message;
 mod peer;
+mod reservations;
 mod router;
 mod sealer;
 mod service;

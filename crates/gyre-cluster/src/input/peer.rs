@@ -4,6 +4,7 @@ use gyre_log::GroupMessage;
 use gyre_log::partition::{DiskShortage, Outcome, PartitionRequest, RequestOrigin};
 use serde::{Deserialize, Serialize};
 
+use super::reservations::ReservationMessage;
 use crate::{Epoch, NodeId};
 
 /// A message between Log services, with the facts that every such message carries along.
@@ -21,6 +22,7 @@ pub struct PeerMessage {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum PeerBody {
     Group(GroupMessage),
+    Reservation(ReservationMessage),
     /// Carries only `sealed_epoch` and `active_epoch`. The receiver repeats them to `forward_to`.
     Announce {
         forward_to: Vec<NodeId>,

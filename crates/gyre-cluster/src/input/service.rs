@@ -15,6 +15,7 @@ use super::clients::{Action, ClientKey, Clients};
 use super::feed::Feed;
 use super::health::Health;
 use super::peer::{Attempt, PeerBody, PeerMessage, PeerQueue};
+use super::reservations::{Reservations, create_rejection};
 use super::router::{PartitionResult, Router};
 use super::sealer::Sealer;
 use super::{LogError, LogMessage, LogRequest, REQUEST_TIMEOUT};
@@ -44,6 +45,7 @@ pub struct LogService {
     partitions: Partitions<(NodeId, Attempt)>,
     router: Router<Owner>,
     clients: Clients,
+    reservations: Reservations,
     /// By worker index, which is also the partition.
     feeds: BTreeMap<usize, Feed>,
     next_read_id: u64,
@@ -82,6 +84,7 @@ impl LogService {
             partitions: Partitions::new(groups, partitions_config),
             router: Router::new(node, context.incarnation),
             clients: Clients::new(node, &view, Arc::clone(&context.cluster)),
+            reservations: Reservations::default(),
             view: Arc::new(view),
             feeds: BTreeMap::new(),
             next_read_id: 0,
@@ -166,6 +169,18 @@ impl LogService {
         match body {
             PeerBody::Group(message) => {
                 self.partitions.groups_mut().handle_message(from.0, message)
+            }
+            PeerBody::Reservation(message) => {
+                let environment = self.partitions.environment_mut();
+                let decision =
+                    (self.reservations).handle_message(from, message, environment, &mut self.peers);
+                if let Some((key, result)) = decision {
+                    let action = match result {
+                        Ok(request) => self.clients.start_request(now, key, request),
+                        Err(error) => Action::Reply(Err(error)),
+                    };
+                    self.perform_client_action(now, key, action, outbox);
+                }
             }
             PeerBody::Announce { forward_to } => {
                 let create_body = || PeerBody::Announce {
@@ -278,6 +293,8 @@ impl LogService {
             Action::Wait => {}
             Action::Reply(reply) => {
                 self.health.count_reply(&reply);
+                self.reservations
+                    .settle_request(key, &reply, &mut self.peers);
                 outbox.reply(key.0, key.1, reply);
             }
         }
@@ -341,6 +358,9 @@ impl LogService {
             DiskShortage::from_space(available_bytes, self.context.settings.min_free_disk_bytes);
         self.record_disk_state(self.context.node_id, self.disk_shortage);
 
+        for key in self.reservations.expire_requests(now) {
+            self.perform_client_action(now, key, Action::Reply(Err(create_rejection())), outbox);
+        }
         for (owner, result) in self.router.expire_requests(now) {
             self.handle_result(now, owner, result, outbox);
         }
@@ -386,7 +406,13 @@ impl Service for LogService {
                     let message = format!("the disk of node {node} is full; free space on it");
                     Action::Reply(Err(LogError::Refused(message)))
                 } else {
-                    self.clients.start_request(now, (from, request_id), request)
+                    let (key, environment) =
+                        ((from, request_id), self.partitions.environment_mut());
+                    (self.reservations)
+                        .admit_request(key, request, environment, &self.view, &mut self.peers)
+                        .map_or(Action::Wait, |request| {
+                            self.clients.start_request(now, key, request)
+                        })
                 };
                 self.perform_client_action(now, (from, request_id), action, outbox);
             }

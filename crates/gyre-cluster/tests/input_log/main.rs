@@ -6,6 +6,7 @@ mod cluster;
 mod contract;
 mod faults;
 mod history;
+mod memory_budget;
 mod producers;
 mod random_faults;
 mod whole_epochs;

@@ -14,6 +14,15 @@ const MAX_UNCOMMITTED_BYTES: usize = 32 << 20;
 /// many times `max_pending_bytes`.
 const MANUAL_EPOCH_FACTOR: u64 = 16;
 
+/// An event counts as at least this many payload bytes, because the memory that it needs does not
+/// shrink with its encoding.
+const MIN_EVENT_BYTES: u64 = 15;
+
+/// Returns the bytes that a batch counts as in all limits on pending input.
+pub(super) fn count_charged_bytes(payload_length: usize, event_count: u32) -> u64 {
+    (payload_length as u64).max(u64::from(event_count) * MIN_EVENT_BYTES)
+}
+
 /// The settings of a node's partitions.
 #[derive(Clone, Copy, Debug)]
 pub struct PartitionsConfig {
@@ -79,6 +88,11 @@ pub struct MemoryBudget {
 }
 
 impl AppendRequest {
+    /// Returns the bytes that the batch counts as in a [`MemoryBudget`].
+    pub fn count_charged_bytes(&self) -> u64 {
+        count_charged_bytes(self.payload.len(), self.event_count)
+    }
+
     /// Checks the limits that do not depend on the log's state.
     pub fn validate(&self) -> Result<(), LogError> {
         let producer = self.producer.as_ref();
@@ -144,12 +158,12 @@ pub(super) fn admit_batch(
 
     let memory_budget = load.memory_budget.filter(|_| !request.is_initial);
     if let Some(MemoryBudget { total_bytes, .. }) = memory_budget
-        && request.payload.len() as u64 > total_bytes
+        && request.count_charged_bytes() > total_bytes
     {
         return Err(LogError::Refused(format!(
-            "a node is near its memory limit: the batch has {} bytes, and {total_bytes} are sure \
-             to fit; send smaller batches, retry later, or add memory",
-            request.payload.len()
+            "a node is near its memory limit: the batch counts as {} bytes, and {total_bytes} are \
+             sure to fit; send smaller batches, retry later, or add memory",
+            request.count_charged_bytes()
         )));
     }
 

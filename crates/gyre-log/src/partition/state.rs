@@ -6,6 +6,7 @@ use std::io;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::admission::count_charged_bytes;
 use super::producers::ProducerTable;
 use super::record::{Header, Source};
 use super::{LogError, ObjectId, Receipt, RequestOrigin};
@@ -25,7 +26,7 @@ pub struct PartitionState {
     producers: ProducerTable,
     /// Oldest first.
     sessions: BTreeMap<NodeId, VecDeque<Session>>,
-    /// The payload bytes of the latest non-empty stream epochs, oldest first.
+    /// The charged bytes of the latest non-empty stream epochs, oldest first.
     epoch_sizes: VecDeque<(Epoch, u64)>,
     archive_head: Option<ObjectId>,
 }
@@ -79,7 +80,7 @@ impl PartitionState {
         self.archive_head
     }
 
-    /// Returns the payload bytes of the stream epochs from `epoch` on.
+    /// Returns the charged bytes of the stream epochs from `epoch` on.
     pub fn count_bytes_from(&self, epoch: Epoch) -> u64 {
         let sizes = self.epoch_sizes.iter().rev();
         let sizes = sizes.take_while(|(size_epoch, _)| *size_epoch >= epoch);
@@ -139,7 +140,7 @@ impl PartitionState {
                     "a batch's offset must be the next_offset"
                 );
                 self.next_offset += u64::from(event_count);
-                self.record_size(payload_length as u64);
+                self.record_size(count_charged_bytes(payload_length, event_count));
                 let position = BatchPosition {
                     epoch,
                     offset,
