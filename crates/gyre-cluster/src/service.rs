@@ -126,18 +126,38 @@ pub struct ServiceContext {
 
 /// An error after which the node must stop, such as a failed fsync.
 #[derive(Clone, Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Fatal(String);
+#[error("{message}")]
+pub struct Fatal {
+    message: String,
+    needs_restart: bool,
+}
 
 impl Fatal {
     /// Creates an error that is displayed as `message`.
     pub fn new(message: impl fmt::Display) -> Self {
-        Self(message.to_string())
+        Self {
+            message: message.to_string(),
+            needs_restart: false,
+        }
+    }
+
+    /// Like [`Self::new`], for a condition that a new process ends without the operator's help.
+    pub fn with_restart(message: impl fmt::Display) -> Self {
+        Self {
+            needs_restart: true,
+            ..Self::new(message)
+        }
+    }
+
+    /// Returns whether the process should replace itself instead of exiting.
+    pub fn needs_restart(&self) -> bool {
+        self.needs_restart
     }
 
     /// Runs `function`, and converts a panic to an error. Its state must not be used afterwards.
     pub fn catch_panic<T>(function: impl FnOnce() -> Result<T, Self>) -> Result<T, Self> {
-        gyre_dataflow::catch_panic(function).map_err(|message| Self(format!("panic: {message}")))?
+        gyre_dataflow::catch_panic(function)
+            .map_err(|message| Self::new(format!("panic: {message}")))?
     }
 }
 

@@ -75,11 +75,16 @@ impl Cluster {
 
     /// Starts three nodes with the job file `job`, and waits until epoch 0 accepts input.
     pub fn start_awaiting_load(job: &str) -> Self {
+        Self::start_awaiting_load_with_options(job, "")
+    }
+
+    /// Like [`Self::start_awaiting_load`], with further `options` of `gyre up`.
+    pub fn start_awaiting_load_with_options(job: &str, options: &str) -> Self {
         let mut cluster = Self::spawn(
             find_gyre(),
             3,
             &[("job.toml", job)],
-            "--job job.toml --await-load",
+            &format!("--job job.toml --await-load {options}"),
         );
         cluster.up.wait_for_output("Awaiting");
         cluster

@@ -203,6 +203,7 @@ mod tests {
             let usage = MemoryUsage {
                 resident_bytes: mebibytes << 20,
                 growth_bytes: 0,
+                awaited_bytes: 0,
                 limit_bytes: 1000 << 20,
                 max_limit_bytes: 1000 << 20,
             };

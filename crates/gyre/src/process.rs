@@ -1,6 +1,8 @@
 //! Process-wide setup: the async runtime, signals and resource limits.
 
 use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -42,6 +44,17 @@ pub fn listen_for_stop_signal() -> io::Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+/// Replaces this process by a new run of the same command. Returns only if that fails.
+pub fn restart_process() -> io::Error {
+    crate::logging::flush_records();
+    let mut arguments = std::env::args_os();
+    let name = arguments.next().unwrap_or_default();
+    match std::env::current_exe() {
+        Ok(path) => Command::new(path).arg0(name).args(arguments).exec(),
+        Err(error) => error,
+    }
 }
 
 /// Raises the soft limit on open files, often 1,024, to the hard limit, if the system allows it.

@@ -12,6 +12,8 @@ pub struct MemoryUsage {
     pub resident_bytes: u64,
     /// The increase during the last second or so.
     pub growth_bytes: u64,
+    /// The allocations inside which workers wait, because they would exceed the limit.
+    pub awaited_bytes: u64,
     /// The memory that the node may use.
     pub limit_bytes: u64,
     /// What `limit_bytes` can rise to if the other nodes on the host do not grow.
@@ -34,6 +36,11 @@ impl MemoryUsage {
         self.resident_bytes >= self.limit_bytes / 100 * PAUSE_PERCENT
     }
 
+    /// Returns whether some worker of the node is paused or blocked for lack of memory.
+    pub fn is_exhausted(self) -> bool {
+        self.awaited_bytes > 0 || self.is_at_pause_level()
+    }
+
     /// Returns whether the node could grow to `resident_bytes` without pausing its workers.
     pub fn can_grow_to(self, resident_bytes: u64) -> bool {
         resident_bytes < self.max_limit_bytes / 100 * PAUSE_PERCENT
@@ -41,7 +48,7 @@ impl MemoryUsage {
 
     /// Returns the usage by the time that a refusal would take effect.
     pub fn projected_bytes(self) -> u64 {
-        self.resident_bytes + self.growth_bytes
+        self.resident_bytes + self.growth_bytes + self.awaited_bytes
     }
 
     /// Returns the projected usage in twentieths of the limit.

@@ -8,8 +8,8 @@
 //! single step or a restore would exceed the limit, the thread waits inside the allocation.
 
 use std::alloc::{GlobalAlloc, Layout};
-use std::cell::Cell;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::cell::{Cell, OnceCell};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use super::MemoryLimit;
@@ -25,6 +25,9 @@ const BLOCK_PERCENT: u64 = 96;
 const HEADROOM_DIVISOR: u64 = 8;
 const MIN_BUDGET_BYTES: u64 = 1 << 20;
 
+/// The measurements after which a blocked thread starts to call its [handler](set_block_handler).
+const HANDLER_RETRY_COUNT: u32 = 10;
+
 thread_local! {
     /// The bytes that the thread may allocate before it measures the memory. Frees are not counted.
     static BUDGET_BYTES: Cell<usize> = const { Cell::new(usize::MAX) };
@@ -32,13 +35,24 @@ thread_local! {
     static LIMIT: Cell<Option<MemoryLimit>> = const { Cell::new(None) };
     /// Whether a measurement since the last [`MemoryGuard::run`] began was at the pause level.
     static IS_NEAR_LIMIT: Cell<bool> = const { Cell::new(false) };
+    static BLOCK_HANDLER: OnceCell<Box<dyn Fn()>> = const { OnceCell::new() };
 }
 
-static BLOCKED_THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
+static AWAITED_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// Returns the size of the allocations inside which threads are waiting for memory.
+pub(super) fn count_awaited_bytes() -> u64 {
+    AWAITED_BYTES.load(Ordering::Relaxed)
+}
 
 /// Returns whether a thread is waiting for memory inside an allocation. It cannot be joined.
 pub(crate) fn is_any_thread_blocked() -> bool {
-    BLOCKED_THREAD_COUNT.load(Ordering::Relaxed) > 0
+    count_awaited_bytes() > 0
+}
+
+/// Makes this thread call `handler` periodically once an allocation has waited for a second.
+pub(crate) fn set_block_handler(handler: impl Fn() + 'static) {
+    BLOCK_HANDLER.with(|cell| _ = cell.set(Box::new(handler)));
 }
 
 /// A global allocator that keeps the workers of a node within its memory limit.
@@ -93,17 +107,26 @@ fn charge_bytes(byte_count: usize) {
 #[cold]
 extern "C" fn wait_for_memory(byte_count: u64) {
     BUDGET_BYTES.set(usize::MAX);
+    let mut retry_count = 0;
     while let Some(usage) = LIMIT.get().and_then(MemoryLimit::measure_usage) {
         IS_NEAR_LIMIT.set(usage.is_at_pause_level());
         let needed_bytes = usage.resident_bytes.saturating_add(byte_count);
         if let Some(headroom) = (usage.limit_bytes / 100 * BLOCK_PERCENT).checked_sub(needed_bytes)
         {
             let budget_bytes = (headroom / HEADROOM_DIVISOR).max(MIN_BUDGET_BYTES);
-            return BUDGET_BYTES.set(usize::try_from(budget_bytes).unwrap_or(usize::MAX));
+            BUDGET_BYTES.set(usize::try_from(budget_bytes).unwrap_or(usize::MAX));
+            break;
         }
-        BLOCKED_THREAD_COUNT.fetch_add(1, Ordering::Relaxed);
+        if retry_count == 0 {
+            AWAITED_BYTES.fetch_add(byte_count, Ordering::Relaxed);
+        } else if retry_count >= HANDLER_RETRY_COUNT {
+            BLOCK_HANDLER.with(|cell| cell.get().map(|handler| handler()));
+        }
+        retry_count += 1;
         std::thread::sleep(RETRY_INTERVAL);
-        BLOCKED_THREAD_COUNT.fetch_sub(1, Ordering::Relaxed);
+    }
+    if retry_count > 0 {
+        AWAITED_BYTES.fetch_sub(byte_count, Ordering::Relaxed);
     }
 }
 
@@ -147,8 +170,6 @@ impl MemoryGuard {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::AtomicU64;
-
     use super::*;
     use crate::MemoryReading;
 
@@ -185,6 +206,7 @@ mod tests {
             assert!(!thread.is_finished(), "the allocation did not wait");
             std::thread::yield_now();
         }
+        assert_eq!(LIMIT.measure_usage().unwrap().awaited_bytes, 600 << 20);
         RESIDENT_MEBIBYTES.store(300, Ordering::Relaxed);
         thread.join().unwrap();
     }

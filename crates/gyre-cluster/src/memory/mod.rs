@@ -6,7 +6,7 @@ mod linux;
 mod reserve;
 
 pub use guard::GuardedAllocator;
-pub(crate) use guard::{MemoryGuard, RETRY_INTERVAL, is_any_thread_blocked};
+pub(crate) use guard::{MemoryGuard, RETRY_INTERVAL, is_any_thread_blocked, set_block_handler};
 pub(crate) use reserve::MEMORY_RESERVE;
 pub use reserve::poll_reserve_shrinkage;
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
@@ -62,6 +62,7 @@ impl MemoryLimit {
         Some(MemoryUsage {
             resident_bytes: reading.resident_bytes,
             growth_bytes: 0,
+            awaited_bytes: guard::count_awaited_bytes(),
             limit_bytes: get_limit(reading.available_bytes / self.sharing_node_count),
             max_limit_bytes: get_limit(reading.available_bytes),
         })

@@ -81,6 +81,7 @@ mod tests {
             let usage = MemoryUsage {
                 resident_bytes: (other_chunk_count + reserve.chunks.len() as u64) * CHUNK_BYTES,
                 growth_bytes: 0,
+                awaited_bytes: 0,
                 limit_bytes: 50 * CHUNK_BYTES,
                 max_limit_bytes: 50 * CHUNK_BYTES,
             };

@@ -74,6 +74,11 @@ impl Mailbox {
         self.is_ready.notify_one();
     }
 
+    /// Returns whether the consumer has been told to stop.
+    pub fn is_closed(&self) -> bool {
+        self.state.lock().closure.is_some()
+    }
+
     /// Returns the unread bytes from other nodes.
     pub fn remote_bytes(&self) -> usize {
         self.state.lock().remote_bytes

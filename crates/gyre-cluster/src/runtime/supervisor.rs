@@ -14,7 +14,7 @@ use super::mailbox::{Closure, Mailbox};
 use super::router::{Dispatcher, Router};
 use super::watchdog::Watchdog;
 use crate::control::{ClusterView, ControlMessage};
-use crate::memory::is_any_thread_blocked;
+use crate::memory::{is_any_thread_blocked, set_block_handler};
 use crate::{
     Address, Delivery, Fatal, Notice, Outbox, Output, ServiceContext, ServiceId, create_service,
 };
@@ -58,6 +58,7 @@ impl Supervisor {
             if let Some(thread) = previous_thread {
                 _ = thread.join();
             }
+            supervisor.restart_if_blocked_after_removal(service, Arc::clone(&mailbox));
             let run = || Fatal::catch_panic(|| supervisor.run_at_priority(service, &mailbox));
             if let Err(error) = supervisor.watchdog.monitor_service(service, &mailbox, run) {
                 tracing::error!(%service, %error, "stopping the node");
@@ -98,6 +99,19 @@ impl Supervisor {
         self.dispatch_outbox(ServiceId::Control, &mut outbox, &mut dispatcher)?;
         dispatcher.flush();
         Ok(())
+    }
+
+    /// Makes the calling thread restart the process if it waits for memory although its `mailbox` is
+    /// closed. An allocator must not unwind, so nothing else frees the memory of a worker that moved.
+    fn restart_if_blocked_after_removal(&self, service: ServiceId, mailbox: Arc<Mailbox>) {
+        let router = Arc::downgrade(&self.router);
+        set_block_handler(move || {
+            if let Some(router) = router.upgrade().filter(|_| mailbox.is_closed()) {
+                router.stop_node(Fatal::with_restart(format_args!(
+                    "{service} has moved to another node while it waited for memory"
+                )));
+            }
+        });
     }
 
     /// Waits until all service threads have ended, unless one is waiting for memory.

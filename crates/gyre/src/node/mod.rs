@@ -168,7 +168,12 @@ impl NodeCommand {
         let memory_limit_bytes = memory_usage.map_or(u64::MAX, |usage| usage.limit_bytes);
         tokio::spawn(serve(http_listener, tls, router, memory_limit_bytes));
         tokio::spawn(crate::allocator::manage_pages(node.handle()));
-        Err(node.wait_for_failure().await.into())
+        let failure = node.wait_for_failure().await;
+        if failure.needs_restart() {
+            tracing::warn!("restarting the process: {failure}");
+            tracing::error!("cannot restart: {}", process::restart_process());
+        }
+        Err(failure.into())
     }
 }
 

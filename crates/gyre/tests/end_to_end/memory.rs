@@ -6,13 +6,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use gyre_model::mix;
-use gyre_testing::{wait_for, wait_until};
+use gyre_testing::{Reply, wait_for, wait_until};
+use reqwest::Method;
 use rlimit::Resource;
 
 use crate::environment::RestartedNode;
 use crate::support::{Api, Cluster};
 
-const LIMIT_BYTES: u64 = 256 << 20;
+pub const LIMIT_BYTES: u64 = 256 << 20;
 const EDGES_PER_BATCH: u64 = 5_000;
 const CLUSTER_SIZE: usize = 3;
 
@@ -75,7 +76,11 @@ fn fill_memory(api: &Api) -> Vec<u64> {
 
 /// Asserts that the processes `pids` are running and have never exceeded the limit, which
 /// is when the kernel would have killed them.
-fn assert_within_limit(pids: &[u32]) {
+pub fn assert_within_limit(pids: &[u32]) {
+    assert_peaks_below(pids, LIMIT_BYTES);
+}
+
+fn assert_peaks_below(pids: &[u32], max_bytes: u64) {
     if !cfg!(target_os = "linux") {
         return;
     }
@@ -85,8 +90,8 @@ fn assert_within_limit(pids: &[u32]) {
         let field = line.unwrap().split_whitespace().nth(1).unwrap();
         let peak_bytes = field.parse::<u64>().unwrap() << 10;
         assert!(
-            peak_bytes < LIMIT_BYTES,
-            "peak_bytes {peak_bytes} of process {pid} exceeds the limit"
+            peak_bytes < max_bytes,
+            "peak_bytes {peak_bytes} of process {pid} exceeds max_bytes {max_bytes}"
         );
     }
 }
@@ -159,4 +164,39 @@ fn flood_is_refused_before_a_resource_limit_aborts_the_node() {
         let summary = api.wait_for_summary(select_future_epoch(&api));
         assert_eq!(summary["edge_count"], edge_count);
     }
+}
+
+#[test]
+fn epoch_that_does_not_fit_completes_once_a_node_is_added() {
+    let options = format!("--set memory_limit_bytes={LIMIT_BYTES}");
+    let cluster = Cluster::start_awaiting_load_with_options("", &options);
+    let api = cluster.get_api(0);
+    let batch_count = 160;
+    for index in 0..batch_count {
+        let batch = build_batch("follow", index);
+        wait_until("a saved batch", || {
+            let request = api.create_request(Method::POST, "/v1/events?initial=true");
+            Reply::try_receive(request.body(batch.clone())).is_some_and(|reply| reply.status == 200)
+        });
+    }
+    let pids = [0, 1, 2].map(|node| cluster.get_pid(node));
+    api.seal_epoch(0);
+    wait_until("a wait for memory that the status explains", || {
+        let status = api.get_with_retries("/v1/status").expect_json();
+        (status["blocked_on"].to_string()).contains("memory limit of 256 MiB")
+    });
+
+    let _node = cluster.spawn_node(3, &format!("--join {}", cluster.ports.get_address(0)));
+    let summary = wait_for("the completion of epoch 0", || {
+        let request = cluster
+            .get_api(3)
+            .create_request(Method::GET, "/v1/epochs/0");
+        Reply::try_receive(request).filter(|reply| reply.status == 200)
+    });
+    assert_eq!(
+        summary.expect_json()["edge_count"],
+        batch_count * EDGES_PER_BATCH
+    );
+    // Only workers wait for memory, so such a stall needs the documented margin.
+    assert_peaks_below(&pids, LIMIT_BYTES + LIMIT_BYTES / 10);
 }

@@ -68,10 +68,15 @@ pub(super) fn list_failed_instances(
 
 /// Explains the wait for a worker whose node has so little `memory` left that it may have stopped.
 fn explain_memory_wait(memory: Option<MemoryUsage>) -> Option<String> {
-    let usage = memory.filter(|usage| usage.resident_bytes >= usage.threshold_bytes())?;
+    let usage = memory
+        .filter(|usage| usage.is_exhausted() || usage.resident_bytes >= usage.threshold_bytes())?;
+    let demand = match usage.awaited_bytes >> 20 {
+        0 => String::new(),
+        mebibytes => format!(" and needs {mebibytes} MiB more"),
+    };
     Some(format!(
-        "the node uses {} MiB of its memory limit of {} MiB, and the worker waits instead of \
-         exceeding it; restart the node with more memory, or add nodes",
+        "the node uses {} MiB of its memory limit of {} MiB{demand}, and the worker waits instead \
+         of exceeding it; restart the node with more memory, or add nodes",
         usage.resident_bytes >> 20,
         usage.limit_bytes >> 20
     ))
@@ -170,6 +175,8 @@ pub(super) fn list_blocking_workers(
             (_, Some(WaitCause::Input)) if is_awaited || has_explanation => {
                 BlockReason::WaitingForInput
             }
+            // A worker that waits inside an allocation sends no reports.
+            _ if memory.is_some_and(MemoryUsage::is_exhausted) => BlockReason::Computing,
             (_, None) if is_awaited => BlockReason::BatchesMissing,
             _ => continue,
         };

@@ -13,7 +13,7 @@ pub(super) enum MemoryFit {
     Likely,
     /// Less is free than a typical worker takes, with its share of its node's fixed memory.
     Unlikely,
-    /// Less is free than half of that, and than twice the worker's checkpoint.
+    /// Less is free than half of that. Unless memory is short, also less than twice its checkpoint.
     Impossible,
 }
 
@@ -24,7 +24,11 @@ pub(super) fn estimate_memory_fit(draft: &Draft, worker: usize) -> impl Fn(NodeI
             (report.memory?.resident_bytes).checked_div(report.instances.len() as u64)
         });
     let typical_bytes = compute_median(bytes_per_worker.map(|bytes| bytes as f32)) as u64;
-    let min_bytes = (2 * draft.get_checkpoint_bytes(worker)).min(typical_bytes / 2);
+    let min_bytes = match draft.view.memory_shortage {
+        // The checkpoint may lack the epoch that caused the shortage.
+        Some(_) => typical_bytes / 2,
+        None => (2 * draft.get_checkpoint_bytes(worker)).min(typical_bytes / 2),
+    };
     move |node| {
         let report = draft.observations.get_last_report(node);
         let Some(usage) = report.and_then(|report| report.memory) else {
@@ -37,7 +41,7 @@ pub(super) fn estimate_memory_fit(draft: &Draft, worker: usize) -> impl Fn(NodeI
         } else {
             usage.resident_bytes
         };
-        if !usage.can_grow_to(used_bytes + min_bytes) {
+        if usage.awaited_bytes > 0 || !usage.can_grow_to(used_bytes + min_bytes) {
             MemoryFit::Impossible
         } else if usage.can_grow_to(used_bytes.max(instance_count * typical_bytes) + typical_bytes)
         {
@@ -46,4 +50,19 @@ pub(super) fn estimate_memory_fit(draft: &Draft, worker: usize) -> impl Fn(NodeI
             MemoryFit::Unlikely
         }
     }
+}
+
+/// Returns whether `target` could run `worker_count` workers of the size of those on `source`
+/// without pausing them.
+pub(super) fn has_room_for_workers_of(
+    draft: &Draft,
+    source: NodeId,
+    target: NodeId,
+    worker_count: usize,
+) -> bool {
+    let get_usage = |node| draft.observations.get_last_report(node)?.memory;
+    (get_usage(source).zip(get_usage(target))).is_none_or(|(source_usage, target_usage)| {
+        let source_count = draft.get_load(source).instance_count() as u64;
+        target_usage.can_grow_to(source_usage.resident_bytes / source_count * worker_count as u64)
+    })
 }

@@ -15,6 +15,7 @@
 //! | [`checkpoints`] | checkpoint holders, the committed checkpoint, restart from the log |
 //! | [`replicas`] | the members and leaders of the Raft groups |
 //! | [`memory`] | whether input must stop for lack of memory |
+//! | [`memory_relief`] | which workers leave a node that has run out of memory |
 
 mod admin;
 mod blocked_on;
@@ -24,6 +25,7 @@ mod crash_loops;
 mod draft;
 mod liveness;
 mod memory;
+mod memory_relief;
 mod observations;
 mod replicas;
 mod settling;
@@ -41,6 +43,7 @@ use std::sync::Arc;
 use self::checkpoints::CheckpointPlanner;
 use self::draft::Draft;
 use self::liveness::LivenessPlanner;
+use self::memory_relief::MemoryReliefPlanner;
 use self::observations::Observations;
 use self::settling::SettlingTracker;
 use self::speeds::SpeedPlanner;
@@ -87,6 +90,7 @@ pub(super) struct Controller {
     settling: SettlingTracker,
     stragglers: StragglerPlanner,
     workers: WorkerPlanner,
+    memory_relief: MemoryReliefPlanner,
     speeds: SpeedPlanner,
     steal_time: StealTimePlanner,
     checkpoints: CheckpointPlanner,
@@ -114,6 +118,7 @@ impl Controller {
             settling: SettlingTracker::new(now),
             stragglers: StragglerPlanner::new(now),
             workers: WorkerPlanner::new(now),
+            memory_relief: MemoryReliefPlanner::default(),
             speeds: SpeedPlanner::new(now),
             steal_time: StealTimePlanner::default(),
             checkpoints: CheckpointPlanner::default(),
@@ -157,6 +162,7 @@ impl Controller {
             self.stragglers.plan_quarantines(&mut draft);
             crash_loops::record_host_failures(&mut draft);
             self.workers.plan_placements(&mut draft, &self.liveness);
+            self.memory_relief.plan_moves(&mut draft);
             self.speeds.plan(&mut draft);
             self.steal_time.plan_moves(&mut draft);
         }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::draft::Draft;
+use super::memory_relief::list_exhausted_nodes;
 use super::worker_loads::find_stragglers;
 use crate::control::layout::CHECKPOINT_COPY_COUNT;
 use crate::control::{BlockReason, NodeState};
@@ -90,6 +91,12 @@ impl StragglerPlanner {
         self.end_quarantines(draft);
         self.stragglers
             .retain(|&node, straggler| draft.view.workers[straggler.worker].primary == node);
+        // The others also wait for a node that is out of memory, which says nothing about its speed.
+        if !list_exhausted_nodes(draft).is_empty() {
+            self.stragglers.clear();
+            self.lagging_holder = None;
+            return;
+        }
         // Replay looks like a heavy key, and a move distorts the load of both of its nodes.
         if draft.steady_time < SETTLING_TIME {
             self.lagging_holder = None;

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::capacity::{MemoryFit, estimate_memory_fit};
+use super::capacity::{MemoryFit, estimate_memory_fit, has_room_for_workers_of};
 use super::crash_loops::find_crashed_hosts;
 use super::draft::Draft;
 use super::liveness::LivenessPlanner;
@@ -237,7 +237,8 @@ fn rebalance_workers(draft: &mut Draft, liveness: &LivenessPlanner) {
                 && !draft.is_spare(target)
                 && draft.layout.home_node(worker) == target;
             let may_use_target = !draft.is_spare(target) || get_count(source) > nominal_count;
-            frees_spare || (may_use_target && get_count(source) >= get_count(target) + 2)
+            (frees_spare || (may_use_target && get_count(source) >= get_count(target) + 2))
+                && has_room_for_workers_of(draft, source, target, get_count(target) + 1)
         };
         // Workers that have never been restored are the last to be disturbed.
         let get_priority = |worker: usize| {

@@ -116,3 +116,27 @@ fn worker_that_fits_nowhere_waits_for_its_node() {
     model.run_until_healed();
     assert_eq!(model.started_instances, [(NodeId(3), 3)]);
 }
+
+#[test]
+fn node_that_waits_for_memory_is_explained_and_keeps_its_workers() {
+    let mut model = Model::start(4, 0, 8);
+    model.resident_bytes.insert(NodeId(2), 270 << 20);
+    model.awaited_bytes.insert(NodeId(2), 900 << 20);
+    model.slow_nodes.insert(NodeId(2));
+    model.run_for_seconds(60);
+    assert_eq!(model.started_instances, []);
+    assert!(model.view.is_up(NodeId(2)));
+    assert_eq!(model.view.memory_shortage.unwrap().node, NodeId(2));
+    let explanation = model.get_status().blocked_on.remove(0).explanation.unwrap();
+    assert!(explanation.contains("needs 900 MiB more"), "{explanation}");
+}
+
+#[test]
+fn exhausted_nodes_share_an_empty_one() {
+    let mut model = Model::start(3, 1, 12);
+    model.resident_bytes = (0..3).map(|id| (NodeId(id), 950 << 20)).collect();
+    model.run_for_seconds(60);
+    let worker_counts = [0, 1, 2, 3].map(|id| model.count_primaries(NodeId(id)));
+    assert_eq!(worker_counts, [3; 4]);
+    assert_eq!(model.started_instances.len(), 3);
+}

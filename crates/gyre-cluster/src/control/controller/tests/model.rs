@@ -55,6 +55,8 @@ pub struct Model {
     pub refusal_reasons: BTreeMap<usize, String>,
     /// The memory by node, out of a limit of 1,000 MiB.
     pub resident_bytes: BTreeMap<NodeId, u64>,
+    /// The allocations that wait for memory, by node.
+    pub awaited_bytes: BTreeMap<NodeId, u64>,
     /// The unprocessed events on each node.
     pub pending_event_count: u64,
     pub incarnations: BTreeMap<NodeId, u64>,
@@ -119,6 +121,7 @@ impl Model {
             backlog_epoch_count: 4,
             resident_bytes: BTreeMap::new(),
             refusal_reasons: BTreeMap::new(),
+            awaited_bytes: BTreeMap::new(),
             pending_event_count: 0,
             incarnations: BTreeMap::new(),
             reference_times: BTreeMap::new(),
@@ -446,6 +449,7 @@ impl Model {
             memory: Some(MemoryUsage {
                 resident_bytes: self.resident_bytes.get(&node).copied().unwrap_or(0),
                 growth_bytes: 0,
+                awaited_bytes: self.awaited_bytes.get(&node).copied().unwrap_or(0),
                 limit_bytes: 1000 << 20,
                 max_limit_bytes: 1000 << 20,
             }),
