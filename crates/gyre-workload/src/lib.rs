@@ -17,6 +17,7 @@
 mod config;
 mod event;
 mod graph;
+mod hostile;
 mod random;
 mod scenario;
 mod standard;
@@ -27,6 +28,7 @@ mod workload;
 pub use config::{ConfigError, Mix, WorkloadConfig};
 pub use event::GeneratedEvent;
 pub use graph::Edge;
+pub use hostile::HostileEpisode;
 pub use scenario::Scenario;
 pub use stream::ProducerStream;
 pub use topics::{TOPIC_COUNT, Topic, Topics};

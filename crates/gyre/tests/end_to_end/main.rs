@@ -7,6 +7,7 @@ mod command_line;
 mod environment;
 mod formats;
 mod history;
+mod hostile;
 mod input;
 #[cfg(feature = "kafka")]
 mod kafka;
