@@ -62,6 +62,8 @@ fn write_unknown_version(path: &Path, magic: &str) -> Option<()> {
 /// Changes the version in each file of node 1 that has `magic`, and returns those files.
 fn write_unknown_versions(cluster_path: &Path, magic: &str) -> Vec<PathBuf> {
     let mut paths = list_files(&cluster_path.join("data/node-1"));
+    // A node deletes unfinished files when it starts.
+    paths.retain(|path| path.extension() != Some("tmp".as_ref()));
     paths.retain(|path| write_unknown_version(path, magic).is_some());
     assert!(!paths.is_empty(), "no file has the magic {magic}");
     paths
