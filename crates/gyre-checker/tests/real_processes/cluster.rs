@@ -191,8 +191,7 @@ impl LocalCluster {
 
     /// Returns the nodes that store the checkpoints of worker 0.
     pub fn list_checkpoint_holders(&self) -> Vec<usize> {
-        let status = self.wait_for_status(|_| true);
-        let is_holder = |&node: &usize| status["nodes"][node]["checkpoints"][0] == 0;
+        let is_holder = |node: &usize| self.get_path(&format!("node-{node}/checkpoints/0/0")).exists();
         (0..self.nodes.len()).filter(is_holder).collect()
     }
 

@@ -28,15 +28,15 @@ fn enable_pruning(cluster: &mut LocalCluster) {
 #[ignore = "takes three minutes; the simulator has the same fault"]
 fn pruned_cluster_survives_a_long_outage_of_two_checkpoint_holders() {
     let layout = Layout {
-        spare_count: 9,
+        worker_count: 7,
         job: SHORT_WINDOW_JOB,
         ..Layout::default()
     };
     assert_no_violation(layout, enable_pruning, |cluster| {
         sleep(Duration::from_secs(5));
         let holders = cluster.list_checkpoint_holders();
-        cluster.kill_nodes(&Vec::from_iter(0..12));
-        let other_nodes = (0..12).filter(|node| !holders.contains(node));
+        cluster.kill_nodes(&Vec::from_iter(0..7));
+        let other_nodes = (0..7).filter(|node| !holders.contains(node));
         other_nodes.for_each(|node| cluster.start_node(node));
         sleep(Duration::from_secs(170));
         holders.iter().for_each(|&node| cluster.start_node(node));
@@ -54,7 +54,7 @@ fn next_node_can_be_wiped_at_the_first_full_status() {
         layout,
         |_| {},
         |cluster| {
-            for node in [1, 2, 0] {
+            for node in [1, 2, 0].repeat(4) {
                 cluster.wait_for_redundancy();
                 cluster.wipe_node(node);
                 cluster.start_node(node);
@@ -76,9 +76,9 @@ fn flipped_bit_in_the_configuration_changes_no_result() {
             let mut corrupt_bytes = original_text.clone().into_bytes();
             corrupt_bytes[last_digit_index] ^= 1;
             for bytes in [&corrupt_bytes, original_text.as_bytes()] {
-                cluster.kill_nodes(&[1]);
+                cluster.kill_nodes(&[0, 1, 2]);
                 std::fs::write(&path, bytes).unwrap();
-                cluster.start_node(1);
+                (0..3).for_each(|node| cluster.start_node(node));
                 sleep(Duration::from_secs(8));
             }
         },
