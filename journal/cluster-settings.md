@@ -49,7 +49,7 @@ which let one node's veto keep a deletion going. A majority now suffices to prun
 ## Tokens without a quorum
 
 `/v1/status` must answer without a quorum, and removing a lost node is how a quorum is restored. Both use the newest
-settings that the node can find in 3 s. Removal also needs an answer from a peer, which carries any newer view, so one
+settings that the node can find in 5 s. Removal also needs an answer from a peer, which carries any newer view, so one
 stale disk is not enough. An isolated node with an old disk still shows its status to a revoked token.
 
 ## Builds of a user's job

@@ -83,6 +83,14 @@ pub struct Settings {
     /// read and change all data; turn it on only for measurements on an isolated network. See
     /// `journal/transport.md`.
     pub allow_plaintext_peers: bool,
+    /// Whether the cluster's configuration was generated for this start, so that the node need not
+    /// wait for members of an existing cluster. See `journal/cluster-formation.md`.
+    #[serde(skip)]
+    pub is_new_cluster: bool,
+    /// The number of node ids that the cluster is known to have assigned, from a source other than
+    /// the data directory. A node whose view has fewer does not form the metadata group.
+    #[serde(skip)]
+    pub min_next_node_id: u32,
 }
 
 impl Settings {
@@ -119,6 +127,8 @@ impl Default for Settings {
             max_rebuild_bytes: 0,
             checkpoint_scrub_interval: Duration::from_secs(600),
             allow_plaintext_peers: false,
+            is_new_cluster: false,
+            min_next_node_id: 0,
         }
     }
 }

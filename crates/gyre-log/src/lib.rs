@@ -27,18 +27,20 @@
 //!     }
 //! }
 //!
+//! let placement = Placement { replicas: vec![0], preferred_leader: 0 };
 //! let config = GroupsConfig {
 //!     node: 0,
 //!     incarnation: 1,
 //!     file_system: Arc::new(gyre_storage::SimulatedFileSystem::new(0)),
 //!     directory: "log".into(),
-//!     initial_placements: vec![Placement { replicas: vec![0], preferred_leader: 0 }],
+//!     initial_placements: vec![placement.clone()],
 //!     heartbeat_interval: Duration::from_millis(200),
 //!     election_timeout: Duration::from_millis(800),
 //!     random_seed: 1,
 //! };
 //! let now = Duration::ZERO;
 //! let mut groups = Groups::<ByteCount>::open(config, now)?;
+//! groups.set_placement(0, placement);
 //! while groups.propose(0, "hello".into()).is_err() {
 //!     groups.poll(now)?;
 //! }

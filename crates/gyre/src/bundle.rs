@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | `cluster.json` | The founders, the job and the hashes of the tokens | Every founder |
 //! | `nodes/ID.json` | One founder's certificate and key | That founder |
+//! | `growth/ID.json` | The number of assigned node ids, which a founder writes after a join | That founder |
 //! | `authority.json` | The key that signs certificates | A joining node |
 //! | `client/` | `ca.pem`, `urls` and one `SCOPE.token` per scope | Clients, a joining node |
 

@@ -154,7 +154,7 @@ impl PeerMonitor {
         &mut self,
         now: Instant,
         view: &ClusterView,
-        stale_view_version: Option<u64>,
+        ping: &PeerMessage,
         outbox: &mut Outbox,
     ) {
         self.answered_at
@@ -169,7 +169,7 @@ impl PeerMonitor {
             .iter_mut()
             .filter(|(_, probe)| probe.next_ping_at <= now)
         {
-            send_to_peer(outbox, node, PeerMessage::Ping { stale_view_version });
+            send_to_peer(outbox, node, ping.clone());
             let is_recent = now - probe.started_at < self.failure_timeout;
             probe.next_ping_at = now
                 + if is_recent {

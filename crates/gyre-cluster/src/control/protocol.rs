@@ -18,6 +18,8 @@ pub enum PeerMessage {
     Ping {
         /// Set by a node without a path to the leader, whose view may name only former members.
         stale_view_version: Option<u64>,
+        /// The history that the sender's files belong to, if it has ever seen a leader.
+        history_id: Option<u64>,
     },
     /// Proves that the link works in both directions.
     Pong {
@@ -25,6 +27,8 @@ pub enum PeerMessage {
         root: Option<Root>,
         /// The sender's view, if it is newer than the `stale_view_version` of the ping.
         view: Option<Arc<ClusterView>>,
+        /// As in a ping.
+        history_id: Option<u64>,
     },
     /// Child to parent. It starts or renews the child's subscription.
     Heartbeat {

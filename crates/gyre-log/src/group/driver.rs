@@ -49,6 +49,8 @@ pub(super) struct Shared<Output> {
     pub directories: Directories,
     /// The desired placement of each group, once known.
     pub placements: Vec<Option<Placement>>,
+    /// See [`Groups::set_presumed_replicas`].
+    pub presumed_replicas: Option<Vec<NodeId>>,
     pub initial_leaders: Vec<NodeId>,
     pub lost_nodes: Vec<NodeId>,
     pub down_nodes: Vec<NodeId>,
@@ -62,6 +64,14 @@ impl<Output> Shared<Output> {
     pub fn is_undesired(&self, group: GroupId) -> bool {
         let placement = self.placements.get(group).and_then(Option::as_ref);
         placement.is_some_and(|placement| !placement.replicas.contains(&self.node))
+    }
+
+    /// Returns the nodes on which `group` is known, or else presumed, to be placed.
+    pub fn get_placed_replicas(&self, group: GroupId) -> Option<&[NodeId]> {
+        match &self.placements[group] {
+            Some(placement) => Some(&placement.replicas),
+            None => self.presumed_replicas.as_deref(),
+        }
     }
 
     pub fn get_preferred_leader(&self, group: GroupId) -> NodeId {
@@ -107,6 +117,7 @@ impl<S: StateMachine> Groups<S> {
                 wal,
                 directories,
                 placements: vec![None; placements.len()],
+                presumed_replicas: None,
                 initial_leaders: placements
                     .iter()
                     .map(|initial| initial.preferred_leader)
@@ -143,12 +154,22 @@ impl<S: StateMachine> Groups<S> {
     /// Sets the desired members and leader of `group`. All nodes should be given the same value.
     ///
     /// The leader adds missing members and then removes surplus ones. A node deletes its replica
-    /// once it is neither desired nor a member.
+    /// once it is neither desired nor a member. A new group and a sole voter start only after this
+    /// call or [`Groups::set_presumed_replicas`].
     pub fn set_placement(&mut self, group: GroupId, placement: Placement) {
         self.shared.placements[group] = Some(placement);
     }
 
+    /// Sets the nodes on which the groups without a known placement are presumed to be.
+    ///
+    /// It is for the group that stores the placements, and so must start without one. If that group
+    /// has moved to other nodes after all, `nodes` with blank or old disks can form it again.
+    pub fn set_presumed_replicas(&mut self, nodes: Option<Vec<NodeId>>) {
+        self.shared.presumed_replicas = nodes;
+    }
+
     /// Declares that `nodes` will never return, so that starting replicas do not wait for them.
+    /// If one of a group's two voters is among them, the other removes it without a quorum.
     ///
     /// This is an operator's decision: committed entries can be lost if one of `nodes` returns
     /// after all, or if the starting replica's disk is old.

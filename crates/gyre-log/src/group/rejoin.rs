@@ -12,6 +12,10 @@
 //! All members must answer, not just the leader, which may have been deposed with a forgotten vote.
 //! A replica that is itself rejoining answers too, and the one with the best log meets every
 //! floor, so a whole group can restart at once.
+//!
+//! If no other replica has a log, nothing shows that the membership is current: a sole voter's disk
+//! may be from before the group grew, and blank founders may all have been replaced. The replica
+//! then also waits until it is told where the group is placed, and for those nodes' answers.
 
 use std::collections::BTreeMap;
 
@@ -66,6 +70,11 @@ impl Rejoin {
         self.answers.contains_key(&node)
     }
 
+    /// Returns whether another replica has answered that has more than the initial log.
+    pub fn is_corroborated(&self) -> bool {
+        (self.answers.values().flatten()).any(|summary| summary.last_position > Position::INITIAL)
+    }
+
     /// Returns the newest of `own` and the reported memberships.
     pub fn find_membership<'a>(&'a self, own: &'a Membership) -> &'a Membership {
         let reported = self.answers.values().flatten();
@@ -78,11 +87,13 @@ impl Rejoin {
     /// Returns the conditions for `node`, whose disk holds `own`, once the answers suffice.
     ///
     /// The members in `lost_nodes` need not answer: an operator has declared them gone for good.
+    /// `placed_replicas` are the nodes on which the group is placed, if that is known.
     pub fn evaluate(
         &self,
         node: NodeId,
         own: &ReplicaSummary,
         lost_nodes: &[NodeId],
+        placed_replicas: Option<&[NodeId]>,
     ) -> Option<Admission> {
         // No quorum depends on a non-voter, so a current leader's word is enough for one. This lets
         // a replacement replica start while the member that it replaces is down.
@@ -96,11 +107,21 @@ impl Rejoin {
             });
         }
 
+        let needs_no_answer = |other: &NodeId| *other == node || lost_nodes.contains(other);
+        let has_placement_answered = placed_replicas.is_some_and(|replicas| {
+            (replicas.contains(&node) || own.last_position > Position::INITIAL)
+                && (replicas.iter()).all(|other| needs_no_answer(other) || self.has_answer(*other))
+        });
+        if !self.is_corroborated() && !has_placement_answered {
+            return None;
+        }
         let membership = self.find_membership(&own.membership);
         // The membership on disk can be so old that all of its other members have been replaced.
-        // Only another replica can then name the current ones.
-        let has_other_members = membership.iterate_members().any(|member| member != node);
-        if has_other_members && self.answers.values().all(Option::is_none) {
+        // Only another replica can then name the current ones. Of one or two voters, each has every
+        // committed entry.
+        let is_last_voter =
+            membership.voters.len() <= 2 && membership.voters.iter().all(needs_no_answer);
+        if !is_last_voter && self.answers.values().all(Option::is_none) {
             return None;
         }
         let mut admission = Admission {
@@ -136,6 +157,8 @@ impl Rejoin {
 mod tests {
     use super::*;
 
+    const PLACEMENT: Option<&[NodeId]> = Some(&[0, 1, 2]);
+
     fn create_summary(term: u64, index: u64) -> ReplicaSummary {
         ReplicaSummary {
             term,
@@ -161,26 +184,63 @@ mod tests {
         let mut leader = create_summary(3, 9);
         leader.is_confirmed = true;
         rejoin.record_answer(1, Some(leader));
-        assert_eq!(rejoin.evaluate(0, &own, &[]), None);
-        assert_eq!(rejoin.evaluate(0, &own, &[2]), create_admission(3, 9));
+        assert_eq!(rejoin.evaluate(0, &own, &[], PLACEMENT), None);
+        assert_eq!(
+            rejoin.evaluate(0, &own, &[2], PLACEMENT),
+            create_admission(3, 9)
+        );
         rejoin.record_answer(2, Some(create_summary(4, 8)));
-        assert_eq!(rejoin.evaluate(0, &own, &[]), create_admission(4, 8));
+        assert_eq!(
+            rejoin.evaluate(0, &own, &[], PLACEMENT),
+            create_admission(4, 8)
+        );
     }
 
     #[test]
     fn replica_whose_former_members_are_all_gone_waits_for_the_current_ones() {
         let (mut rejoin, own) = (Rejoin::default(), create_summary(2, 5));
-        assert_eq!(rejoin.evaluate(0, &own, &[1, 2]), None);
+        assert_eq!(rejoin.evaluate(0, &own, &[1, 2], PLACEMENT), None);
         rejoin.record_answer(2, None);
-        assert_eq!(rejoin.evaluate(0, &own, &[1]), None);
+        assert_eq!(rejoin.evaluate(0, &own, &[1], PLACEMENT), None);
 
         let mut summary = create_summary(3, 9);
         summary.membership.index = 8;
         summary.membership.voters = vec![0, 3, 4];
         rejoin.record_answer(3, Some(summary));
-        assert_eq!(rejoin.evaluate(0, &own, &[1, 2]), None);
+        assert_eq!(rejoin.evaluate(0, &own, &[1, 2], PLACEMENT), None);
         rejoin.record_answer(4, Some(create_summary(3, 10)));
-        assert_eq!(rejoin.evaluate(0, &own, &[1, 2]), create_admission(3, 10));
+        assert_eq!(
+            rejoin.evaluate(0, &own, &[1, 2], PLACEMENT),
+            create_admission(3, 10)
+        );
+    }
+
+    #[test]
+    fn sole_voter_needs_the_placement_and_the_answers_of_its_nodes() {
+        for mut own in [create_summary(1, 1), create_summary(2, 5)] {
+            own.membership.voters = vec![0];
+            let mut rejoin = Rejoin::default();
+            assert_eq!(rejoin.evaluate(0, &own, &[], None), None);
+            assert_eq!(rejoin.evaluate(0, &own, &[], PLACEMENT), None);
+            assert!(rejoin.evaluate(0, &own, &[], Some(&[0])).is_some());
+
+            let mut summary = create_summary(3, 9);
+            summary.membership.index = 8;
+            rejoin.record_answer(1, Some(summary.clone()));
+            assert_eq!(rejoin.evaluate(0, &own, &[], Some(&[0])), None);
+            rejoin.record_answer(2, Some(summary));
+            assert_eq!(rejoin.evaluate(0, &own, &[], None), create_admission(3, 9));
+        }
+    }
+
+    #[test]
+    fn blank_founders_do_not_form_a_group_that_is_placed_elsewhere() {
+        let (mut rejoin, own) = (Rejoin::default(), create_summary(1, 1));
+        rejoin.record_answer(1, Some(create_summary(1, 1)));
+        rejoin.record_answer(2, Some(create_summary(1, 1)));
+        for placement in [None, Some(&[3, 4, 5][..]), Some(&[0, 4, 5])] {
+            assert_eq!(rejoin.evaluate(0, &own, &[], placement), None);
+        }
     }
 
     #[test]
@@ -191,9 +251,12 @@ mod tests {
         summary.membership.voters = vec![0, 1, 3];
         rejoin.record_answer(1, Some(summary));
         rejoin.record_answer(2, None);
-        assert_eq!(rejoin.evaluate(0, &own, &[]), None);
+        assert_eq!(rejoin.evaluate(0, &own, &[], PLACEMENT), None);
         rejoin.record_answer(3, Some(create_summary(3, 10)));
-        assert_eq!(rejoin.evaluate(0, &own, &[]), create_admission(3, 10));
+        assert_eq!(
+            rejoin.evaluate(0, &own, &[], PLACEMENT),
+            create_admission(3, 10)
+        );
     }
 
     #[test]
@@ -202,10 +265,10 @@ mod tests {
         let mut leader = create_summary(3, 9);
         leader.membership.learners = vec![5];
         rejoin.record_answer(1, Some(leader.clone()));
-        assert_eq!(rejoin.evaluate(5, &own, &[]), None);
+        assert_eq!(rejoin.evaluate(5, &own, &[], None), None);
         leader.is_confirmed = true;
         rejoin.record_answer(1, Some(leader));
-        assert_eq!(rejoin.evaluate(5, &own, &[]), create_admission(3, 9));
+        assert_eq!(rejoin.evaluate(5, &own, &[], None), create_admission(3, 9));
     }
 
     #[test]
@@ -215,9 +278,15 @@ mod tests {
         leader.committed_position.index = 8;
         rejoin.record_answer(1, Some(leader));
         rejoin.record_answer(2, Some(create_summary(2, 6)));
-        assert_eq!(rejoin.evaluate(0, &own, &[]), create_admission(2, 9));
+        assert_eq!(
+            rejoin.evaluate(0, &own, &[], PLACEMENT),
+            create_admission(2, 9)
+        );
         rejoin.record_answer(1, Some(create_summary(2, 3)));
-        assert_eq!(rejoin.evaluate(0, &own, &[]), create_admission(2, 8));
+        assert_eq!(
+            rejoin.evaluate(0, &own, &[], PLACEMENT),
+            create_admission(2, 8)
+        );
     }
 
     #[test]
@@ -226,7 +295,10 @@ mod tests {
         rejoin.record_answer(1, Some(create_summary(1, 1)));
         rejoin.record_answer(2, Some(create_summary(2, 3)));
         rejoin.record_answer(1, Some(create_summary(2, 3)));
-        assert_eq!(rejoin.evaluate(0, &own, &[]), create_admission(2, 3));
+        assert_eq!(
+            rejoin.evaluate(0, &own, &[], PLACEMENT),
+            create_admission(2, 3)
+        );
     }
 
     #[test]
@@ -234,11 +306,14 @@ mod tests {
         let (mut rejoin, own) = (Rejoin::default(), create_summary(1, 1));
         rejoin.record_answer(1, Some(create_summary(1, 1)));
         rejoin.record_answer(2, Some(create_summary(1, 1)));
-        assert_eq!(rejoin.evaluate(0, &own, &[]), create_admission(1, 1));
+        assert_eq!(
+            rejoin.evaluate(0, &own, &[], PLACEMENT),
+            create_admission(1, 1)
+        );
 
         let mut rejoin = Rejoin::default();
         rejoin.record_answer(1, Some(create_summary(1, 1)));
         rejoin.record_answer(2, Some(create_summary(2, 7)));
-        assert_eq!(rejoin.evaluate(0, &own, &[]), None);
+        assert_eq!(rejoin.evaluate(0, &own, &[], PLACEMENT), None);
     }
 }

@@ -138,8 +138,12 @@ impl RestartModel {
         rejoin.record_answer(peer as u32, Some(answer));
         let third_member = (MEMBER_COUNT - index - peer) as u32;
         let ignored = Vec::from_iter((self.0 == Rule::OneOtherMember).then_some(third_member));
-        if let Some(admission) = rejoin.evaluate(index as u32, &replica.disk.summarize(), &ignored)
-        {
+        if let Some(admission) = rejoin.evaluate(
+            index as u32,
+            &replica.disk.summarize(),
+            &ignored,
+            Some(&[0, 1, 2]),
+        ) {
             if replica.floor.is_none() {
                 replica.adopt_term(admission.term);
                 replica.disk.vote.get_or_insert(index);

@@ -30,6 +30,41 @@ fn former_sole_voter_follows_the_restart_rule() {
 }
 
 #[test]
+fn former_sole_voter_does_not_lead_with_an_old_disk() {
+    let mut network = Network::start(&[0]);
+    let image = network.get_disk(0).capture_image();
+    network.set_placement(&[0, 1, 2]);
+    network.wait_until_converged();
+    network.commit_commands(3, 8);
+    network.isolated_node = Some(0);
+    network.get_disk(0).restore_image(&image);
+    network.restart_node(0).unwrap();
+    network.commit_commands(50, 8);
+    assert_eq!(network.get_status(0).awaited_members, [1, 2]);
+    network.isolated_node = None;
+    network.wait_until_converged();
+}
+
+#[test]
+fn survivor_of_two_voters_continues_at_any_step_of_adding_a_third() {
+    for (survivor, lost_node) in [(0, 1), (1, 0)] {
+        for step_count in 0..80 {
+            let mut network = Network::start(&[0, 1]);
+            network.commit_commands(3, 8);
+            network.set_placement(&[0, 1, 2]);
+            (0..step_count).for_each(|_| network.run_step());
+            network.nodes.remove(&lost_node);
+            network.packets.retain(|packet| packet.from != lost_node);
+            for groups in network.nodes.values_mut() {
+                groups.set_lost_nodes(vec![lost_node]);
+            }
+            network.set_placement(&[survivor, 2]);
+            network.wait_until_converged();
+        }
+    }
+}
+
+#[test]
 fn split_vote_does_not_repeat() {
     let mut network = Network::start(&[0, 1, 2]);
     network.nodes.remove(&0);

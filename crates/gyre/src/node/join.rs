@@ -7,7 +7,6 @@ use anyhow::{Context, Result, ensure};
 use gyre_client::{Client, ClientConfig, Method};
 use gyre_cluster::{ClusterConfig, NodeConfig};
 use gyre_job::Application;
-use gyre_model::api::MembershipReply;
 use gyre_server::{ClusterDescription, Scope};
 use gyre_tools::read_text;
 
@@ -88,7 +87,6 @@ impl JoinOptions {
             .map(|authority| authority.issue_credentials(&[&address.host]))
             .transpose()?;
 
-        remove_predecessor(&client, &address).await?;
         let (join_token, is_spare) = (rand::random::<u64>(), self.spare);
         let request = format!(
             "/v1/nodes?join_token={join_token}&http_address={address}&peer_address={peer_address}&is_spare={is_spare}"
@@ -110,29 +108,6 @@ impl JoinOptions {
             credentials.as_ref(),
         )
     }
-}
-
-/// Removes the member that had `address`, if the metadata group has no quorum.
-///
-/// After a restart of the whole cluster, the other replicas wait for that member until it is
-/// removed. A join cannot commit without them.
-async fn remove_predecessor(client: &Client, address: &NodeAddress) -> Result<()> {
-    let status = client.get_status().await?;
-    let predecessor = status
-        .nodes
-        .iter()
-        .rfind(|node| node.http_address == address.to_string());
-    if let Some(node) = predecessor.filter(|_| !status.has_quorum) {
-        let path = format!("/v1/nodes/{}", node.id);
-        // A refusal means that there is a quorum by now, and the join then evicts the member.
-        if let Err(error) = client
-            .request::<MembershipReply>(Method::DELETE, &path)
-            .await
-        {
-            tracing::info!(%error, "the previous member at this address was not removed");
-        }
-    }
-    Ok(())
 }
 
 /// Appends the default port to a bare host, and leaves a URL as it is.

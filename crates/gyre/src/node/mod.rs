@@ -1,6 +1,7 @@
 //! `gyre node`.
 
 mod directory;
+mod growth_record;
 mod join;
 mod proposal;
 #[cfg(test)]
@@ -21,6 +22,7 @@ pub use self::directory::{
     ServerFile, create_data_directory, format_directory_name, is_in_use, open_data_directory,
     parse_directory_index,
 };
+use self::growth_record::GrowthRecord;
 use crate::address::bind_listener;
 use crate::bundle::Bundle;
 use crate::job_file::configure_stored_job;
@@ -46,7 +48,8 @@ const SEAL_RETRY_DELAY: Duration = Duration::from_millis(200);
   gyre node --data-dir gyre-data/node-3 --join 127.0.0.1:7400
                                                          Add a node to the cluster of gyre up")]
 pub struct NodeCommand {
-    /// The node's data directory. If it holds a node, --bundle, --id and --join are ignored
+    /// The node's data directory. If it holds a node, --id, --join and the configuration in
+    /// --bundle are ignored
     #[arg(long, value_name = "DIR", env = "GYRE_DATA_DIR")]
     data_dir: PathBuf,
     /// The directory that `gyre init` created
@@ -78,6 +81,9 @@ pub struct NodeCommand {
     /// Stop at the end of standard input. This ties a node's lifetime to that of `gyre up`
     #[arg(long, hide = true)]
     stop_with_stdin: bool,
+    /// The cluster has just been created, so no member of it needs to be waited for
+    #[arg(long, hide = true, conflicts_with = "bundle")]
+    new_cluster: bool,
 }
 
 impl NodeCommand {
@@ -113,10 +119,16 @@ impl NodeCommand {
         let proposal =
             proposal::build_proposal(cluster, &job, &server.access, &self.runtime, token_path)?;
         directory::add_checksums(&directory, &server);
+        let growth_record = match &self.bundle {
+            Some(path) => GrowthRecord::open(path, directory.config())?,
+            None => None,
+        };
         let settings = Settings {
             proposal: Some(Arc::new(proposal)),
             // No timer seals an epoch before the node has the cluster's settings.
             epoch_interval: Duration::ZERO,
+            is_new_cluster: self.new_cluster,
+            min_next_node_id: growth_record.as_ref().map_or(0, GrowthRecord::next_node_id),
             allow_plaintext_peers: server.is_insecure,
             ..apply_overrides(&self.runtime.overrides)?
         };
@@ -167,6 +179,9 @@ impl NodeCommand {
         let memory_usage = node.handle().measure_memory();
         let memory_limit_bytes = memory_usage.map_or(u64::MAX, |usage| usage.limit_bytes);
         tokio::spawn(serve(http_listener, tls, router, memory_limit_bytes));
+        if let Some(record) = growth_record {
+            tokio::spawn(record.record_joins(node.handle()));
+        }
         tokio::spawn(crate::allocator::manage_pages(node.handle()));
         let failure = node.wait_for_failure().await;
         if failure.needs_restart() {

@@ -162,7 +162,7 @@ impl UpCommand {
             }
         }
         for path in stopped_paths {
-            processes.spawn(&path, &self.runtime, &urls)?;
+            processes.spawn(&path, &self.runtime, &urls, is_new)?;
         }
 
         let client = Client::new(ClientConfig {

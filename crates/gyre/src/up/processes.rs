@@ -38,13 +38,15 @@ impl NodeProcesses {
         directory: &Path,
         options: &RuntimeOptions,
         urls: &[String],
+        is_new_cluster: bool,
     ) -> Result<()> {
         let mut command = Command::new(std::env::current_exe()?);
         command
             .arg("node")
             .arg("--data-dir")
             .arg(directory)
-            .arg("--stop-with-stdin");
+            .arg("--stop-with-stdin")
+            .args(is_new_cluster.then_some("--new-cluster"));
         if !gyre_cluster::DataDirectory::is_initialized(directory) {
             command.args(["--join", &urls.join(",")]);
         }

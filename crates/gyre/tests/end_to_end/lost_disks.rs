@@ -1,6 +1,8 @@
-//! Nodes that return with empty disks.
+//! Nodes that return with empty or old disks.
 
-use crate::support::{Deployment, Load, list_files, wait_until};
+use std::fs;
+
+use crate::support::{Cluster, Deployment, Load, list_files, wait_until};
 
 #[test]
 fn next_disk_may_be_lost_as_soon_as_redundancy_is_full() {
@@ -19,7 +21,7 @@ fn next_disk_may_be_lost_as_soon_as_redundancy_is_full() {
                 && status["nodes"][index]["pid"] == deployment.processes[&index].pid()
         });
         let paths = list_files(&deployment.get_path(&format!("node-{index}/log")));
-        let mut files = paths.iter().flat_map(std::fs::read);
+        let mut files = paths.iter().flat_map(fs::read);
         assert!(
             files.any(|bytes| String::from_utf8_lossy(&bytes).contains("topic-")),
             "redundancy is full, but node {index} stores no event"
@@ -27,4 +29,92 @@ fn next_disk_may_be_lost_as_soon_as_redundancy_is_full() {
     }
     load.wait_for_progress(&apis[0]);
     load.stop_and_verify(&apis);
+}
+
+/// Grows one founder to four nodes under load. `image` is its data directory from before that.
+fn grow_cluster() -> (Deployment, Load) {
+    let mut deployment = Deployment::start(1, "");
+    deployment.kill_node(0);
+    let [directory, image] = ["node-0", "image"].map(|name| deployment.get_path(name));
+    for path in list_files(&directory) {
+        let target = image.join(path.strip_prefix(&directory).unwrap());
+        fs::create_dir_all(target.parent().unwrap()).unwrap();
+        fs::copy(path, target).unwrap();
+    }
+    let apis = deployment.list_apis(4);
+    for (index, api) in apis.iter().enumerate() {
+        deployment.start_node(index);
+        api.wait_until_ready();
+    }
+    let load = Load::start(apis.clone());
+    apis[1].wait_until_healthy(4);
+    load.wait_for_progress(&apis[1]);
+    (deployment, load)
+}
+
+#[test]
+fn sole_founder_with_an_empty_disk_and_the_original_bundle_rejoins() {
+    let (mut deployment, load) = grow_cluster();
+    let apis = deployment.list_apis(4);
+    deployment.wipe_node(0);
+    _ = fs::remove_dir_all(deployment.get_path("bundle/growth"));
+    wait_until("the replacement of node 0's replicas", || {
+        let status = apis[1].get("/v1/status").expect_json();
+        status["nodes"][0]["is_metadata_replica"] == false
+    });
+    deployment.start_node(0);
+    apis[0].wait_until_ready();
+    load.wait_for_progress(&apis[0]);
+    load.stop_and_verify(&apis);
+}
+
+#[test]
+fn sole_founder_waits_for_the_joined_nodes_if_all_of_them_are_down() {
+    let (mut deployment, load) = grow_cluster();
+    let apis = deployment.list_apis(4);
+    for is_disk_empty in [true, false] {
+        (1..4).for_each(|index| deployment.kill_node(index));
+        deployment.wipe_node(0);
+        if !is_disk_empty {
+            fs::rename(deployment.get_path("image"), deployment.get_path("node-0")).unwrap();
+        }
+        deployment.start_node(0);
+        let founder = deployment.processes.get_mut(&0).unwrap();
+        founder.wait_for_output("the cluster already exists");
+        (1..4).for_each(|index| deployment.start_node(index));
+        load.wait_for_progress(&apis[0]);
+        apis[0].wait_until_healthy(4);
+    }
+    load.stop_and_verify(&apis);
+}
+
+/// Replaces the disk of the last of `node_count` nodes as the runbook says.
+fn replace_last_disk(node_count: usize, is_first_drained: bool, expected_redundancy: &str) {
+    let mut cluster = Cluster::start_with_files(node_count, &[], "");
+    let (apis, index) = (cluster.list_apis(node_count), node_count - 1);
+    let load = Load::start(apis.clone());
+    load.wait_for_progress(&apis[0]);
+    if is_first_drained {
+        cluster.run_client(1, "drain 0");
+    }
+    cluster.kill_node(index);
+    cluster.up.wait_for_output(&format!("node-{index} ended"));
+    fs::remove_dir_all(cluster.path().join(format!("data/node-{index}"))).unwrap();
+    let _node = cluster.spawn_node(index, &format!("--join {}", cluster.ports.get_address(0)));
+    wait_until("the lost node to be forgotten", || {
+        let status = apis[index].get_with_retries("/v1/status").expect_json();
+        status["nodes"][index]["id"] == node_count && status["redundancy"] == expected_redundancy
+    });
+    load.wait_for_progress(&apis[index]);
+    load.stop_and_verify(&apis);
+}
+
+#[test]
+fn disk_is_replaced_on_two_nodes() {
+    replace_last_disk(2, false, "insufficient");
+}
+
+#[test]
+fn disk_is_replaced_on_three_nodes_while_one_is_drained() {
+    replace_last_disk(3, true, "full");
 }

@@ -158,8 +158,8 @@ fn add_node(
         )));
     }
     for member in view.nodes.values_mut() {
-        if member.peer_address == info.peer_address && member.state.is_live() {
-            member.state = NodeState::Down;
+        if member.peer_address == info.peer_address {
+            member.state = NodeState::Removed;
         }
     }
     let node = NodeId(view.next_node_id);

@@ -83,6 +83,23 @@ impl MetadataReplica {
         }
     }
 
+    /// See [`Groups::set_presumed_replicas`].
+    pub fn set_presumed_replicas(&mut self, nodes: Option<&[NodeId]>) {
+        let nodes = nodes.map(|nodes| nodes.iter().map(|node| node.0).collect());
+        self.groups.set_presumed_replicas(nodes);
+    }
+
+    /// Returns whether there is a local replica, and it has never held an entry.
+    pub fn is_blank(&self) -> bool {
+        (self.groups.get_status(GROUP)).is_some_and(|status| status.last_index <= 1)
+    }
+
+    /// Returns whether the local replica has started as the only voter.
+    pub fn is_sole_voter(&self) -> bool {
+        (self.groups.get_status(GROUP))
+            .is_some_and(|status| !status.is_rejoining && status.membership.voters == [self.node.0])
+    }
+
     /// Steers the group toward the current `view`. The leader stays unless `next_leader` is set.
     pub fn follow_view(&mut self, view: &ClusterView, next_leader: Option<NodeId>) {
         let leader = next_leader

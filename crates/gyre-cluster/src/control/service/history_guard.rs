@@ -14,8 +14,9 @@ const FILE_NAME: &str = "history-id";
 
 /// Remembers which metadata log this node's files belong to.
 ///
-/// If all metadata replicas restart with empty disks, they found the cluster again under the same
-/// cluster id. The logs and checkpoints on the other nodes then describe another history.
+/// If all metadata replicas restart with empty disks while no other member can reach them, they
+/// found the cluster again under the same cluster id. The logs and checkpoints on the other nodes
+/// then describe another history.
 pub(super) struct HistoryGuard {
     history_id: Option<u64>,
 }
@@ -35,6 +36,20 @@ impl HistoryGuard {
         })
     }
 
+    pub fn history_id(&self) -> Option<u64> {
+        self.history_id
+    }
+
+    /// Returns whether this node's files belong to a history other than `history_id`.
+    pub fn is_foreign(&self, history_id: u64) -> bool {
+        self.history_id.is_some_and(|own_id| own_id != history_id)
+    }
+
+    /// Durably assigns this node's files to a history that no leader has.
+    pub fn mark_diverged(context: &ServiceContext) -> Result<(), Fatal> {
+        store_history_id(context, !context.random_seed)
+    }
+
     /// Stores the leader's `history_id` the first time, and fails if a later one differs.
     pub fn check_history(
         &mut self,
@@ -42,12 +57,7 @@ impl HistoryGuard {
         history_id: u64,
     ) -> Result<(), Fatal> {
         match self.history_id.replace(history_id) {
-            None => Ok(write_atomic_file(
-                &*context.file_system,
-                Path::new(FILE_NAME),
-                FORMAT,
-                &history_id.to_le_bytes(),
-            )?),
+            None => store_history_id(context, history_id),
             Some(stored_id) if stored_id == history_id => Ok(()),
             Some(stored_id) => Err(Fatal::new(format_args!(
                 "node {} has history_id {stored_id:016x}, but the metadata group has {history_id:016x}: \
@@ -57,4 +67,14 @@ impl HistoryGuard {
             ))),
         }
     }
+}
+
+fn store_history_id(context: &ServiceContext, history_id: u64) -> Result<(), Fatal> {
+    let (path, bytes) = (Path::new(FILE_NAME), history_id.to_le_bytes());
+    Ok(write_atomic_file(
+        &*context.file_system,
+        path,
+        FORMAT,
+        &bytes,
+    )?)
 }

@@ -96,6 +96,10 @@ impl ControlService {
                 .as_ref()
                 .and_then(|leadership| leadership.next_leader);
             self.replica.follow_view(self.feed.view(), next_leader);
+        } else {
+            let replicas = &self.feed.view().metadata_replicas[..];
+            self.replica
+                .set_presumed_replicas(self.may_form_group().then_some(replicas));
         }
 
         let view_version = self.feed.view().version;

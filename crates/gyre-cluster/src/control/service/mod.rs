@@ -1,6 +1,7 @@
 //! The Control service, which runs on every node.
 
 mod commit_latency;
+mod formation;
 mod history_guard;
 mod leadership;
 mod max_age;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::commit_latency::CommitLatencyMonitor;
+use self::formation::FormationGuard;
 use self::history_guard::HistoryGuard;
 use self::leadership::Leadership;
 use self::memory_monitor::MemoryMonitor;
@@ -56,6 +58,7 @@ pub struct ControlService {
     initial_view: Arc<ClusterView>,
     feed: Feed,
     history_guard: HistoryGuard,
+    formation_guard: FormationGuard,
     publisher: Publisher,
     settings_adoption: SettingsAdoption,
     replica: MetadataReplica,
@@ -107,6 +110,7 @@ impl ControlService {
         Ok(Self {
             layout: Arc::new(Layout::new(&context.cluster)),
             history_guard: HistoryGuard::open(&context)?,
+            formation_guard: FormationGuard::new(settings),
             publisher: Publisher::new(&context, &view),
             replica: MetadataReplica::open(&context, &initial_view)?,
             leadership: None,
@@ -157,6 +161,13 @@ impl ControlService {
         }
     }
 
+    fn build_ping(&self, stale_view_version: Option<u64>) -> PeerMessage {
+        PeerMessage::Ping {
+            stale_view_version,
+            history_id: self.history_guard.history_id(),
+        }
+    }
+
     fn handle_peer_message(
         &mut self,
         now: Instant,
@@ -167,17 +178,23 @@ impl ControlService {
         if !self.monitor.is_connected(peer) {
             self.monitor.record_connect(now, peer);
         }
+        if !self.check_peer_history(now, peer, &message)? {
+            return Ok(());
+        }
         match message {
-            PeerMessage::Ping { stale_view_version } => {
+            PeerMessage::Ping {
+                stale_view_version, ..
+            } => {
                 let view = self.feed.view();
                 let is_needed = stale_view_version.is_some_and(|version| version < view.version);
                 let pong = PeerMessage::Pong {
                     root: self.get_root(now),
                     view: is_needed.then(|| Arc::clone(view)),
+                    history_id: self.history_guard.history_id(),
                 };
                 send_to_peer(outbox, peer, pong);
             }
-            PeerMessage::Pong { root, view } => {
+            PeerMessage::Pong { root, view, .. } => {
                 self.monitor.record_pong(now, peer);
                 self.settings_adoption.has_reached_peer = true;
                 self.uplink.record_root(now, peer, root);
@@ -516,9 +533,10 @@ impl Service for ControlService {
         self.report_state(now);
         self.send_upward(now, outbox);
         self.propose_settings(now, outbox);
-        let stale_view_version = root.is_none().then(|| self.feed.view().version);
+        let ping = self.build_ping(root.is_none().then(|| self.feed.view().version));
+        self.send_formation_pings(now, &ping, outbox);
         self.monitor
-            .send_pings(now, self.feed.view(), stale_view_version, outbox);
+            .send_pings(now, self.feed.view(), &ping, outbox);
 
         self.deadline = replica_deadline
             .into_iter()

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use super::ControlService;
 use crate::control::QueryRoutes;
-use crate::control::protocol::{PeerMessage, send_to_peer};
+use crate::control::protocol::send_to_peer;
 use crate::control::tree::list_ancestors;
 use crate::{Instant, NodeId, Outbox};
 
@@ -40,8 +40,7 @@ impl ControlService {
                 && view.is_live(peer)
         };
         if let Some(peer) = self.preconnect_queue.peers.find(is_missing) {
-            let stale_view_version = None;
-            send_to_peer(outbox, peer, PeerMessage::Ping { stale_view_version });
+            send_to_peer(outbox, peer, self.build_ping(None));
             self.preconnect_queue.next_connect_at = now + self.context.settings.heartbeat_interval;
         }
     }

@@ -274,11 +274,11 @@ impl ControlService {
             }
             ControlRequest::GetSettings => self.try_describe_settings(now).map(Ok),
             ControlRequest::GetStatus => self.try_build_status(now, pending).map(Ok),
-            ControlRequest::Administer(AdminCommand::Remove(node))
-                if self.get_root(now).is_none() =>
-            {
+            ControlRequest::Administer(ref command) if self.get_root(now).is_none() => {
                 // The group may be waiting for this very member, as it does after a restart.
-                if now >= pending.next_override_at {
+                if now >= pending.next_override_at
+                    && let Some(node) = self.find_removed_node(command)
+                {
                     pending.next_override_at = now + self.context.settings.failure_timeout / 2;
                     for &replica in &self.feed.view().metadata_replicas {
                         send_to_peer(outbox, replica, PeerMessage::DeclareLost(node));
@@ -287,6 +287,25 @@ impl ControlService {
                 None
             }
             ControlRequest::Administer(_) => None,
+        }
+    }
+
+    /// Returns the member that `command` removes, or whose address it gives to a new node.
+    fn find_removed_node(&self, command: &AdminCommand) -> Option<NodeId> {
+        match command {
+            AdminCommand::Remove(node) => Some(*node),
+            AdminCommand::Join {
+                peer_address,
+                join_token,
+                ..
+            } => {
+                let mut members = self.feed.view().nodes.iter();
+                let (&node, _) = members.rfind(|(_, info)| {
+                    info.peer_address == *peer_address && info.join_token != Some(*join_token)
+                })?;
+                Some(node)
+            }
+            _ => None,
         }
     }
 

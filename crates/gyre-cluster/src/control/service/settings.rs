@@ -8,8 +8,9 @@ use crate::control::protocol::{PeerMessage, send_to_peer};
 use crate::control::{ClusterSettings, ControlReply, SettingsProposal, SettingsSource};
 use crate::{Fatal, Instant, NodeId, Outbox};
 
-/// How long a starting node looks for newer settings before it relies on the last known ones.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a starting node looks for newer settings before it relies on the last known ones. It
+/// exceeds the delay with which a new cluster or a single node forms the metadata group.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How long after its start a node reports the options that have not taken effect.
 const OPTION_WARNING_DELAY: Duration = Duration::from_secs(10);

@@ -2,6 +2,7 @@
 
 mod elections;
 mod leadership;
+mod lost_voter;
 mod probing;
 mod reads;
 mod ready;
@@ -289,6 +290,7 @@ impl<S: StateMachine> Replica<S> {
             self.submit_proposals();
             self.tick_leadership(shared);
             self.raw_node.tick();
+            self.remove_lost_voter(shared);
             self.campaign_if_due(shared);
             self.challenge_unreachable_leader(shared);
             self.update_leadership();

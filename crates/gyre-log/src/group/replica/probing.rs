@@ -91,7 +91,6 @@ impl<S: StateMachine> Replica<S> {
             );
         }
         // A leader stops sending to a member that it removes, so such a member has to ask.
-        let placement = shared.placements[self.group].as_ref();
         let may_be_removed = shared.is_undesired(self.group) && self.get_raft_leader().is_none();
         if self.rejoin.is_none() && !may_be_removed {
             return;
@@ -103,7 +102,7 @@ impl<S: StateMachine> Replica<S> {
         self.ticks_until_probe = HEARTBEAT_TICKS - 1;
         let mut targets = self.contacts.clone();
         targets.extend(self.membership.iterate_members());
-        targets.extend(placement.iter().flat_map(|placement| &placement.replicas));
+        targets.extend(shared.get_placed_replicas(self.group).unwrap_or_default());
         for target in targets {
             self.send_probe(target, shared);
         }
@@ -193,8 +192,11 @@ impl<S: StateMachine> Replica<S> {
         let Some(rejoin) = self.rejoin.as_ref().filter(|_| self.floor.is_none()) else {
             return Vec::new();
         };
-        let members = rejoin.find_membership(&self.membership).iterate_members();
-        members
+        let membership = rejoin.find_membership(&self.membership);
+        let placed_replicas = shared.get_placed_replicas(self.group).unwrap_or_default();
+        let possible_members = (placed_replicas.iter().copied())
+            .filter(|&node| !rejoin.is_corroborated() && !membership.contains(node));
+        (membership.iterate_members().chain(possible_members))
             .filter(|&member| member != self.node && !rejoin.has_answer(member))
             .filter(|member| !shared.lost_nodes.contains(member))
             .collect()
@@ -204,7 +206,8 @@ impl<S: StateMachine> Replica<S> {
         let Some(rejoin) = &self.rejoin else {
             return;
         };
-        if let Some(admission) = rejoin.evaluate(self.node, &self.summarize(), &shared.lost_nodes) {
+        let (own, replicas) = (self.summarize(), shared.get_placed_replicas(self.group));
+        if let Some(admission) = rejoin.evaluate(self.node, &own, &shared.lost_nodes, replicas) {
             self.admit(admission, shared);
         }
     }

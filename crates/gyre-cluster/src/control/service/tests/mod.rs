@@ -1,6 +1,7 @@
 //! Scenarios for whole clusters of Control services.
 
 mod clocks;
+mod formation;
 mod network;
 mod random_faults;
 mod settings;
@@ -10,7 +11,6 @@ use std::time::Duration;
 use self::network::{Network, START_TIME, build_summary};
 use crate::control::{
     AdminCommand, BlockReason, ControlError, ControlReply, ControlRequest, Redundancy, Summary,
-    save_view,
 };
 use crate::{Epoch, NodeId};
 
@@ -282,23 +282,7 @@ fn metadata_replicas_can_all_be_replaced_and_a_stale_node_finds_them() {
 fn wiped_replica_rejoins_under_a_new_id() {
     let mut network = Network::start(3);
     network.cut_power(NodeId(2));
-    let join = AdminCommand::Join {
-        join_token: 1,
-        peer_address: "host-2:7500".to_owned(),
-        http_address: String::new(),
-        is_spare: false,
-    };
-    let Ok(ControlReply::Applied {
-        node: Some(node),
-        view,
-    }) = network.call(NodeId(1), ControlRequest::Administer(join))
-    else {
-        panic!("the join must succeed");
-    };
-    let disk = gyre_storage::SimulatedFileSystem::new(0);
-    save_view(&disk, &view).unwrap();
-    network.disks.insert(node, disk);
-    network.start_node(node);
+    let node = network.join_node(NodeId(1), "host-2:7500");
     network.run_for(Duration::from_secs(3));
     assert_eq!(
         network.get_view(node).metadata_replicas,
@@ -381,16 +365,4 @@ fn load_and_latency_do_not_grow_with_the_cluster() {
             "a node of {node_count} handles {max_packet_rate} packets/s"
         );
     }
-}
-
-#[test]
-#[should_panic(expected = "all of its replicas were restarted with empty disks")]
-fn node_stops_if_the_metadata_group_is_founded_again() {
-    let mut network = Network::start(5);
-    for node in (0..3).map(NodeId) {
-        network.cut_power(node);
-        network.disks.remove(&node);
-    }
-    (0..3).for_each(|node| network.start_node(NodeId(node)));
-    network.run_for(Duration::from_secs(10));
 }

@@ -10,12 +10,12 @@ use gyre_storage::SimulatedFileSystem;
 
 use crate::control::testing::build_cluster;
 use crate::control::{
-    ClusterView, ControlMessage, ControlRequest, ControlResult, ControlService, SettingsProposal,
-    Summary, SummaryOffer,
+    AdminCommand, ClusterView, ControlMessage, ControlReply, ControlRequest, ControlResult,
+    ControlService, SettingsProposal, Summary, SummaryOffer, save_view,
 };
 use crate::{
-    Address, Clock, ClusterConfig, Epoch, Instant, Message, NodeId, Notice, Outbox, Output, Reply,
-    RequestId, Service, ServiceContext, ServiceId, Settings,
+    Address, Clock, ClusterConfig, Epoch, Fatal, Instant, Message, NodeId, Notice, Outbox, Output,
+    Reply, RequestId, Service, ServiceContext, ServiceId, Settings,
 };
 
 /// The true time at which a network starts, in milliseconds since the Unix epoch.
@@ -62,6 +62,8 @@ pub struct Network {
     /// What each node proposes from its next start on.
     pub proposals: BTreeMap<NodeId, Arc<SettingsProposal>>,
     clock_errors: BTreeMap<NodeId, Arc<AtomicI64>>,
+    /// Nodes that may stop with an error, each with that error once it has.
+    pub expected_failures: BTreeMap<NodeId, Option<String>>,
     cluster: Arc<ClusterConfig>,
     in_flight: VecDeque<(NodeId, NodeId, Vec<u8>)>,
     replies: BTreeMap<RequestId, ControlResult>,
@@ -88,6 +90,7 @@ impl Network {
             blocked_links: BTreeSet::new(),
             refuses_connections: false,
             proposals: BTreeMap::new(),
+            expected_failures: BTreeMap::new(),
             clock_errors: BTreeMap::new(),
             cluster: Arc::new(build_cluster(node_count, 0, node_count as usize)),
             in_flight: VecDeque::new(),
@@ -136,6 +139,29 @@ impl Network {
             packet_count: 0,
         };
         self.processes.insert(node, process);
+    }
+
+    /// Joins a node with `peer_address` through `member`, starts it, and returns its id.
+    pub fn join_node(&mut self, member: NodeId, peer_address: &str) -> NodeId {
+        let join = AdminCommand::Join {
+            join_token: self.next_id,
+            peer_address: peer_address.to_owned(),
+            http_address: String::new(),
+            is_spare: false,
+        };
+        let result = self.call(member, ControlRequest::Administer(join));
+        let Ok(ControlReply::Applied {
+            node: Some(node),
+            view,
+        }) = result
+        else {
+            panic!("the join must succeed, got {result:?}");
+        };
+        let disk = SimulatedFileSystem::new(0);
+        save_view(&disk, &view).unwrap();
+        self.disks.insert(node, disk);
+        self.start_node(node);
+        node
     }
 
     pub fn cut_power(&mut self, node: NodeId) {
@@ -263,6 +289,12 @@ impl Network {
         }
     }
 
+    fn stop_failed_node(&mut self, node: NodeId, error: &Fatal) {
+        let previous = self.expected_failures.insert(node, Some(error.to_string()));
+        assert_eq!(previous, Some(None), "node {node} has stopped: {error}");
+        self.cut_power(node);
+    }
+
     fn run_process(
         &mut self,
         node: NodeId,
@@ -280,10 +312,12 @@ impl Network {
             .collect::<BTreeSet<_>>()
             .len();
         for (from, message) in messages {
-            process
+            if let Err(error) = process
                 .service
                 .handle_message(now, from, message, &mut outbox)
-                .unwrap();
+            {
+                return self.stop_failed_node(node, &error);
+            }
         }
         for notice in notices {
             process
@@ -296,7 +330,10 @@ impl Network {
                 poll_count < 100,
                 "node {node} keeps asking to be polled at once"
             );
-            process.deadline = process.service.poll(now, &mut outbox).unwrap().unwrap();
+            match process.service.poll(now, &mut outbox) {
+                Ok(deadline) => process.deadline = deadline.unwrap(),
+                Err(error) => return self.stop_failed_node(node, &error),
+            }
             if process.deadline > now {
                 break;
             }
