@@ -38,7 +38,7 @@ pub use runtime::{IncomingCall, JoinRequest, Node, NodeHandle, StartError};
 pub use service::{Delivery, Envelope, Fatal, Lane, Outbox, Output, Service, ServiceContext};
 pub use settings::Settings;
 pub use time::{Clock, Instant, ThreadTimes};
-pub use transport::{Packet, Priority};
+pub use transport::{Packet, Priority, resolve_address};
 
 /// The number of an input epoch.
 pub type Epoch = u64;

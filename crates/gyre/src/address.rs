@@ -3,9 +3,10 @@
 use std::fmt;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::str::FromStr;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use gyre_cluster::{NodeDescriptor, NodeId};
+use gyre_cluster::{NodeDescriptor, NodeId, resolve_address};
 use tokio::net::{TcpListener, TcpSocket};
 
 /// The HTTP port of a node unless another is given.
@@ -13,6 +14,10 @@ pub const DEFAULT_PORT: u16 = 7400;
 
 /// The distance from a node's HTTP port to its peer port.
 pub const PEER_PORT_OFFSET: u16 = 1000;
+
+/// The time between two lookups of a name that does not resolve.
+pub const RESOLUTION_RETRY_DELAY: Duration = Duration::from_secs(1);
+const RESOLUTION_WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 const LISTEN_BACKLOG: u32 = 4096;
 
@@ -105,18 +110,31 @@ impl FromStr for NodeAddress {
     }
 }
 
-/// Listens on `address`, or on its port at `listen_ip`.
-pub fn bind_listener(address: &str, listen_ip: Option<IpAddr>) -> Result<TcpListener> {
-    let bind = || {
-        let socket_address = match listen_ip {
-            Some(ip) => {
-                SocketAddr::new(ip, address.rsplit(':').next().unwrap_or_default().parse()?)
+/// Returns the socket address of `host:port`, and waits for as long as the name does not resolve.
+///
+/// A name server often learns a machine's name only after the machine has started.
+pub async fn wait_for_address(address: impl ToSocketAddrs + fmt::Debug) -> SocketAddr {
+    let mut next_warning_at = Instant::now();
+    loop {
+        match resolve_address(&address) {
+            Ok(socket_address) => return socket_address,
+            Err(error) if Instant::now() >= next_warning_at => {
+                tracing::warn!(?address, %error, "waiting for this node's name to resolve; --listen needs no name");
+                next_warning_at = Instant::now() + RESOLUTION_WARNING_INTERVAL;
             }
-            None => address
-                .to_socket_addrs()?
-                .next()
-                .context("the host has no address")?,
-        };
+            Err(_) => {}
+        }
+        tokio::time::sleep(RESOLUTION_RETRY_DELAY).await;
+    }
+}
+
+/// Listens on `address` once it resolves, or on its port at `listen_ip`.
+pub async fn bind_listener(address: &str, listen_ip: Option<IpAddr>) -> Result<TcpListener> {
+    let socket_address = match listen_ip {
+        Some(ip) => SocketAddr::new(ip, address.rsplit(':').next().unwrap_or_default().parse()?),
+        None => wait_for_address(address).await,
+    };
+    let bind = || {
         let socket = if socket_address.is_ipv4() {
             TcpSocket::new_v4()
         } else {
@@ -124,7 +142,41 @@ pub fn bind_listener(address: &str, listen_ip: Option<IpAddr>) -> Result<TcpList
         }?;
         socket.set_reuseaddr(true)?;
         socket.bind(socket_address)?;
-        anyhow::Ok(socket.listen(LISTEN_BACKLOG)?)
+        socket.listen(LISTEN_BACKLOG)
     };
     bind().with_context(|| format!("cannot listen on {address}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::io;
+
+    use super::*;
+
+    /// A name whose first lookup fails, and whose IPv6 address comes first.
+    #[derive(Debug, Default)]
+    struct DualStackName {
+        is_registered: Cell<bool>,
+    }
+
+    impl ToSocketAddrs for DualStackName {
+        type Iter = std::array::IntoIter<SocketAddr, 2>;
+
+        fn to_socket_addrs(&self) -> io::Result<Self::Iter> {
+            if !self.is_registered.replace(true) {
+                return Err(io::Error::other("unknown name"));
+            }
+            let addresses = ["[::1]:8400", "127.0.0.1:8400"].map(|text| text.parse().unwrap());
+            Ok(addresses.into_iter())
+        }
+    }
+
+    #[tokio::test]
+    async fn listener_waits_for_the_address_to_which_peers_connect() {
+        let name = DualStackName::default();
+        let address = wait_for_address(&name).await;
+        assert_eq!(address.to_string(), "127.0.0.1:8400");
+        assert_eq!(address, resolve_address(&name).unwrap());
+    }
 }

@@ -26,7 +26,7 @@ pub use self::frame::Priority;
 use self::frame::RecordBuffer;
 use self::link::Link;
 pub use self::packet::Packet;
-pub(crate) use self::reactor::resolve_address;
+pub use self::reactor::resolve_address;
 use self::reactor::{Command, CommandSender, Reactor};
 use crate::credentials::PeerTls;
 use crate::metrics::{Metric, Registry};

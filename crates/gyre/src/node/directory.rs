@@ -5,11 +5,11 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use gyre_cluster::{Credentials, DataDirectory, DirectoryError, NodeConfig, NodeDescriptor};
+use gyre_cluster::{Credentials, DataDirectory, DirectoryError, NodeConfig, resolve_address};
 use gyre_server::AccessConfig;
 use serde::{Deserialize, Serialize};
 
-use crate::address::NodeAddress;
+use crate::address::RESOLUTION_RETRY_DELAY;
 use crate::bundle::Bundle;
 use crate::files::{read_json, write_json};
 
@@ -70,36 +70,53 @@ pub fn create_data_directory(
     Ok(DataDirectory::create(path, config, job_file, credentials)?)
 }
 
-/// Creates the data directory of founder `id`, or of the only founder on this machine.
-pub fn create_from_bundle(path: &Path, bundle: &Bundle, id: Option<usize>) -> Result<()> {
+/// Creates the data directory of founder `id`.
+pub fn create_from_bundle(path: &Path, bundle: &Bundle, id: usize) -> Result<()> {
     let bootstrap_config = bundle.read_bootstrap_config()?;
     let founders = &bootstrap_config.cluster.founders;
-    let founder = match id {
-        Some(id) => founders.get(id).with_context(|| {
-            format!(
-                "--id must be less than the {} hosts, got {id}",
-                founders.len()
-            )
-        })?,
-        None => find_local_founder(founders)?,
-    };
+    let founder = founders.get(id).with_context(|| {
+        format!(
+            "--id must be less than the {} hosts, got {id}",
+            founders.len()
+        )
+    })?;
     let credentials = (!bootstrap_config.server.is_insecure)
         .then(|| bundle.read_credentials(founder.id))
         .transpose()?;
     bootstrap_config.create_founder(path, founder, credentials.as_ref())
 }
 
-fn find_local_founder(founders: &[NodeDescriptor]) -> Result<&NodeDescriptor> {
-    let is_local = |founder: &&NodeDescriptor| {
-        let address = founder.http_address.parse::<NodeAddress>();
-        address.is_ok_and(|address| UdpSocket::bind((address.host, 0)).is_ok())
-    };
-    match founders.iter().filter(is_local).collect::<Vec<_>>()[..] {
-        [founder] => Ok(founder),
-        ref matches => bail!(
-            "{} of the bundle's hosts are addresses of this machine; pass --id with the host's index, counted from 0",
-            matches.len()
-        ),
+/// Returns the id of the only founder on this machine. It waits while that may be one whose name
+/// does not resolve.
+pub async fn find_local_founder(bundle: &Bundle<'_>) -> Result<usize> {
+    let mut candidates = bundle.read_bootstrap_config()?.cluster.founders;
+    let mut has_warned = false;
+    loop {
+        let mut local_founders = Vec::new();
+        for founder in std::mem::take(&mut candidates) {
+            match resolve_address(&founder.http_address) {
+                Ok(address) if UdpSocket::bind((address.ip(), 0)).is_ok() => {
+                    local_founders.push(founder)
+                }
+                Ok(_) => {}
+                Err(_) => candidates.push(founder),
+            }
+        }
+        match (&local_founders[..], candidates.first()) {
+            ([founder], _) => return Ok(founder.id.0 as usize),
+            ([], Some(founder)) if !has_warned => tracing::warn!(
+                unresolved_count = candidates.len(),
+                first_address = founder.http_address,
+                "waiting for one of the bundle's hosts to resolve to an address of this machine"
+            ),
+            ([], Some(_)) => {}
+            _ => bail!(
+                "{} of the bundle's hosts are addresses of this machine; pass --id with the host's index, counted from 0",
+                local_founders.len()
+            ),
+        }
+        has_warned = true;
+        tokio::time::sleep(RESOLUTION_RETRY_DELAY).await;
     }
 }
 

@@ -79,8 +79,8 @@ impl JoinOptions {
         // Joining evicts a member with the same address, so first prove that none is running there.
         let peer_address = address.peer_address();
         let listeners = (
-            bind_listener(&address.to_string(), listen_ip)?,
-            bind_listener(&peer_address, listen_ip)?,
+            bind_listener(&address.to_string(), listen_ip).await?,
+            bind_listener(&peer_address, listen_ip).await?,
         );
         drop(listeners);
         let credentials = authority

@@ -109,7 +109,11 @@ impl NodeCommand {
                     .join_cluster(application, &self.data_dir, bundle.as_ref(), self.listen)
                     .await?;
             } else if let Some(bundle) = bundle {
-                directory::create_from_bundle(&self.data_dir, &bundle, self.id)?;
+                let id = match self.id {
+                    Some(id) => id,
+                    None => directory::find_local_founder(&bundle).await?,
+                };
+                directory::create_from_bundle(&self.data_dir, &bundle, id)?;
             }
         }
         let (directory, server) = open_data_directory(&self.data_dir).await?;
@@ -143,8 +147,10 @@ impl NodeCommand {
             .credentials()
             .map(create_tls_acceptor)
             .transpose()?;
-        let http_listener = bind_listener(&descriptor.http_address, self.listen)?;
-        let peer_listener = bind_listener(&descriptor.peer_address, self.listen)?.into_std()?;
+        let http_listener = bind_listener(&descriptor.http_address, self.listen).await?;
+        let peer_listener = bind_listener(&descriptor.peer_address, self.listen)
+            .await?
+            .into_std()?;
         let ip = http_listener.local_addr()?.ip();
         ensure!(
             ip.is_loopback() || config.access.requires_token(),

@@ -54,7 +54,7 @@ fn every_flipped_bit_of_a_bundle_or_a_data_directory_is_detected() {
     let command = InitArguments::parse_from(arguments).command;
     command.run(&Application::social()).unwrap();
     let bundle = Bundle(&bundle_path);
-    create_from_bundle(&node_path, &bundle, Some(0)).unwrap();
+    create_from_bundle(&node_path, &bundle, 0).unwrap();
 
     let node_files = list_files(&node_path);
     assert!(node_files.len() >= 6, "{node_files:?}");

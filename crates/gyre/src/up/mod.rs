@@ -157,7 +157,7 @@ impl UpCommand {
                 report!("{} is already running and is left alone.", path.display());
             } else {
                 // Requests must not reach another cluster that occupies this port.
-                bind_listener(&layout.get_address(index)?.to_string(), None)?;
+                bind_listener(&layout.get_address(index)?.to_string(), None).await?;
                 stopped_paths.push(path);
             }
         }

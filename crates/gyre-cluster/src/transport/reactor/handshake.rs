@@ -267,8 +267,9 @@ impl Reactor {
     }
 }
 
-/// Returns the first address of `host:port`, preferring IPv4 so that all nodes choose alike.
-pub fn resolve_address(address: &str) -> io::Result<SocketAddr> {
+/// Returns the first address of `host:port`, preferring IPv4. A node must listen on the address that
+/// this returns, because the others connect to it.
+pub fn resolve_address(address: impl ToSocketAddrs) -> io::Result<SocketAddr> {
     let first = address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
-    first.ok_or_else(|| io::Error::other(format!("{address} resolves to no address")))
+    first.ok_or_else(|| io::Error::other("the host has no address"))
 }
