@@ -106,36 +106,7 @@ impl TopicConsumer {
 
     /// Returns the offset of each partition's position in `positions`. It outlasts an outage.
     pub async fn resolve_positions(self, positions: Vec<(i32, StartPosition)>) -> Result<Offsets> {
-        if positions.is_empty() {
-            return Ok(Offsets::new());
-        }
-        // The protocol's special timestamps have the values of these two logical offsets.
-        let convert_position = |(index, position)| match position {
-            StartPosition::Earliest => (index, Offset::Beginning),
-            StartPosition::Latest => (index, Offset::End),
-            StartPosition::Time(time) => (index, Offset::Offset(time.as_millisecond().max(0))),
-        };
-        let list = build_list(self.topic, positions.into_iter().map(convert_position))?;
-        let mut unknown_topic_count = 0;
-        loop {
-            let list = list.clone();
-            let request = run_blocking(move || {
-                read_list(&self.consumer.offsets_for_times(list, REQUEST_TIMEOUT)?)
-            });
-            let error = match request.await {
-                Ok(offsets) => return Ok(offsets),
-                Err(error) => error,
-            };
-            let message = format!("cannot list the offsets of topic {}: {error}", self.topic);
-            let is_missing = matches!(
-                error.rdkafka_error_code(),
-                Some(Code::UnknownTopicOrPartition | Code::UnknownTopic | Code::UnknownPartition)
-            );
-            unknown_topic_count += usize::from(is_missing);
-            ensure!(unknown_topic_count < MAX_UNKNOWN_TOPIC_REPLIES, message);
-            print_warning(format_args!("{message}; retrying"));
-            tokio::time::sleep(RETRY_DELAY).await;
-        }
+        resolve_positions(self.consumer, self.topic, positions).await
     }
 
     /// Starts reading each partition at its offset, and stops reading all others.
@@ -148,6 +119,43 @@ impl TopicConsumer {
         let list = self.consumer.position()?;
         let element = list.find_partition(self.topic, partition);
         Ok(element.and_then(|element| get_absolute_offset(element.offset())))
+    }
+}
+
+/// Implements [`TopicConsumer::resolve_positions`] with the isolation level of `client`.
+pub(super) async fn resolve_positions<Context: ConsumerContext>(
+    client: &'static (impl Consumer<Context> + Sync),
+    topic: &'static str,
+    positions: Vec<(i32, StartPosition)>,
+) -> Result<Offsets> {
+    if positions.is_empty() {
+        return Ok(Offsets::new());
+    }
+    // The protocol's special timestamps have the values of these two logical offsets.
+    let convert_position = |(index, position)| match position {
+        StartPosition::Earliest => (index, Offset::Beginning),
+        StartPosition::Latest => (index, Offset::End),
+        StartPosition::Time(time) => (index, Offset::Offset(time.as_millisecond().max(0))),
+    };
+    let list = build_list(topic, positions.into_iter().map(convert_position))?;
+    let mut unknown_topic_count = 0;
+    loop {
+        let list = list.clone();
+        let request =
+            run_blocking(move || read_list(&client.offsets_for_times(list, REQUEST_TIMEOUT)?));
+        let error = match request.await {
+            Ok(offsets) => return Ok(offsets),
+            Err(error) => error,
+        };
+        let message = format!("cannot list the offsets of topic {topic}: {error}");
+        let is_missing = matches!(
+            error.rdkafka_error_code(),
+            Some(Code::UnknownTopicOrPartition | Code::UnknownTopic | Code::UnknownPartition)
+        );
+        unknown_topic_count += usize::from(is_missing);
+        ensure!(unknown_topic_count < MAX_UNKNOWN_TOPIC_REPLIES, message);
+        print_warning(format_args!("{message}; retrying"));
+        tokio::time::sleep(RETRY_DELAY).await;
     }
 }
 

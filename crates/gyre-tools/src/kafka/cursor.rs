@@ -21,7 +21,7 @@ pub(super) struct Cursor {
 pub(super) struct Fingerprint {
     pub offset: i64,
     /// Milliseconds since the Unix epoch.
-    timestamp: Option<i64>,
+    pub timestamp: Option<i64>,
     hash: u64,
 }
 

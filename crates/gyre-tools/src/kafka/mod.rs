@@ -4,16 +4,21 @@
 //! is saved atomically with the events, so the bridge has no state of its own.
 
 mod batch;
+mod compaction;
 mod consumer;
+mod copier;
 mod cursor;
 mod dead_letters;
 mod describe;
+mod merge;
+mod merge_state;
 mod messages;
 mod monitor;
 mod partition;
 mod progress;
 mod properties;
 mod topic;
+mod writers;
 
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -24,11 +29,11 @@ use anyhow::{Context, Result};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::consumer::TopicConsumer;
+use self::copier::Copier;
 use self::dead_letters::DeadLetterFile;
 use self::monitor::TopicMonitor;
 use self::partition::Destination;
 use self::progress::Progress;
-use self::topic::TopicReader;
 use crate::connection::ConnectionArgs;
 use crate::output::print_report;
 
@@ -60,10 +65,13 @@ pub struct KafkaArgs {
     /// Append invalid records to this file and continue [default: stop at the first one]
     #[arg(long, value_name = "FILE")]
     dead_letter: Option<PathBuf>,
-    /// Continue if Kafka has deleted records that were not read, instead of stopping
+    /// Continue if Kafka has deleted records that were not read, or compacts the topic
     #[arg(long)]
     skip_deleted: bool,
-    /// Exit once every partition has been read to its end
+    /// Do not order the records of a key across partitions
+    #[arg(long)]
+    ignore_keys: bool,
+    /// Exit once every record that existed at the start is saved. It waits for open transactions
     #[arg(long)]
     until_end: bool,
     /// File of librdkafka properties, such as those for TLS and SASL, one KEY=VALUE per line
@@ -124,9 +132,12 @@ impl KafkaArgs {
         );
         let consumer = TopicConsumer::new(&config, topic)?;
         let dead_letters = self.dead_letter.as_deref().map(DeadLetterFile::open);
-        let destination = Destination {
-            dead_letters: dead_letters.transpose()?,
-            cluster: self.connection.discover_cluster().await?,
+        let dead_letters = dead_letters.transpose()?;
+        let cluster = self.connection.discover_cluster().await?;
+        let destination = Arc::new(Destination {
+            dead_letters,
+            epoch_interval: cluster.client.get_job_settings().await?.epochs.interval(),
+            cluster,
             producer_group: format!("{}:{topic}", self.name),
             topic,
             monitor: tokio::select! {
@@ -135,7 +146,28 @@ impl KafkaArgs {
                 Err(error) = consumer.receive_event() => return Err(error),
             },
             progress,
-        };
-        TopicReader::new(self, consumer, destination).run().await
+        });
+        if !self.skip_deleted {
+            let broker_id = destination.monitor.get_broker_id().await;
+            compaction::check_cleanup_policy(&config, broker_id, topic).await?;
+        }
+        let reporter = Arc::clone(&destination);
+        tokio::spawn(async move {
+            let Destination {
+                progress, monitor, ..
+            } = &*reporter;
+            progress.report_periodically(monitor).await
+        });
+
+        let mut copied_partition_count = 0;
+        loop {
+            let partition_count = destination.monitor.confirm_topic().await?;
+            if partition_count == copied_partition_count {
+                return Ok(());
+            }
+            let copier = Copier::open(self, consumer, Arc::clone(&destination), partition_count);
+            copier.await?.run().await?;
+            copied_partition_count = partition_count;
+        }
     }
 }

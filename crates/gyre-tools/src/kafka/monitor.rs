@@ -13,11 +13,11 @@ use rdkafka::error::{KafkaResult, RDKafkaErrorCode};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::consumer::{Offsets, convert_offsets};
+use super::consumer::{Offsets, convert_offsets, resolve_positions};
 use super::cursor::check_topic_id;
 use super::describe::{TopicDescription, describe_topic};
 use super::messages::print_warning;
-use super::{MAX_UNKNOWN_TOPIC_REPLIES, REQUEST_TIMEOUT, RETRY_DELAY};
+use super::{MAX_UNKNOWN_TOPIC_REPLIES, REQUEST_TIMEOUT, RETRY_DELAY, StartPosition};
 use crate::parallel::run_blocking;
 
 /// The least time between two requests, and so between two batches of a partition that are not
@@ -47,6 +47,9 @@ pub(super) struct TopicMonitor {
 impl TopicMonitor {
     /// Fails if no broker answers or `topic` does not exist.
     pub async fn connect(config: &ClientConfig, topic: &'static str) -> Result<Self> {
+        // With `read_committed`, a partition seems to end at its first open transaction.
+        let mut config = config.clone();
+        config.set("isolation.level", "read_uncommitted");
         let client = Box::leak(Box::new(config.create()?));
         let client = MetadataClient { client, topic };
         let observation = run_blocking(move || client.observe_topic(None)).await?;
@@ -60,6 +63,21 @@ impl TopicMonitor {
     /// Returns the id that the topic had at the start.
     pub fn topic_id(&self) -> Option<&str> {
         self.topic_id.as_deref()
+    }
+
+    /// Returns the broker that answered the last request.
+    pub async fn get_broker_id(&self) -> i32 {
+        self.last_observation.lock().await.broker_id
+    }
+
+    /// Returns the offset after the last record, committed or not, of each of `partitions`.
+    pub async fn fetch_high_watermarks(
+        &self,
+        partitions: impl Iterator<Item = i32>,
+    ) -> Result<Offsets> {
+        let MetadataClient { client, topic } = self.client;
+        let positions = partitions.map(|index| (index, StartPosition::Latest));
+        resolve_positions(client, topic, positions.collect()).await
     }
 
     /// Commits `offsets` to the consumer group in the background, for tools that monitor lag. The
@@ -78,10 +96,17 @@ impl TopicMonitor {
         while last.requested_at <= called_at {
             sleep_until(last.requested_at + REQUEST_INTERVAL).await;
             match run_blocking(move || client.observe_topic(broker_id)).await {
-                Ok(observation) => {
+                Ok(mut observation) => {
                     let actual_id = observation.description.id.as_deref();
                     check_topic_id(client.topic, self.topic_id(), actual_id)?;
-                    *last = observation;
+                    // A broker with older metadata must not undo an increase.
+                    let known_count = last.description.partition_count;
+                    let partition_count = &mut observation.description.partition_count;
+                    *partition_count = known_count.max(*partition_count);
+                    // Without `broker_id`, the next request caches the new partitions' leaders.
+                    if *partition_count == known_count || broker_id.take().is_none() {
+                        *last = observation;
+                    }
                 }
                 Err(error) => {
                     if error.downcast_ref() == Some(&RDKafkaErrorCode::UnknownTopicOrPartition) {

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use gyre_client::{ClientError, EventBatch, Producer};
@@ -25,6 +26,8 @@ pub(super) type QueuedRecord = (Record, OwnedSemaphorePermit);
 /// Where the records of a topic go.
 pub(super) struct Destination {
     pub cluster: Cluster,
+    /// `None` if epochs are sealed only on request.
+    pub epoch_interval: Option<Duration>,
     /// The producers' names without the partition.
     pub producer_group: String,
     pub topic: &'static str,
@@ -46,15 +49,16 @@ macro_rules! retry_request {
     ($request:expr) => {
         loop {
             match $request.await {
-                Err(error) if ClientError::is_transient(&error) => {
-                    print_warning(format_args!("{error}; retrying"));
-                    sleep(RETRY_DELAY).await;
+                Err(error) if gyre_client::ClientError::is_transient(&error) => {
+                    $crate::kafka::messages::print_warning(format_args!("{error}; retrying"));
+                    tokio::time::sleep($crate::kafka::RETRY_DELAY).await;
                 }
                 result => break result,
             }
         }
     };
 }
+pub(super) use retry_request;
 
 impl PartitionWriter {
     pub async fn open(destination: Arc<Destination>, partition: i32) -> Result<Self> {
@@ -104,16 +108,20 @@ impl PartitionWriter {
         }
     }
 
-    /// Saves the records from `queue` until it is closed.
+    /// Saves the records from `queue` until it is closed or the topic exceeds `partition_count`.
     pub async fn save_records(
-        mut self,
+        &mut self,
         mut queue: mpsc::UnboundedReceiver<QueuedRecord>,
+        partition_count: i32,
     ) -> Result<()> {
         while let Some(record) = queue.recv().await {
             self.pending.push_back(record);
             self.pending
                 .extend(std::iter::from_fn(|| queue.try_recv().ok()));
-            self.destination.monitor.confirm_topic().await?;
+            // A record that was read after the topic grew may have overtaken one with its key.
+            if self.destination.monitor.confirm_topic().await? > partition_count {
+                break;
+            }
             while self.discard_saved_records()? {
                 self.save_prefix().await?;
             }
@@ -175,10 +183,9 @@ impl PartitionWriter {
 
     /// Saves `batch`, or reloads the cursor if some other batch has taken its sequence.
     async fn send_batch(&mut self, batch: &EventBatch) -> Result<()> {
-        use ErrorCode::{SequenceConflict, SequenceExpired};
         match retry_request!(self.producer.send(batch)) {
             Ok(receipt) => self.destination.progress.record_receipt(receipt),
-            Err(error) if matches!(error.code(), Some(SequenceConflict | SequenceExpired)) => {
+            Err(error) if is_sequence_taken(&error) => {
                 print_warning(format_args!(
                     "another process has advanced producer {:?}; continuing from its cursor",
                     self.producer.name()
@@ -228,6 +235,12 @@ impl PartitionWriter {
         let entries = reasons.into_iter().map(take_entry).collect();
         file.append_entries(entries).await
     }
+}
+
+/// Returns whether `error` says that another process has used the batch's sequence.
+pub(super) fn is_sequence_taken(error: &ClientError) -> bool {
+    use ErrorCode::{SequenceConflict, SequenceExpired};
+    matches!(error.code(), Some(SequenceConflict | SequenceExpired))
 }
 
 /// Returns whether `error` may be the fault of individual records.

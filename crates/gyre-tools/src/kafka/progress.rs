@@ -9,8 +9,7 @@ use gyre_model::api::Receipt;
 use indicatif::HumanCount;
 use tokio::time::Instant;
 
-use super::StartPosition;
-use super::consumer::{Offsets, TopicConsumer};
+use super::consumer::Offsets;
 use super::messages::print_message;
 use super::monitor::TopicMonitor;
 
@@ -67,13 +66,13 @@ impl Progress {
     }
 
     /// Prints the totals and the lag whenever they change, and copies the cursors to Kafka.
-    pub async fn report_periodically(&self, consumer: TopicConsumer, monitor: &TopicMonitor) -> ! {
+    pub async fn report_periodically(&self, monitor: &TopicMonitor) -> ! {
         let (mut previous, mut previous_at) = ((Totals::default(), None), Instant::now());
         loop {
             tokio::time::sleep(REPORT_INTERVAL).await;
             let (totals, cursors) = self.lock().clone();
             let elapsed = std::mem::replace(&mut previous_at, Instant::now()).elapsed();
-            let ends = consumer.fetch_offsets(cursors.keys().copied(), StartPosition::Latest);
+            let ends = monitor.fetch_high_watermarks(cursors.keys().copied());
             let Ok(ends) = ends.await else { continue };
             let count_lag = |(partition, end): (_, i64)| (end - cursors[&partition]).max(0) as u64;
             let lag = ends.into_iter().map(count_lag).sum();

@@ -1,35 +1,25 @@
-//! Follows the partitions of a topic, and hands their records to the writers.
+//! Reads each partition of a topic from its cursor, and checks that no record is skipped.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::try_join_all;
 use rdkafka::Message;
-use tokio::sync::{Semaphore, mpsc};
-use tokio::task::JoinSet;
 
 use super::batch::Record;
 use super::consumer::{ConsumerEvent, Offsets, TopicConsumer};
-use super::cursor::Fingerprint;
+use super::cursor::{Cursor, Fingerprint};
 use super::messages::{print_message, print_warning};
-use super::partition::{Destination, PartitionWriter, QueuedRecord};
 use super::{KafkaArgs, StartPosition};
 
-/// The memory of the records that have been read and not saved.
-const MAX_PENDING_BYTES: usize = 64 << 20;
-/// The time between two checks for new partitions.
-const DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
 /// The most records that are read again before the last queued one.
 const MAX_REREAD_RECORDS: i64 = 10_000;
 /// It limits the rate of requests to a broker that keeps rejecting an offset.
 const REASSIGN_DELAY: Duration = Duration::from_millis(100);
 const REUSED_OFFSETS_REMEDY: &str = "if the topic was recreated or truncated, pass another --name, and --start to choose a position";
 
+#[derive(Default)]
 struct Partition {
-    queue: mpsc::UnboundedSender<QueuedRecord>,
     /// The offset after the last queued record.
     next_offset: i64,
     /// The last queued record that came from Kafka.
@@ -37,70 +27,94 @@ struct Partition {
     /// The record that Kafka must yield again, as proof that it has not reused offsets.
     expected_record: Option<Fingerprint>,
     has_reached_end: bool,
+    is_paused: bool,
+    /// The calls of [`TopicReader::check_stalled_partition`] since the last record, if an end of
+    /// the partition has followed that record.
+    stall_count: Option<u64>,
+    /// A last stable offset from before the current assignment.
+    stable_offset: i64,
 }
 
 pub(super) struct TopicReader<'a> {
     args: &'a KafkaArgs,
     consumer: TopicConsumer,
-    destination: Arc<Destination>,
     partitions: BTreeMap<i32, Partition>,
-    writers: JoinSet<Result<()>>,
-    memory_budget: Arc<Semaphore>,
+    /// The records that the caller has not taken, each with its partition.
+    records: Vec<(i32, Record)>,
 }
 
 impl<'a> TopicReader<'a> {
-    pub fn new(args: &'a KafkaArgs, consumer: TopicConsumer, destination: Destination) -> Self {
-        Self {
+    /// Starts reading each partition of `cursors`.
+    pub async fn open(
+        args: &'a KafkaArgs,
+        consumer: TopicConsumer,
+        cursors: &BTreeMap<i32, Cursor>,
+    ) -> Result<Self> {
+        let partitions = cursors.iter().map(|(&index, cursor)| {
+            let partition = Partition {
+                next_offset: cursor.next_offset,
+                last_record: cursor.last_record,
+                ..Partition::default()
+            };
+            (index, partition)
+        });
+        let mut reader = Self {
             args,
             consumer,
-            destination: Arc::new(destination),
-            partitions: BTreeMap::new(),
-            writers: JoinSet::new(),
-            memory_budget: Arc::new(Semaphore::new(MAX_PENDING_BYTES)),
-        }
+            partitions: partitions.collect(),
+            records: Vec::new(),
+        };
+        reader.assign_partitions().await?;
+        Ok(reader)
     }
 
-    /// Copies records until an error, or with `--until-end` until all partitions have ended.
-    pub async fn run(mut self) -> Result<()> {
-        let consumer = self.consumer;
-        let partition_count = self.destination.monitor.confirm_topic().await?;
-        self.add_partitions(0..partition_count).await?;
-        let destination = Arc::clone(&self.destination);
-        tokio::spawn(async move {
-            (destination.progress)
-                .report_periodically(consumer, &destination.monitor)
-                .await
-        });
-        let destination = Arc::clone(&self.destination);
-        let start_discovery =
-            |count| tokio::spawn(wait_for_more_partitions(Arc::clone(&destination), count));
-        let mut discovery = start_discovery(partition_count);
+    pub fn consumer(&self) -> TopicConsumer {
+        self.consumer
+    }
 
-        loop {
-            tokio::select! {
-                biased;
-                Some(result) = self.writers.join_next() => result??,
-                result = &mut discovery => {
-                    let count = result??;
-                    discovery = start_discovery(count);
-                    self.add_partitions(self.partitions.len() as i32..count).await?;
-                }
-                result = self.consumer.receive_event() => {
-                    if self.handle_event(result?).await? {
-                        break;
-                    }
-                }
-            }
+    /// Removes and returns the new records, each with its partition.
+    pub fn drain_records(&mut self) -> impl Iterator<Item = (i32, Record)> {
+        self.records.drain(..)
+    }
+
+    /// Returns whether every partition has been at its end or at an open transaction.
+    pub fn has_reached_end(&self) -> bool {
+        (self.partitions.values()).all(|partition| partition.has_reached_end)
+    }
+
+    /// Fetches only the partitions for which `is_paused` is false.
+    pub async fn pause_partitions(&mut self, is_paused: impl Fn(i32) -> bool) -> Result<()> {
+        for (&index, partition) in &mut self.partitions {
+            partition.is_paused = is_paused(index);
         }
-        self.partitions.clear();
-        while let Some(result) = self.writers.join_next().await {
-            result??;
+        // Unlike librdkafka's own resumption, an assignment proves that no record is skipped.
+        self.assign_partitions().await
+    }
+
+    /// Finds out why partition `index` yields no record, although it is below its high watermark.
+    pub async fn check_stalled_partition(&mut self, index: i32) -> Result<()> {
+        let (consumer, args) = (self.consumer, self.args);
+        let partition = self.get_partition(index)?;
+        partition.stall_count = partition.stall_count.map(|count| count + 1);
+        let Some(stall_count @ 2..) = partition.stall_count else {
+            return Ok(());
+        };
+        let offsets = (consumer.fetch_offsets([index], StartPosition::Latest)).await?;
+        let stable_offset = *get_offset(&offsets, index)?;
+        if stable_offset > partition.next_offset {
+            // The consumer's position does not pass a record batch that compaction has emptied.
+            partition.stable_offset = stable_offset;
+            self.assign_partitions().await?;
+        } else if stall_count == 2 {
+            print_message(format_args!(
+                "waiting for the open transaction at offset {stable_offset} of {} partition {index}",
+                args.topic
+            ));
         }
         Ok(())
     }
 
-    /// Returns whether reading has finished.
-    async fn handle_event(&mut self, event: ConsumerEvent) -> Result<bool> {
+    pub async fn handle_event(&mut self, event: ConsumerEvent) -> Result<()> {
         match event {
             ConsumerEvent::Record(message) => {
                 let (index, offset) = (message.partition(), message.offset());
@@ -115,7 +129,8 @@ impl<'a> TopicReader<'a> {
                     key: key.map(Vec::from),
                     value: value.into(),
                 };
-                self.queue_record(index, record).await?;
+                self.get_partition(index)?.stall_count = None;
+                self.queue_record(index, record)?;
             }
             ConsumerEvent::EndOfPartition(index) => {
                 if let Some(expected) = self.get_partition(index)?.expected_record.take() {
@@ -124,12 +139,11 @@ impl<'a> TopicReader<'a> {
                 }
                 // If the cursor stayed before a last transaction marker, deleting the marker would
                 // look like the loss of a record.
-                if let Some(position) = self.consumer.get_position(index)? {
-                    self.skip_to_offset(index, position).await?;
-                }
-                self.get_partition(index)?.has_reached_end = true;
-                let mut partitions = self.partitions.values();
-                return Ok(self.args.until_end && partitions.all(|other| other.has_reached_end));
+                let position = self.consumer.get_position(index)?.unwrap_or(0);
+                let partition = self.get_partition(index)?;
+                (partition.has_reached_end, partition.stall_count) = (true, Some(0));
+                let next_offset = position.max(partition.stable_offset);
+                self.skip_to_offset(index, next_offset)?;
             }
             ConsumerEvent::OffsetOutOfRange => {
                 self.check_partition_lengths().await?;
@@ -137,7 +151,7 @@ impl<'a> TopicReader<'a> {
                 self.assign_partitions().await?;
             }
         }
-        Ok(false)
+        Ok(())
     }
 
     fn get_partition(&mut self, index: i32) -> Result<&mut Partition> {
@@ -178,62 +192,24 @@ impl<'a> TopicReader<'a> {
         Ok(())
     }
 
-    async fn queue_record(&mut self, index: i32, record: Record) -> Result<()> {
-        let byte_count = record.count_bytes().min(MAX_PENDING_BYTES) as u32;
-        // A writer that fails releases its memory, so this cannot wait forever.
-        let permit = Arc::clone(&self.memory_budget).acquire_many_owned(byte_count);
-        let permit = permit.await?;
+    fn queue_record(&mut self, index: i32, record: Record) -> Result<()> {
         let partition = self.get_partition(index)?;
         if record.offset >= partition.next_offset {
             partition.next_offset = record.offset + 1;
             partition.last_record = record.fingerprint;
-            // If the writer has failed, `run` returns its error.
-            _ = partition.queue.send((record, permit));
+            self.records.push((index, record));
         }
         Ok(())
     }
 
     /// Advances the cursor of partition `index` to `next_offset`, unless it has passed that.
-    async fn skip_to_offset(&mut self, index: i32, next_offset: i64) -> Result<()> {
+    fn skip_to_offset(&mut self, index: i32, next_offset: i64) -> Result<()> {
         let record = Record {
             offset: next_offset - 1,
             fingerprint: self.get_partition(index)?.last_record,
             ..Record::default()
         };
-        self.queue_record(index, record).await
-    }
-
-    /// Starts copying the partitions `indexes`, each from its cursor.
-    async fn add_partitions(&mut self, indexes: Range<i32>) -> Result<()> {
-        let open_writer = |index| PartitionWriter::open(Arc::clone(&self.destination), index);
-        let writers = try_join_all(indexes.clone().map(open_writer)).await?;
-
-        // Partition 0 gets its cursor last, so that cursor proves that `--start` has been applied.
-        // A partition that is added later starts at offset 0, so that deleted records are noticed.
-        let mut start_offsets: Offsets = indexes.clone().map(|index| (index, 0)).collect();
-        if indexes.start == 0 && writers[0].get_cursor()?.is_none() {
-            let fetch_offsets = |position| self.consumer.fetch_offsets(indexes.clone(), position);
-            start_offsets = fetch_offsets(StartPosition::Latest).await?;
-            start_offsets.extend(fetch_offsets(self.args.start).await?);
-        }
-        for (index, mut writer) in indexes.clone().zip(writers).rev() {
-            let start_offset = *get_offset(&start_offsets, index)?;
-            let cursor = writer.initialize_cursor(start_offset).await?;
-            let (queue, receiver) = mpsc::unbounded_channel();
-            let partition = Partition {
-                queue,
-                next_offset: cursor.next_offset,
-                last_record: cursor.last_record,
-                expected_record: None,
-                has_reached_end: false,
-            };
-            self.partitions.insert(index, partition);
-            self.writers.spawn(writer.save_records(receiver));
-        }
-        self.assign_partitions().await?;
-        let (count, topic) = (indexes.end, &self.args.topic);
-        print_message(format_args!("reading {count} partitions of {topic}"));
-        Ok(())
+        self.queue_record(index, record)
     }
 
     /// Fails if a partition ends before its next offset.
@@ -275,7 +251,7 @@ impl<'a> TopicReader<'a> {
                     first_offset - 1,
                     self.args.topic
                 ))?;
-                self.skip_to_offset(index, first_offset).await?;
+                self.skip_to_offset(index, first_offset)?;
             }
             let partition = self.get_partition(index)?;
             partition.expected_record =
@@ -284,24 +260,16 @@ impl<'a> TopicReader<'a> {
                 let batch_offset = batch_offsets.get(&index).unwrap_or(&record.offset);
                 (*batch_offset).clamp(record.offset - MAX_REREAD_RECORDS, record.offset)
             });
-            fetch_offsets.insert(index, offset.max(first_offset));
+            partition.stall_count = None;
+            if !partition.is_paused {
+                fetch_offsets.insert(index, offset.max(first_offset));
+            }
         }
         Ok(consumer.assign_partitions(&fetch_offsets)?)
     }
 }
 
-fn get_offset(offsets: &Offsets, partition: i32) -> Result<&i64> {
+pub(super) fn get_offset(offsets: &Offsets, partition: i32) -> Result<&i64> {
     (offsets.get(&partition))
         .with_context(|| format!("Kafka reported no offset for partition {partition}"))
-}
-
-/// Returns the partition count once it exceeds `known_count`.
-async fn wait_for_more_partitions(destination: Arc<Destination>, known_count: i32) -> Result<i32> {
-    loop {
-        tokio::time::sleep(DISCOVERY_INTERVAL).await;
-        let count = destination.monitor.confirm_topic().await?;
-        if count > known_count {
-            return Ok(count);
-        }
-    }
 }

@@ -3,6 +3,7 @@
 mod bridge;
 mod broker;
 mod fake_broker;
+mod key_order;
 mod topic_changes;
 
 use std::ops::Range;
@@ -243,12 +244,35 @@ fn only_committed_transactions_are_copied() {
     for (start, is_committed) in [(0, true), (3, false), (6, true), (9, false)] {
         broker.lock_state().partitions[0].begin_transaction();
         broker.lock_state().partitions[0].append_events(0, start..start + 2);
-        run_to_end(&cluster, &broker.format_options(), "--start latest").unwrap();
+        spawn_bridge(&cluster, &broker.format_options(), "--start latest")
+            .wait_for_output("reading 1 partitions");
         broker.lock_state().partitions[0].end_transaction(is_committed);
         run_to_end(&cluster, &broker.format_options(), "").unwrap();
         wait_for_cursor(&cluster, 0, start + 3);
     }
     assert_eq!(read_saved_offsets(&cluster)[&0], [0, 1, 6, 7]);
+}
+
+#[test]
+fn until_end_waits_for_the_records_behind_an_open_transaction() {
+    let (broker, cluster) = (FakeBroker::start(), Cluster::start(""));
+    broker.lock_state().partitions[0].append_events(0, 0..10);
+    broker.lock_state().partitions[0].begin_transaction();
+    broker.lock_state().partitions[0].append_events(0, 10..5010);
+    let options = "--until-end -X check.crcs=false";
+    let mut bridge = spawn_bridge(&cluster, &broker.format_options(), options);
+    bridge.wait_for_output("open transaction at offset 10 of events partition 0");
+    {
+        let log = &mut broker.lock_state().partitions[0];
+        log.end_transaction(true);
+        // Neither a compacted marker nor a transaction that began after the start delays the exit.
+        log.emptied_offset = Some(5010);
+        log.begin_transaction();
+        log.append_events(0, 5010..5020);
+    }
+    let (status, output) = bridge.wait_for_exit();
+    assert!(status.success(), "{output}");
+    assert_eq!(read_saved_offsets(&cluster)[&0], Vec::from_iter(0..5010));
 }
 
 #[test]

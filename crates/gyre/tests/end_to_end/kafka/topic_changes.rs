@@ -76,6 +76,20 @@ fn compaction_of_the_last_read_record_stops_the_bridge_unless_it_may_skip() {
 }
 
 #[test]
+fn compacted_topic_is_refused_unless_the_bridge_may_skip() {
+    let (broker, cluster, _) = start_caught_up_bridge(0xa, "");
+    let output = run_to_end(&cluster, &broker.format_options(), "").unwrap();
+    assert!(!output.contains("cleanup.policy"), "{output}");
+    broker.lock_state().is_compacted = true;
+    let error = run_to_end(&cluster, &broker.format_options(), "").unwrap_err();
+    assert!(
+        error.contains("cleanup.policy \"compact,delete\""),
+        "{error}"
+    );
+    run_to_end(&cluster, &broker.format_options(), "--skip-deleted").unwrap();
+}
+
+#[test]
 fn deleted_records_of_a_new_partition_stop_the_bridge() {
     let (broker, cluster, _) = start_caught_up_bridge(0xa, "");
     let mut log = create_log(1, 0..6);

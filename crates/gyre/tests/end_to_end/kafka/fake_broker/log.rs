@@ -13,6 +13,10 @@ const TRANSACTIONAL_PRODUCER_ID: i64 = 7;
 
 #[derive(Default)]
 pub struct PartitionLog {
+    /// A small value makes the partition fall behind the others.
+    pub max_fetch_record_count: Option<usize>,
+    /// The batch at this offset has no records, as after compaction, and a wrong checksum.
+    pub emptied_offset: Option<i64>,
     records: Vec<Record>,
     /// From the log start offset to the high watermark.
     offsets: Range<i64>,
@@ -28,6 +32,19 @@ impl PartitionLog {
         for number in numbers {
             self.append_record(None, format_event(partition, number).into());
         }
+    }
+
+    /// Appends the event with `number` whose source is `key`.
+    pub fn append_keyed_event(&mut self, key: i32, number: u64, timestamp: i64) {
+        self.append_record(None, format_event(key, number).into());
+        let record = self.records.last_mut().unwrap();
+        (record.key, record.timestamp) = (Some(key.to_string().into()), timestamp);
+    }
+
+    /// Appends `record_count` records of `byte_count` bytes that hold no events.
+    pub fn append_blank_records(&mut self, record_count: usize, byte_count: usize) {
+        let value = Bytes::from(vec![b' '; byte_count]);
+        (0..record_count).for_each(|_| self.append_record(None, value.clone()));
     }
 
     pub fn begin_transaction(&mut self) {
@@ -78,7 +95,7 @@ impl PartitionLog {
             .retain(|record| !offsets.contains(&record.offset));
     }
 
-    fn get_end_offset(&self, is_read_committed: bool) -> i64 {
+    pub fn get_end_offset(&self, is_read_committed: bool) -> i64 {
         (self.transaction_offset.filter(|_| is_read_committed)).unwrap_or(self.offsets.end)
     }
 
@@ -105,8 +122,15 @@ impl PartitionLog {
             version: 2,
             compression,
         };
-        for record in records {
+        for record in records.take(self.max_fetch_record_count.unwrap_or(usize::MAX)) {
+            let start = bytes.len();
             RecordBatchEncoder::encode(&mut bytes, [record], &options).unwrap();
+            if self.emptied_offset == Some(record.offset) {
+                // Of the header's 61 bytes, 49 follow the length, and the last 4 count the records.
+                bytes.truncate(start + 61);
+                bytes[start + 8..][..4].copy_from_slice(&49_i32.to_be_bytes());
+                bytes[start + 57..].fill(0);
+            }
         }
         let transactions = (self.aborted_ranges.iter())
             .filter(|range| is_read_committed && range.end > offset)

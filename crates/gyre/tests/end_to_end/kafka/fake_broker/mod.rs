@@ -25,6 +25,8 @@ pub struct BrokerState {
     pub is_down: bool,
     /// Whether `ListOffsets` fails, as it does during a leader election.
     pub lacks_offsets: bool,
+    /// Whether the topic's `cleanup.policy` includes compaction.
+    pub is_compacted: bool,
 }
 
 pub struct FakeBroker {

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::{Bytes, BytesMut};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::api_versions_response::ApiVersion;
+use kafka_protocol::messages::describe_configs_response::*;
 use kafka_protocol::messages::fetch_response::FetchableTopicResponse;
 use kafka_protocol::messages::list_offsets_response::*;
 use kafka_protocol::messages::metadata_response::*;
@@ -21,12 +22,14 @@ use super::sasl::SaslSession;
 use super::{BrokerState, TOPIC};
 
 const BROKER_ID: BrokerId = BrokerId(1);
+const TOPIC_RESOURCE_TYPE: i8 = 2;
 const READ_COMMITTED: i8 = 1;
 /// A real broker delays only the fetches that find no record.
 const FETCH_DELAY: Duration = Duration::from_millis(20);
 
 /// librdkafka infers the record format from the versions of `Produce`.
-const MAX_VERSIONS: [(ApiKey, i16); 7] = [
+const MAX_VERSIONS: [(ApiKey, i16); 8] = [
+    (ApiKey::DescribeConfigs, 1),
     (ApiKey::ApiVersions, 3),
     (ApiKey::Produce, 9),
     (ApiKey::Fetch, 16),
@@ -79,6 +82,7 @@ fn answer_request(
         }
         _ if state.password.is_some() && !session.is_authenticated => bail!("no login"),
         ApiKey::Metadata => describe_topic(state, address).encode(output, version),
+        ApiKey::DescribeConfigs => describe_configs(state).encode(output, version),
         ApiKey::ListOffsets => {
             list_offsets(state, Decodable::decode(request, version)?).encode(output, version)
         }
@@ -129,8 +133,22 @@ fn describe_topic(state: &BrokerState, address: SocketAddr) -> MetadataResponse 
         .with_topic_id(format!("{:032x}", state.topic_id).parse().unwrap())
         .with_partitions(partitions.collect());
     MetadataResponse::default()
+        .with_controller_id(BROKER_ID)
         .with_brokers(vec![broker])
         .with_topics(vec![topic])
+}
+
+fn describe_configs(state: &BrokerState) -> DescribeConfigsResponse {
+    let policy = ["delete", "compact,delete"][usize::from(state.is_compacted)];
+    let entry = DescribeConfigsResourceResult::default()
+        .with_name("cleanup.policy".into())
+        .with_config_source(1)
+        .with_value(Some(policy.into()));
+    let result = DescribeConfigsResult::default()
+        .with_resource_type(TOPIC_RESOURCE_TYPE)
+        .with_resource_name(TOPIC.into())
+        .with_configs(vec![entry]);
+    DescribeConfigsResponse::default().with_results(vec![result])
 }
 
 fn list_offsets(state: &BrokerState, request: ListOffsetsRequest) -> ListOffsetsResponse {

@@ -1,0 +1,216 @@
+//! Copies a fixed number of partitions: from the reader, through a merge if needed, to the writers.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use jiff::Timestamp;
+use tokio::task::JoinSet;
+use tokio::time::{MissedTickBehavior, interval};
+
+use super::consumer::{Offsets, TopicConsumer};
+use super::cursor::Cursor;
+use super::merge::{MergeConfig, MergeStep, RecordMerger};
+use super::merge_state::{begin_merge, finish_merge};
+use super::messages::print_message;
+use super::partition::{Destination, PartitionWriter};
+use super::topic::{TopicReader, get_offset};
+use super::writers::Writers;
+use super::{KafkaArgs, StartPosition};
+
+/// The time between two checks for new partitions.
+const DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
+/// The least time between two requests of a merge for the high watermarks.
+const END_OFFSETS_INTERVAL: Duration = Duration::from_millis(20);
+/// The time between two checks of the partitions that a merge waits for.
+const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The keys that a merge remembers, if epochs last at most [`MAX_SHORT_EPOCH_INTERVAL`]. Otherwise a
+/// barrier costs more than the memory that it frees.
+const MAX_KEY_COUNT: usize = 1_500_000;
+const MAX_SHORT_EPOCH_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct Copier<'a> {
+    args: &'a KafkaArgs,
+    destination: Arc<Destination>,
+    partition_count: i32,
+    reader: TopicReader<'a>,
+    merger: Option<RecordMerger>,
+    /// The time after which no key moves, if the saved state has an unfinished merge.
+    merge_deadline: Option<Timestamp>,
+    /// See [`MergeConfig::drops_later_records`]. Copying then ends with the merge.
+    drops_later_records: bool,
+    writers: Writers,
+}
+
+impl<'a> Copier<'a> {
+    pub async fn open(
+        args: &'a KafkaArgs,
+        consumer: TopicConsumer,
+        destination: Arc<Destination>,
+        partition_count: i32,
+    ) -> Result<Self> {
+        let open_writer = |index| PartitionWriter::open(Arc::clone(&destination), index);
+        let mut writers = try_join_all((0..partition_count).map(open_writer)).await?;
+        let has_new_partitions = writers[0].get_cursor()?.is_some()
+            && writers[writers.len() - 1].get_cursor()?.is_none();
+        let merge = begin_merge(&destination, partition_count, has_new_partitions).await?;
+        let merge = merge.filter(|_| !args.ignore_keys);
+        let cursors = initialize_cursors(&mut writers, consumer, args.start).await?;
+        let writers = Writers::spawn(Arc::clone(&destination), writers);
+        if merge.is_some_and(|merge| merge.needs_barrier) {
+            // No writer can have stopped, because none has received a record.
+            writers.pass_barrier().await?;
+        }
+
+        let config = MergeConfig {
+            ignores_keys: merge.is_none(),
+            // The next run merges the records that arrive while keys can still move.
+            drops_later_records: args.until_end
+                && merge.is_some_and(|merge| merge.deadline > Timestamp::now()),
+            max_key_count: match destination.epoch_interval {
+                Some(interval) if interval <= MAX_SHORT_EPOCH_INTERVAL => MAX_KEY_COUNT,
+                _ => usize::MAX,
+            },
+        };
+        let next_offsets = cursors.values().map(|cursor| cursor.next_offset);
+        let mut copier = Self {
+            args,
+            destination,
+            partition_count,
+            reader: TopicReader::open(args, consumer, &cursors).await?,
+            merger: (merge.is_some() || args.until_end)
+                .then(|| RecordMerger::new(config, next_offsets)),
+            merge_deadline: merge.map(|merge| merge.deadline),
+            drops_later_records: config.drops_later_records,
+            writers,
+        };
+        copier.refresh_end_offsets().await?;
+        let topic = &args.topic;
+        print_message(format_args!(
+            "reading {partition_count} partitions of {topic}"
+        ));
+        Ok(copier)
+    }
+
+    /// Copies records until the topic gains partitions, or with `--until-end` until all have ended.
+    pub async fn run(mut self) -> Result<()> {
+        let mut discovery = JoinSet::new();
+        let destination = Arc::clone(&self.destination);
+        discovery.spawn(wait_for_more_partitions(destination, self.partition_count));
+        let [mut end_offsets_timer, mut stall_timer] =
+            [END_OFFSETS_INTERVAL, STALL_CHECK_INTERVAL].map(interval);
+        end_offsets_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+
+        while self.forward_records().await?.is_continue() {
+            let merger = self.merger.as_ref();
+            if self.args.until_end && merger.is_none() && self.reader.has_reached_end() {
+                break;
+            }
+            let consumer = self.reader.consumer();
+            tokio::select! {
+                biased;
+                result = self.writers.wait_for_stop() => {
+                    result?;
+                    break;
+                }
+                Some(result) = discovery.join_next() => {
+                    result??;
+                    break;
+                }
+                _ = end_offsets_timer.tick(), if merger.is_some_and(RecordMerger::needs_end_offsets) => {
+                    self.refresh_end_offsets().await?;
+                }
+                _ = stall_timer.tick(), if merger.is_some() => {
+                    for &index in merger.into_iter().flat_map(RecordMerger::awaited_partitions) {
+                        self.reader.check_stalled_partition(index).await?;
+                    }
+                    // A slow check must leave time for the consumer's events.
+                    stall_timer.reset();
+                }
+                event = consumer.receive_event() => self.reader.handle_event(event?).await?,
+            }
+        }
+        self.writers.close().await
+    }
+
+    async fn refresh_end_offsets(&mut self) -> Result<()> {
+        let Some(merger) = &mut self.merger else {
+            return Ok(());
+        };
+        let is_final = self.args.until_end
+            || (self.merge_deadline).is_none_or(|time| time <= Timestamp::now());
+        let monitor = &self.destination.monitor;
+        let end_offsets = (monitor.fetch_high_watermarks(0..self.partition_count)).await?;
+        merger.set_end_offsets(&end_offsets, is_final);
+        Ok(())
+    }
+
+    /// Passes the reader's records on. It breaks if no further record may be saved.
+    async fn forward_records(&mut self) -> Result<ControlFlow<()>> {
+        let Some(merger) = &mut self.merger else {
+            for (index, record) in self.reader.drain_records() {
+                self.writers.queue_record(index, record).await?;
+            }
+            return Ok(ControlFlow::Continue(()));
+        };
+        loop {
+            for (index, record) in self.reader.drain_records() {
+                merger.push_record(index, record);
+            }
+            match merger.take_step() {
+                MergeStep::Save(index, record) => self.writers.queue_record(index, record).await?,
+                MergeStep::Barrier if self.writers.pass_barrier().await? => {}
+                MergeStep::Barrier => return Ok(ControlFlow::Break(())),
+                _ if merger.take_pausing_change() => {
+                    let is_paused = |index| merger.is_paused(index);
+                    self.reader.pause_partitions(is_paused).await?;
+                }
+                MergeStep::Wait => return Ok(ControlFlow::Continue(())),
+                MergeStep::Finish => break,
+            }
+        }
+        if self.drops_later_records {
+            return Ok(ControlFlow::Break(()));
+        }
+        self.merger = None;
+        if self.merge_deadline.is_some() {
+            finish_merge(&self.destination, self.partition_count).await?;
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+}
+
+/// Gives a cursor to each of `writers` that has none, and returns all cursors.
+async fn initialize_cursors(
+    writers: &mut [PartitionWriter],
+    consumer: TopicConsumer,
+    start: StartPosition,
+) -> Result<BTreeMap<i32, Cursor>> {
+    let indexes = 0..writers.len() as i32;
+    // Partition 0 gets its cursor last, so that cursor proves that `--start` has been applied.
+    // A partition that is added later starts at offset 0, so that deleted records are noticed.
+    let mut start_offsets: Offsets = indexes.clone().map(|index| (index, 0)).collect();
+    if writers[0].get_cursor()?.is_none() {
+        let fetch_offsets = |position| consumer.fetch_offsets(indexes.clone(), position);
+        start_offsets = fetch_offsets(StartPosition::Latest).await?;
+        start_offsets.extend(fetch_offsets(start).await?);
+    }
+    let mut cursors = BTreeMap::new();
+    for (index, writer) in indexes.zip(writers).rev() {
+        let start_offset = *get_offset(&start_offsets, index)?;
+        cursors.insert(index, writer.initialize_cursor(start_offset).await?);
+    }
+    Ok(cursors)
+}
+
+async fn wait_for_more_partitions(destination: Arc<Destination>, known_count: i32) -> Result<()> {
+    loop {
+        tokio::time::sleep(DISCOVERY_INTERVAL).await;
+        if destination.monitor.confirm_topic().await? > known_count {
+            return Ok(());
+        }
+    }
+}

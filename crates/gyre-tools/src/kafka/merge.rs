@@ -1,0 +1,284 @@
+//! Merges the partitions of a topic by timestamp, so that a key that has moved keeps its order.
+//!
+//! Adding partitions moves keys, between old partitions too, and Kafka does not record at which
+//! offsets. Events of different producers apply in order only if their epochs differ, so a record
+//! whose key was last seen in another partition must follow a barrier.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap, HashMap, VecDeque};
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::batch::Record;
+use super::consumer::Offsets;
+
+/// Above this memory of queued records, the partitions that exceed an equal share of it pause.
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// A key that has needed more barriers than this does not determine its partition.
+const MAX_MOVES_PER_KEY: u32 = 8;
+
+/// What the caller must do next.
+pub(super) enum MergeStep {
+    /// Save this record of this partition.
+    Save(i32, Record),
+    /// Wait until all earlier records are saved in sealed epochs.
+    Barrier,
+    /// Supply more records, or end offsets if [`RecordMerger::needs_end_offsets`].
+    Wait,
+    /// Every partition has been merged up to its final end offset.
+    Finish,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct MergeConfig {
+    /// Whether records pass at once, so that only the end offsets are tracked.
+    pub ignores_keys: bool,
+    /// Whether the first end offsets are final, and the records from them on are dropped.
+    pub drops_later_records: bool,
+    /// The number of remembered keys that causes a barrier, which forgets them.
+    pub max_key_count: usize,
+}
+
+#[derive(Default)]
+struct PartitionQueue {
+    records: VecDeque<Record>,
+    byte_count: usize,
+    /// The offset after the last received record.
+    next_offset: i64,
+    /// The latest known high watermark.
+    end_offset: i64,
+    /// The records before this offset existed when the current end offsets were requested, so every
+    /// record that precedes them lies before those end offsets.
+    mergeable_offset: i64,
+    is_paused: bool,
+}
+
+pub(super) struct RecordMerger {
+    config: MergeConfig,
+    queues: Vec<PartitionQueue>,
+    byte_count: usize,
+    /// The timestamp and partition of each queue's first record. An older partition wins a tie.
+    heads: BinaryHeap<Reverse<(Option<i64>, i32)>>,
+    /// The partitions that have no queued record, but one before their end offset.
+    awaited_partitions: BTreeSet<i32>,
+    are_end_offsets_final: bool,
+    has_pausing_changed: bool,
+    /// The partition of each key hash since the last barrier.
+    key_partitions: HashMap<u64, i32>,
+    /// The number of barriers that each key hash has caused.
+    move_counts: HashMap<u64, u32>,
+}
+
+impl RecordMerger {
+    /// `next_offsets` has each partition's cursor. Call [`Self::set_end_offsets`] next.
+    pub fn new(config: MergeConfig, next_offsets: impl Iterator<Item = i64>) -> Self {
+        let create_queue = |next_offset| PartitionQueue {
+            next_offset,
+            ..PartitionQueue::default()
+        };
+        Self {
+            config,
+            queues: next_offsets.map(create_queue).collect(),
+            byte_count: 0,
+            heads: BinaryHeap::new(),
+            awaited_partitions: BTreeSet::new(),
+            are_end_offsets_final: false,
+            has_pausing_changed: false,
+            key_partitions: HashMap::new(),
+            move_counts: HashMap::new(),
+        }
+    }
+
+    /// Sets the high watermarks, which were requested after the last [`Self::push_record`]. With
+    /// `is_final`, the merge ends at them.
+    pub fn set_end_offsets(&mut self, end_offsets: &Offsets, is_final: bool) {
+        self.are_end_offsets_final = is_final || self.config.drops_later_records;
+        for (&partition, &end_offset) in end_offsets {
+            let queue = &mut self.queues[partition as usize];
+            queue.mergeable_offset = queue.next_offset.max(queue.end_offset);
+            queue.end_offset = end_offset;
+            if queue.records.is_empty() {
+                self.update_head(partition);
+            }
+        }
+    }
+
+    pub fn push_record(&mut self, partition: i32, record: Record) {
+        let max_byte_count = MAX_QUEUED_BYTES / self.queues.len();
+        let queue = &mut self.queues[partition as usize];
+        queue.next_offset = record.offset + 1;
+        if self.config.drops_later_records && record.offset >= queue.end_offset {
+            self.awaited_partitions.remove(&partition);
+            return;
+        }
+        queue.byte_count += record.count_bytes();
+        self.byte_count += record.count_bytes();
+        queue.records.push_back(record);
+        if self.byte_count > MAX_QUEUED_BYTES && queue.byte_count > max_byte_count {
+            self.has_pausing_changed |= !std::mem::replace(&mut queue.is_paused, true);
+        }
+        if queue.records.len() == 1 {
+            self.awaited_partitions.remove(&partition);
+            self.update_head(partition);
+        }
+    }
+
+    /// Returns whether the merge cannot continue without [`Self::set_end_offsets`].
+    pub fn needs_end_offsets(&self) -> bool {
+        !self.are_end_offsets_final
+            && self.awaited_partitions.is_empty()
+            && self.heads.peek().is_some_and(|&Reverse((_, partition))| {
+                let queue = &self.queues[partition as usize];
+                queue.records[0].offset >= queue.mergeable_offset
+            })
+    }
+
+    pub fn awaited_partitions(&self) -> &BTreeSet<i32> {
+        &self.awaited_partitions
+    }
+
+    /// Returns whether `partition` must not be fetched, because it is too far ahead.
+    pub fn is_paused(&self, partition: i32) -> bool {
+        self.queues[partition as usize].is_paused
+    }
+
+    /// Returns whether [`Self::is_paused`] has changed since the last call.
+    pub fn take_pausing_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_pausing_changed)
+    }
+
+    pub fn take_step(&mut self) -> MergeStep {
+        let is_awaiting = !self.awaited_partitions.is_empty();
+        let Some(&Reverse((_, partition))) = self.heads.peek() else {
+            return match self.are_end_offsets_final && !is_awaiting {
+                true => MergeStep::Finish,
+                false => MergeStep::Wait,
+            };
+        };
+        if !self.config.ignores_keys {
+            if is_awaiting || self.needs_end_offsets() {
+                return MergeStep::Wait;
+            }
+            if self.record_key(partition) {
+                self.key_partitions.clear();
+                return MergeStep::Barrier;
+            }
+        }
+        let queue = &mut self.queues[partition as usize];
+        let record = queue.records.pop_front().expect("a head has a record");
+        queue.byte_count -= record.count_bytes();
+        self.byte_count -= record.count_bytes();
+        self.heads.pop();
+        self.update_head(partition);
+        MergeStep::Save(partition, record)
+    }
+
+    /// Remembers the key of the first record of `partition`, and returns whether it needs a barrier.
+    fn record_key(&mut self, partition: i32) -> bool {
+        let key = self.queues[partition as usize].records[0].key.as_deref();
+        let Some(hash) = key.map(xxh3_64) else {
+            return false;
+        };
+        let previous_partition = self.key_partitions.insert(hash, partition);
+        if previous_partition.is_none_or(|previous| previous == partition) {
+            return self.key_partitions.len() > self.config.max_key_count;
+        }
+        let move_count = self.move_counts.entry(hash).or_default();
+        *move_count = move_count.saturating_add(1);
+        *move_count <= MAX_MOVES_PER_KEY
+    }
+
+    /// Adds the first record of `partition` to `heads`, which has none of that partition.
+    fn update_head(&mut self, partition: i32) {
+        let queue = &mut self.queues[partition as usize];
+        if let Some(record) = queue.records.front() {
+            let timestamp = record.fingerprint.and_then(|record| record.timestamp);
+            return self.heads.push(Reverse((timestamp, partition)));
+        }
+        self.has_pausing_changed |= std::mem::take(&mut queue.is_paused);
+        if queue.next_offset < queue.end_offset {
+            self.awaited_partitions.insert(partition);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::cursor::Fingerprint;
+    use super::*;
+
+    fn create_merger(end_offsets: [i64; 2], is_final: bool) -> RecordMerger {
+        let config = MergeConfig {
+            ignores_keys: false,
+            drops_later_records: false,
+            max_key_count: 2,
+        };
+        let mut merger = RecordMerger::new(config, [0, 0].into_iter());
+        merger.set_end_offsets(&(0..).zip(end_offsets).collect(), is_final);
+        merger
+    }
+
+    fn push_record(merger: &mut RecordMerger, partition: i32, key: &str, timestamp: i64) {
+        let offset = merger.queues[partition as usize].next_offset;
+        let record = Record {
+            offset,
+            fingerprint: Some(Fingerprint::new(offset, Some(timestamp), b"", b"")),
+            key: Some(key.into()),
+            value: Vec::new(),
+        };
+        merger.push_record(partition, record);
+    }
+
+    /// Returns the partition of each saved record, `|` for a barrier and `.` for the finish.
+    fn take_steps(merger: &mut RecordMerger) -> String {
+        let mut steps = String::new();
+        loop {
+            match merger.take_step() {
+                MergeStep::Save(partition, _) => steps += &partition.to_string(),
+                MergeStep::Barrier => steps += "|",
+                MergeStep::Wait => return steps,
+                MergeStep::Finish => return steps + ".",
+            }
+        }
+    }
+
+    #[test]
+    fn new_record_waits_for_a_partition_that_seemed_idle() {
+        let mut merger = create_merger([0, 0], false);
+        push_record(&mut merger, 1, "a", 2);
+        assert!(take_steps(&mut merger).is_empty() && merger.needs_end_offsets());
+        merger.set_end_offsets(&[(0, 1), (1, 1)].into(), false);
+        assert!(take_steps(&mut merger).is_empty() && !merger.needs_end_offsets());
+        push_record(&mut merger, 0, "a", 2);
+        assert_eq!(take_steps(&mut merger), "0|1");
+    }
+
+    #[test]
+    fn dropped_record_cannot_overtake_an_unread_one() {
+        let mut merger = create_merger([1, 2], true);
+        merger.config.drops_later_records = true;
+        push_record(&mut merger, 0, "a", 0);
+        for timestamp in 1..4 {
+            push_record(&mut merger, 1, "b", timestamp);
+        }
+        assert_eq!(take_steps(&mut merger), "011.");
+    }
+
+    #[test]
+    fn barrier_bounds_the_remembered_keys() {
+        let mut merger = create_merger([5, 0], true);
+        for key in ["a", "b", "a", "c", "d"] {
+            push_record(&mut merger, 0, key, 0);
+        }
+        assert_eq!(take_steps(&mut merger), "000|00.");
+    }
+
+    #[test]
+    fn key_that_keeps_moving_stops_causing_barriers() {
+        let mut merger = create_merger([6, 6], true);
+        for timestamp in 0..12 {
+            push_record(&mut merger, timestamp as i32 % 2, "a", timestamp);
+        }
+        assert_eq!(take_steps(&mut merger), "0|1|0|1|0|1|0|1|0101.");
+    }
+}

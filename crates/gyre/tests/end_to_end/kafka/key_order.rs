@@ -1,0 +1,94 @@
+//! Adding partitions moves keys between them. The records of a key must still apply in order.
+
+use std::ops::Range;
+
+use super::bridge::*;
+use super::fake_broker::{BrokerState, FakeBroker};
+use crate::support::*;
+
+const KEY_COUNT: i32 = 600;
+
+/// Extends the topic to `partition_count`, and produces the event `number` of every key.
+fn produce_round(state: &mut BrokerState, partition_count: usize, number: u64) {
+    (state.partitions).resize_with(partition_count, Default::default);
+    for key in 0..KEY_COUNT {
+        let timestamp = number as i64 * i64::from(KEY_COUNT) + i64::from(key);
+        state.partitions[key as usize % partition_count].append_keyed_event(key, number, timestamp);
+    }
+}
+
+#[track_caller]
+fn assert_keys_in_order(cluster: &Cluster, numbers: Range<u64>) {
+    let (expected, saved) = (Vec::from_iter(numbers), read_saved_offsets(cluster));
+    let ordered_key_count = (0..KEY_COUNT as u64).filter(|key| saved[key] == expected);
+    assert_eq!(ordered_key_count.count(), KEY_COUNT as usize);
+}
+
+fn wait_until_saved(broker: &FakeBroker, cluster: &Cluster) {
+    let partition_count = broker.lock_state().partitions.len();
+    for index in 0..partition_count {
+        let end_offset = broker.lock_state().partitions[index].get_end_offset(false);
+        wait_for_cursor(cluster, index as i32, end_offset as u64);
+    }
+}
+
+#[test]
+fn backlog_that_spans_new_partitions_applies_in_order() {
+    let (broker, cluster) = (FakeBroker::start(), Cluster::start(MANUAL_SEAL_JOB));
+    broker.lock_state().partitions[0].max_fetch_record_count = Some(100);
+    // The first run cannot know that the topic has grown. Keys also move between old partitions.
+    for numbers in [0..2, 2..5] {
+        for number in numbers.clone() {
+            let partition_count = [2, 3, 3, 4, 7][number as usize];
+            produce_round(&mut broker.lock_state(), partition_count, number);
+        }
+        run_to_end(&cluster, &broker.format_options(), "").unwrap();
+        assert_keys_in_order(&cluster, 0..numbers.end);
+    }
+}
+
+#[test]
+fn running_bridge_keeps_the_order_if_producers_use_new_partitions_late() {
+    let broker = FakeBroker::start();
+    let cluster = Cluster::start("[epochs]\ninterval_ms = 500\n");
+    produce_round(&mut broker.lock_state(), 2, 0);
+    let _bridge = spawn_bridge(&cluster, &broker.format_options(), "");
+    wait_until_saved(&broker, &cluster);
+    {
+        let mut state = broker.lock_state();
+        produce_round(&mut state, 2, 1);
+        produce_round(&mut state, 3, 2);
+        state.partitions.resize_with(5, Default::default);
+    }
+    wait_until_saved(&broker, &cluster);
+    {
+        let mut state = broker.lock_state();
+        produce_round(&mut state, 3, 3);
+        produce_round(&mut state, 5, 4);
+    }
+    wait_until_saved(&broker, &cluster);
+    assert_keys_in_order(&cluster, 0..5);
+}
+
+#[test]
+fn moved_keys_wait_for_an_open_transaction_across_a_crash() {
+    let (broker, cluster) = (FakeBroker::start(), Cluster::start(""));
+    produce_round(&mut broker.lock_state(), 2, 0);
+    broker.lock_state().partitions[1].begin_transaction();
+    produce_round(&mut broker.lock_state(), 2, 1);
+    produce_round(&mut broker.lock_state(), 3, 2);
+    // The records that wait exceed the memory for them.
+    broker.lock_state().partitions[2].append_blank_records(100, 900_000);
+    broker.lock_state().partitions[2].max_fetch_record_count = Some(20);
+    produce_round(&mut broker.lock_state(), 3, 3);
+    let spawn_waiting_bridge = || {
+        let mut bridge = spawn_bridge(&cluster, &broker.format_options(), "");
+        bridge.wait_for_output("open transaction at offset 300 of events partition 1");
+        bridge
+    };
+    spawn_waiting_bridge().stop(libc::SIGKILL);
+    let _bridge = spawn_waiting_bridge();
+    broker.lock_state().partitions[1].end_transaction(true);
+    wait_until_saved(&broker, &cluster);
+    assert_keys_in_order(&cluster, 0..4);
+}
