@@ -1,3 +1,5 @@
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -51,6 +53,12 @@ def test_new_producer_resumes_from_cursor(client: gyre.Client, name: str) -> Non
     with client.create_producer(name) as producer:
         assert producer.cursor == "line 2"
     assert seal_events(client) == [Follow(1, 2), Follow(2, 3)]
+
+
+def test_exit_without_close_saves_queued_events(client: gyre.Client, urls: list[str]) -> None:
+    script = f"import gyre; gyre.Client({urls}).create_producer().send(gyre.Follow(1, 2))"
+    subprocess.run([sys.executable, "-c", script], check=True)
+    assert seal_events(client) == [Follow(1, 2)]
 
 
 def test_threads_share_a_producer(client: gyre.Client) -> None:

@@ -1,5 +1,6 @@
 """The idempotent batching producer."""
 
+import atexit
 import threading
 from collections.abc import Iterable
 from typing import Self
@@ -68,6 +69,7 @@ class Producer:
             target=self._send_batches, name="gyre-producer", daemon=True
         )
         self._thread.start()
+        atexit.register(self.close)
 
     def send(self, event: Event | JsonEvent) -> None:
         """Queues `event`. Blocks while a full batch is waiting."""
@@ -115,6 +117,7 @@ class Producer:
 
     def close(self) -> None:
         """Waits until all queued events are saved, and stops the thread."""
+        atexit.unregister(self.close)
         with self._condition:
             self._is_closed = True
             self._condition.notify_all()
