@@ -31,6 +31,22 @@ unreachable. The price was that one deleted object hid all earlier ones of its p
 
 The same link guards against a node with the wrong bucket: an upload first checks that its predecessor exists.
 
+## Copies of a cluster
+
+A copy that was started for a test had the original's id and `archive_url`, and with `max_age` it deleted the original's only copy of old
+input. Release 0.1.0 only warned of that. Of the options, only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A fencing token in the store, renewed at each start | The copy starts last, so it would fence the original. |
+| A lease | The original may be stopped for longer than any lease, and a clock would decide a deletion. |
+| Refuse if the store has objects outside the own chain | Misses a stopped or idle original, and abandoned uploads look the same. |
+| One marker per instance of a data directory | Chosen. A random file names the directory, and its inode, birth time and the node's address name the instance. |
+
+A replaced disk has a new random file, so ordinary operations raise no alarm. A move cannot be told from a copy, so it needs the operator;
+the cost of that false positive is only storage. The markers are in the store and not on the nodes, so they also stop a node that joins
+the copy later, and they protect the copy from the original.
+
 ## Sizes
 
 A scan holds one page per partition, so whole 8 MiB objects would need 3 GB at 400 partitions. Pages of 1 MiB are read by

@@ -15,6 +15,11 @@ pub enum ArchiveError {
     /// An object differs from what was uploaded.
     #[error("object {0} is corrupt")]
     Corrupt(String),
+    /// Two copies of a data directory have stored markers under this prefix.
+    #[error(
+        "objects are not deleted, because a copy of a data directory has used this archive; give a copied cluster its own archive_url, and once only one cluster uses this one, delete the objects under {0}/"
+    )]
+    Shared(String),
     /// A task timed out or could not run, or an object has an unknown format version.
     #[error(transparent)]
     Io(#[from] std::io::Error),

@@ -7,6 +7,7 @@
 //! No method blocks: each starts a [`Task`] that a sans-I/O service can poll.
 
 mod error;
+mod markers;
 mod object;
 mod partition;
 mod s3;
@@ -26,6 +27,8 @@ use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
 pub use self::error::ArchiveError;
+pub use self::markers::DirectoryMarker;
+use self::markers::Markers;
 pub use self::object::MAX_OBJECT_BYTES;
 use self::partition::PartitionArchive;
 
@@ -46,6 +49,7 @@ impl<T> Task<T> {
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
     root: Path,
+    own_marker: Option<DirectoryMarker>,
     partitions: Mutex<BTreeMap<usize, Arc<PartitionArchive>>>,
     /// Without it, a task runs when it is polled.
     runtime: Option<Runtime>,
@@ -69,6 +73,7 @@ impl Archive {
         Ok(Self {
             store: Arc::new(store),
             root: prefix.join(cluster_name),
+            own_marker: None,
             partitions: Mutex::default(),
             runtime: Some(runtime),
         })
@@ -79,9 +84,20 @@ impl Archive {
         Self {
             store: Arc::new(InMemory::new()),
             root: Path::default(),
+            own_marker: None,
             partitions: Mutex::default(),
             runtime: None,
         }
+    }
+
+    /// Records in the store, in the background, that the directory with `marker` uses the archive.
+    #[must_use]
+    pub fn with_marker(mut self, marker: Option<DirectoryMarker>) -> Self {
+        self.own_marker = marker;
+        if let Some(runtime) = &self.runtime {
+            runtime.spawn(self.create_markers().publish_own_marker());
+        }
+        self
     }
 
     /// Stores `pages` as the object after `previous`, and verifies it by reading it back. Returns
@@ -116,9 +132,20 @@ impl Archive {
     }
 
     /// Deletes the objects that no read from `first_epoch` on needs, and returns their number.
+    ///
+    /// The task fails if a copy of the cluster has used the archive too.
     pub fn prune_objects(&self, partition: usize, first_epoch: Epoch) -> Task<u64> {
         let archive = self.get_partition(partition);
-        self.start_task(async move { archive.prune_objects(first_epoch).await })
+        let markers = self.create_markers();
+        self.start_task(async move {
+            markers.check_exclusive_use().await?;
+            archive.prune_objects(first_epoch).await
+        })
+    }
+
+    fn create_markers(&self) -> Markers {
+        let store = Arc::clone(&self.store);
+        Markers::new(store, self.root.clone(), self.own_marker.clone())
     }
 
     fn get_partition(&self, partition: usize) -> Arc<PartitionArchive> {

@@ -5,6 +5,7 @@
 //! | `node.json` | The node's identity, the cluster's fixed configuration and the checksums of the other files |
 //! | `job.toml` | The job file with which the node was created |
 //! | `tls/` | `authority.pem`, `certificate.pem` and `private-key.pem`, if the cluster uses TLS |
+//! | `archive-marker` | Random text by which the archive recognizes copies of the directory |
 //! | `lock` | Locked while a process uses the directory |
 //!
 //! Each service adds its own subdirectory.
@@ -12,9 +13,12 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
+use gyre_archive::DirectoryMarker;
 use gyre_storage::OsFileSystem;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +30,7 @@ use crate::{ClusterConfig, Credentials, NodeDescriptor};
 
 const CONFIG_FILE: &str = "node.json";
 const JOB_FILE: &str = "job.toml";
+const MARKER_FILE: &str = "archive-marker";
 const TLS_DIRECTORY: &str = "tls";
 const AUTHORITY_FILE: &str = "authority.pem";
 const CERTIFICATE_FILE: &str = "certificate.pem";
@@ -180,6 +185,28 @@ impl DataDirectory {
     /// Returns the directory's path.
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// Returns what tells this directory from its copies. The first call creates a file.
+    pub(crate) fn load_marker(&self) -> Result<DirectoryMarker, DirectoryError> {
+        let path = self.path.join(MARKER_FILE);
+        if !path.exists() {
+            let text = format!("{:032x}\n", rand::random::<u128>());
+            write_private_file(&path, &text).map_err(attach_path(&path))?;
+        }
+        let contents = fs::read(&path).map_err(attach_path(&path))?;
+        let metadata = path.metadata().map_err(attach_path(&path))?;
+        let birth_time = metadata.created().unwrap_or(UNIX_EPOCH);
+        Ok(DirectoryMarker {
+            directory_id: xxhash_rust::xxh3::xxh3_64(&contents),
+            // A copied file has another inode, and a cloned disk usually has another address.
+            instance: format!(
+                "peer_address {}, inode {}, birth_time {:?}\n",
+                self.config.node.peer_address,
+                metadata.ino(),
+                birth_time.duration_since(UNIX_EPOCH).unwrap_or_default()
+            ),
+        })
     }
 
     /// Returns the node's identity.

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use gyre_archive::Archive;
+use gyre_archive::{Archive, DirectoryMarker};
 use gyre_storage::FileSystem;
 
 use crate::metrics::Registry;
@@ -114,6 +114,8 @@ pub struct ServiceContext {
     pub file_system: Arc<dyn FileSystem>,
     /// The store for old input. The Log service replaces it as the cluster's settings say.
     pub archive: Option<Arc<Archive>>,
+    /// Tells the data directory from its copies, if it is a real one.
+    pub directory_marker: Option<DirectoryMarker>,
     /// The node's clocks.
     pub clock: Arc<dyn Clock>,
     /// Reads the memory of the process. It returns `None` where that is unknown, as in simulation.

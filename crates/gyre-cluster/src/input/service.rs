@@ -114,6 +114,7 @@ impl LogService {
         {
             let connect = || {
                 Archive::connect(url, &self.context.cluster.cluster_id.to_string())
+                    .map(|archive| archive.with_marker(self.context.directory_marker.clone()))
                     .inspect_err(|error| tracing::error!(url, %error, "cannot use the archive"))
                     .ok()
             };

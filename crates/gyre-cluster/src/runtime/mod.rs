@@ -113,6 +113,9 @@ impl Node {
             settings: Arc::new(settings),
             file_system: Arc::new(OsFileSystem::new(directory.path())?),
             archive: None,
+            directory_marker: (directory.load_marker())
+                .inspect_err(|error| tracing::warn!(%error, "cannot identify the data directory"))
+                .ok(),
             clock: Arc::new(SystemClock::start()),
             measure_memory: crate::memory::measure_memory,
             process_id: std::process::id(),

@@ -175,6 +175,7 @@ impl Cluster {
             file_system: Arc::new(self.nodes[node].disk.clone()),
             clock: self.clock.clone(),
             archive: self.archive.clone(),
+            directory_marker: None,
             measure_memory: || None,
             process_id: 1,
             metrics: Arc::default(),

@@ -292,6 +292,7 @@ impl Cluster {
             file_system: Arc::new(self.disks[address.node.0 as usize].clone()),
             clock: Arc::new(StoppedClock),
             archive: None,
+            directory_marker: None,
             measure_memory: || None,
             process_id: 1,
             metrics: self.metrics[address.node.0 as usize].clone(),

@@ -183,6 +183,7 @@ impl World {
             file_system: Arc::new(machine.disk.clone()),
             clock: clock.clone(),
             archive: self.archive.clone(),
+            directory_marker: None,
             measure_memory: || None,
             process_id: self.process_count,
             metrics: Arc::default(),

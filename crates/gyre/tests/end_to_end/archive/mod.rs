@@ -1,5 +1,6 @@
 //! Archiving to an S3-compatible store.
 
+mod copies;
 mod store;
 
 use std::fs;
@@ -17,8 +18,12 @@ const EVENTS_PER_EPOCH: u64 = 2000;
 
 /// `options` override those of `store`.
 fn start_cluster(store: &ObjectStore, options: &str) -> Cluster {
+    start_cluster_with_options(&format!("{} {options}", store.format_options()))
+}
+
+fn start_cluster_with_options(options: &str) -> Cluster {
     let job = format!("{MANUAL_SEAL_JOB}[trending]\nwindow_epochs = 2\n");
-    let options = format!("--job job.toml {} {options}", store.format_options());
+    let options = format!("--job job.toml {options}");
     Cluster::start_with_files(3, &[("job.toml", &job)], &options)
 }
 

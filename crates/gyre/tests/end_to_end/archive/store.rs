@@ -73,9 +73,11 @@ impl ObjectStore {
         self.list_objects().values().sum()
     }
 
-    /// Returns the path and the length of each object.
+    /// Returns the path and the length of each object that holds input.
     pub fn list_objects(&self) -> BTreeMap<String, u64> {
-        self.list_files("/buckets/logs/prefix")
+        let mut objects = self.list_files("/buckets/logs/prefix");
+        objects.retain(|path, _| path.contains("/partition-"));
+        objects
     }
 
     pub fn move_object(&self, path: &str, new_path: &str) {

@@ -125,6 +125,7 @@ impl Network {
                 error_micros: Arc::clone(self.clock_errors.entry(node).or_default()),
             }),
             archive: None,
+            directory_marker: None,
             measure_memory: || None,
             process_id: 1,
             metrics: Arc::default(),
