@@ -109,13 +109,13 @@ impl LocalCluster {
         ]));
         for node in 0..node_count {
             if node >= founder_count {
-                cluster.wait_for_status(|_| true);
+                cluster.wait_for_status(0, |_| true);
             }
             cluster.start_node(node);
         }
         let seed = format!(r#"{{"type":"add_seed","source":{MARKER_ACCOUNT}}}"#);
         std::fs::write(cluster.get_path("seed.jsonl"), seed).unwrap();
-        cluster.wait_for_redundancy();
+        cluster.wait_for_redundancy(0);
         cluster.run_client(&["send", "seed.jsonl"]);
         cluster
     }
@@ -189,9 +189,12 @@ impl LocalCluster {
         std::fs::remove_dir_all(self.get_path(&format!("node-{node}"))).unwrap();
     }
 
-    /// Returns the nodes that store the checkpoints of worker 0.
-    pub fn list_checkpoint_holders(&self) -> Vec<usize> {
-        let is_holder = |node: &usize| self.get_path(&format!("node-{node}/checkpoints/0/0")).exists();
+    /// Returns the nodes that store the checkpoints of `worker`.
+    pub fn list_checkpoint_holders(&self, worker: usize) -> Vec<usize> {
+        let is_holder = |node: &usize| {
+            self.get_path(&format!("node-{node}/checkpoints/0/{worker}"))
+                .exists()
+        };
         (0..self.nodes.len()).filter(is_holder).collect()
     }
 
@@ -210,17 +213,18 @@ impl LocalCluster {
         String::from_utf8_lossy(&output.unwrap().stdout).contains("\ngyre_metadata_leader 1")
     }
 
-    pub fn wait_for_redundancy(&self) {
-        self.wait_for_status(|status| status["redundancy"] == "full");
+    /// Waits until the status of `node` says `full`.
+    pub fn wait_for_redundancy(&self, node: usize) {
+        self.wait_for_status(node, |status| status["redundancy"] == "full");
     }
 
-    /// Returns the first status that lists every started process and satisfies `condition`.
-    fn wait_for_status(&self, condition: fn(&Value) -> bool) -> Value {
+    /// Returns the first status of `node` that lists every process and satisfies `condition`.
+    fn wait_for_status(&self, node: usize, condition: fn(&Value) -> bool) -> Value {
         let deadline = Instant::now() + STARTUP_TIMEOUT;
         loop {
             let output = self
                 .build_client(&self.binary)
-                .args(["status", "--json"])
+                .args(["status", "--json", "--url", &self.addresses[node]])
                 .output()
                 .unwrap();
             let status: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
@@ -260,7 +264,6 @@ impl LocalCluster {
             .status()
             .unwrap()
             .success();
-        assert!(has_log || self.bug.is_some(), "the download failed");
         let mode = if has_log {
             "--samples=20"
         } else {
@@ -272,6 +275,11 @@ impl LocalCluster {
             .output()
             .unwrap();
         assert!(output.stderr.is_empty(), "{output:?}");
-        String::from_utf8(output.stdout).unwrap()
+        let report = String::from_utf8(output.stdout).unwrap();
+        assert!(
+            has_log || self.bug.is_some(),
+            "the download failed:\n{report}"
+        );
+        report
     }
 }

@@ -34,7 +34,11 @@ fn pruned_cluster_survives_a_long_outage_of_two_checkpoint_holders() {
     };
     assert_no_violation(layout, enable_pruning, |cluster| {
         sleep(Duration::from_secs(5));
-        let holders = cluster.list_checkpoint_holders();
+        // Nodes 0 to 2 hold the metadata group, which must have a leader meanwhile.
+        let holders = (3..7)
+            .map(|worker| cluster.list_checkpoint_holders(worker))
+            .find(|holders| holders[0] > 2)
+            .unwrap();
         cluster.kill_nodes(&Vec::from_iter(0..7));
         let other_nodes = (0..7).filter(|node| !holders.contains(node));
         other_nodes.for_each(|node| cluster.start_node(node));
@@ -54,35 +58,33 @@ fn next_node_can_be_wiped_at_the_first_full_status() {
         layout,
         |_| {},
         |cluster| {
-            for node in [1, 2, 0].repeat(4) {
-                cluster.wait_for_redundancy();
+            for node in [2, 1, 0].repeat(4) {
                 cluster.wipe_node(node);
                 cluster.start_node(node);
+                cluster.wait_for_redundancy((node + 1) % 3);
             }
         },
     );
 }
 
+/// Restarts node 1 with the lowest bit of the last digit of `cluster.seed` inverted.
+fn flip_seed_bit(cluster: &mut LocalCluster) {
+    let path = cluster.get_path("node-1/node.json");
+    let text = std::fs::read_to_string(&path).unwrap();
+    let key_index = text.find("\"seed\"").unwrap();
+    let digit_index = key_index + text[key_index..].find([',', '\n']).unwrap() - 1;
+    let mut bytes = text.into_bytes();
+    bytes[digit_index] ^= 1;
+    cluster.kill_nodes(&[1]);
+    std::fs::write(&path, bytes).unwrap();
+    cluster.start_node(1);
+    sleep(Duration::from_secs(8));
+}
+
 #[test]
 fn flipped_bit_in_the_configuration_changes_no_result() {
-    assert_no_violation(
-        Layout::default(),
-        |_| {},
-        |cluster| {
-            let path = cluster.get_path("node-1/node.json");
-            let original_text = std::fs::read_to_string(&path).unwrap();
-            let seed_index = original_text.find("\"seed\"").unwrap();
-            let last_digit_index = seed_index + original_text[seed_index..].find(',').unwrap() - 1;
-            let mut corrupt_bytes = original_text.clone().into_bytes();
-            corrupt_bytes[last_digit_index] ^= 1;
-            for bytes in [&corrupt_bytes, original_text.as_bytes()] {
-                cluster.kill_nodes(&[0, 1, 2]);
-                std::fs::write(&path, bytes).unwrap();
-                (0..3).for_each(|node| cluster.start_node(node));
-                sleep(Duration::from_secs(8));
-            }
-        },
-    );
+    // The second call repairs the file, after the recorder has run for a while.
+    assert_no_violation(Layout::default(), flip_seed_bit, flip_seed_bit);
 }
 
 #[test]
