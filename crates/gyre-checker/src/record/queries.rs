@@ -91,7 +91,11 @@ async fn read_pages(
     epoch: Option<Epoch>,
     suffix: String,
 ) -> Reply<Answer> {
-    let format_path = |epoch| format!("{}/{suffix}?limit={PAGE_LENGTH}", format_epoch_path(epoch));
+    let parameters = match suffix.as_str() {
+        "seeds" => String::new(),
+        _ => format!("?limit={PAGE_LENGTH}"),
+    };
+    let format_path = |epoch| format!("{}/{suffix}{parameters}", format_epoch_path(epoch));
     let mut page: Page = recorder.get_json(node, &format_path(epoch)).await?;
     while let Some(after) = page.next_after {
         let path = format!("{}&after={after}", format_path(Some(page.epoch)));
