@@ -38,17 +38,6 @@ pub(super) fn exchange_changes<T: Record + Ord>(changes: &Stream<Change<T>>) -> 
     changes.exchange_combined(|change| change.key, consolidate)
 }
 
-/// Removes the leading changes of `key` from `changes` and returns them.
-pub(super) fn split_off_key<'a, T>(changes: &mut &'a [Change<T>], key: u64) -> &'a [Change<T>] {
-    let length = changes
-        .iter()
-        .take_while(|change| change.key == key)
-        .count();
-    let prefix;
-    (prefix, *changes) = changes.split_at(length);
-    prefix
-}
-
 /// Iterates over `(key, old_value, new_value)`, given consolidated changes to a multiset that
 /// holds at most one value per key.
 pub(super) fn iterate_replacements<T: Copy>(
@@ -72,64 +61,4 @@ pub(super) fn iterate_replacements<T: Copy>(
             );
             (key, old_value, new_value)
         })
-}
-
-/// Calls `emit(value, difference)` to update a stream that is derived from a set by a mapping.
-///
-/// `changes` are the consolidated changes to the set and `current_values` its new contents. `emit`
-/// must apply the old mapping to a negative difference and the new mapping to a positive one. The
-/// values that stay in the set are visited only if `is_mapping_changed`.
-pub(super) fn emit_differences<T: Ord + Copy, I: Iterator<Item = T>>(
-    changes: &[Change<T>],
-    is_mapping_changed: bool,
-    current_values: impl FnOnce() -> I,
-    mut emit: impl FnMut(T, i64),
-) {
-    for change in changes {
-        emit(change.value, change.difference);
-    }
-    if is_mapping_changed {
-        for value in current_values() {
-            if changes
-                .binary_search_by_key(&value, |change| change.value)
-                .is_err()
-            {
-                emit(value, -1);
-                emit(value, 1);
-            }
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn consolidate_sums_equal_pairs_and_drops_zero_sums() {
-        let mut changes = [
-            (2, 'a', 1),
-            (1, 'b', 1),
-            (2, 'a', -1),
-            (1, 'a', -1),
-            (1, 'b', 2),
-        ]
-        .map(|(key, value, difference)| Change::new(key, value, difference))
-        .to_vec();
-        consolidate(&mut changes);
-        assert_eq!(changes, [Change::new(1, 'a', -1), Change::new(1, 'b', 3)]);
-    }
-
-    #[test]
-    fn emit_differences_remaps_only_the_values_that_stay() {
-        let changes = [Change::new(0, 'a', -1), Change::new(0, 'c', 1)];
-        let mut emitted = Vec::new();
-        emit_differences(
-            &changes,
-            true,
-            || "bc".chars(),
-            |value, sign| emitted.push((value, sign)),
-        );
-        assert_eq!(emitted, [('a', -1), ('c', 1), ('b', -1), ('b', 1)]);
-    }
 }

@@ -10,7 +10,7 @@ pub struct Parameters {
     /// candidate for root, as a power of 4. Lower scores are sampled, so that few are stored.
     pub unsampled_score_class: u32,
     /// The class in which all higher scores count, so that no account can replace a root of that
-    /// class, which would rebuild its core.
+    /// class, which would rebuild its core. A small graph has a lower one.
     pub max_score_class: u32,
     /// The expected number of messages per unit of support that an account may spend on moving to
     /// an earlier stage.
@@ -20,11 +20,11 @@ pub struct Parameters {
     /// Another core is grown only for at least `1 / core_volume_divisor` of all degrees.
     pub core_volume_divisor: u64,
     /// Another core is also grown if the degrees outside the earlier cores exceed `hub_degree` by
-    /// `hub_degree` in all, because the contraction stores all edges of a hub on one worker.
+    /// `hub_degree` in all, because one worker stores all of the forest.
     pub hub_degree: u64,
-    /// The number of accounts at which a contracted vertex becomes a cluster. It bounds the number
-    /// of accounts that change their group when two communities merge or split.
-    pub min_cluster_size: u64,
+    /// The sum of degrees at which a tree of the forest becomes a cluster. It bounds the number of
+    /// accounts that change their group when two communities merge.
+    pub min_cluster_volume: u64,
 }
 
 impl Default for Parameters {
@@ -36,8 +36,8 @@ impl Default for Parameters {
             promotion_factor: 4,
             min_core_volume: 1 << 14,
             core_volume_divisor: 64,
-            hub_degree: 1 << 14,
-            min_cluster_size: 1024,
+            hub_degree: 1 << 17,
+            min_cluster_volume: 2048,
         }
     }
 }

@@ -7,14 +7,15 @@
 //!
 //! | Stage of a core | Does |
 //! |---|---|
-//! | 0 | Elects the root, or passes the remaining accounts to the contraction and ends the loop |
+//! | 0 | Elects the root, or passes the remaining accounts to the forest and ends the loop |
 //! | 1 | Makes the root a member |
 //! | 2 to `core_depth + 1` | Admits the accounts with enough support |
 //!
 //! Another core follows while the remaining accounts hold a significant part of all edges or
 //! include a hub. If the previous core was still growing, the next one has no root and starts from
-//! its neighbors. Cores need not be whole communities: the contraction joins them with each other
-//! and with the rest.
+//! its neighbors. If it stayed small, the next root is drawn at random, so that isolated hubs cannot
+//! take all cores. Cores need not be whole communities: the forest joins them with each other and
+//! with the rest.
 
 mod election;
 mod output;
@@ -38,12 +39,10 @@ use self::totals::{Coverage, StageTotals};
 use self::update::{AccountUpdate, list_updates};
 use super::aggregate::Aggregate;
 use super::change::Change;
-use super::contraction::{GraphUpdate, Names};
+use super::forest::ResidualUpdate;
 use super::parameters::Parameters;
 use super::{ClusterId, CommunityIndex, Group};
 use crate::graph::{Graph, GraphChanges, GraphOutput, GraphTotals, SharedGraph, Vertex};
-
-const MAX_CORE_COUNT: u8 = 4;
 
 /// The streams that leave the core loop.
 pub(super) struct CoreStreams {
@@ -52,7 +51,7 @@ pub(super) struct CoreStreams {
     /// The members of each core, on every worker, in each epoch that changed the graph.
     pub cores: Stream<(ClusterId, Aggregate)>,
     /// Changes to the graph of the remaining accounts and the cores.
-    pub residual: Stream<GraphUpdate>,
+    pub residual: Stream<ResidualUpdate>,
 }
 
 /// Builds the core loop over the accounts of `graph`.
@@ -139,7 +138,7 @@ struct Outputs {
     lost_support: Output<Vertex>,
     groups: Output<Change<Group>>,
     cores: Output<(ClusterId, Aggregate)>,
-    residual: Output<GraphUpdate>,
+    residual: Output<ResidualUpdate>,
 }
 
 struct CoreOperator {
@@ -168,14 +167,17 @@ impl CoreOperator {
     fn take_input(&self, context: &Context, graph: &Graph) -> StageInput {
         let inputs = &self.inputs;
         let mut updates = inputs.updates.take(context);
-        inputs.graph_totals.take(context);
+        let mut coverage = inputs.coverage.take(context).pop().unwrap_or_default();
+        for totals in inputs.graph_totals.take(context) {
+            coverage.total_volume = 2 * totals.edge_count;
+        }
         if let Some(changes) = inputs.graph_changes.take(context).pop() {
             updates = list_updates(&changes, graph, context.epoch());
         }
         // Only the first stage has no totals.
         StageInput {
             totals: inputs.totals.take(context).pop().unwrap_or_default(),
-            coverage: inputs.coverage.take(context).pop().unwrap_or_default(),
+            coverage,
             updates,
             gained_support: inputs.gained_support.take(context),
             lost_support: inputs.lost_support.take(context),
@@ -193,9 +195,7 @@ impl CoreOperator {
         outputs.lost_support.send_all(output.lost_support);
         outputs.groups.send_all(output.groups);
         outputs.cores.buffer().extend(output.finished_core);
-        // The last stage starts the contraction even without changes, so that it takes the same
-        // number of rounds in every epoch that changed the graph.
-        if output.totals.is_none() || !output.residual.is_empty() {
+        if !output.residual.is_empty() {
             outputs.residual.send(output.residual);
         }
     }
@@ -211,7 +211,7 @@ impl Operator for CoreOperator {
             changes: graph.changes(epoch).map(Rc::as_ref),
             epoch,
             worker: self.worker,
-            names: Names::new(&self.partitioner),
+
             partitioner: self.partitioner,
             parameters: self.parameters,
         };
@@ -222,6 +222,9 @@ impl Operator for CoreOperator {
             progress.record_core_stage(epoch, core, input.totals.members);
         }
         let output = self.get_stage(iteration).run(input, &environment);
+        if output.totals.is_none() {
+            self.index.progress.borrow_mut().record_last_stage(epoch);
+        }
         self.send_output(output);
     }
 

@@ -8,7 +8,7 @@ use super::totals::{Coverage, StageTotals};
 use super::update::AccountUpdate;
 use crate::communities::aggregate::Aggregate;
 use crate::communities::change::Change;
-use crate::communities::contraction::{GraphUpdate, Names};
+use crate::communities::forest::ResidualUpdate;
 use crate::communities::parameters::Parameters;
 use crate::communities::{ClusterId, Group};
 use crate::graph::{Direction, Graph, GraphChanges, Vertex};
@@ -21,7 +21,7 @@ pub(super) struct Environment<'a> {
     pub changes: Option<&'a GraphChanges>,
     pub epoch: Epoch,
     pub worker: usize,
-    pub names: Names,
+
     pub partitioner: Partitioner,
     pub parameters: Parameters,
 }
@@ -91,8 +91,8 @@ pub(super) struct StageOutput {
     pub lost_support: Vec<Vertex>,
     /// Changes to the groups of this worker's accounts, by account id.
     pub groups: Vec<Change<Group>>,
-    /// Changes to level 0 of the contraction.
-    pub residual: GraphUpdate,
+
+    pub residual: ResidualUpdate,
 }
 
 impl StageOutput {
@@ -169,7 +169,7 @@ impl StageOutput {
         }
     }
 
-    /// Reports the `members` of `core`. A core with members is a cluster of its level 0 vertex.
+    /// Reports the `members` of `core`.
     pub fn add_finished_core(
         &mut self,
         core: u8,
@@ -182,34 +182,25 @@ impl StageOutput {
         let difference = i64::from(members.size > 0) - i64::from(was_present);
         // All workers have the same totals.
         if difference != 0 && environment.worker == 0 {
-            let name = environment.names.name_core(core);
-            self.residual
-                .clusters
-                .push(Change::new(name, cluster, difference));
+            let change = Change::new(core.into(), core, difference);
+            self.residual.core_contacts.push(change);
         }
     }
 
-    /// Passes on a residual account and all of its edges. This worker cannot tell which neighbors
-    /// are members of a core; those become vertices without accounts, which is harmless because
-    /// their edges exist.
+    /// Passes on all edges of a residual account. This worker cannot tell which neighbors are in a core.
     fn add_residual_transition(&mut self, transition: &Transition, environment: &Environment<'_>) {
-        let Environment { graph, names, .. } = *environment;
-        let index = transition.update.index;
-        let name = names.name_account(graph.vertex(index));
+        let vertex = environment.graph.vertex(transition.update.index);
         transition.visit_edge_changes(Role::Residual, environment, |neighbors, difference| {
-            for &neighbor in neighbors {
-                self.residual
-                    .add_edge(name, names.name_account(neighbor), difference);
-            }
+            let edges = if difference > 0 {
+                &mut self.residual.added_edges
+            } else {
+                &mut self.residual.removed_edges
+            };
+            edges.extend(neighbors.iter().map(|&neighbor| (vertex, neighbor)));
         });
-        if let Some(difference) = transition.get_role_difference(Role::Residual) {
-            self.residual
-                .accounts
-                .push(Change::new(name, graph.account_id(index), difference));
-        }
     }
 
-    /// Connects the vertex that holds the account at `index` to each earlier core that it touches.
+    /// Tells the forest which earlier cores the account at `index` has an edge to.
     fn add_contacts(
         &mut self,
         index: u32,
@@ -218,18 +209,18 @@ impl StageOutput {
         difference: i64,
         environment: &Environment<'_>,
     ) {
-        let Environment { graph, names, .. } = *environment;
-        let vertex = graph.vertex(index);
-        let name = match slot.role {
-            Role::Member => names.name_core(core),
-            Role::Residual => names.name_account(vertex),
-            Role::Outside | Role::Ineligible => return,
-        };
-        for other_core in slot.contacts.iter() {
-            let proxy = names.name_core_proxy(other_core, environment.worker);
-            self.residual.add_edge(name, proxy, difference);
-            self.residual
-                .add_edge(proxy, names.name_core(other_core), difference);
+        match slot.role {
+            Role::Member => {
+                let create_change = |other_core| Change::new(core.into(), other_core, difference);
+                (self.residual.core_contacts).extend(slot.contacts.iter().map(create_change));
+            }
+            Role::Residual => {
+                let graph = environment.graph;
+                let value = (graph.account_id(index), slot.contacts);
+                let change = Change::new(graph.vertex(index).0.into(), value, difference);
+                self.residual.accounts.push(change);
+            }
+            Role::Outside | Role::Ineligible => {}
         }
     }
 }

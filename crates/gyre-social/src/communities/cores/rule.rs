@@ -2,9 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::MAX_CORE_COUNT;
+use super::election::Nomination;
 use super::slots::Role;
 use super::totals::{Coverage, StageTotals, Volume};
+use crate::communities::labels::MAX_CORE_COUNT;
 use crate::communities::parameters::{Parameters, reaches_with_hysteresis};
 use crate::graph::Vertex;
 
@@ -21,10 +22,12 @@ const GROWTH_DIVISOR: u64 = 8;
 /// What an election stage decides about the core that follows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum CoreKind {
-    /// There is none, and the remaining accounts go to the contraction.
+    /// There is none, and the remaining accounts go to the forest.
     Disabled,
-    /// It grows from a root of its own.
+    /// It grows from the account with the highest score.
     Rooted,
+    /// It grows from an account that is drawn with a probability in proportion to its score.
+    Sampled,
     /// It grows from the neighbors of the previous core, which ran out of stages.
     Extension,
 }
@@ -65,11 +68,14 @@ impl Rule {
                 coverage.add_stage(totals);
                 let kind = select_core_kind(core, totals, coverage, old_kind, parameters);
                 coverage.is_extension = kind == CoreKind::Extension;
+                if !coverage.is_extension {
+                    coverage.is_root_sampled = kind == CoreKind::Sampled;
+                }
                 Self::Election(kind)
             }
             Self::Root(_) | Self::Extension => {
                 coverage.start_core(totals);
-                let root = totals.candidate.map(|candidate| candidate.vertex);
+                let root = totals.candidate.map(Nomination::get_vertex);
                 if coverage.is_extension {
                     Self::Extension
                 } else {
@@ -141,7 +147,7 @@ pub(super) fn compute_root_neighbor_limit(outside: Volume) -> u64 {
 }
 
 /// Returns the `join_divisor` for a *promotion*: the admission of an account that a later stage or
-/// the contraction already holds. `random` must be uniform and independent of the input.
+/// the forest already holds. `random` must be uniform and independent of the input.
 ///
 /// The account joins with a probability of `promotion_factor * support / degree` at most. With a
 /// fixed threshold, one edge could draw in a tree whose degrees match each stage's threshold, and
@@ -178,8 +184,15 @@ fn select_core_kind(
         (total_volume / divisor).max(parameters.min_core_volume),
     );
     let has_hub_outside = reaches(totals.outside.hub_excess, parameters.hub_degree);
-    // If a second root reached little, the remaining accounts have no dense part.
-    let is_promising = core == 1 || reaches(reached_volume, outside_volume / divisor);
+    // If a random root reached little, the remaining accounts have no dense part.
+    let is_promising =
+        !coverage.is_root_sampled || reaches(reached_volume, outside_volume / divisor);
+    // Otherwise the highest score was misleading, and the next highest may be too.
+    let has_reached_most = reaches_with_hysteresis(
+        reached_volume,
+        outside_volume / 2,
+        old_kind == CoreKind::Rooted,
+    );
     let min_added_volume = (reached_volume.min(outside_volume) / GROWTH_DIVISOR).max(1);
     let is_growing = reaches_with_hysteresis(
         added_volume,
@@ -191,6 +204,7 @@ fn select_core_kind(
         0 => CoreKind::Rooted,
         MAX_CORE_COUNT => CoreKind::Disabled,
         _ if is_much_outside && is_growing => CoreKind::Extension,
+        _ if is_much_outside && is_promising && !has_reached_most => CoreKind::Sampled,
         _ if is_much_outside && is_promising || has_hub_outside => CoreKind::Rooted,
         _ => CoreKind::Disabled,
     }

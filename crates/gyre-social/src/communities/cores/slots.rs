@@ -2,6 +2,7 @@
 
 use gyre_dataflow::{DecodeError, TableDelta};
 
+use crate::communities::labels::CoreSet;
 use crate::state::{
     Bitmap, Decoder, RollingSnapshot, SnapshotRecord, grow_to, prefetch, write_varint,
 };
@@ -16,7 +17,7 @@ pub(super) enum Role {
     Outside,
     /// Makes it a member of the stage's core.
     Member,
-    /// Passes it to the contraction.
+    /// Passes it to the forest.
     Residual,
 }
 
@@ -26,20 +27,6 @@ const ROLES: [Role; 4] = [
     Role::Member,
     Role::Residual,
 ];
-
-/// A set of cores.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct CoreSet(u8);
-
-impl CoreSet {
-    pub fn set(&mut self, core: u8, is_present: bool) {
-        self.0 = self.0 & !(1 << core) | u8::from(is_present) << core;
-    }
-
-    pub fn iter(self) -> impl Iterator<Item = u8> {
-        (0..super::MAX_CORE_COUNT).filter(move |core| self.0 >> core & 1 == 1)
-    }
-}
 
 /// The state of one account at one stage. It is the default for an account without edges.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -126,6 +126,13 @@ impl Stage {
             };
             let transition = self.decide_role(visit, join_divisor, environment.graph);
             self.count_transition(&transition, environment);
+            if matches!(self.rule, Rule::Election(_)) {
+                (self.candidates).apply_update(
+                    &transition.update,
+                    coverage.total_volume,
+                    environment,
+                );
+            }
             output.add_transition(&transition, self.core, self.rule, environment);
         }
         self.member_aggregate.smallest_account = self.members.first().copied();
@@ -139,9 +146,13 @@ impl Stage {
         }
         // A core that has just been disabled still has members to remove.
         if [old_rule, self.rule] != [Rule::Election(CoreKind::Disabled); 2] {
-            let is_electing = self.rule == Rule::Election(CoreKind::Rooted);
+            let candidate = match self.rule {
+                Rule::Election(CoreKind::Rooted) => self.candidates.nominate_by_score(),
+                Rule::Election(CoreKind::Sampled) => self.candidates.nominate_by_draw(),
+                _ => None,
+            };
             let totals = StageTotals {
-                candidate: self.candidates.get_best().filter(|_| is_electing),
+                candidate,
                 outside: self.outside,
                 members: self.member_aggregate,
             };
@@ -261,9 +272,6 @@ impl Stage {
             } else {
                 self.members.remove(&account);
             }
-        }
-        if matches!(self.rule, Rule::Election(_)) {
-            self.candidates.apply_update(update, environment);
         }
     }
 

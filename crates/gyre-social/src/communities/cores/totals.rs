@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::election::Candidate;
+use super::election::Nomination;
 use crate::communities::aggregate::Aggregate;
 use crate::communities::parameters::Parameters;
 
@@ -35,7 +35,7 @@ impl Volume {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct StageTotals {
     /// The best candidate for root. Only an election stage sets it.
-    pub candidate: Option<Candidate>,
+    pub candidate: Option<Nomination>,
     /// The accounts that the stage passes on.
     pub outside: Volume,
     /// The accounts that are members at this stage.
@@ -67,6 +67,8 @@ pub(super) struct Coverage {
     pub members: Aggregate,
     /// Whether the current core continues the previous one instead of having a root.
     pub is_extension: bool,
+    /// Whether the current root was drawn at random.
+    pub is_root_sampled: bool,
     /// Whether this epoch changed the rule of any stage so far, so that cores are being rebuilt.
     pub has_new_rule: bool,
 }
@@ -82,7 +84,6 @@ impl Coverage {
 
     /// Starts the next core, given the `totals` of its election stage.
     pub fn start_core(&mut self, totals: &StageTotals) {
-        self.total_volume = self.total_volume.max(totals.outside.total);
         self.outside_volume = totals.outside.total;
         self.members = Aggregate::default();
         if !self.is_extension {

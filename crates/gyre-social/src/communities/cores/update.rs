@@ -2,7 +2,7 @@
 
 use gyre_dataflow::Epoch;
 
-use super::slots::CoreSet;
+use crate::communities::labels::CoreSet;
 use crate::graph::{Direction, Graph, GraphChanges};
 use crate::state::PREFETCH_DISTANCE;
 

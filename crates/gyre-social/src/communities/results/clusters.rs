@@ -9,23 +9,13 @@ use serde::{Deserialize, Serialize};
 use crate::communities::ClusterId;
 use crate::communities::aggregate::Aggregate;
 use crate::communities::change::Change;
-
-/// One attribute of a cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(in crate::communities) enum ClusterFact {
-    /// The smallest cluster of the same community. Every cluster has exactly one.
-    Representative(ClusterId),
-    /// The accounts that formed the cluster.
-    OwnAccounts(Aggregate),
-    /// The accounts of the community that formed no cluster. Only a representative has them.
-    AdoptedAccounts(Aggregate),
-}
+use crate::communities::reports::ClusterFact;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Entry {
     representative: Option<ClusterId>,
-    own_accounts: Aggregate,
-    adopted_accounts: Aggregate,
+    core_accounts: Aggregate,
+    residual_accounts: Aggregate,
 }
 
 /// The changes that follow from one epoch's changes to the table.
@@ -46,7 +36,7 @@ pub(super) struct ClusterTable {
 }
 
 impl ClusterTable {
-    /// Applies the consolidated `facts`, and sets the own accounts of each core in `cores`.
+    /// Applies the consolidated `facts`, and sets the members of each core in `cores`.
     ///
     /// The time is proportional to the number of clusters in the communities that changed.
     pub fn apply_changes(
@@ -80,7 +70,7 @@ impl ClusterTable {
         let assertions = facts.iter().filter(|change| change.difference > 0);
         let core_facts = cores
             .iter()
-            .map(|&(core, members)| (core, ClusterFact::OwnAccounts(members)));
+            .map(|&(core, members)| (core, ClusterFact::CoreAccounts(members)));
         let ordered_facts = (retractions.chain(assertions))
             .map(|change| (change.value, change.difference > 0))
             .chain(core_facts.map(|fact| (fact, true)));
@@ -99,8 +89,10 @@ impl ClusterTable {
                 ClusterFact::Representative(other) => {
                     entry.representative = is_asserted.then_some(other);
                 }
-                ClusterFact::OwnAccounts(accounts) => entry.own_accounts = select(accounts),
-                ClusterFact::AdoptedAccounts(accounts) => entry.adopted_accounts = select(accounts),
+                ClusterFact::CoreAccounts(accounts) => entry.core_accounts = select(accounts),
+                ClusterFact::ResidualAccounts(accounts) => {
+                    entry.residual_accounts = select(accounts)
+                }
             }
         }
         edits.retain(|&cluster, entry| *entry != self.get_entry(cluster));
@@ -154,7 +146,7 @@ impl ClusterTable {
         self.entries.get(&cluster).copied().unwrap_or_default()
     }
 
-    /// Returns all accounts of `clusters`, taking the own accounts of a core from `cores` if listed.
+    /// Returns all accounts of `clusters`, taking the members of a core from `cores` if listed.
     fn sum_accounts(
         &self,
         clusters: &BTreeSet<ClusterId>,
@@ -163,8 +155,8 @@ impl ClusterTable {
         clusters.iter().fold(Aggregate::default(), |sum, &cluster| {
             let entry = self.get_entry(cluster);
             let core = cores.iter().find(|(core, _)| *core == cluster);
-            let own_accounts = core.map_or(entry.own_accounts, |&(_, members)| members);
-            sum.merge(own_accounts).merge(entry.adopted_accounts)
+            let core_accounts = core.map_or(entry.core_accounts, |&(_, members)| members);
+            sum.merge(core_accounts).merge(entry.residual_accounts)
         })
     }
 

@@ -14,35 +14,16 @@ use gyre_dataflow::{
 };
 use gyre_model::AccountId;
 
-pub(super) use self::clusters::ClusterFact;
 use self::provisional::Progress;
 pub(crate) use self::state::DEFAULT_GROUP;
 pub(super) use self::state::Page;
 use self::state::ResultState;
 pub use self::summary::CommunitySummary;
 use super::aggregate::Aggregate;
-use super::change::{Change, consolidate, exchange_changes};
-use super::cores::CoreStreams;
+use super::change::{Change, exchange_changes};
+use super::reports::{ClusterFact, Reports};
 use super::{ClusterChange, ClusterId, Communities, Group, GroupChange};
 use crate::graph::SharedGraph;
-
-/// Changes to the result.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Reports {
-    /// The group of each account with edges, by account id.
-    pub groups: Vec<Change<Group>>,
-    /// The members of each community without clusters, by name.
-    pub small_communities: Vec<Change<Aggregate>>,
-    /// The attributes of each cluster. The key is unused.
-    pub cluster_facts: Vec<Change<(ClusterId, ClusterFact)>>,
-}
-
-impl Reports {
-    pub fn push_cluster_fact(&mut self, cluster: ClusterId, fact: ClusterFact, difference: i64) {
-        self.cluster_facts
-            .push(Change::new(0, (cluster, fact), difference));
-    }
-}
 
 /// A handle to one worker's part of the result. It also answers that worker's community queries.
 ///
@@ -92,10 +73,11 @@ impl CommunityIndex {
     }
 }
 
-/// Builds the operators that apply the output of the two loops to `index`.
+/// Builds the operators that apply the output of the cores and the forest to `index`.
 pub(super) fn build(
     dataflow: &Dataflow,
-    cores: &CoreStreams,
+    core_groups: &Stream<Change<Group>>,
+    cores: &Stream<(ClusterId, Aggregate)>,
     reports: &Stream<Reports>,
     index: CommunityIndex,
 ) -> Communities {
@@ -105,14 +87,13 @@ pub(super) fn build(
     let (small_communities, small_community_stream) = builder.new_output();
     let (cluster_facts, cluster_fact_stream) = builder.new_output();
     builder.build_stateless(move |context: &mut Context| {
-        for mut reports in input.take(context) {
-            consolidate(&mut reports.cluster_facts);
+        for reports in input.take(context) {
             groups.send_all(reports.groups);
             small_communities.send_all(reports.small_communities);
             cluster_facts.send_all(reports.cluster_facts);
         }
     });
-    let groups = exchange_changes(&group_stream).concat(&cores.groups);
+    let groups = exchange_changes(&group_stream).concat(core_groups);
     let small_communities = exchange_changes(&small_community_stream);
     let cluster_facts = cluster_fact_stream.broadcast();
 
@@ -124,7 +105,7 @@ pub(super) fn build(
         groups: builder.new_input(&groups),
         small_communities: builder.new_input(&small_communities),
         cluster_facts: builder.new_input(&cluster_facts),
-        cores: builder.new_input(&cores.cores),
+        cores: builder.new_input(cores),
         group_changes,
         cluster_changes,
         summary,

@@ -17,12 +17,12 @@ use crate::communities::{ClusterId, Group};
 /// An estimate with its epoch and its last finished iteration.
 type Labeled<T> = (Epoch, u32, T);
 
-/// What one epoch has finished. Iterations count on from the core loop through the contraction.
+/// What one epoch has finished.
 #[derive(Default)]
 struct EpochProgress {
     /// The core and the members of each finished stage.
     stages: Vec<(ClusterId, Aggregate)>,
-    level_count: u32,
+    has_finished_cores: bool,
     /// The largest communities, once they are final.
     top_communities: Option<Vec<CommunitySize>>,
 }
@@ -48,9 +48,9 @@ impl Progress {
             .push((core, members));
     }
 
-    /// Records that `epoch` has finished `level` of the contraction.
-    pub fn record_level(&mut self, epoch: Epoch, level: u32) {
-        self.epochs.entry(epoch).or_default().level_count = level + 1;
+    /// Records that `epoch` has left the core loop.
+    pub fn record_last_stage(&mut self, epoch: Epoch) {
+        self.epochs.entry(epoch).or_default().has_finished_cores = true;
     }
 
     pub(super) fn record_summary(&mut self, epoch: Epoch, top_communities: &[CommunitySize]) {
@@ -119,8 +119,7 @@ impl Progress {
     ) -> Vec<Labeled<T>> {
         let mut stages = self.retired_stages.clone();
         let label = |(&epoch, progress): (&Epoch, &EpochProgress)| {
-            let has_finished_cores = progress.level_count > 0;
-            let replaced_count = if has_finished_cores {
+            let replaced_count = if progress.has_finished_cores {
                 usize::MAX
             } else {
                 progress.stages.len()
@@ -139,7 +138,9 @@ impl Progress {
                     )
                 })
                 .collect();
-            let iteration = progress.stages.len() as u32 + progress.level_count - 1;
+            // The forest counts as one iteration after the stages.
+            let iteration =
+                progress.stages.len() as u32 - u32::from(progress.top_communities.is_none());
             (epoch, iteration, estimate(epoch, progress, &cores))
         };
         self.epochs.iter().map(label).collect()

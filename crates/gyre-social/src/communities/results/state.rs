@@ -8,12 +8,13 @@ use gyre_model::AccountId;
 use gyre_model::api::CommunitySize;
 use serde::{Deserialize, Serialize};
 
+use super::CommunitySummary;
 use super::clusters::ClusterTable;
 use super::summary::Totals;
 use super::versioned_map::VersionedMap;
-use super::{CommunitySummary, Reports};
 use crate::communities::aggregate::Aggregate;
 use crate::communities::change::{Change, consolidate, iterate_replacements};
+use crate::communities::reports::Reports;
 use crate::communities::{ClusterChange, ClusterId, Group, GroupChange, reject_table};
 use crate::graph::{Direction, SharedGraph};
 

@@ -23,20 +23,20 @@ const SMALL_PARAMETERS: Parameters = Parameters {
     min_core_volume: 12,
     core_volume_divisor: 8,
     hub_degree: 6,
-    min_cluster_size: 4,
+    min_cluster_volume: 8,
 };
 
 prop_compose! {
     fn generate_parameters()(
         core_depth in 0..4_u32,
-        // The class 20 leaves the whole graph to the contraction.
+        // The class 20 leaves the whole graph to the forest.
         unsampled_score_class in prop_oneof![4 => 1..3_u32, 1 => Just(20)],
         max_score_class in 1..4_u32,
         promotion_factor in 0..8_u64,
         min_core_volume in 1..200_u64,
         core_volume_divisor in 2..32_u64,
         hub_degree in 2..20_u64,
-        min_cluster_size in 1..12_u64,
+        min_cluster_volume in 1..24_u64,
     ) -> Parameters {
         Parameters {
             core_depth,
@@ -46,7 +46,7 @@ prop_compose! {
             min_core_volume,
             core_volume_divisor,
             hub_degree,
-            min_cluster_size,
+            min_cluster_volume,
         }
     }
 }

@@ -84,7 +84,7 @@ fn assert_toggling_is_cheap(
 }
 
 #[test]
-fn rounds_are_logarithmic_on_chains_rings_trees_and_meshes() {
+fn rounds_are_bounded_on_chains_rings_trees_and_meshes() {
     const SIZE: u64 = 1 << 14;
     let chain = generate_chain(SIZE);
     let ring = [&chain[..], &[(SIZE, 1)]].concat();
@@ -100,7 +100,7 @@ fn rounds_are_logarithmic_on_chains_rings_trees_and_meshes() {
         let (mut fixture, load) = start_fixture(&edges);
         let cut = fixture.run_epoch(&[], &[edges[edges.len() / 2]]);
         for cost in [load, cut] {
-            assert!(cost.round_count <= 48 + 2 * SIZE.ilog2(), "{cost:?}");
+            assert!(cost.round_count <= 40, "{cost:?}");
         }
         fixture.check_queries(1, 5000);
     }
@@ -117,7 +117,7 @@ fn standard_load_takes_a_constant_number_of_rounds_below_rank() {
     assert!(
         round_counts
             .iter()
-            .all(|&count| count == round_counts[0] && count <= 26),
+            .all(|&count| count == round_counts[0] && count <= 16),
         "{round_counts:?}"
     );
     assert!(fixture.run_epoch(&[], &[]).round_count <= 4);
@@ -162,7 +162,7 @@ fn merging_two_meshes_does_not_cost_their_size() {
 fn hubs_change_edges_without_visiting_their_followers() {
     let mut edges = generate_social_graph(100_000, 1);
     let member = edges[0].1;
-    // More stars than there are cores, so that some hubs are left to the contraction.
+    // More stars than there are cores, so that some hubs are left to the forest.
     let hubs = [2, 4, 6, 8, 10, 12];
     edges.extend(
         hubs.iter()
@@ -247,7 +247,7 @@ fn isolated_hub_gets_a_core_however_small_its_share_of_all_edges() {
     fixture.run_epoch(&generate_social_graph(100_000, 1), &[]);
     let star: Vec<Edge> = (1..200).map(|fan| (2 * fan, 0)).collect();
     let cost = fixture.run_epoch(&star, &[]);
-    // The contraction would send several records of 17 bytes for each edge.
+    // The forest would send several records of 17 bytes for each edge.
     assert!(cost.byte_count < 60 * star.len() as u64, "{cost:?}");
 }
 
@@ -259,4 +259,31 @@ fn sparse_random_graph_is_covered_by_extended_cores() {
         .collect();
     let (_, load) = start_fixture(&edges);
     assert!(load.byte_count < 60 * edges.len() as u64, "{load:?}");
+}
+
+#[test]
+fn isolated_hubs_do_not_push_a_social_graph_into_the_forest() {
+    let graph = generate_social_graph(200_000, 1);
+    let hubs = [2, 4, 6, 8, 10];
+    let list_fans = |&hub: &u64| (1..4200).map(move |fan| (fan * 16 + hub, hub));
+    let stars: Vec<Edge> = hubs.iter().flat_map(list_fans).collect();
+    let (mut fixture, load) = start_fixture(&graph);
+    let star_cost = fixture.run_epoch(&stars, &[]);
+    assert!(
+        star_cost.relabeled_count < stars.len() + 100,
+        "{star_cost:?}"
+    );
+
+    // Hubs that come first keep the first core, and the social graph gets a later one.
+    let (mut fixture, _) = start_fixture(&stars);
+    let cost = fixture.run_epoch(&graph, &[]);
+    assert!(
+        cost.byte_count < load.byte_count + star_cost.byte_count,
+        "{cost:?} against {load:?} and {star_cost:?}"
+    );
+    let relabeled_count = fixture.run_epoch(&[], &graph[..2000]).relabeled_count;
+    assert!(
+        relabeled_count < 500,
+        "relabeled_count is {relabeled_count}"
+    );
 }

@@ -19,10 +19,10 @@ use rayon::prelude::*;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Variant {
-    /// Cores, then contraction.
+    /// Cores, then forest.
     Product,
-    /// No account is a candidate for root, so the contraction gets every edge.
-    ContractionOnly,
+    /// No account is a candidate for root, so the forest gets every edge.
+    ForestOnly,
     /// The graph store without communities.
     GraphOnly,
 }
@@ -43,9 +43,9 @@ struct Arguments {
     variant: Variant,
     #[arg(long, default_value_t = Parameters::default().core_depth)]
     core_depth: u32,
-    #[arg(long, default_value_t = Parameters::default().min_cluster_size)]
-    min_cluster_size: u64,
-    /// The seed of the partitioner and of the contraction's priorities.
+    #[arg(long, default_value_t = Parameters::default().min_cluster_volume)]
+    min_cluster_volume: u64,
+    /// The seed of the partitioner.
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// Measures the restore of one worker after the initial load, and nothing else.
@@ -58,15 +58,15 @@ fn create_job(arguments: &Arguments) -> Arc<dyn Job> {
     let Arguments {
         variant,
         core_depth,
-        min_cluster_size,
+        min_cluster_volume,
         ..
     } = *arguments;
     let mut parameters = Parameters {
         core_depth,
-        min_cluster_size,
+        min_cluster_volume,
         ..Parameters::default()
     };
-    if variant == Variant::ContractionOnly {
+    if variant == Variant::ForestOnly {
         (parameters.unsampled_score_class, parameters.core_depth) = (u32::MAX, 0);
         (parameters.min_core_volume, parameters.hub_degree) = (u64::MAX, u64::MAX);
     }

@@ -1,0 +1,103 @@
+//! The communities of the *residual* accounts, which are those outside all cores.
+//!
+//! One worker keeps a spanning forest of them, so a residual graph of any diameter takes one round
+//! in each direction. A tree is either a whole connected part of the residual graph, or a *cluster*
+//! of a larger part. An edge between clusters or cores only changes a counter.
+
+mod accounts;
+mod cluster_graph;
+mod trees;
+
+use gyre_dataflow::{
+    Context, Dataflow, DecodeError, Epoch, Input, Iteration, Operator, Output, StateWriter, Stream,
+};
+use gyre_model::AccountId;
+use serde::{Deserialize, Serialize};
+
+use self::trees::Forest;
+use super::change::Change;
+use super::labels::CoreSet;
+use super::parameters::Parameters;
+use super::reports::Reports;
+use crate::graph::Vertex;
+
+/// Changes to the residual graph.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct ResidualUpdate {
+    /// The id of each residual account and the cores that it has an edge to, keyed by its vertex.
+    pub accounts: Vec<Change<(AccountId, CoreSet)>>,
+    /// A residual account and a neighbor that it gained, once per edge. The neighbor may be in a core.
+    pub added_edges: Vec<(Vertex, Vertex)>,
+    /// Likewise for lost neighbors. An account that joins a core loses all of them.
+    pub removed_edges: Vec<(Vertex, Vertex)>,
+    /// Keyed by core: each other core that it has an edge to, and itself while it has members.
+    pub core_contacts: Vec<Change<u8>>,
+}
+
+impl ResidualUpdate {
+    pub fn is_empty(&self) -> bool {
+        self.accounts.is_empty()
+            && self.added_edges.is_empty()
+            && self.removed_edges.is_empty()
+            && self.core_contacts.is_empty()
+    }
+
+    fn append(&mut self, other: Self) {
+        self.accounts.extend(other.accounts);
+        self.added_edges.extend(other.added_edges);
+        self.removed_edges.extend(other.removed_edges);
+        self.core_contacts.extend(other.core_contacts);
+    }
+}
+
+/// Returns the changes to the result that follow from `updates`, on worker 0.
+pub(super) fn build(
+    dataflow: &Dataflow,
+    updates: &Stream<ResidualUpdate>,
+    parameters: Parameters,
+) -> Stream<Reports> {
+    let updates = updates.send_to(|_| 0);
+    let mut builder = dataflow.root().new_operator("community forest");
+    let updates = builder.new_input(&updates);
+    let (reports, report_stream) = builder.new_output();
+    builder.build(ForestOperator {
+        updates,
+        reports,
+        forest: Forest::new(parameters.min_cluster_volume),
+    });
+    report_stream
+}
+
+struct ForestOperator {
+    updates: Input<ResidualUpdate>,
+    reports: Output<Reports>,
+    forest: Forest,
+}
+
+impl Operator for ForestOperator {
+    fn run(&mut self, context: &mut Context) {
+        let mut update = ResidualUpdate::default();
+        for part in self.updates.take(context) {
+            update.append(part);
+        }
+        self.reports.send(self.forest.apply_update(update));
+    }
+
+    fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter<'_>) {
+        self.forest.checkpoint(writer);
+    }
+
+    fn restore(
+        &mut self,
+        _: Iteration,
+        table: u8,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<(), DecodeError> {
+        self.forest.restore(table, key, value)
+    }
+
+    fn finish_restore(&mut self, _: Epoch) {
+        self.forest.finish_restore();
+    }
+}
