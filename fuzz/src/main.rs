@@ -80,7 +80,7 @@ fn check_worker_batch(data: &[u8]) {
 fn start_worker(job: &dyn Job, index: usize) -> Worker {
     let config = WorkerConfig {
         index,
-        grid: Grid::new(&[2]),
+        layout: Grid::new(&[2]).into(),
         seed: 1,
         max_epochs_in_flight: 4,
     };

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! payload = version:u8 length:varint progress section*
-//! progress = checkpoint:bool frontier:[pointstamp]
+//! progress = checkpoint:bool (frontier:[pointstamp] | link:varint iteration is_last:bool)
 //! section = channel:varint iteration length:u32le records
 //! ```
 
@@ -16,10 +16,11 @@ use crate::codec::{
 use crate::progress::Pointstamp;
 use crate::{Epoch, Iteration};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const LENGTH_BYTES: usize = size_of::<u32>();
 
-/// Everything that one worker sends to one neighbor in one hop of one round.
+/// Everything that one worker sends to one neighbor in one hop of one round, or one part of what
+/// it sends to a worker of another group.
 ///
 /// The first five fields identify the batch; `payload` is a deterministic function of the input.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,12 +31,17 @@ pub struct Batch {
     pub receiver: usize,
     /// The epoch that the round belongs to.
     pub epoch: Epoch,
-    /// The round, counted from 0 in each epoch.
+    /// The round, counted from 0 in each epoch. Between groups, it counts the batches of the pair.
     pub round: u32,
-    /// The grid dimension that the batch travels along.
+    /// The grid dimension that the batch travels along, or [`Self::LINK_HOP`].
     pub hop: usize,
     /// The sender's progress and the records of all channels.
     pub payload: Bytes,
+}
+
+impl Batch {
+    /// The `hop` of a batch between groups.
+    pub const LINK_HOP: usize = u8::MAX as usize;
 }
 
 /// Builds the payloads of one hop at a time, in buffers that it reuses.
@@ -53,17 +59,12 @@ pub(crate) struct HopWriter {
 
 impl HopWriter {
     /// Discards the previous payloads, and starts `line_length` new ones with the given progress.
-    pub(crate) fn begin_payloads(
-        &mut self,
-        line_length: usize,
-        checkpoint: bool,
-        frontier: &[Pointstamp],
-    ) {
+    pub(crate) fn begin_payloads(&mut self, line_length: usize, progress: &impl Serialize) {
         self.line_length = line_length;
         self.buffers
             .resize(self.buffers.len().max(line_length), Vec::new());
         self.prefix.clear();
-        encode_into(&(checkpoint, frontier), &mut self.prefix);
+        encode_into(progress, &mut self.prefix);
         for buffer in &mut self.buffers[..line_length] {
             buffer.clear();
             buffer.push(FORMAT_VERSION);
@@ -151,6 +152,11 @@ impl<'a> Payload<'a> {
             progress: decoder.read_bytes(length as usize)?,
             sections: decoder.remainder(),
         })
+    }
+
+    /// Returns whether the sender checkpoints the epoch.
+    pub(crate) fn read_checkpoint_flag(&self) -> Result<bool, DecodeError> {
+        decode_next(&mut &*self.progress)
     }
 
     /// Passes each element of the frontier to `visit`, and returns the checkpoint flag.

@@ -5,6 +5,9 @@
 //! a round a worker runs the operators whose frontier has passed, then sends one sealed [`Batch`]
 //! to each neighbor along each dimension of the [`Grid`].
 //!
+//! A job can declare [regions](Dataflow::new_region). A [`WorkerLayout`] may give each its own groups
+//! of workers, with rounds of their own, and [links](Stream::link_to) carry records between them.
+//!
 //! Every batch is a deterministic function of the input, so a worker can be restored from its
 //! checkpoint and replayed while the others keep their state. This crate uses no socket, disk or
 //! clock: a driver moves batches and stores checkpoints. [`testing`] has two in-process drivers.
@@ -40,6 +43,7 @@ mod graph;
 mod grid;
 pub mod growth;
 mod job;
+mod layout;
 mod operator;
 mod partition;
 pub mod prefetch;
@@ -56,11 +60,12 @@ pub use codec::DecodeError;
 pub use consolidation::consolidate_by;
 pub use digest::BatchDigest;
 pub use graph::{
-    Dataflow, Feedback, Increment, Input, Message, OperatorBuilder, Output, Record, Scope,
-    SharedState, Stream,
+    BoundedFeedback, BoundedLoop, Dataflow, Feedback, Input, Message, OperatorBuilder, Output,
+    Record, Route, Scope, SharedState, Stream,
 };
 pub use grid::Grid;
 pub use job::{EpochInput, InputBatch, Job, QueryError, QueryHandler, QueryTransport};
+pub use layout::{RegionLayout, WorkerGroup, WorkerLayout};
 pub use operator::{Context, Operator};
 pub use partition::Partitioner;
 pub use progress::insert_minimal;

@@ -201,7 +201,7 @@ impl ProgressModel {
         let create_worker = |index| {
             let config = WorkerConfig {
                 index,
-                grid: self.grid.clone(),
+                layout: self.grid.clone().into(),
                 seed: 0,
                 max_epochs_in_flight: 3,
             };

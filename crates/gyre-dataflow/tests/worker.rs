@@ -22,7 +22,7 @@ fn start_worker(job: &dyn Job, index: usize, worker_count: usize) -> Worker {
     let mut worker = Worker::new(
         WorkerConfig {
             index,
-            grid,
+            layout: grid.into(),
             seed: 1,
             max_epochs_in_flight: 4,
         },

@@ -53,7 +53,7 @@ fn measure_traffic(worker_count: usize, arguments: &Arguments) -> Result<(), Box
     let create_worker = |index| {
         let config = WorkerConfig {
             index,
-            grid: grid.clone(),
+            layout: grid.clone().into(),
             seed: 1,
             max_epochs_in_flight: 1,
         };

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use super::port::{Consumer, RecordQueue};
-use super::{Input, InputPort, Output, OutputPort, Schedule, Scope, Stream, Vertex};
+use super::{Input, InputPort, Output, OutputPort, Repetition, Schedule, Scope, Stream, Vertex};
 use crate::Operator;
 use crate::progress::{Edge, Location};
 
@@ -21,6 +21,7 @@ pub struct OperatorBuilder {
     location: Location,
     schedule: Schedule,
     runs_every_epoch: bool,
+    repetition: Option<Repetition>,
     inputs: Vec<Rc<dyn InputPort>>,
     outputs: Vec<Box<dyn OutputPort>>,
     state_readers: SharedState,
@@ -36,6 +37,7 @@ impl OperatorBuilder {
             location,
             schedule: Schedule::Complete,
             runs_every_epoch: false,
+            repetition: None,
             inputs: Vec::new(),
             outputs: Vec::new(),
             state_readers: SharedState::default(),
@@ -129,7 +131,8 @@ impl OperatorBuilder {
             name,
             scope: self.scope.path.clone(),
             schedule: self.schedule,
-            runs_every_epoch: self.runs_every_epoch,
+            runs_every_epoch: self.runs_every_epoch && self.scope.is_local(),
+            repetition: self.repetition,
             inputs: self.inputs,
             outputs: self.outputs,
             operator: Box::new(operator),
@@ -139,9 +142,17 @@ impl OperatorBuilder {
 
     /// Adds an `operator` that keeps no state between runs. It runs as soon as it has input,
     /// without waiting for its frontier or for earlier epochs.
-    pub fn build_stateless(mut self, operator: impl Operator) {
-        self.schedule = Schedule::Stateless;
+    pub fn build_stateless(self, operator: impl Operator) {
+        self.build_with_schedule(Schedule::Stateless, operator);
+    }
+
+    pub(super) fn build_with_schedule(mut self, schedule: Schedule, operator: impl Operator) {
+        self.schedule = schedule;
         self.build(operator);
+    }
+
+    pub(super) fn repeat(&mut self, repetition: Repetition) {
+        self.repetition = Some(repetition);
     }
 
     pub(super) fn location(&self) -> Location {

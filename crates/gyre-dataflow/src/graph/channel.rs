@@ -12,7 +12,7 @@ use crate::{Epoch, Grid, Iteration, Timestamp, clear_buffer};
 pub(super) type Combiner<T> = Box<dyn Fn(&mut Vec<T>)>;
 
 /// Which workers receive a record.
-pub(super) enum Route<F> {
+pub(super) enum Destination<F> {
     /// The worker whose index the function returns.
     To(F),
     All,
@@ -42,26 +42,16 @@ pub(crate) trait Channel {
     fn deliver(&self);
 }
 
-/// The destinations and the wire format of a channel's records.
-pub(super) trait Router<T>: 'static {
-    /// Appends each of `records` to the buffer of its next worker, by coordinate along `hop`.
-    /// The caller discards what remains of `records`.
-    fn encode_records(&self, records: &mut Vec<T>, hop: usize, buffers: &mut [Vec<u8>]);
-
-    /// Appends the records of one section, `bytes`, to `records`.
-    fn decode_records(&self, bytes: &[u8], records: &mut Vec<T>) -> Result<(), DecodeError>;
-}
-
 /// Routes and encodes each [`Message`] separately, which keeps their order.
 pub(super) struct MessageRouter<T, F> {
     /// Indexed by hop, then worker.
     coordinates: Vec<Vec<u16>>,
-    route: Route<F>,
+    route: Destination<F>,
     combine: Option<Combiner<T>>,
 }
 
 impl<T, F> MessageRouter<T, F> {
-    pub(super) fn new(grid: &Grid, route: Route<F>, combine: Option<Combiner<T>>) -> Self {
+    pub(super) fn new(grid: &Grid, route: Destination<F>, combine: Option<Combiner<T>>) -> Self {
         let list_coordinates = |hop| {
             (0..grid.worker_count())
                 .map(|worker| grid.coordinate(worker, hop) as u16)
@@ -75,19 +65,20 @@ impl<T, F> MessageRouter<T, F> {
     }
 }
 
-impl<T: Message, F: Fn(&T) -> usize + 'static> Router<T> for MessageRouter<T, F> {
+impl<T: Message, F: Fn(&T) -> usize + 'static> MessageRouter<T, F> {
+    /// Appends each of `records` to the buffer of its next worker, by coordinate along `hop`.
     fn encode_records(&self, records: &mut Vec<T>, hop: usize, buffers: &mut [Vec<u8>]) {
         if let Some(combine) = &self.combine {
             combine(records);
         }
         match &self.route {
-            Route::To(select_worker) => {
+            Destination::To(select_worker) => {
                 let coordinates = &self.coordinates[hop][..];
                 for record in &*records {
                     record.encode(&mut buffers[usize::from(coordinates[select_worker(record)])]);
                 }
             }
-            Route::All => {
+            Destination::All => {
                 let (first, others) = buffers.split_first_mut().expect("a line has a worker");
                 let start = first.len();
                 records.iter().for_each(|record| record.encode(first));
@@ -106,9 +97,9 @@ impl<T: Message, F: Fn(&T) -> usize + 'static> Router<T> for MessageRouter<T, F>
     }
 }
 
-pub(super) struct TypedChannel<T, R> {
+pub(super) struct TypedChannel<T, F> {
     index: usize,
-    router: R,
+    router: MessageRouter<T, F>,
     /// The records that wait for the first hop.
     unsent: RecordQueue<T>,
     /// The records of the hop that is being consumed.
@@ -116,8 +107,8 @@ pub(super) struct TypedChannel<T, R> {
     output: Output<T>,
 }
 
-impl<T, R: Router<T>> TypedChannel<T, R> {
-    pub(super) fn new(index: usize, router: R, output: Output<T>) -> Self {
+impl<T: Message, F: Fn(&T) -> usize + 'static> TypedChannel<T, F> {
+    pub(super) fn new(index: usize, router: MessageRouter<T, F>, output: Output<T>) -> Self {
         Self {
             index,
             router,
@@ -153,7 +144,7 @@ fn span_epoch(epoch: Epoch) -> std::ops::Range<Timestamp> {
     start_of(epoch)..start_of(epoch + 1)
 }
 
-impl<T, R: Router<T>> Channel for TypedChannel<T, R> {
+impl<T: Message, F: Fn(&T) -> usize + 'static> Channel for TypedChannel<T, F> {
     fn receiver(&self) -> Location {
         self.output.0.location
     }

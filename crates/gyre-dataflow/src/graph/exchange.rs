@@ -4,8 +4,8 @@
 
 use std::rc::Rc;
 
-use super::channel::{Combiner, MessageRouter, Route, Router, TypedChannel};
-use super::increments::{Increment, IncrementRouter};
+use super::channel::{Combiner, Destination, MessageRouter, TypedChannel};
+
 use super::{Message, Source, Stream};
 use crate::Context;
 use crate::progress::{Edge, PathSummary};
@@ -30,7 +30,7 @@ impl<T: Message> Stream<T> {
 
     /// Sends each record to the worker whose index is `worker` of it.
     pub fn send_to(&self, worker: impl Fn(&T) -> usize + 'static) -> Self {
-        self.add_channel(Route::To(worker), None)
+        self.add_channel(Destination::To(worker), None)
     }
 
     /// Like [`Self::send_to`], with `combine` as in [`Self::exchange_combined`].
@@ -39,28 +39,28 @@ impl<T: Message> Stream<T> {
         worker: impl Fn(&T) -> usize + 'static,
         combine: impl Fn(&mut Vec<T>) + 'static,
     ) -> Self {
-        self.add_channel(Route::To(worker), Some(Box::new(combine)))
+        self.add_channel(Destination::To(worker), Some(Box::new(combine)))
     }
 
     /// Sends each record to every worker.
     pub fn broadcast(&self) -> Self {
-        self.add_channel(Route::<fn(&T) -> usize>::All, None)
+        self.add_channel(Destination::<fn(&T) -> usize>::All, None)
     }
 
     /// Gives every worker one record per timestamp that has any: the `merge` of all workers'
     /// records. `merge` must be associative.
     pub fn all_reduce(&self, merge: impl Fn(&mut T, T) + 'static) -> Self {
-        self.reduce_along(Route::<fn(&T) -> usize>::All, merge)
+        self.reduce_along(Destination::<fn(&T) -> usize>::All, merge)
     }
 
     /// Like [`Self::all_reduce`], but only worker 0 gets the result.
     pub fn gather(&self, merge: impl Fn(&mut T, T) + 'static) -> Self {
-        self.reduce_along(Route::To(|_: &T| 0), merge)
+        self.reduce_along(Destination::To(|_: &T| 0), merge)
     }
 
     fn reduce_along(
         &self,
-        route: Route<impl Fn(&T) -> usize + 'static>,
+        route: Destination<impl Fn(&T) -> usize + 'static>,
         merge: impl Fn(&mut T, T) + 'static,
     ) -> Self {
         let merge_all = Rc::new(move |records: &mut Vec<T>| {
@@ -86,30 +86,13 @@ impl<T: Message> Stream<T> {
         stream
     }
 
-    fn add_channel(
+    /// Adds a sending vertex, a receiving vertex and the remote edge between them.
+    pub(super) fn add_channel(
         &self,
-        route: Route<impl Fn(&T) -> usize + 'static>,
+        route: Destination<impl Fn(&T) -> usize + 'static>,
         combine: Option<Combiner<T>>,
     ) -> Self {
-        self.add_routed_channel(MessageRouter::new(&self.scope.shared.grid, route, combine))
-    }
-}
-
-impl Stream<Increment> {
-    /// Sends each increment to its worker, in about two bytes if its difference is small.
-    ///
-    /// The sender and every relay add up the increments of each element and drop zero sums, so
-    /// what arrives does not depend on the order of sending. The receiver can still get
-    /// several increments for one element.
-    pub fn exchange_increments(&self) -> Self {
-        let grid = &self.scope.shared.grid;
-        self.add_routed_channel(IncrementRouter::new(grid, self.scope.worker_index()))
-    }
-}
-
-impl<T: Clone + 'static> Stream<T> {
-    /// Adds a sending vertex, a receiving vertex and the remote edge between them.
-    fn add_routed_channel(&self, router: impl Router<T>) -> Self {
+        let router = MessageRouter::new(&self.scope.get_region().grid, route, combine);
         let mut sender = self.scope.new_operator("send");
         let input = sender.new_input(self);
         let mut receiver = self.scope.new_operator("receive");

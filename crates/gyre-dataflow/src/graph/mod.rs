@@ -1,22 +1,26 @@
 //! Construction of the dataflow graph.
 
+mod bounded_loop;
 mod builder;
 mod channel;
 mod exchange;
-mod increments;
+mod link;
 mod message;
-mod packed_run;
+
 mod port;
-mod radix_sort;
+
 mod scope;
 mod stream;
 
 use std::cell::{RefCell, RefMut};
 use std::rc::Rc;
 
+pub(crate) use bounded_loop::Repetition;
+pub use bounded_loop::{BoundedFeedback, BoundedLoop};
 pub use builder::{OperatorBuilder, SharedState};
 pub(crate) use channel::Channel;
-pub use increments::Increment;
+pub(crate) use link::Link;
+pub use link::Route;
 pub use message::{Message, Record};
 pub use port::{Input, Output};
 pub(crate) use port::{InputPort, OutputPort};
@@ -24,7 +28,9 @@ pub use scope::{Feedback, Scope};
 pub use stream::Stream;
 
 use crate::progress::{Edge, Location};
-use crate::{Context, Grid, InputBatch, Iteration, Operator, Partitioner};
+use crate::{
+    Context, Grid, InputBatch, Iteration, Operator, Partitioner, WorkerGroup, WorkerLayout,
+};
 
 /// When the worker runs a vertex that has input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +43,10 @@ pub(crate) enum Schedule {
     Complete,
     /// When no lexicographically earlier timestamp can reach it or a reader of its state.
     Serial,
+    /// Like `Eager`, but regardless of other epochs. The worker sends on the link with this index.
+    LinkSender(usize),
+    /// When the group has nothing else to do. The worker receives from the link with this index.
+    LinkReceiver(usize),
 }
 
 /// An operator with its ports.
@@ -45,6 +55,7 @@ pub(crate) struct Vertex {
     pub(crate) scope: Rc<scope::ScopePath>,
     pub(crate) schedule: Schedule,
     pub(crate) runs_every_epoch: bool,
+    pub(crate) repetition: Option<Repetition>,
     pub(crate) inputs: Vec<Rc<dyn InputPort>>,
     pub(crate) outputs: Vec<Box<dyn OutputPort>>,
     pub(crate) operator: Box<dyn Operator>,
@@ -62,7 +73,7 @@ impl Vertex {
     }
 }
 
-/// The operator of a vertex whose outputs the worker fills: the input and exchange receivers.
+/// The operator of a vertex whose records the worker moves: the input, exchange receivers and links.
 struct Source;
 
 impl Operator for Source {
@@ -76,6 +87,7 @@ pub(crate) struct Graph {
     pub(crate) vertices: Vec<Option<Vertex>>,
     pub(crate) edges: Vec<Edge>,
     pub(crate) channels: Vec<Rc<dyn Channel>>,
+    pub(crate) links: Vec<Link>,
     pub(crate) input: Option<(Location, Output<InputBatch>)>,
     pub(crate) output: Rc<RefCell<std::collections::BTreeMap<crate::Epoch, Vec<u8>>>>,
 }
@@ -83,9 +95,11 @@ pub(crate) struct Graph {
 /// What the handles of one worker's graph share during construction.
 pub(crate) struct Shared {
     graph: RefCell<Graph>,
+    /// The index among all workers of `layout`.
     worker_index: usize,
-    grid: Grid,
-    partitioner: Partitioner,
+    group: WorkerGroup,
+    layout: WorkerLayout,
+    seed: u64,
 }
 
 /// One worker's dataflow graph, which [`Job::build`](crate::Job::build) fills.
@@ -95,14 +109,18 @@ pub struct Dataflow {
 }
 
 impl Dataflow {
-    pub(crate) fn new(worker_index: usize, grid: Grid, partitioner: Partitioner) -> Self {
+    pub(crate) fn new(worker_index: usize, layout: WorkerLayout, seed: u64) -> Self {
         let graph = RefCell::default();
-        let root = Scope::new_root(Rc::new(Shared {
-            graph,
-            worker_index,
-            grid,
-            partitioner,
-        }));
+        let root = Scope::new_root(
+            Rc::new(Shared {
+                graph,
+                worker_index,
+                group: layout.find_group(worker_index),
+                layout,
+                seed,
+            }),
+            0,
+        );
         let mut builder = root.new_operator("input");
         let (output, input) = builder.new_output();
         root.graph().input = Some((builder.location(), output));
@@ -113,7 +131,7 @@ impl Dataflow {
 
     /// Creates a graph for one worker that never runs, to inspect what a job builds.
     pub fn new_detached() -> Self {
-        Self::new(0, Grid::for_worker_count(1), Partitioner::new(0, 1))
+        Self::new(0, Grid::for_worker_count(1).into(), 0)
     }
 
     /// Returns a hash of the names, loop depths and edges of the operators built so far.
@@ -125,9 +143,23 @@ impl Dataflow {
         xxhash_rust::xxh3::xxh3_64(&crate::codec::encode(&(vertices, edges)))
     }
 
-    /// Returns the scope outside all loops.
+    /// Returns the scope of the base group, outside all loops.
     pub fn root(&self) -> Scope {
         self.root.clone()
+    }
+
+    /// Creates a scope outside all loops, which runs on the groups that the [`WorkerLayout`] gives
+    /// to `name`, or else on the base group. Records enter and leave it by [`Stream::link_to`].
+    ///
+    /// Its operators must share no state with those outside it.
+    pub fn new_region(&self, name: &str) -> Scope {
+        let shared = &self.root.shared;
+        let region_index = shared
+            .layout
+            .regions()
+            .iter()
+            .position(|it| it.name == name);
+        Scope::new_root(shared.clone(), region_index.unwrap_or(0))
     }
 
     /// Returns this worker's partition of the input, in offset order.
@@ -149,12 +181,12 @@ impl Dataflow {
         });
     }
 
-    /// Returns the index of the worker that is being built.
+    /// Returns [`Scope::worker_index`] of the base group.
     pub fn worker_index(&self) -> usize {
         self.root.worker_index()
     }
 
-    /// Returns the number of workers.
+    /// Returns the number of workers in the base group.
     pub fn worker_count(&self) -> usize {
         self.partitioner().worker_count()
     }

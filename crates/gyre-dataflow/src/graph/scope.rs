@@ -4,17 +4,19 @@ use std::rc::Rc;
 
 use super::{OperatorBuilder, Output, Shared, Stream};
 use crate::progress::PathSummary;
-use crate::{Context, MAX_LOOP_DEPTH, Partitioner};
+use crate::{Context, MAX_LOOP_DEPTH, Partitioner, RegionLayout};
 
 /// A scope's identity and position among the loops.
 pub(crate) struct ScopePath {
     /// The name of the innermost loop; empty for the root.
     pub(crate) name: String,
     pub(crate) depth: u8,
+    /// The index in the layout of the region whose groups run the scope.
+    pub(crate) region_index: usize,
     parent: Option<Rc<ScopePath>>,
 }
 
-/// The root of a dataflow, or a loop. All timestamps in a scope have the same loop counters.
+/// The root of a dataflow, a region or a loop. All timestamps in a scope have the same loop counters.
 #[derive(Clone)]
 pub struct Scope {
     pub(super) shared: Rc<Shared>,
@@ -22,12 +24,13 @@ pub struct Scope {
 }
 
 impl Scope {
-    pub(super) fn new_root(shared: Rc<Shared>) -> Self {
+    pub(super) fn new_root(shared: Rc<Shared>, region_index: usize) -> Self {
         Self {
             shared,
             path: Rc::new(ScopePath {
                 name: String::new(),
                 depth: 0,
+                region_index,
                 parent: None,
             }),
         }
@@ -47,6 +50,7 @@ impl Scope {
         let path = ScopePath {
             name: name.to_owned(),
             depth,
+            region_index: self.path.region_index,
             parent: Some(self.path.clone()),
         };
         Self {
@@ -77,14 +81,42 @@ impl Scope {
         (Feedback { builder, output }, stream)
     }
 
-    /// Returns the index of the worker that is being built.
+    /// Returns the index within its group of the worker that is being built, or 0 if that worker
+    /// does not run this scope.
     pub fn worker_index(&self) -> usize {
-        self.shared.worker_index
+        let index = self.shared.worker_index - self.shared.group.first_worker;
+        if self.is_local() { index } else { 0 }
     }
 
-    /// Returns the assignment of keys to workers that [`Stream::exchange`] uses.
+    /// Returns the assignment of keys to the workers of a group that [`Stream::exchange`] uses.
     pub fn partitioner(&self) -> Partitioner {
-        self.shared.partitioner
+        Partitioner::new(self.shared.seed, self.get_region().grid.worker_count())
+    }
+
+    /// Returns whether the base group runs this scope.
+    pub fn is_on_base_group(&self) -> bool {
+        self.path.region_index == 0
+    }
+
+    /// Returns whether the worker that is being built runs this scope.
+    pub(super) fn is_local(&self) -> bool {
+        self.path.region_index == self.shared.group.region_index
+    }
+
+    pub(super) fn group_index(&self) -> usize {
+        if self.is_local() {
+            self.shared.group.group_index
+        } else {
+            0
+        }
+    }
+
+    pub(super) fn group_count(&self) -> usize {
+        self.get_region().group_count
+    }
+
+    pub(super) fn get_region(&self) -> &RegionLayout {
+        &self.shared.layout.regions()[self.path.region_index]
     }
 
     /// Returns the enclosing scope, or `None` for the root.
@@ -98,7 +130,7 @@ impl Scope {
     pub(super) fn assert_same(&self, other: &Self) {
         assert!(
             Rc::ptr_eq(&self.path, &other.path),
-            "a stream of scope {:?} cannot be used in scope {:?}; call enter or leave first",
+            "a stream of scope {:?} cannot be used in scope {:?}; call enter, leave or link_to first",
             other.path.name,
             self.path.name,
         );
@@ -120,7 +152,7 @@ impl<T: Clone + 'static> Feedback<T> {
             output,
         } = self;
         let scope = stream.scope();
-        let delayed = stream.summarize(scope.clone(), PathSummary::feedback(scope.path.depth));
+        let delayed = stream.summarize(scope.clone(), PathSummary::advance(scope.path.depth, 1));
         let input = builder.new_input(&delayed);
         builder.build_stateless(move |context: &mut Context| output.send_all(input.take(context)));
     }

@@ -129,6 +129,13 @@ impl Reachability {
         .min()
     }
 
+    /// Returns whether any path leads from `source` to `target`.
+    pub(crate) fn reaches_location(&self, source: Location, target: Location) -> bool {
+        [false, true]
+            .iter()
+            .any(|&is_remote| !self.get_summaries(source, target, is_remote).is_empty())
+    }
+
     /// Returns whether any exchange lies downstream of `source`.
     pub(crate) fn reaches_exchange(&self, source: &Pointstamp) -> bool {
         self.has_remote_path[source.location]

@@ -20,11 +20,11 @@ impl PathSummary {
         }
     }
 
-    /// Returns the summary of a feedback edge of the loop at `depth`.
-    pub(crate) fn feedback(depth: u8) -> Self {
+    /// Returns the summary of a path that adds `step` to the counter of the loop at `depth`.
+    pub(crate) fn advance(depth: u8, step: u32) -> Self {
         Self {
             retained_depth: depth,
-            increments: Iteration::zero(depth).next(),
+            increments: Iteration::zero(depth).with_counter(step),
         }
     }
 
@@ -70,9 +70,9 @@ mod tests {
 
     #[test]
     fn outer_feedback_resets_the_inner_counter() {
-        let cycle = PathSummary::feedback(2)
+        let cycle = PathSummary::advance(2, 1)
             .followed_by(&PathSummary::between(2, 1))
-            .followed_by(&PathSummary::feedback(1))
+            .followed_by(&PathSummary::advance(1, 1))
             .followed_by(&PathSummary::between(1, 2));
         let start = Iteration::from_counters(&[3, 9]).unwrap();
         assert_eq!(cycle.apply(&start).counters(), [4, 0]);
@@ -83,7 +83,7 @@ mod tests {
     fn reentering_a_loop_does_not_advance() {
         let cycle = PathSummary::between(1, 0)
             .followed_by(&PathSummary::between(0, 1))
-            .followed_by(&PathSummary::feedback(1));
+            .followed_by(&PathSummary::advance(1, 1));
         assert!(!cycle.advances());
     }
 }

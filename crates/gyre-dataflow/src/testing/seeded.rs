@@ -8,8 +8,8 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 use super::MemoryCheckpoint;
 use crate::{
-    Batch, Epoch, EpochInput, EpochProgress, Grid, InputBatch, Job, Partitioner, QueryError,
-    QueryTransport, StateDelta, Worker, WorkerConfig, WorkerEvent, WorkerStatistics,
+    Batch, Epoch, EpochInput, EpochProgress, InputBatch, Job, Partitioner, QueryError,
+    QueryTransport, StateDelta, Worker, WorkerConfig, WorkerEvent, WorkerLayout, WorkerStatistics,
 };
 
 /// The seed of the partitioner. It is fixed, so that all schedules must give the same batches.
@@ -37,7 +37,7 @@ struct Slot {
 /// worker sends a batch or an output that differs from the original.
 pub struct TestCluster {
     job: Arc<dyn Job>,
-    grid: Grid,
+    layout: WorkerLayout,
     seed: u64,
     draw_count: u64,
     slots: Vec<Slot>,
@@ -47,11 +47,11 @@ pub struct TestCluster {
 }
 
 impl TestCluster {
-    /// Creates the workers of `grid`. `seed` selects the schedule, which must not affect results.
-    pub fn new(job: Arc<dyn Job>, grid: Grid, seed: u64) -> Self {
+    /// Creates the workers of `layout`. `seed` selects the schedule, which must not affect results.
+    pub fn new(job: Arc<dyn Job>, layout: impl Into<WorkerLayout>, seed: u64) -> Self {
         let mut cluster = Self {
             job,
-            grid,
+            layout: layout.into(),
             seed,
             draw_count: 0,
             slots: Vec::new(),
@@ -59,7 +59,7 @@ impl TestCluster {
             outputs: Vec::new(),
             checkpoint_interval: 3,
         };
-        for index in 0..cluster.grid.worker_count() {
+        for index in 0..cluster.layout.worker_count() {
             let slot = Slot {
                 worker: RefCell::new(cluster.create_worker(index)),
                 inputs: Vec::new(),
@@ -82,7 +82,7 @@ impl TestCluster {
     /// Workers beyond the end of `batches` get none.
     pub fn push_epoch(&mut self, batches: Vec<Vec<InputBatch>>) -> Epoch {
         assert!(
-            batches.len() <= self.slots.len(),
+            batches.len() <= self.layout.base_worker_count(),
             "batches has more entries than workers"
         );
         let epoch = self.slots[0].inputs.len() as Epoch;
@@ -171,12 +171,14 @@ impl TestCluster {
         hasher.digest()
     }
 
-    /// Returns how many rounds of `epoch` ended with an exchange. It needs two or more workers.
+    /// Returns how many rounds of `epoch` the base group exchanged. It needs two or more workers.
     pub fn count_rounds(&self, epoch: Epoch) -> u32 {
         let mut batches = self
             .sent_batches
             .range((0, epoch, 0, 0, 0)..(0, epoch + 1, 0, 0, 0));
-        batches.next_back().map_or(0, |(_, batch)| batch.round + 1)
+        batches
+            .rfind(|(_, batch)| batch.hop != Batch::LINK_HOP)
+            .map_or(0, |(_, batch)| batch.round + 1)
     }
 
     /// Returns the counters of worker `index` since it was last restored.
@@ -191,10 +193,10 @@ impl TestCluster {
 
     fn create_worker(&mut self, index: usize) -> Worker {
         let max_epochs_in_flight = [1, 2, 5, 16, 16, 16][self.draw_below(6) as usize];
-        let grid = self.grid.clone();
+
         let config = WorkerConfig {
             index,
-            grid,
+            layout: self.layout.clone(),
             seed: PARTITION_SEED,
             max_epochs_in_flight,
         };
@@ -235,6 +237,7 @@ impl TestCluster {
         let worker = slot.worker.get_mut();
         let input = slot.inputs.get(worker.next_input_epoch() as usize);
         input
+            .filter(|_| worker.group().is_base())
             .map(|input| worker.push_input(input.clone()))
             .is_some()
     }
@@ -318,7 +321,7 @@ impl TestCluster {
 
 impl QueryTransport for TestCluster {
     fn partitioner(&self) -> Partitioner {
-        Partitioner::new(PARTITION_SEED, self.slots.len())
+        Partitioner::new(PARTITION_SEED, self.layout.base_worker_count())
     }
 
     /// Answers at once: an epoch that `worker` has not retired is unavailable.

@@ -5,8 +5,8 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::JoinHandle;
 
 use crate::{
-    Batch, Epoch, EpochInput, Grid, InputBatch, Job, MAX_EPOCHS_IN_FLIGHT, Partitioner, QueryError,
-    QueryTransport, Worker, WorkerConfig, WorkerEvent, WorkerStatistics,
+    Batch, Epoch, EpochInput, InputBatch, Job, MAX_EPOCHS_IN_FLIGHT, Partitioner, QueryError,
+    QueryTransport, Worker, WorkerConfig, WorkerEvent, WorkerLayout, WorkerStatistics,
 };
 
 struct Query {
@@ -44,16 +44,17 @@ pub struct ThreadedCluster {
 }
 
 impl ThreadedCluster {
-    /// Starts the workers of `grid`, with `seed` as the partitioner's seed.
-    pub fn new(job: Arc<dyn Job>, grid: Grid, seed: u64) -> Self {
-        let worker_count = grid.worker_count();
+    /// Starts the workers of `layout`, with `seed` as the partitioner's seed.
+    pub fn new(job: Arc<dyn Job>, layout: impl Into<WorkerLayout>, seed: u64) -> Self {
+        let layout = layout.into();
+        let worker_count = layout.worker_count();
         let (mailboxes, receivers): (Vec<_>, Vec<_>) = (0..worker_count).map(|_| channel()).unzip();
         let (output_sender, outputs) = channel();
         let start_worker = |(index, commands)| {
             let max_epochs_in_flight = MAX_EPOCHS_IN_FLIGHT;
             let config = WorkerConfig {
                 index,
-                grid: grid.clone(),
+                layout: layout.clone(),
                 seed,
                 max_epochs_in_flight,
             };
@@ -73,7 +74,7 @@ impl ThreadedCluster {
             .enumerate()
             .map(start_worker)
             .collect();
-        let partitioner = Partitioner::new(seed, worker_count);
+        let partitioner = Partitioner::new(seed, layout.base_worker_count());
         Self {
             partitioner,
             mailboxes,
@@ -96,13 +97,13 @@ impl ThreadedCluster {
     /// Workers beyond the end of `batches` get none.
     pub fn push_epoch(&mut self, batches: Vec<Vec<InputBatch>>, checkpoint: bool) -> Epoch {
         assert!(
-            batches.len() <= self.mailboxes.len(),
+            batches.len() <= self.partitioner.worker_count(),
             "batches has more entries than workers"
         );
         let epoch = self.next_epoch;
         self.next_epoch += 1;
         let mut batches = batches.into_iter();
-        for mailbox in &self.mailboxes {
+        for mailbox in &self.mailboxes[..self.partitioner.worker_count()] {
             let input = EpochInput {
                 epoch,
                 batches: batches.next().unwrap_or_default(),

@@ -1,10 +1,12 @@
 //! One worker's progress in one epoch, and the deterministic choice of what runs next.
 
+use std::ops::RangeBounds;
+
 use bytes::Bytes;
 
-use crate::graph::{Schedule, Vertex};
+use crate::graph::{Link, Schedule, Vertex};
 use crate::progress::{Location, Pointstamp, Reachability};
-use crate::{Epoch, MAX_LOOP_DEPTH, SortedMap};
+use crate::{Epoch, Iteration, MAX_LOOP_DEPTH, SortedMap};
 
 /// One run of an operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,8 +46,14 @@ pub(super) struct EpochState {
     pub(super) is_stalled: bool,
     /// Whether the epoch has sent a hop, and waits for `Worker::resume_epochs`.
     pub(super) is_paused: bool,
-    /// Whether any worker heard from so far has requested a checkpoint; final after round 0.
+    /// Whether any worker heard from so far has requested a checkpoint.
     pub(super) is_checkpoint: bool,
+    /// Whether `is_checkpoint` is final: after round 0 in the base group, and always elsewhere.
+    pub(super) is_checkpoint_known: bool,
+    /// The number of link batches sent, by receiver.
+    pub(super) sent_counts: SortedMap<usize, u32>,
+    /// The bytes of the link batches delivered in this round.
+    pub(super) link_byte_count: usize,
     /// The minimal pointstamps of all workers at the start of this round.
     pub(super) frontier: Vec<Pointstamp>,
     /// The minimal pointstamps at the end of this round of the workers heard from so far.
@@ -59,7 +67,7 @@ pub(super) struct EpochState {
 }
 
 impl EpochState {
-    pub(super) fn new(epoch: Epoch, is_checkpoint: bool) -> Self {
+    pub(super) fn new(epoch: Epoch, is_checkpoint: bool, is_checkpoint_known: bool) -> Self {
         Self {
             epoch,
             round: 0,
@@ -67,6 +75,9 @@ impl EpochState {
             is_stalled: false,
             is_paused: false,
             is_checkpoint,
+            is_checkpoint_known,
+            sent_counts: SortedMap::default(),
+            link_byte_count: 0,
             frontier: Vec::new(),
             next_frontier: Vec::new(),
             explanation: None,
@@ -81,24 +92,91 @@ impl EpochState {
             .has_input |= has_input;
     }
 
+    /// Returns the frontier, or the selected task in a group that no longer exchanges frontiers.
+    pub(super) fn list_earliest_work(&self) -> &[Pointstamp] {
+        match &self.phase {
+            Phase::Selected(task) if self.frontier.is_empty() => {
+                std::slice::from_ref(&task.pointstamp)
+            }
+            _ => &self.frontier,
+        }
+    }
+
     pub(super) fn pending_pointstamps(&self) -> impl Iterator<Item = Pointstamp> {
         self.pending.keys().copied()
     }
 
     /// Returns the round's next task, or `None` if the round has no more.
     ///
-    /// The choice depends only on this epoch's pointstamps. Earlier epochs can delay the task,
-    /// but never change it, so every batch is independent of timing.
-    pub(super) fn select_task(&self, vertices: &[Vertex], paths: &Reachability) -> Option<Task> {
+    /// The choice depends only on this epoch's pointstamps. Earlier epochs and links can delay the
+    /// task, but never change it, so every batch is independent of timing.
+    pub(super) fn select_task(
+        &self,
+        vertices: &[Vertex],
+        links: &[Link],
+        paths: &Reachability,
+    ) -> Option<Task> {
+        // Another group waits for the loop, so it comes before the work that follows from it.
+        let is_in_ring = links
+            .iter()
+            .any(|it| it.is_feedback && !it.receivers.is_empty());
+        let loop_start = Pointstamp {
+            iteration: Iteration::zero(1),
+            location: 0,
+        };
+        (is_in_ring.then(|| self.select_operator(loop_start.., vertices, paths)))
+            .flatten()
+            .or_else(|| self.select_operator(.., vertices, paths))
+            .or_else(|| self.select_link_receiver(vertices, links, paths))
+    }
+
+    /// Returns the first open link, unless waiting for it could hold back a round or an earlier link.
+    fn select_link_receiver(
+        &self,
+        vertices: &[Vertex],
+        links: &[Link],
+        paths: &Reachability,
+    ) -> Option<Task> {
+        let get_order = |pointstamp: &Pointstamp| match vertices[pointstamp.location].schedule {
+            Schedule::LinkReceiver(link) => Some((links[link].order, *pointstamp)),
+            _ => None,
+        };
+        let order = self.pending.keys().filter_map(get_order).min()?;
+        let is_awaited = |source: &Pointstamp| {
+            let reaches_link =
+                |link: &Link| paths.reaches_location(source.location, link.sender_location);
+            get_order(source) < Some(order)
+                && (paths.reaches_exchange(source) || links.iter().any(reaches_link))
+        };
+        let has_other_work = self.frontier.iter().any(is_awaited)
+            || self
+                .pending
+                .range(..)
+                .any(|(_, pending)| pending.is_deferred);
+        (!has_other_work).then_some(Task {
+            pointstamp: order.1,
+            is_complete: true,
+        })
+    }
+
+    fn select_operator(
+        &self,
+        pointstamps: impl RangeBounds<Pointstamp>,
+        vertices: &[Vertex],
+        paths: &Reachability,
+    ) -> Option<Task> {
         let mut eager_task = None;
         for &(pointstamp, ref pending) in self
             .pending
-            .range(..)
+            .range(pointstamps)
             .filter(|(_, pending)| !pending.is_deferred)
         {
             let vertex = &vertices[pointstamp.location];
             let is_complete = match vertex.schedule {
                 Schedule::Stateless => true,
+                Schedule::LinkReceiver(_) => continue,
+                // A link batch tells its receiver whether the epoch is checkpointed.
+                Schedule::LinkSender(_) if !self.is_checkpoint_known => continue,
                 Schedule::Serial => self.is_next_in_series(&pointstamp, vertex, paths),
                 _ => self.has_frontier_passed(&pointstamp, paths),
             };
@@ -108,7 +186,9 @@ impl EpochState {
                     is_complete: true,
                 });
             }
-            if vertex.schedule == Schedule::Eager && pending.has_input {
+            if matches!(vertex.schedule, Schedule::Eager | Schedule::LinkSender(_))
+                && pending.has_input
+            {
                 eager_task.get_or_insert(Task {
                     pointstamp,
                     is_complete: false,
@@ -119,9 +199,23 @@ impl EpochState {
     }
 
     /// Drops the pointstamp of `task`, unless the operator must run there again.
-    pub(super) fn finish_task(&mut self, task: Task, resumes: bool) {
+    pub(super) fn finish_task(&mut self, task: Task, resumes: bool, vertices: &[Vertex]) {
         if task.is_complete && !resumes {
             self.pending.remove(&task.pointstamp);
+            let Pointstamp {
+                iteration,
+                location,
+            } = task.pointstamp;
+            let repetition = vertices[location].repetition;
+            if let Some(iteration) = repetition.and_then(|it| it.get_next_iteration(iteration)) {
+                self.add_pending(
+                    Pointstamp {
+                        iteration,
+                        location,
+                    },
+                    false,
+                );
+            }
         } else {
             self.pending.insert(
                 task.pointstamp,
@@ -137,6 +231,7 @@ impl EpochState {
     /// Starts the next round, or finishes the epoch if no work is left or can still arrive.
     pub(super) fn start_next_round(&mut self, paths: &Reachability) {
         self.round += 1;
+        self.link_byte_count = 0;
         std::mem::swap(&mut self.frontier, &mut self.next_frontier);
         self.next_frontier.clear();
         self.pending
@@ -152,7 +247,7 @@ impl EpochState {
 
     /// Returns whether this round ends with an exchange. All workers get the same answer.
     pub(super) fn needs_exchange(&self, paths: &Reachability) -> bool {
-        self.round == 0
+        !self.is_checkpoint_known
             || self
                 .frontier
                 .iter()

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::batch::{Payload, Section};
-use crate::{DecodeError, Epoch, Grid, SortedMap};
+use crate::{Batch, DecodeError, Epoch, SortedMap, WorkerGroup};
 
 /// The epoch, round and hop of an exchange.
 pub(super) type HopId = (Epoch, u32, usize);
@@ -39,64 +39,31 @@ pub(super) enum Arrival {
     Different { channel: Option<usize> },
 }
 
-/// The batches of one epoch. A batch's *position* counts those that are consumed before it.
+/// Batches that are read in a fixed order. A batch's *position* counts those that are read before it.
 #[derive(Default)]
-struct EpochBatches {
-    /// The consumed batches, by position.
+pub(super) struct BatchSequence {
+    /// The batches that have been read, by position.
     fingerprints: Vec<Fingerprint>,
     /// The position and the payload of each other batch, in ascending order.
     payloads: Vec<(usize, Bytes)>,
 }
 
-impl EpochBatches {
-    fn find_payload(&self, position: usize) -> Result<usize, usize> {
-        self.payloads
-            .binary_search_by_key(&position, |entry| entry.0)
-    }
-}
-
-/// The batches of the epochs that are not retired.
-pub(super) struct Inbox {
-    /// The hop and the sender of each batch of a round, in the order of consumption.
-    senders: Vec<(usize, usize)>,
-    epochs: SortedMap<Epoch, EpochBatches>,
-}
-
-impl Inbox {
-    /// Creates the inbox of the worker at `own_index` of `grid`.
-    pub(super) fn new(grid: &Grid, own_index: usize) -> Self {
-        let senders = (0..grid.hop_count())
-            .flat_map(|hop| grid.line(own_index, hop).map(move |sender| (hop, sender)));
-        Self {
-            senders: senders.filter(|&(_, sender)| sender != own_index).collect(),
-            epochs: SortedMap::default(),
-        }
-    }
-
-    fn find_position(&self, round: u32, hop: usize, sender: usize) -> Option<usize> {
-        let offset = self.senders.iter().position(|&it| it == (hop, sender))?;
-        Some(round as usize * self.senders.len() + offset)
-    }
-
-    /// Stores the `payload` of a batch from `sender`, unless it is a duplicate.
+impl BatchSequence {
+    /// Stores the `payload` of the batch at `position`, unless it is a duplicate.
     pub(super) fn insert(
         &mut self,
-        (epoch, round, hop): HopId,
-        sender: usize,
+        position: usize,
         payload: Bytes,
     ) -> Result<Arrival, DecodeError> {
-        let position = (self.find_position(round, hop, sender))
-            .ok_or_else(|| DecodeError::new(format!("the sender is no neighbor at hop {hop}")))?;
-        let batches = self.epochs.get_or_insert_with(epoch, EpochBatches::default);
         let parse_fingerprint = |bytes| compute_fingerprint(Payload::parse(bytes)?, drop);
-        let original = match (
-            batches.fingerprints.get(position),
-            batches.find_payload(position),
-        ) {
+        let index = self
+            .payloads
+            .binary_search_by_key(&position, |entry| entry.0);
+        let original = match (self.fingerprints.get(position), index) {
             (Some(fingerprint), _) => fingerprint.clone(),
-            (None, Ok(index)) => parse_fingerprint(&batches.payloads[index].1)?,
+            (None, Ok(index)) => parse_fingerprint(&self.payloads[index].1)?,
             (None, Err(index)) => {
-                batches.payloads.insert(index, (position, payload));
+                self.payloads.insert(index, (position, payload));
                 return Ok(Arrival::Consistent);
             }
         };
@@ -111,48 +78,82 @@ impl Inbox {
         })
     }
 
-    /// Returns whether the batch of `sender` has arrived and waits for [`Self::take_hop`].
+    pub(super) fn read_count(&self) -> usize {
+        self.fingerprints.len()
+    }
+
+    /// Returns whether the next `count` batches have arrived.
+    fn has_next(&self, count: usize) -> bool {
+        let end_position = self.fingerprints.len() + count;
+        count == 0 || (self.payloads.get(count - 1)).is_some_and(|entry| entry.0 < end_position)
+    }
+
+    /// Removes the next `count` payloads once all of them have arrived. The caller must pass them to
+    /// [`Self::read_sections`] in that order.
+    pub(super) fn take_next(&mut self, count: usize) -> Option<impl Iterator<Item = Bytes>> {
+        (self.has_next(count)).then(|| self.payloads.drain(..count).map(|entry| entry.1))
+    }
+
+    /// Passes each section of `payload` to `visit`, and keeps its fingerprint.
+    pub(super) fn read_sections<'a>(
+        &mut self,
+        payload: Payload<'a>,
+        visit: impl FnMut(Section<'a>),
+    ) -> Result<(), DecodeError> {
+        self.fingerprints.push(compute_fingerprint(payload, visit)?);
+        Ok(())
+    }
+}
+
+/// The batches of the grid neighbors, for the epochs that are not retired.
+pub(super) struct Inbox {
+    /// The hop and the sender of each batch of a round, in the order of consumption.
+    senders: Vec<(usize, usize)>,
+    epochs: SortedMap<Epoch, BatchSequence>,
+}
+
+impl Inbox {
+    /// Creates the inbox of the worker `own_index` of `group`.
+    pub(super) fn new(group: &WorkerGroup, own_index: usize) -> Self {
+        let senders = (0..group.grid.hop_count())
+            .flat_map(|hop| group.line(own_index, hop).map(move |sender| (hop, sender)));
+        Self {
+            senders: senders.filter(|&(_, sender)| sender != own_index).collect(),
+            epochs: SortedMap::default(),
+        }
+    }
+
+    fn find_position(&self, round: u32, hop: usize, sender: usize) -> Option<usize> {
+        let offset = self.senders.iter().position(|&it| it == (hop, sender))?;
+        Some(round as usize * self.senders.len() + offset)
+    }
+
+    /// Returns the batches of `epoch`, ordered by round, hop and sender.
+    pub(super) fn get_batches(&mut self, epoch: Epoch) -> &mut BatchSequence {
+        self.epochs
+            .get_or_insert_with(epoch, BatchSequence::default)
+    }
+
+    /// Stores `batch`, unless it is a duplicate.
+    pub(super) fn insert(&mut self, batch: Batch) -> Result<Arrival, DecodeError> {
+        let position =
+            (self.find_position(batch.round, batch.hop, batch.sender)).ok_or_else(|| {
+                DecodeError::new(format!("the sender is no neighbor at hop {}", batch.hop))
+            })?;
+        self.get_batches(batch.epoch)
+            .insert(position, batch.payload)
+    }
+
+    /// Returns whether the batch of `sender` has arrived and has not been read.
     pub(super) fn contains(&self, (epoch, round, hop): HopId, sender: usize) -> bool {
         (self.epochs.get(&epoch))
             .zip(self.find_position(round, hop, sender))
-            .is_some_and(|(batches, position)| batches.find_payload(position).is_ok())
-    }
-
-    /// Removes the payloads of the next hop of `epoch`, ordered by sender, once all `sender_count`
-    /// have arrived. The caller must pass them to [`Self::read_sections`] in that order.
-    pub(super) fn take_hop(
-        &mut self,
-        epoch: Epoch,
-        sender_count: usize,
-    ) -> Option<impl Iterator<Item = Bytes>> {
-        let is_complete = self.has_hop(epoch, sender_count);
-        let batches = self.epochs.get_or_insert_with(epoch, EpochBatches::default);
-        is_complete.then(|| batches.payloads.drain(..sender_count).map(|entry| entry.1))
+            .is_some_and(|(batches, position)| batches.payloads.iter().any(|it| it.0 == position))
     }
 
     /// Returns whether all `sender_count` batches of the next hop of `epoch` have arrived.
     pub(super) fn has_hop(&self, epoch: Epoch, sender_count: usize) -> bool {
-        let Some(last_index) = sender_count.checked_sub(1) else {
-            return true;
-        };
-        self.epochs.get(&epoch).is_some_and(|batches| {
-            let end_position = batches.fingerprints.len() + sender_count;
-            (batches.payloads.get(last_index)).is_some_and(|&(position, _)| position < end_position)
-        })
-    }
-
-    /// Passes each section of `payload` to `visit`, and keeps its fingerprint until `epoch` retires.
-    pub(super) fn read_sections<'a>(
-        &mut self,
-        epoch: Epoch,
-        payload: Payload<'a>,
-        visit: impl FnMut(Section<'a>),
-    ) -> Result<(), DecodeError> {
-        let batches = self.epochs.get_or_insert_with(epoch, EpochBatches::default);
-        batches
-            .fingerprints
-            .push(compute_fingerprint(payload, visit)?);
-        Ok(())
+        (self.epochs.get(&epoch)).map_or(sender_count == 0, |it| it.has_next(sender_count))
     }
 
     pub(super) fn remove_through(&mut self, epoch: Epoch) {

@@ -4,6 +4,7 @@ mod checkpoint;
 mod epoch;
 mod error;
 mod inbox;
+mod link;
 mod round;
 mod status;
 mod task;
@@ -16,14 +17,15 @@ use checkpoint::Stages;
 use epoch::{EpochState, Phase, Task};
 pub use error::{WorkerError, catch_panic};
 use inbox::Inbox;
+use link::{LinkInbox, assert_links_are_ordered};
 pub use status::{EpochProgress, FrontierElement, Waiting, WorkerStatistics};
 
 use crate::batch::HopWriter;
-use crate::graph::{Channel, Vertex};
+use crate::graph::{Channel, Link, Schedule, Vertex};
 use crate::progress::{Edge, Location, Pointstamp, Reachability};
 use crate::{
-    Batch, CheckpointReader, Dataflow, Epoch, EpochInput, Grid, HISTORY_EPOCHS, InputBatch,
-    Iteration, Job, Output, Partitioner, QueryError, QueryHandler, StateDelta,
+    Batch, CheckpointReader, Dataflow, Epoch, EpochInput, HISTORY_EPOCHS, InputBatch, Iteration,
+    Job, Output, QueryError, QueryHandler, SortedMap, StateDelta, WorkerGroup, WorkerLayout,
 };
 
 /// The greatest value of [`WorkerConfig::max_epochs_in_flight`].
@@ -32,11 +34,11 @@ pub const MAX_EPOCHS_IN_FLIGHT: usize = 64;
 /// The position of a worker in its cluster.
 #[derive(Clone, Debug)]
 pub struct WorkerConfig {
-    /// The worker's index in `grid`.
+    /// The worker's index in `layout`.
     pub index: usize,
     /// The arrangement of all workers.
-    pub grid: Grid,
-    /// The cluster's secret seed of the [`Partitioner`].
+    pub layout: WorkerLayout,
+    /// The cluster's secret seed of the [`Partitioner`](crate::Partitioner).
     pub seed: u64,
     /// How many epochs may overlap. It affects timing and memory, never a batch's content.
     pub max_epochs_in_flight: usize,
@@ -66,9 +68,13 @@ pub enum WorkerEvent {
 /// acts on [`Self::poll_event`].
 pub struct Worker {
     config: WorkerConfig,
+    group: WorkerGroup,
     vertices: Vec<Vertex>,
     edges: Vec<Edge>,
     channels: Vec<Rc<dyn Channel>>,
+    links: Vec<Link>,
+    /// Each vertex that starts a bounded loop, with each pointstamp that it activates.
+    triggers: Vec<(Location, Pointstamp)>,
     reachability: Reachability,
     input: (Location, Output<InputBatch>),
     outputs: Rc<std::cell::RefCell<BTreeMap<Epoch, Vec<u8>>>>,
@@ -79,7 +85,14 @@ pub struct Worker {
     epochs: VecDeque<EpochState>,
     /// The input of the epochs after those in flight.
     queued_inputs: VecDeque<EpochInput>,
+    /// Outside the base group: whether each later epoch of which a batch has arrived is checkpointed.
+    announced_epochs: SortedMap<Epoch, bool>,
+    /// The first epoch that may not start.
+    end_epoch: Epoch,
     inbox: Inbox,
+    /// By epoch and sender.
+    link_inboxes: SortedMap<(Epoch, usize), LinkInbox>,
+    has_urgent_batches: bool,
     hop_writer: HopWriter,
     /// Working memory, which is empty between steps.
     pointstamp_buffer: Vec<Pointstamp>,
@@ -96,16 +109,16 @@ impl Worker {
     /// # Panics
     ///
     /// Panics if `config` is out of range, an operator or feedback edge was left unfinished, or
-    /// a cycle advances no loop counter.
+    /// a cycle advances no loop counter or crosses groups outside a bounded loop.
     pub fn new(config: WorkerConfig, job: &dyn Job) -> Self {
-        let worker_count = config.grid.worker_count();
+        let worker_count = config.layout.worker_count();
         assert!(
             config.index < worker_count
                 && (1..=MAX_EPOCHS_IN_FLIGHT).contains(&config.max_epochs_in_flight),
             "index or max_epochs_in_flight is out of range in {config:?}",
         );
-        let partitioner = Partitioner::new(config.seed, worker_count);
-        let dataflow = Dataflow::new(config.index, config.grid.clone(), partitioner);
+        let group = config.layout.find_group(config.index);
+        let dataflow = Dataflow::new(config.index, config.layout.clone(), config.seed);
         let query_handler = job.build(&dataflow);
         let graph = dataflow.into_graph();
         let vertices: Vec<Vertex> = (graph.vertices.into_iter())
@@ -120,8 +133,36 @@ impl Worker {
                 vertices[location].name
             )
         });
+        assert_links_are_ordered(&graph.links, &vertices, &reachability);
+        assert!(
+            group.is_base() || graph.links.iter().any(|link| !link.senders.is_empty()),
+            "no link reaches worker {} of region {:?}",
+            config.index,
+            config.layout.regions()[group.region_index].name,
+        );
+        let find_trigger = |(location, vertex): (Location, &Vertex)| {
+            let iteration = vertex.repetition?.get_first_iteration()?;
+            Some((
+                vertex.repetition?.trigger,
+                Pointstamp {
+                    iteration,
+                    location,
+                },
+            ))
+        };
         Self {
-            inbox: Inbox::new(&config.grid, config.index),
+            inbox: Inbox::new(&group, config.index),
+            group,
+            links: graph.links,
+            triggers: vertices
+                .iter()
+                .enumerate()
+                .filter_map(find_trigger)
+                .collect(),
+            announced_epochs: SortedMap::default(),
+            end_epoch: Epoch::MAX,
+            link_inboxes: SortedMap::default(),
+            has_urgent_batches: false,
             hop_writer: HopWriter::default(),
             pointstamp_buffer: Vec::new(),
             config,
@@ -172,8 +213,29 @@ impl Worker {
         self.oldest_epoch + (self.epochs.len() + self.queued_inputs.len()) as Epoch
     }
 
-    /// Queues the input of the next epoch.
+    /// Returns the worker's group.
+    pub fn group(&self) -> &WorkerGroup {
+        &self.group
+    }
+
+    /// Starts no epoch from `end_epoch` on, until the next call.
+    pub fn limit_epochs(&mut self, end_epoch: Epoch) {
+        self.end_epoch = end_epoch;
+    }
+
+    /// Returns the oldest epoch that takes part in the group's rounds now, and does not wait for a link.
+    pub fn find_exchanging_epoch(&self) -> Option<Epoch> {
+        let is_exchanging = |state: &&EpochState| match state.phase {
+            Phase::Selecting | Phase::Exchanging { .. } => true,
+            Phase::Selected(_) | Phase::Finished => false,
+        };
+        self.epochs.iter().find(is_exchanging).map(|it| it.epoch)
+    }
+
+    /// Queues the input of the next epoch, on a worker of the base group. Any other worker starts an
+    /// epoch when its first batch arrives.
     pub fn push_input(&mut self, input: EpochInput) {
+        assert!(self.group.is_base(), "only the base group takes input");
         assert_eq!(
             input.epoch,
             self.next_input_epoch(),
@@ -182,7 +244,7 @@ impl Worker {
         self.queued_inputs.push_back(input);
     }
 
-    /// Accepts a neighbor's batch, in any order. A duplicate is dropped; while its epoch is not
+    /// Accepts another worker's batch, in any order. A duplicate is dropped; while its epoch is not
     /// retired, it is first compared with the original.
     pub fn handle_batch(&mut self, batch: Batch) -> Result<(), WorkerError> {
         if batch.epoch < self.oldest_epoch {
@@ -192,7 +254,7 @@ impl Worker {
             .epochs
             .get_mut((batch.epoch - self.oldest_epoch) as usize)
         {
-            state.is_stalled &= state.round != batch.round;
+            state.is_stalled &= state.round != batch.round && batch.hop != Batch::LINK_HOP;
         }
         self.accept_batch(batch)
     }
@@ -270,13 +332,23 @@ impl Worker {
 
     /// Starts the next queued epoch if the limit allows, and returns whether it did.
     fn start_epoch(&mut self) -> bool {
-        if self.epochs.len() >= self.config.max_epochs_in_flight {
+        let epoch = self.oldest_epoch + self.epochs.len() as Epoch;
+        if self.epochs.len() >= self.config.max_epochs_in_flight || epoch >= self.end_epoch {
             return false;
         }
-        let Some(input) = self.queued_inputs.pop_front() else {
+        let (mut state, batches) = if let Some(input) = self.queued_inputs.pop_front() {
+            (
+                EpochState::new(epoch, input.checkpoint, false),
+                input.batches,
+            )
+        } else if let Some(is_checkpoint) = self.announced_epochs.remove(&epoch) {
+            if is_checkpoint {
+                self.stages.open_checkpoint(epoch);
+            }
+            (EpochState::new(epoch, is_checkpoint, true), Vec::new())
+        } else {
             return false;
         };
-        let mut state = EpochState::new(input.epoch, input.checkpoint);
         for (location, vertex) in self.vertices.iter().enumerate() {
             if vertex.runs_every_epoch {
                 let pointstamp = Pointstamp {
@@ -289,7 +361,7 @@ impl Worker {
             }
         }
         self.epochs.push_back(state);
-        self.input.1.send_all(input.batches);
+        self.input.1.send_all(batches);
         let pointstamp = Pointstamp {
             iteration: Iteration::ROOT,
             location: self.input.0,
@@ -309,7 +381,11 @@ impl Worker {
     fn advance_epoch(&mut self, index: usize) -> Result<bool, WorkerError> {
         match self.epochs[index].phase {
             Phase::Selecting => {
-                match self.epochs[index].select_task(&self.vertices, &self.reachability) {
+                match self.epochs[index].select_task(
+                    &self.vertices,
+                    &self.links,
+                    &self.reachability,
+                ) {
                     Some(task) => {
                         self.epochs[index].phase = Phase::Selected(task);
                         return self.advance_epoch(index);
@@ -318,13 +394,15 @@ impl Worker {
                 }
                 Ok(true)
             }
-            Phase::Selected(task) => {
-                let is_runnable = self.find_blocking_epoch(index, &task.pointstamp).is_none();
-                if is_runnable {
-                    self.run_task(index, task)?;
+            Phase::Selected(task) => match self.vertices[task.pointstamp.location].schedule {
+                Schedule::LinkSender(link) => {
+                    self.send_link_batches(index, task, link);
+                    Ok(true)
                 }
-                Ok(is_runnable)
-            }
+                Schedule::LinkReceiver(link) => Ok(self.receive_link_batches(index, task, link)),
+                _ if self.find_blocking_epoch(index, &task.pointstamp).is_some() => Ok(false),
+                _ => self.run_task(index, task).map(|()| true),
+            },
             Phase::Exchanging { .. } if self.epochs[index].is_paused => Ok(false),
             Phase::Exchanging { hop } => self.receive_hop(index, hop),
             Phase::Finished => Ok(false),

@@ -34,8 +34,7 @@ impl Worker {
             receiver,
             epoch,
             round,
-            hop,
-            payload,
+            ..
         } = batch;
         let reject = |cause| WorkerError::InvalidBatch {
             sender,
@@ -49,7 +48,14 @@ impl Worker {
                 self.config.index
             ))));
         }
-        let arrival = self.inbox.insert((epoch, round, hop), sender, payload);
+        if !self.group.is_base() && epoch >= self.next_input_epoch() {
+            let flag = Payload::parse(&batch.payload).and_then(|it| it.read_checkpoint_flag());
+            self.announced_epochs.insert(epoch, flag.map_err(reject)?);
+        }
+        let arrival = match batch.hop {
+            Batch::LINK_HOP => self.accept_link_batch(batch),
+            _ => self.inbox.insert(batch),
+        };
         match arrival.map_err(reject)? {
             Arrival::Consistent => Ok(()),
             Arrival::Different { channel } => Err(self.describe_difference(sender, epoch, channel)),
@@ -79,8 +85,10 @@ impl Worker {
         epoch: Epoch,
         channel: Option<usize>,
     ) -> WorkerError {
-        let operator = match channel.and_then(|channel| self.channels.get(channel)) {
-            Some(channel) => self.name_producers(channel.receiver()),
+        let mut locations = (self.channels.iter().map(|channel| channel.receiver()))
+            .chain(self.links.iter().map(|link| link.sender_location));
+        let operator = match channel.and_then(|channel| locations.nth(channel)) {
+            Some(location) => self.name_producers(location),
             None => "(unknown: the capabilities differ)".to_owned(),
         };
         WorkerError::Nondeterministic {
@@ -120,9 +128,9 @@ impl Worker {
 
     fn begin_hop(&mut self, index: usize, hop: usize) {
         let state = &self.epochs[index];
-        let line_length = self.config.grid.dimensions()[hop];
+        let line_length = self.group.grid.dimensions()[hop];
         self.hop_writer
-            .begin_payloads(line_length, state.is_checkpoint, &state.next_frontier);
+            .begin_payloads(line_length, &(state.is_checkpoint, &state.next_frontier));
     }
 
     /// Sends the payloads that [`Self::begin_hop`] started.
@@ -133,13 +141,11 @@ impl Worker {
         state.is_paused = true;
         let header_length = self.hop_writer.header_length();
         let payloads = self.hop_writer.finish_payloads();
-        for (receiver, payload) in self.config.grid.line(sender, hop).zip(payloads) {
+        for (receiver, payload) in self.group.line(sender, hop).zip(payloads) {
             if receiver == sender {
                 state.own_payload = payload;
             } else {
-                self.statistics.batch_count += 1;
-                self.statistics.progress_bytes += header_length as u64;
-                self.statistics.data_bytes += (payload.len() - header_length) as u64;
+                self.statistics.count_batch(payload.len(), header_length);
                 let batch = Batch {
                     sender,
                     receiver,
@@ -163,7 +169,7 @@ impl Worker {
         for state in &mut self.epochs {
             if std::mem::take(&mut state.is_paused)
                 && let Phase::Exchanging { hop } = state.phase
-                && (self.inbox).has_hop(state.epoch, self.config.grid.dimensions()[hop] - 1)
+                && (self.inbox).has_hop(state.epoch, self.group.grid.dimensions()[hop] - 1)
             {
                 state.is_stalled = false;
                 can_advance = true;
@@ -174,14 +180,18 @@ impl Worker {
 
     /// Consumes the batches of `hop` if all have arrived, and returns whether they had.
     pub(super) fn receive_hop(&mut self, index: usize, hop: usize) -> Result<bool, WorkerError> {
-        let (grid, state) = (&self.config.grid, &mut self.epochs[index]);
+        let (grid, state) = (&self.group.grid, &mut self.epochs[index]);
         let (epoch, round) = (state.epoch, state.round);
-        let Some(payloads) = self.inbox.take_hop(epoch, grid.dimensions()[hop] - 1) else {
+        let Some(payloads) = self
+            .inbox
+            .get_batches(epoch)
+            .take_next(grid.dimensions()[hop] - 1)
+        else {
             return Ok(false);
         };
         let mut payloads: SmallVec<[_; INLINE_COUNT]> = payloads.collect();
         let own_payload = std::mem::take(&mut state.own_payload);
-        let own_coordinate = grid.coordinate(self.config.index, hop);
+        let own_coordinate = grid.coordinate(self.config.index - self.group.first_worker, hop);
         payloads.insert(own_coordinate, own_payload);
         let own_payload = Payload::parse(&payloads[own_coordinate]);
         let mut previous_progress = own_payload.expect("send_hop wrote this payload").progress;
@@ -192,7 +202,7 @@ impl Worker {
             cause,
         };
         let mut sections = Sections::new();
-        for (sender, payload) in grid.line(self.config.index, hop).zip(&payloads) {
+        for (sender, payload) in self.group.line(self.config.index, hop).zip(&payloads) {
             self.read_payload(
                 index,
                 sender,
@@ -235,7 +245,9 @@ impl Worker {
                 Ok(())
             })?;
         }
-        self.inbox.read_sections(state.epoch, payload, push_section)
+        self.inbox
+            .get_batches(state.epoch)
+            .read_sections(payload, push_section)
     }
 
     /// Relays the records of `sections` along `next_hop`. After the last hop, it hands them to
@@ -246,7 +258,7 @@ impl Worker {
         next_hop: usize,
         sections: &Sections,
     ) -> Result<(), (usize, DecodeError)> {
-        let is_relay = next_hop < self.config.grid.hop_count();
+        let is_relay = next_hop < self.group.grid.hop_count();
         if is_relay {
             self.begin_hop(index, next_hop);
         }
@@ -280,7 +292,7 @@ impl Worker {
             return Ok(());
         }
         let state = &mut self.epochs[index];
-        if state.round == 0 && state.is_checkpoint {
+        if !std::mem::replace(&mut state.is_checkpoint_known, true) && state.is_checkpoint {
             self.stages.open_checkpoint(state.epoch);
         }
         state.start_next_round(&self.reachability);

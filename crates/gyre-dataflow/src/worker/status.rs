@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{Phase, Worker};
 use crate::graph::Schedule;
 use crate::progress::Pointstamp;
-use crate::{Epoch, Iteration};
+use crate::{Batch, Epoch, Iteration, Timestamp};
 
 /// Totals since the worker was created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,14 @@ pub struct WorkerStatistics {
     pub progress_bytes: u64,
     /// Payload bytes sent that carry records, relayed ones included.
     pub data_bytes: u64,
+}
+
+impl WorkerStatistics {
+    pub(super) fn count_batch(&mut self, payload_length: usize, header_length: usize) {
+        self.batch_count += 1;
+        self.progress_bytes += header_length as u64;
+        self.data_bytes += (payload_length - header_length) as u64;
+    }
 }
 
 /// The earliest outstanding work of all workers in one part of the dataflow.
@@ -36,15 +44,33 @@ pub struct FrontierElement {
 pub enum Waiting {
     /// The epoch has work for [`Worker::step`], or is finished.
     Nothing,
-    /// Neighbors have not yet sent their batches.
+    /// Other workers have not yet sent their batches.
     Batches {
-        /// The hop being exchanged.
+        /// The hop being exchanged, or [`Batch::LINK_HOP`].
         hop: usize,
         /// The workers whose batches are missing.
         senders: Vec<usize>,
     },
     /// The next operator must first run for this earlier epoch.
     EarlierEpoch(Epoch),
+}
+
+impl Waiting {
+    /// Returns the workers whose batches are missing.
+    pub fn senders(&self) -> &[usize] {
+        match self {
+            Self::Batches { senders, .. } => senders,
+            Self::Nothing | Self::EarlierEpoch(_) => &[],
+        }
+    }
+
+    fn for_batches(hop: usize, senders: Vec<usize>) -> Self {
+        if senders.is_empty() {
+            Self::Nothing
+        } else {
+            Self::Batches { hop, senders }
+        }
+    }
 }
 
 /// The state of one epoch in flight on one worker.
@@ -85,9 +111,7 @@ impl Worker {
         let describe = |(index, state): (usize, &super::EpochState)| EpochProgress {
             epoch: state.epoch,
             round: state.round,
-            frontier: state
-                .frontier
-                .iter()
+            frontier: (state.list_earliest_work().iter())
                 .map(|&pointstamp| self.describe_pointstamp(pointstamp))
                 .collect(),
             waiting: self.describe_waiting(index),
@@ -109,18 +133,21 @@ impl Worker {
         let state = &self.epochs[index];
         match state.phase {
             Phase::Selecting | Phase::Finished => Waiting::Nothing,
-            Phase::Selected(task) => (self.find_blocking_epoch(index, &task.pointstamp))
-                .map_or(Waiting::Nothing, Waiting::EarlierEpoch),
+            Phase::Selected(task) => match self.vertices[task.pointstamp.location].schedule {
+                Schedule::LinkReceiver(link) => {
+                    let (epoch, iteration) = (state.epoch, task.pointstamp.iteration);
+                    let senders = self.list_missing_senders(link, Timestamp { epoch, iteration });
+                    Waiting::for_batches(Batch::LINK_HOP, senders.collect())
+                }
+                _ => (self.find_blocking_epoch(index, &task.pointstamp))
+                    .map_or(Waiting::Nothing, Waiting::EarlierEpoch),
+            },
             Phase::Exchanging { hop } => {
-                let senders: Vec<usize> = (self.config.grid.line(self.config.index, hop))
+                let senders: Vec<usize> = (self.group.line(self.config.index, hop))
                     .filter(|&sender| sender != self.config.index)
                     .filter(|&sender| !self.inbox.contains((state.epoch, state.round, hop), sender))
                     .collect();
-                if senders.is_empty() {
-                    Waiting::Nothing
-                } else {
-                    Waiting::Batches { hop, senders }
-                }
+                Waiting::for_batches(hop, senders)
             }
         }
     }
@@ -133,7 +160,8 @@ impl Worker {
         } = pointstamp;
         for _ in 0..self.vertices.len() {
             let next_edge = self.edges.iter().find(|edge| edge.source == location);
-            let (Schedule::Stateless, Some(edge)) = (self.vertices[location].schedule, next_edge)
+            let (Schedule::Stateless | Schedule::LinkReceiver(_), Some(edge)) =
+                (self.vertices[location].schedule, next_edge)
             else {
                 break;
             };

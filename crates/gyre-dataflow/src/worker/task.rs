@@ -17,10 +17,10 @@ impl Worker {
         if vertex.schedule == Schedule::Stateless {
             return None;
         }
-        // State may move past an epoch only when it is known whether that epoch is checkpointed,
-        // which every worker learns in round 0.
+        // State may move past an epoch only when it is known whether that epoch is checkpointed.
         let is_blocking = |earlier: &&EpochState| {
-            earlier.round == 0 || earlier.must_precede(pointstamp, vertex, &self.reachability)
+            !earlier.is_checkpoint_known
+                || earlier.must_precede(pointstamp, vertex, &self.reachability)
         };
         self.epochs
             .range(..index)
@@ -75,7 +75,10 @@ impl Worker {
             );
         }
         let state = &mut self.epochs[index];
-        state.finish_task(task, context.resumes);
+        state.finish_task(task, context.resumes, &self.vertices);
+        for &(_, pointstamp) in self.triggers.iter().filter(|it| it.0 == location) {
+            state.add_pending(pointstamp, false);
+        }
         if context.explanation.is_some() {
             state.explanation = context.explanation;
         }

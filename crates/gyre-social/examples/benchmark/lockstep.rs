@@ -44,7 +44,7 @@ fn run_worker(
 ) {
     let config = WorkerConfig {
         index,
-        grid: grid.clone(),
+        layout: grid.clone().into(),
         seed: 1,
         max_epochs_in_flight: MAX_EPOCHS_IN_FLIGHT,
     };

@@ -85,7 +85,7 @@ fn round_count_follows_what_an_epoch_changes() {
 fn only_an_epoch_that_rescales_explains_its_delay() {
     let config = WorkerConfig {
         index: 0,
-        grid: Grid::new(&[1]),
+        layout: Grid::new(&[1]).into(),
         seed: 1,
         max_epochs_in_flight: 1,
     };

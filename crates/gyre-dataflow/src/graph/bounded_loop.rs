@@ -1,0 +1,190 @@
+//! Loops with a fixed number of iterations, which may span worker groups.
+
+use std::cell::OnceCell;
+use std::rc::Rc;
+
+use super::{Message, OperatorBuilder, Output, Route, Scope, Stream};
+use crate::progress::{Edge, Location, PathSummary};
+use crate::{Context, Iteration};
+
+/// The iterations at which a vertex runs without input, once the vertex `trigger` has run.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Repetition {
+    pub(crate) trigger: Location,
+    first: u32,
+    stride: u32,
+    end: u32,
+}
+
+impl Repetition {
+    pub(crate) fn get_first_iteration(&self) -> Option<Iteration> {
+        Iteration::from_counters(&[self.first]).filter(|_| self.first < self.end)
+    }
+
+    pub(crate) fn get_next_iteration(&self, iteration: Iteration) -> Option<Iteration> {
+        let counter = iteration.counter() + self.stride;
+        (counter < self.end).then(|| iteration.with_counter(counter))
+    }
+}
+
+/// A loop that needs no termination detection, because its number of iterations is fixed.
+///
+/// If its region has G groups, iteration i runs on group i mod G. Each group then needs only the
+/// state of its own iterations, and an iteration costs one network hop.
+#[derive(Clone)]
+pub struct BoundedLoop {
+    scope: Scope,
+    /// The iterations of this worker's group.
+    repetition: Repetition,
+    first_link: Rc<OnceCell<usize>>,
+}
+
+impl Scope {
+    /// Creates a loop in this region that runs the iterations `0..iteration_count` in each epoch in
+    /// which any worker has a record of `trigger`. No record may enter it in another epoch.
+    ///
+    /// # Panics
+    ///
+    /// Panics if this scope or `trigger` is inside a loop.
+    pub fn new_bounded_loop<T: Clone + 'static>(
+        &self,
+        name: &str,
+        iteration_count: u32,
+        trigger: &Stream<T>,
+    ) -> BoundedLoop {
+        let trigger = (trigger.map_batch(|_| vec![true]).all_reduce(|_, _| {}))
+            .link_to(self, Route::nested_broadcast());
+        let mut builder = self.new_operator("start loop");
+        let input = builder.new_input(&trigger);
+        let repetition = Repetition {
+            trigger: builder.location(),
+            first: self.group_index() as u32,
+            stride: self.group_count() as u32,
+            end: iteration_count,
+        };
+        builder.build(move |context: &mut Context| drop(input.take(context)));
+        BoundedLoop {
+            scope: self.new_loop(name),
+            repetition,
+            first_link: Rc::default(),
+        }
+    }
+}
+
+impl BoundedLoop {
+    /// Returns the iterations that this worker's group runs.
+    pub fn iterations(&self) -> impl Iterator<Item = u32> + use<> {
+        (self.repetition.first..self.repetition.end).step_by(self.repetition.stride as usize)
+    }
+
+    /// Brings the records of `stream` into the loop, at the first iteration of their group.
+    pub fn enter<T: Clone + 'static>(&self, stream: &Stream<T>) -> Stream<T> {
+        let (stream, Repetition { first, end, .. }) = (stream.clone(), self.repetition);
+        let stream = if first < end {
+            stream
+        } else {
+            stream.filter(|_| false)
+        };
+        (stream.enter(&self.scope)).summarize(self.scope.clone(), PathSummary::advance(1, first))
+    }
+
+    /// Starts an operator that runs on every worker at each of [`Self::iterations`].
+    pub fn new_operator(&self, name: &str) -> OperatorBuilder {
+        self.new_repeated_operator(name, self.repetition)
+    }
+
+    fn new_repeated_operator(&self, name: &str, repetition: Repetition) -> OperatorBuilder {
+        let mut builder = self.scope.new_operator(name);
+        builder.repeat(repetition);
+        self.scope.graph().edges.push(Edge {
+            source: repetition.trigger,
+            target: builder.location(),
+            summary: PathSummary::between(0, 1)
+                .followed_by(&PathSummary::advance(1, repetition.first)),
+            is_remote: false,
+        });
+        builder
+    }
+
+    /// Returns a handle, and the stream of the records connected to it, one iteration later.
+    pub fn feedback<T: Message>(&self) -> (BoundedFeedback<T>, Stream<T>) {
+        let mut builder = self.scope.new_operator("feedback");
+        let (output, stream) = builder.new_output();
+        let feedback = BoundedFeedback {
+            owner: self.clone(),
+            builder,
+            output,
+        };
+        (feedback, stream)
+    }
+
+    /// Returns `stream` at the next iteration, on the group that runs it.
+    fn link_to_next_group<T: Message>(&self, stream: &Stream<T>, route: Route<T>) -> Stream<T> {
+        let Repetition {
+            first, stride, end, ..
+        } = self.repetition;
+        let sending = Repetition {
+            end: end.saturating_sub(1),
+            ..self.repetition
+        };
+        let receiving = Repetition {
+            first: if first == 0 { stride } else { first },
+            ..self.repetition
+        };
+        let find_group = |offset| {
+            let key = (
+                self.scope.path.region_index,
+                ((first + offset) % stride) as usize,
+            );
+            let groups = self.scope.shared.layout.groups();
+            Vec::from_iter(groups.filter(|it| (it.region_index, it.group_index) == key))
+        };
+        let first_link = self
+            .first_link
+            .get_or_init(|| self.scope.graph().links.len());
+        stream.add_link(
+            [sending, receiving].map(|it| self.new_repeated_operator("link", it)),
+            [stride - 1, 1].map(find_group),
+            Some(*first_link),
+            route,
+        )
+    }
+}
+
+/// The open end of a [`BoundedLoop`]'s feedback edge.
+#[must_use = "a feedback edge must be connected"]
+pub struct BoundedFeedback<T> {
+    owner: BoundedLoop,
+    builder: OperatorBuilder,
+    output: Output<T>,
+}
+
+impl<T: Message> BoundedFeedback<T> {
+    /// Sends the records of `stream` along `route` to the next iteration. Those of the last
+    /// iteration are dropped.
+    pub fn connect(self, stream: &Stream<T>, route: Route<T>) {
+        let Self {
+            owner,
+            mut builder,
+            output,
+        } = self;
+        let (scope, Repetition { stride, end, .. }) = (&owner.scope, owner.repetition);
+        let mut limiter = scope.new_operator("limit iterations");
+        let input = limiter.new_input(stream);
+        let (limited_output, limited) = limiter.new_output();
+        limiter.build_stateless(move |context: &mut Context| {
+            let records = input.take(context);
+            if context.iteration().counter() + 1 < end {
+                limited_output.send_all(records);
+            }
+        });
+        let delayed = if stride == 1 {
+            (limited.route_within_group(scope, route))
+                .summarize(scope.clone(), PathSummary::advance(1, 1))
+        } else {
+            owner.link_to_next_group(&limited, route)
+        };
+        let input = builder.new_input(&delayed);
+        builder.build_stateless(move |context: &mut Context| output.send_all(input.take(context)));
+    }
+}
