@@ -38,6 +38,9 @@ impl SocialJob {
     pub fn build_operators(&self, dataflow: &Dataflow) -> (Stream<Vec<u8>>, Box<dyn QueryHandler>) {
         let top_k = self.settings.trending.top_k;
         let graph = graph::build(dataflow, &dataflow.input());
+        let communities = communities::build(dataflow, &graph, top_k);
+        let trending = trending::build(dataflow, &communities, &self.settings.trending);
+        // The link from rank is built last, because its records arrive last.
         let rank = rank::build(
             dataflow,
             &graph,
@@ -45,8 +48,6 @@ impl SocialJob {
             self.resumed_units,
             top_k,
         );
-        let communities = communities::build(dataflow, &graph, top_k);
-        let trending = trending::build(dataflow, &communities, &self.settings.trending);
         let summaries = summary::build(
             dataflow,
             &graph.totals,

@@ -79,7 +79,7 @@ impl<T> Route<T> {
     }
 
     /// Passes each record to `inspect` as soon as it reaches its worker, which can be long before
-    /// an operator gets it. The timing is arbitrary, so only provisional results may depend on it.
+    /// an operator gets it. No batch or output may depend on the timing or the order of the calls.
     #[must_use]
     pub fn inspect_arrivals(mut self, inspect: impl Fn(Epoch, &T) + 'static) -> Self {
         self.inspect = Some(Box::new(inspect));

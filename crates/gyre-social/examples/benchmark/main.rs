@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use gyre_dataflow::testing::{ThreadedCluster, ThreadedReport, job_from_fn};
-use gyre_dataflow::{Grid, InputBatch, Job};
+use gyre_dataflow::{Grid, InputBatch, Job, WorkerLayout};
 use gyre_model::{JobSettings, SummaryContent};
 use gyre_reference::Reference;
 use gyre_social::{SocialJob, graph, rank};
@@ -32,6 +32,9 @@ struct Arguments {
     /// The number of workers along each hop.
     #[arg(long, value_delimiter = ',', default_value = "8")]
     grid: Vec<usize>,
+    /// The number of separate rank groups and their width, such as 2,4.
+    #[arg(long, value_delimiter = ',')]
+    rank_groups: Vec<usize>,
     /// The number of stream epochs.
     #[arg(long, default_value_t = 600)]
     epochs: u64,
@@ -126,8 +129,12 @@ fn measure_stream(
     arguments: &Arguments,
 ) -> Result<SummaryContent, Box<dyn std::error::Error>> {
     let grid = Grid::new(&arguments.grid);
+    let mut layout = WorkerLayout::from(grid.clone());
+    if let [group_count, width] = arguments.rank_groups[..] {
+        layout = layout.with_region(rank::REGION_NAME, group_count, width);
+    }
     let job = Arc::new(ObservedJob::new(job));
-    let mut cluster = ThreadedCluster::new(job.clone(), grid.clone(), 1);
+    let mut cluster = ThreadedCluster::new(job.clone(), layout, 1);
 
     println!("{ROW_HEADER}");
     let initial_epoch = input::encode_initial_epoch(workload, grid.worker_count());

@@ -39,6 +39,9 @@ pub(crate) use self::results::DEFAULT_GROUP;
 pub use self::results::{CommunityIndex, CommunitySummary};
 use crate::graph::GraphOutput;
 
+/// The region of the forest. It uses one worker.
+pub const REGION_NAME: &str = "communities";
+
 /// The communities on one worker, as streams of the root scope and as an index.
 pub struct Communities {
     /// The changes of this worker's accounts, in order of id. Epoch 0 has none.

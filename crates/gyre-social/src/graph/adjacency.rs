@@ -7,9 +7,11 @@ use hashbrown::HashMap;
 
 use super::changes::ChangeLink;
 use super::compaction::Compaction;
-use super::sorted::{apply_toggles, insert_sorted, remove_sorted, seek_vertex};
 use super::{ListChange, Vertex};
-use crate::state::{Lookahead, PREFETCH_DISTANCE, grow_to, prefetch};
+use crate::state::{
+    Lookahead, PREFETCH_DISTANCE, apply_toggles, grow_to, insert_sorted, prefetch, remove_sorted,
+    seek_vertex,
+};
 
 /// Free slots below this many elements never cause a compaction.
 const MIN_COMPACTION_LENGTH: usize = 1 << 14;

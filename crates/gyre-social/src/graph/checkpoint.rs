@@ -3,10 +3,10 @@
 use gyre_dataflow::{DecodeError, Epoch, TableDelta};
 
 use super::adjacency::{Adjacency, Assignment};
-use super::packed_list::{read_gaps, write_list};
 use super::{EdgeChanges, GraphChanges, ListChange, Vertex};
 use crate::state::{
-    Decoder, LogScope, RollingSnapshot, SnapshotRecord, grow_to, write_ascending, write_varint,
+    Decoder, LogScope, RollingSnapshot, SnapshotRecord, grow_to, read_gaps, write_ascending,
+    write_list, write_varint,
 };
 
 /// The number of neighbor lists in one block.

@@ -14,11 +14,8 @@ mod compaction;
 mod decode;
 mod edit;
 mod event_sorter;
-mod mirrors;
-mod packed_list;
 mod packet;
 mod resolve;
-mod sorted;
 mod store;
 mod totals;
 mod vertex;
@@ -29,7 +26,6 @@ use std::rc::Rc;
 use gyre_dataflow::{Dataflow, InputBatch, Stream};
 
 pub use changes::{EdgeChanges, GraphChanges, ListChange};
-pub use mirrors::{MIN_MIRRORED_DEGREE, MirrorChange, Mirrors};
 pub use store::Graph;
 pub use totals::GraphTotals;
 pub use vertex::{Vertex, VertexSpace};
@@ -65,8 +61,7 @@ pub struct GraphOutput {
     pub graph: SharedGraph,
     /// One record on each worker whose accounts changed, after the store has applied the epoch.
     pub changes: Stream<Rc<GraphChanges>>,
-    /// One record on every worker if any worker's accounts changed, one round after `changes`,
-    /// when the mirrors too reflect the epoch.
+    /// One record on every worker if any worker's accounts changed, one round after `changes`.
     pub totals: Stream<GraphTotals>,
 }
 
@@ -79,7 +74,7 @@ pub fn build(dataflow: &Dataflow, input: &Stream<InputBatch>) -> GraphOutput {
     let packets = decode::build(dataflow, input);
     let resolved = resolve::build(dataflow, &graph, &packets);
     let changes = edit::build(dataflow, &graph, &resolved);
-    let totals = mirrors::build(dataflow, &graph, &changes, &totals::build(&changes));
+    let totals = totals::build(&changes);
     GraphOutput {
         graph,
         changes,

@@ -8,9 +8,8 @@ use gyre_dataflow::{Epoch, StateMap};
 
 use super::accounts::AccountDirectory;
 use super::adjacency::Adjacency;
-use super::sorted::apply_toggles;
-use super::{Direction, GraphChanges, ListChange, Mirrors, Vertex, VertexSpace};
-use crate::state::{EpochLog, prefetch};
+use super::{Direction, GraphChanges, ListChange, Vertex, VertexSpace};
+use crate::state::{EpochLog, apply_toggles};
 
 /// The accounts of one worker, with their neighbors in both directions, and its seeds.
 ///
@@ -28,7 +27,6 @@ pub struct Graph {
     worker: usize,
     pub(super) accounts: AccountDirectory,
     pub(super) adjacency: [Adjacency; 2],
-    pub(super) mirrors: Mirrors,
     pub(super) seeds: StateMap<u32, ()>,
     pub(super) history: EpochLog<Rc<GraphChanges>>,
     /// Accounts that an epoch left without edges and outside the seed set, oldest epoch first.
@@ -44,7 +42,6 @@ impl Graph {
             worker,
             accounts: AccountDirectory::default(),
             adjacency: Default::default(),
-            mirrors: Mirrors::default(),
             seeds: StateMap::default(),
             history: EpochLog::default(),
             idle_accounts: VecDeque::new(),
@@ -144,11 +141,6 @@ impl Graph {
         apply_toggles(&slot[skip_to_start(slot)], &toggled, limit)
     }
 
-    /// Returns the local accounts that each hub follows.
-    pub fn mirrors(&self) -> &Mirrors {
-        &self.mirrors
-    }
-
     /// Returns the local indexes of the seeds at the end of `epoch`.
     pub fn seeds(&self, epoch: Epoch) -> BTreeSet<u32> {
         let mut seeds: BTreeSet<u32> = self.seeds.iter().map(|(&index, ())| index).collect();
@@ -166,22 +158,10 @@ impl Graph {
         self.history.get(epoch)
     }
 
-    /// Prefetches what [`Self::account_id`] reads.
-    #[inline]
-    pub fn prefetch_account_id(&self, index: u32) {
-        prefetch(self.accounts.ids(), index as usize);
-    }
-
     /// Prefetches what [`Self::degree`] reads.
     #[inline]
     pub fn prefetch_degree(&self, direction: Direction, index: u32) {
         self.adjacency[direction as usize].prefetch_header(index);
-    }
-
-    /// Prefetches the start of a neighbor list. This reads what [`Self::prefetch_degree`] loads.
-    #[inline]
-    pub fn prefetch_neighbors(&self, direction: Direction, index: u32) {
-        self.adjacency[direction as usize].prefetch_neighbors(index);
     }
 
     /// Returns the epoch in `epoch + 1..=newest_epoch` whose low 32 bits are `low_bits`, if any.

@@ -13,6 +13,18 @@ use serde::{Deserialize, Serialize};
 #[repr(transparent)]
 pub struct Vertex(#[serde(with = "postcard::fixint::le")] pub u32);
 
+impl From<u32> for Vertex {
+    fn from(bits: u32) -> Self {
+        Self(bits)
+    }
+}
+
+impl From<Vertex> for u32 {
+    fn from(vertex: Vertex) -> Self {
+        vertex.0
+    }
+}
+
 /// The division of the 32 bits of a [`Vertex`] between the worker and the local index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct VertexSpace {

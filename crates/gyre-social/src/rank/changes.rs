@@ -1,145 +1,256 @@
-//! The rank changes of an epoch in flight, and their summation by account.
+//! Lists of changes to an array of masses, shares or ranks, and their encoding.
 
-use crate::state::{Bitmap, grow_to};
+use gyre_dataflow::codec::{BitReader, BitWriter};
+use gyre_dataflow::{DecodeError, consolidate_by};
 
-/// A bucket covers `1 << OFFSET_BITS` indexes, whose sums then fit in the second-level cache.
+/// The greatest order of a code.
+pub(super) const MAX_ORDER: u32 = 32;
+
+/// A list is summed in buckets of `1 << OFFSET_BITS` indexes, which fit in the second-level cache.
 const OFFSET_BITS: u32 = 14;
-const OFFSET_MASK: u32 = (1 << OFFSET_BITS) - 1;
+const BUCKET_LENGTH: usize = 1 << OFFSET_BITS;
 
-/// The capacity that a bucket keeps between epochs.
-const RETAINED_BUCKET_CAPACITY: usize = 1 << 12;
+/// A list with fewer changes, in all or per bucket, is sorted instead.
+const MIN_BUCKETED_LENGTH: usize = 4096;
+const MIN_CHANGES_PER_BUCKET: usize = 16;
 
-/// A change of the rank of the account at `index`. Sums of `difference` wrap.
+/// A change of the element at `index`. Sums of `difference` wrap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct RankChange {
+pub(super) struct Change {
     pub index: u32,
     pub difference: i64,
 }
 
-#[derive(Clone, Debug, Default)]
-struct Bucket {
-    /// The difference in the high bits, and the index's offset in the bucket in the low bits.
-    small_changes: Vec<i32>,
-    large_changes: Vec<RankChange>,
-}
-
-/// How many small and large changes of a bucket have been visited.
+/// A [`Change`] in half the memory. Nearly all differences fit.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct BucketCursor {
-    small_count: usize,
-    large_count: usize,
+pub(super) struct SmallChange {
+    pub index: u32,
+    pub difference: i32,
 }
 
-impl Bucket {
-    /// Calls `visit` with the offset and the difference of each change from `cursor` on, and
-    /// returns the cursor at the end.
+impl From<SmallChange> for Change {
     #[inline]
-    fn visit_changes(&self, cursor: BucketCursor, mut visit: impl FnMut(u32, i64)) -> BucketCursor {
-        for &change in &self.small_changes[cursor.small_count..] {
-            visit(change as u32 & OFFSET_MASK, (change >> OFFSET_BITS).into());
-        }
-        for change in &self.large_changes[cursor.large_count..] {
-            visit(change.index & OFFSET_MASK, change.difference);
-        }
-        BucketCursor {
-            small_count: self.small_changes.len(),
-            large_count: self.large_changes.len(),
-        }
+    fn from(SmallChange { index, difference }: SmallChange) -> Self {
+        let difference = difference.into();
+        Self { index, difference }
     }
 }
 
-/// Rank changes in any order, in which an account may repeat. Adding one is a sequential write.
-#[derive(Debug, Default)]
-pub(super) struct RankChanges {
-    buckets: Vec<Bucket>,
+/// Changes in any order, in which an index may repeat. Adding one is a sequential write.
+#[derive(Clone, Debug, Default)]
+pub(super) struct ChangeList {
+    small_changes: Vec<SmallChange>,
+    large_changes: Vec<Change>,
 }
 
-impl RankChanges {
+impl ChangeList {
+    pub fn len(&self) -> usize {
+        self.small_changes.len() + self.large_changes.len()
+    }
+
     #[inline]
     pub fn push(&mut self, index: u32, difference: i64) {
-        let bucket_index = (index >> OFFSET_BITS) as usize;
-        grow_to(&mut self.buckets, bucket_index + 1);
-        let bucket = &mut self.buckets[bucket_index];
-        let shifted = (difference as i32) << OFFSET_BITS;
-        if i64::from(shifted >> OFFSET_BITS) == difference {
-            bucket
-                .small_changes
-                .push(shifted | (index & OFFSET_MASK) as i32);
-        } else {
-            bucket.large_changes.push(RankChange { index, difference });
+        match i32::try_from(difference) {
+            Ok(difference) => self.small_changes.push(SmallChange { index, difference }),
+            Err(_) => self.large_changes.push(Change { index, difference }),
         }
     }
 
-    /// Removes all changes, and keeps the memory that an ordinary epoch needs.
+    #[inline]
+    pub fn extend_small(&mut self, changes: &[SmallChange]) {
+        self.small_changes.extend_from_slice(changes);
+    }
+
+    /// Removes all changes, and keeps the memory that an ordinary iteration needs.
     pub fn clear(&mut self) {
-        for bucket in &mut self.buckets {
-            bucket.small_changes.clear();
-            bucket.small_changes.shrink_to(RETAINED_BUCKET_CAPACITY);
-            bucket.large_changes = Vec::new();
-        }
+        self.small_changes.clear();
+        self.small_changes.shrink_to(1 << 18);
+        self.large_changes = Vec::new();
     }
 
-    /// Passes the changes since the last call with the same `cursors` to `visit`.
-    pub fn visit_new_changes(
-        &self,
-        cursors: &mut Vec<BucketCursor>,
-        mut visit: impl FnMut(RankChange),
-    ) {
-        cursors.resize(self.buckets.len(), BucketCursor::default());
-        for ((bucket_index, bucket), cursor) in (0_u32..).zip(&self.buckets).zip(cursors) {
-            *cursor = bucket.visit_changes(*cursor, |offset, difference| {
-                visit(RankChange {
-                    index: bucket_index << OFFSET_BITS | offset,
-                    difference,
-                });
-            });
-        }
-    }
-
-    /// Returns the sum of the changes of the account at `index`.
-    pub fn sum_account(&self, index: u32) -> i64 {
-        let mut sum = 0_i64;
-        if let Some(bucket) = self.buckets.get((index >> OFFSET_BITS) as usize) {
-            bucket.visit_changes(BucketCursor::default(), |offset, difference| {
-                if offset == index & OFFSET_MASK {
-                    sum = sum.wrapping_add(difference);
-                }
-            });
-        }
-        sum
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = Change> {
+        let small_changes = self.small_changes.iter().map(|&change| change.into());
+        small_changes.chain(self.large_changes.iter().copied())
     }
 }
 
-/// The working memory for summing [`RankChanges`].
-#[derive(Debug, Default)]
-pub(super) struct Accumulator {
-    /// By offset.
-    sums: Vec<i64>,
-    touched_offsets: Bitmap,
-    changes: Vec<RankChange>,
+/// Passes the nonzero sums of `lists` to `visit`, in chunks, in ascending order of index.
+pub(super) fn consolidate_lists(lists: &[&ChangeList], mut visit: impl FnMut(&[Change])) {
+    let small_lists = || lists.iter().map(|list| &list.small_changes[..]);
+    let length: usize = small_lists().map(<[_]>::len).sum();
+    let find_max = |list: &[SmallChange]| list.iter().fold(0, |max, it| it.index.max(max));
+    let bucket_count = (small_lists().map(find_max).fold(0, u32::max) >> OFFSET_BITS) as usize + 1;
+    if length < MIN_BUCKETED_LENGTH.max(bucket_count * MIN_CHANGES_PER_BUCKET) {
+        let mut changes = Vec::with_capacity(length);
+        lists.iter().for_each(|list| changes.extend(list.iter()));
+        return visit(&sum_by_sorting(changes));
+    }
+
+    let mut bucket_ends = vec![0; bucket_count];
+    for list in small_lists() {
+        for change in list {
+            bucket_ends[(change.index >> OFFSET_BITS) as usize] += 1;
+        }
+    }
+    let mut start = 0;
+    for count in &mut bucket_ends {
+        start += std::mem::replace(count, start);
+    }
+    let mut partitioned = vec![SmallChange::default(); length];
+    for list in small_lists() {
+        for &change in list {
+            let end = &mut bucket_ends[(change.index >> OFFSET_BITS) as usize];
+            partitioned[*end] = change;
+            *end += 1;
+        }
+    }
+
+    let large_changes = lists.iter().flat_map(|list| &list.large_changes);
+    let large_changes = sum_by_sorting(large_changes.copied().collect());
+    let (mut large_changes, mut start) = (&large_changes[..], 0);
+    let mut accumulator = Accumulator::new();
+    for (bucket, end) in (0..).zip(bucket_ends) {
+        for &change in &partitioned[std::mem::replace(&mut start, end)..end] {
+            accumulator.add_change(change.into());
+        }
+        while let [change, remainder @ ..] = large_changes
+            && change.index >> OFFSET_BITS == bucket
+        {
+            accumulator.add_change(*change);
+            large_changes = remainder;
+        }
+        visit(accumulator.drain_sums(bucket));
+    }
+    visit(large_changes);
+}
+
+fn sum_by_sorting(mut changes: Vec<Change>) -> Vec<Change> {
+    let compare = |left: &Change, right: &Change| left.index.cmp(&right.index);
+    let length = consolidate_by(&mut changes, compare, |change| &mut change.difference);
+    changes.truncate(length);
+    changes
+}
+
+/// The sums of one bucket, by offset.
+struct Accumulator {
+    sums: Box<[i64; BUCKET_LENGTH]>,
+    touched_offsets: [u64; BUCKET_LENGTH / 64],
+    changes: Vec<Change>,
 }
 
 impl Accumulator {
-    /// Passes the nonzero sums of `changes` to `visit`, in chunks, in ascending order of index.
-    pub fn consolidate(&mut self, changes: &RankChanges, mut visit: impl FnMut(&[RankChange])) {
-        // Rewriting the sums loads them sequentially, instead of by one cache miss per change.
-        self.sums.clear();
-        self.sums.resize(1 << OFFSET_BITS, 0);
-        for (bucket_index, bucket) in changes.buckets.iter().enumerate() {
-            bucket.visit_changes(BucketCursor::default(), |offset, difference| {
-                let sum = &mut self.sums[offset as usize];
-                *sum = sum.wrapping_add(difference);
-                self.touched_offsets.insert(offset);
-            });
-            self.changes.clear();
-            self.touched_offsets.drain(|offset| {
-                let index = (bucket_index as u32) << OFFSET_BITS | offset;
-                let difference = std::mem::take(&mut self.sums[offset as usize]);
+    fn new() -> Self {
+        Self {
+            sums: (vec![0; BUCKET_LENGTH].try_into()).expect("the length is BUCKET_LENGTH"),
+            touched_offsets: [0; _],
+            changes: Vec::new(),
+        }
+    }
+
+    #[inline]
+    fn add_change(&mut self, change: Change) {
+        let offset = change.index as usize % BUCKET_LENGTH;
+        self.sums[offset] = self.sums[offset].wrapping_add(change.difference);
+        self.touched_offsets[offset / 64] |= 1 << (offset % 64);
+    }
+
+    fn drain_sums(&mut self, bucket: u32) -> &[Change] {
+        self.changes.clear();
+        for (position, word) in self.touched_offsets.iter_mut().enumerate() {
+            while *word != 0 {
+                let offset = position * 64 + word.trailing_zeros() as usize;
+                *word &= *word - 1;
+                let difference = std::mem::take(&mut self.sums[offset]);
                 if difference != 0 {
-                    self.changes.push(RankChange { index, difference });
+                    let index = bucket << OFFSET_BITS | offset as u32;
+                    self.changes.push(Change { index, difference });
                 }
-            });
-            visit(&self.changes);
+            }
+        }
+        &self.changes
+    }
+}
+
+pub(super) fn read_bounded(reader: &mut BitReader, max_value: u32) -> Result<u32, DecodeError> {
+    match reader.read_code(0)? {
+        value if value <= max_value.into() => Ok(value as u32),
+        value => Err(DecodeError::new(format!(
+            "header field {value} exceeds {max_value}"
+        ))),
+    }
+}
+
+/// Appends the nonzero sums of `lists`, which do not depend on the order of the changes.
+///
+/// Each chunk has the codes of its length and of an order, and then, for each index, the codes of
+/// the gap before the index and of the sum.
+pub(super) fn encode_lists(lists: &[&ChangeList], bytes: &mut Vec<u8>) {
+    bytes.reserve(2 * lists.iter().map(|list| list.len()).sum::<usize>());
+    let (mut writer, mut next_index) = (BitWriter::new(bytes), 0_u32);
+    consolidate_lists(lists, |changes| {
+        let Some(last) = changes.last() else {
+            return;
+        };
+        let mean_gap = (last.index - next_index) / changes.len() as u32;
+        let gap_order = mean_gap.checked_ilog2().unwrap_or(0);
+        writer.write_code(changes.len() as u64, 0);
+        writer.write_code(gap_order.into(), 0);
+        for &Change { index, difference } in changes {
+            let gap = index - std::mem::replace(&mut next_index, index.wrapping_add(1));
+            writer.write_code(gap.into(), gap_order);
+            writer.write_code(((difference << 1) ^ (difference >> 63)) as u64 - 1, 1);
+        }
+    });
+}
+
+/// Passes each change that [`encode_lists`] wrote to `visit`.
+#[inline]
+pub(super) fn decode_changes(
+    bytes: &[u8],
+    mut visit: impl FnMut(u32, i64),
+) -> Result<(), DecodeError> {
+    let (mut reader, mut next_index) = (BitReader::new(bytes), 0_u64);
+    while !reader.is_empty() {
+        let length = reader.read_code(0)?;
+        let gap_order = read_bounded(&mut reader, MAX_ORDER)?;
+        for _ in 0..length {
+            let index = next_index.saturating_add(reader.read_code(gap_order)?);
+            let index = u32::try_from(index).map_err(DecodeError::new)?;
+            let zigzag = reader.read_code(1)?.wrapping_add(1);
+            visit(index, (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64));
+            next_index = u64::from(index) + 1;
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn encoding_holds_the_sums_of_short_long_sparse_and_dense_lists() {
+        let mut random = StdRng::seed_from_u64(1);
+        for (length, max_index) in [(0, 1), (50, 20), (5000, u32::MAX), (60_000, 100_000)] {
+            let (mut lists, mut expected) = (<[ChangeList; 2]>::default(), BTreeMap::new());
+            for position in 0..length {
+                let shift = [0, 31, 33, 62, 62, 63].choose(&mut random).unwrap();
+                let difference = random.random::<i64>() >> shift;
+                let index = random.random_range(0..=max_index) | (u32::from(*shift == 0) << 20);
+                lists[position % 2].push(index, difference);
+                let sum: &mut i64 = expected.entry(index).or_default();
+                *sum = sum.wrapping_add(difference);
+            }
+            expected.retain(|_, sum| *sum != 0);
+            let (mut bytes, mut actual) = (Vec::new(), Vec::new());
+            encode_lists(&lists.each_ref(), &mut bytes);
+            decode_changes(&bytes, |index, sum| actual.push((index, sum))).unwrap();
+            assert!(actual == Vec::from_iter(expected), "length {length}");
         }
     }
 }

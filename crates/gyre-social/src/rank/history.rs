@@ -7,7 +7,7 @@ use bytes::Bytes;
 use gyre_dataflow::DecodeError;
 use serde::{Deserialize, Serialize};
 
-use super::changes::RankChange;
+use super::changes::Change;
 use crate::state::{Decoder, write_signed, write_varint};
 
 /// The number of changes that a look-up decodes at most before it reaches its index.
@@ -39,7 +39,7 @@ pub(super) struct ChangePacker {
 
 impl ChangePacker {
     /// Appends `changes`, whose indexes must be ascending and above those appended before.
-    pub fn extend(&mut self, changes: &[RankChange]) {
+    pub fn extend(&mut self, changes: &[Change]) {
         for segment in changes.chunks(SEGMENT_LENGTH) {
             let offset =
                 u32::try_from(self.bytes.len()).expect("one epoch's rank changes exceed 4 GiB");
@@ -47,7 +47,7 @@ impl ChangePacker {
                 previous_index: self.previous_index,
                 offset,
             });
-            for &RankChange { index, difference } in segment {
+            for &Change { index, difference } in segment {
                 let code = (difference.wrapping_add(1) as u64).min(ESCAPE);
                 write_varint(
                     &mut self.bytes,
@@ -71,21 +71,22 @@ impl ChangePacker {
     }
 }
 
-fn read_change(decoder: &mut Decoder, previous_index: u32) -> Result<RankChange, DecodeError> {
+fn read_change(decoder: &mut Decoder, previous_index: u32) -> Result<Change, DecodeError> {
     let head = decoder.read_varint()?;
     let difference = match head & 3 {
         ESCAPE => decoder.read_signed()?,
         code => code as i64 - 1,
     };
-    Ok(RankChange {
+    Ok(Change {
         index: previous_index + (head >> 2) as u32,
         difference,
     })
 }
 
 impl PackedChanges {
-    /// Undoes the changes to `ranks`, which belong to consecutive indexes from `start_index`.
-    pub fn undo(&self, start_index: u32, ranks: &mut [u64]) {
+    /// Adds `factor` times the changes to `ranks`, which belong to consecutive indexes from
+    /// `start_index`.
+    pub fn add_multiple(&self, factor: i64, start_index: u32, ranks: &mut [u64]) {
         let position = self
             .segments
             .partition_point(|it| it.previous_index < start_index);
@@ -99,7 +100,7 @@ impl PackedChanges {
                 let Some(rank) = ranks.get_mut(distance as usize) else {
                     return;
                 };
-                *rank = rank.wrapping_sub_signed(change.difference);
+                *rank = rank.wrapping_add_signed(change.difference.wrapping_mul(factor));
             }
         }
     }
@@ -117,7 +118,7 @@ mod tests {
         };
         let changes: Vec<_> = (0..1_000)
             .step_by(3)
-            .map(|index| RankChange {
+            .map(|index| Change {
                 index,
                 difference: get_difference(index),
             })
@@ -128,7 +129,7 @@ mod tests {
         for start_index in 0..998 {
             let mut ranks =
                 [start_index, start_index + 1].map(|index| get_difference(index) as u64);
-            packed.undo(start_index, &mut ranks);
+            packed.add_multiple(-1, start_index, &mut ranks);
             assert_eq!(ranks, [0, 0], "start_index {start_index}");
         }
     }

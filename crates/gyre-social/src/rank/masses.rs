@@ -1,15 +1,16 @@
 //! The masses of one worker's accounts at one iteration.
 
 use std::hint::select_unpredictable;
+use std::sync::Arc;
 
 use gyre_dataflow::growth::reserve_array;
-use gyre_dataflow::{DecodeError, Increment, TableDelta};
+use gyre_dataflow::{DecodeError, TableDelta};
 use hashbrown::HashMap;
 
-use super::changes::RankChanges;
-use super::mass_records::{LARGE, MassBlock, MassLog};
+use super::changes::{ChangeList, SmallChange, decode_changes, encode_lists};
+use super::mass_block::{LARGE, MassBlock};
 use super::share::Slack;
-use crate::state::{RollingSnapshot, SnapshotRecord, grow_to, prefetch};
+use crate::state::{PREFETCH_DISTANCE, RollingSnapshot, SnapshotRecord, grow_to, prefetch};
 
 const MAX_SLACK: u8 = 15;
 const BLOCK_LENGTH: usize = 4096;
@@ -104,7 +105,7 @@ impl Cells {
 pub(super) struct MassColumn {
     cells: Cells,
     /// The changes since the last checkpoint, unless `snapshot` has abandoned its log.
-    log: MassLog,
+    log: Vec<Arc<ChangeList>>,
     snapshot: RollingSnapshot,
 }
 
@@ -112,7 +113,7 @@ impl Default for MassColumn {
     fn default() -> Self {
         Self {
             cells: Cells::default(),
-            log: MassLog::default(),
+            log: Vec::new(),
             snapshot: RollingSnapshot::new(1),
         }
     }
@@ -124,55 +125,75 @@ impl MassColumn {
         self.cells.get(index)
     }
 
-    /// Adds at most [`MAX_CHUNK_LENGTH`] `messages` to the masses.
+    /// Adds `messages` to the masses.
     ///
-    /// Those within the slack are appended to `rank_changes`. For each other one, it calls `visit`
-    /// with the index and the previous mass, and leaves no slack.
+    /// Those within the slack are appended to `changes`. For each other one, it calls `visit` with the
+    /// index and the previous mass, and leaves no slack.
     #[inline]
     pub fn add_messages(
         &mut self,
-        messages: &[Increment],
-        rank_changes: &mut RankChanges,
+        messages: &[SmallChange],
+        changes: &mut ChangeList,
         mut visit: impl FnMut(u32, u64),
     ) {
-        messages
-            .iter()
-            .for_each(|message| self.prefetch(message.index));
-        let length = messages.iter().map(|it| it.index as usize + 1).max();
-        grow_to(&mut self.cells.cells, length.unwrap_or(0));
-        let cells = &mut self.cells.cells[..];
-        if self.snapshot.count_changes(messages.len(), cells.len()) {
-            self.log.extend(messages);
+        let max_index = messages.iter().fold(0, |max, it| it.index.max(max));
+        grow_to(&mut self.cells.cells, max_index as usize + 1);
+        let (first_messages, later_messages) =
+            messages.split_at(messages.len().min(2 * PREFETCH_DISTANCE));
+        first_messages.iter().for_each(|it| self.prefetch(it.index));
+        let mut later_messages = later_messages.iter();
+        let [mut fitting, mut exceeding] = [[SmallChange::default(); MAX_CHUNK_LENGTH]; 2];
+        for chunk in messages.chunks(MAX_CHUNK_LENGTH) {
+            let (cells, mut exceeding_count) = (&mut self.cells.cells[..], 0);
+            // Whether a message fits is unpredictable, so this has no branch on it.
+            for (position, &message) in chunk.iter().enumerate() {
+                if let Some(later) = later_messages.next() {
+                    prefetch(cells, later.index as usize);
+                }
+                let cell = &mut cells[message.index as usize];
+                let down =
+                    i32::from(cell.slack & MAX_SLACK).wrapping_add(message.difference) as u32;
+                let up = i32::from(cell.slack >> 4).wrapping_sub(message.difference) as u32;
+                // Both are in 0..=30 if the difference fits, and otherwise one of them is negative.
+                let fits = down | up <= 31;
+                let slack = pack_slack(Slack {
+                    down: down.into(),
+                    up: up.into(),
+                });
+                *cell = Cell {
+                    mass: cell.mass.wrapping_add(select_unpredictable(
+                        fits,
+                        message.difference as u16,
+                        0,
+                    )),
+                    slack: select_unpredictable(fits, slack, 0),
+                };
+                fitting[(position - exceeding_count) % MAX_CHUNK_LENGTH] = message;
+                exceeding[exceeding_count % MAX_CHUNK_LENGTH] = message;
+                exceeding_count += usize::from(!fits);
+            }
+            for &SmallChange { index, difference } in &exceeding[..exceeding_count] {
+                visit(index, self.add_beyond_slack(index, difference.into()));
+            }
+            changes.extend_small(&fitting[..chunk.len() - exceeding_count]);
         }
-        // Whether a message fits is unpredictable, so this has no branch on it.
-        let [mut fitting_positions, mut exceeding_positions] = [[0_u8; MAX_CHUNK_LENGTH]; 2];
-        let mut exceeding_count = 0;
-        for (position, message) in messages.iter().enumerate() {
-            let cell = &mut cells[message.index as usize];
-            let down = i64::from(cell.slack & MAX_SLACK).wrapping_add(message.difference) as u64;
-            let up = i64::from(cell.slack >> 4).wrapping_sub(message.difference) as u64;
-            // Both are in 0..=30 if the difference fits, and otherwise one of them is negative.
-            let fits = down | up <= 31;
-            let difference = select_unpredictable(fits, message.difference as u16, 0);
-            *cell = Cell {
-                mass: cell.mass.wrapping_add(difference),
-                slack: select_unpredictable(fits, pack_slack(Slack { down, up }), 0),
-            };
-            fitting_positions[position - exceeding_count] = position as u8;
-            exceeding_positions[exceeding_count] = position as u8;
-            exceeding_count += usize::from(!fits);
-        }
-        for &position in &exceeding_positions[..exceeding_count] {
-            let Increment {
-                index, difference, ..
-            } = messages[usize::from(position)];
-            let mass = self.cells.get(index);
-            self.cells.set(index, mass.wrapping_add_signed(difference));
-            visit(index, mass);
-        }
-        for &position in &fitting_positions[..messages.len() - exceeding_count] {
-            let message = messages[usize::from(position)];
-            rank_changes.push(message.index, message.difference);
+    }
+
+    /// Adds `difference` to the mass at `index`, leaves it no slack, and returns the previous mass.
+    #[inline]
+    pub fn add_beyond_slack(&mut self, index: u32, difference: i64) -> u64 {
+        let mass = self.cells.get(index);
+        self.cells.set(index, mass.wrapping_add_signed(difference));
+        mass
+    }
+
+    /// Keeps all `changes` of one epoch for the next checkpoint.
+    pub fn log_changes(&mut self, changes: &Arc<ChangeList>) {
+        if self
+            .snapshot
+            .count_changes(changes.len(), self.cells.cells.len())
+        {
+            self.log.push(changes.clone());
         }
     }
 
@@ -196,24 +217,16 @@ impl MassColumn {
         prefetch(&self.cells.cells, index as usize);
     }
 
-    /// Adds each mass to the element of `ranks` with its index, and extends `ranks` if necessary.
-    pub fn add_to(&self, ranks: &mut Vec<u64>) {
-        grow_to(ranks, self.cells.cells.len());
-        for (rank, cell) in ranks.iter_mut().zip(&self.cells.cells) {
-            *rank = rank.wrapping_add(cell.mass.into());
-        }
-        for (&index, mass) in &self.cells.large_masses {
-            let rank = &mut ranks[index as usize];
-            *rank = rank.wrapping_add(mass - u64::from(LARGE));
-        }
-    }
-
     /// Hands the log and copies of the due blocks to `table`, which encodes them later.
     pub fn write(&mut self, table: &mut TableDelta) {
-        let (log, cells) = (self.log.take(), &self.cells);
+        let (log, cells) = (std::mem::take(&mut self.log), &self.cells);
         let put_log = |table: &mut TableDelta, key: Vec<u8>| {
-            let change_count = log.len();
-            table.defer(move |table| table.put(&key, &log.encode()));
+            let change_count = log.iter().map(|list| list.len()).sum();
+            table.defer(move |table| {
+                let mut bytes = Vec::new();
+                encode_lists(&Vec::from_iter(log.iter().map(Arc::as_ref)), &mut bytes);
+                table.put(&key, &bytes);
+            });
             change_count
         };
         let put_block = |table: &mut TableDelta, key: [u8; 9], number| {
@@ -239,7 +252,7 @@ impl MassColumn {
                 reserve_array(&mut cells.cells, index_count + index_count / 8)
             }
             SnapshotRecord::Block(number) => cells.load_block(number, &MassBlock::decode(value)?),
-            SnapshotRecord::Log(scope) => MassLog::decode(value, |index, difference| {
+            SnapshotRecord::Log(scope) => decode_changes(value, |index, difference| {
                 if scope.contains(index as usize / BLOCK_LENGTH) {
                     cells.set(index, cells.get(index).wrapping_add_signed(difference));
                 }
@@ -266,16 +279,21 @@ mod tests {
 
     /// Adds `difference` to the mass at `index`, and returns whether it was within the slack.
     fn add_mass(masses: &mut MassColumn, index: u32, difference: i64) -> bool {
-        let mut fits = true;
-        masses.add_messages(
-            &[Increment {
-                worker: 0,
-                index,
-                difference,
-            }],
-            &mut RankChanges::default(),
-            |_, _| fits = false,
-        );
+        let (mut changes, mut fits) = (ChangeList::default(), false);
+        if let Ok(difference) = i32::try_from(difference) {
+            masses.add_messages(
+                &[SmallChange { index, difference }],
+                &mut changes,
+                |_, _| {},
+            );
+            fits = changes.len() == 1;
+        } else {
+            masses.add_beyond_slack(index, difference);
+        }
+        if !fits {
+            changes.push(index, difference);
+        }
+        masses.log_changes(&Arc::new(changes));
         fits
     }
 
@@ -319,11 +337,12 @@ mod tests {
                 records.len()
             );
 
-            let (mut restored, mut actual) = (MassColumn::default(), vec![0; expected.len()]);
+            let mut restored = MassColumn::default();
             for (key, value) in &records {
                 restored.restore(key, value, expected.len()).unwrap();
             }
-            restored.add_to(&mut actual);
+            let actual =
+                Vec::from_iter((0..expected.len()).map(|index| restored.get(index as u32)));
             assert!(actual == expected, "step {step}");
             if step % 7 == 0 {
                 masses = restored;
@@ -332,18 +351,17 @@ mod tests {
     }
 
     #[test]
-    fn messages_of_a_load_add_no_rank_changes() {
-        let (mut masses, mut rank_changes) = (MassColumn::default(), RankChanges::default());
-        let messages = [Increment {
-            worker: 0,
-            index: 7,
-            difference: 1,
-        }; MAX_CHUNK_LENGTH];
-        masses.add_messages(&messages, &mut rank_changes, |_, _| {});
-        assert_eq!(
-            (masses.get(7), rank_changes.sum_account(7)),
-            (MAX_CHUNK_LENGTH as u64, 0)
+    fn messages_of_a_load_add_no_changes() {
+        let (mut masses, mut changes) = (MassColumn::default(), ChangeList::default());
+        masses.add_messages(
+            &[SmallChange {
+                index: 7,
+                difference: 1,
+            }; 1000],
+            &mut changes,
+            |_, _| {},
         );
+        assert_eq!((masses.get(7), changes.len()), (1000, 0));
     }
 
     #[test]

@@ -3,24 +3,37 @@
 //! Each account has one mass per iteration. When its mass or its out-degree changes, its share may
 //! change, and the difference goes to its out-neighbors at the next iteration. Most differences
 //! vanish in the rounding of the next share, so a change reaches few accounts.
+//!
+//! ```text
+//! base group:   graph ─► delta ─┐                    ┌─► sum ─► summary, queries
+//! rank groups:                  └─► edit ─► propagate ┘
+//! ```
 
 mod changes;
+mod delta;
+mod edge_block;
+mod edges;
+mod edit;
 mod history;
-mod hubs;
-mod mass_records;
+mod mass_block;
 mod masses;
+mod messages;
+mod placement;
 mod propagate;
 mod provisional;
+mod rank_snapshot;
 mod results;
 mod share;
+mod sources;
 mod step;
+mod sum;
 mod top;
 mod units;
 
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use gyre_dataflow::{Dataflow, Stream};
+use gyre_dataflow::{Dataflow, Route, Stream};
 use gyre_model::RankSettings;
 
 pub use provisional::{Estimate, Estimates};
@@ -28,7 +41,11 @@ pub use results::{RankResults, RankSummary};
 pub use top::RankedAccount;
 pub use units::ResumedUnits;
 
+use self::placement::Placement;
 use crate::graph::GraphOutput;
+
+/// The region of the loop. Its groups must not be wider than the base group.
+pub const REGION_NAME: &str = "rank";
 
 /// The ranks of one worker, and the streams that the summary needs.
 pub struct RankOutput {
@@ -48,9 +65,16 @@ pub fn build(
     resumed_units: Option<ResumedUnits>,
     top_k: usize,
 ) -> RankOutput {
-    let results = Rc::new(RefCell::new(RankResults::new(top_k)));
     let units = units::build(&graph.totals, settings, resumed_units);
-    let summaries = propagate::build(dataflow, &graph.graph, &results, &units, settings);
+    let region = dataflow.new_region(REGION_NAME);
+    let placement = Placement::new(dataflow, &region);
+    let rank_loop = region.new_bounded_loop("rank", settings.iterations + 1, &graph.changes);
+    let rank_worker = placement.get_rank_worker(dataflow.worker_index());
+    let deltas = delta::build(&graph.graph, &units, placement)
+        .link_to(&region, Route::nested(move |_| rank_worker));
+    let edited = edit::build(&deltas, placement);
+    let reports = propagate::build(&region, &rank_loop, edited, placement, settings);
+    let (results, summaries) = sum::build(dataflow, &graph.graph, &reports, top_k);
     RankOutput {
         results,
         units_per_seed: units.map(|units| units.current),

@@ -1,144 +1,167 @@
 //! The operator inside the rank loop.
 
-use std::cell::RefCell;
-use std::rc::Rc;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use gyre_dataflow::{
-    Context, Dataflow, DecodeError, Epoch, Increment, Input, Iteration, Operator, Output,
-    StateWriter, Stream, codec,
+    BoundedLoop, Context, DecodeError, Epoch, Input, Iteration, Operator, Output, Route, Scope,
+    StateWriter, Stream,
 };
 use gyre_model::RankSettings;
 
-use super::changes::RankChange;
-use super::hubs::HubMessage;
+use super::changes::{ChangeList, encode_lists};
+use super::edit::SharedRankGraph;
 use super::masses::MassColumn;
-use super::results::PendingEpoch;
-use super::step::{Step, StepContext};
-use super::units::Units;
-use super::{RankResults, RankSummary};
-use crate::graph::{Direction, EdgeChanges, SharedGraph};
+use super::messages::{EdgeCorrection, MassReport, ShareChanges};
+use super::placement::Placement;
+use super::sources::EpochEdits;
+use super::step::{Step, StepBuffers};
 
-const MASSES_TABLE: u8 = 0;
-const HISTORY_TABLE: u8 = 1;
+/// A group of its own reports its mass changes once in this many iterations, because each report
+/// costs a packet per base worker. The last report is then small.
+const REPORT_INTERVAL: u32 = 11;
 
-/// Runs the loop in each epoch that has `units`, and returns each worker's part of the summary.
-///
-/// Every worker runs every iteration of such an epoch, so that all of them take equally many
-/// rounds and a later epoch never waits for an earlier one that is slower.
-pub(super) fn build(
-    dataflow: &Dataflow,
-    graph: &SharedGraph,
-    results: &Rc<RefCell<RankResults>>,
-    units: &Stream<Units>,
-    settings: RankSettings,
-) -> Stream<RankSummary> {
-    let scope = dataflow.root().new_loop("rank");
-    let (feedback, received_messages) = scope.feedback();
-    let (hub_feedback, received_hub_messages) = scope.feedback();
-    let mut builder = scope.new_operator("rank.propagate");
-    let units = builder.new_input(&units.enter(&scope));
-    let messages = builder.new_input(&received_messages);
-    let hub_messages = builder.new_input(&received_hub_messages);
-    let (hub_output, sent_hub_messages) = builder.new_output();
-    let (message_output, sent_messages) = builder.new_output();
-    let (summary_output, summaries) = builder.new_output();
-    builder.run_eagerly();
-    builder.build(Propagate {
-        settings,
-        graph: graph.clone(),
-        results: results.clone(),
-        units,
-        messages,
-        hub_messages,
-        message_output,
-        hub_output,
-        summary_output,
-        stages: (0..=settings.iterations)
-            .map(|_| Stage::default())
-            .collect(),
-        idle_steps: Vec::new(),
-    });
+/// An iteration that receives this many bytes of shares is reported at once, to bound the memory.
+const MIN_REPORTED_SHARE_BYTES: usize = 1 << 20;
 
-    feedback.connect(&sent_messages.exchange_increments());
-    hub_feedback.connect(&sent_hub_messages.broadcast());
-    summaries.leave()
+/// The mass changes of one worker up to `iteration` that it has not reported before.
+#[derive(Clone)]
+struct UnsplitReport {
+    iteration: u32,
+    lists: Vec<Arc<ChangeList>>,
 }
 
-/// The state of one iteration. It works on one epoch at a time, in order.
-#[derive(Default)]
+/// Builds the body of `rank_loop` in `region`, and returns the changes of all masses.
+pub(super) fn build(
+    region: &Scope,
+    rank_loop: &BoundedLoop,
+    (graph, seed_masses): (SharedRankGraph, Stream<(u32, u64)>),
+    placement: Placement,
+    settings: RankSettings,
+) -> Stream<MassReport> {
+    let (share_feedback, received_shares) = rank_loop.feedback();
+    let (correction_feedback, received_corrections) = rank_loop.feedback();
+    let mut builder = rank_loop.new_operator("rank.propagate");
+    let (share_output, shares) = builder.new_output();
+    let (correction_output, corrections) = builder.new_output();
+    let (report_output, reports) = builder.new_output();
+
+    let report_interval = if region.is_on_base_group() {
+        1
+    } else {
+        REPORT_INTERVAL
+    };
+    let next_iterations = rank_loop.iterations().skip(1).chain([u32::MAX]);
+    let create_stage = |(iteration, next_iteration): (u32, u32)| {
+        let is_reported = iteration / report_interval < next_iteration / report_interval;
+        (
+            iteration,
+            Stage {
+                masses: MassColumn::default(),
+                is_reported,
+            },
+        )
+    };
+    let worker = region.worker_index();
+    let operator = Propagate {
+        settings,
+        graph,
+        placement,
+        worker,
+        seed_masses: builder.new_input(&rank_loop.enter(&seed_masses)),
+        shares: builder.new_input(&received_shares),
+        corrections: builder.new_input(&received_corrections),
+        share_output,
+        correction_output,
+        report_output,
+        stages: rank_loop
+            .iterations()
+            .zip(next_iterations)
+            .map(create_stage)
+            .collect(),
+        unreported_lists: BTreeMap::new(),
+        buffers: StepBuffers::default(),
+    };
+    builder.build(operator);
+
+    share_feedback.connect(&shares, Route::broadcast());
+    correction_feedback.connect(
+        &corrections,
+        Route::to(|it: &EdgeCorrection| it.worker as usize),
+    );
+    (reports.leave()).flat_map(move |report| split_report(report, placement, worker))
+}
+
+/// Returns one report for each base worker of `rank_worker`.
+fn split_report(
+    report: UnsplitReport,
+    placement: Placement,
+    rank_worker: usize,
+) -> Vec<MassReport> {
+    let UnsplitReport {
+        iteration,
+        mut lists,
+    } = report;
+    let base_workers = placement.list_base_workers(rank_worker);
+    if lists.len() > 1 || !placement.has_equal_widths() {
+        let mut parts = vec![ChangeList::default(); base_workers.len()];
+        lists
+            .iter()
+            .flat_map(|list| list.iter())
+            .for_each(|change| {
+                let (position, index) = placement.split_index(change.index);
+                parts[position].push(index, change.difference);
+            });
+        lists = parts.into_iter().map(Arc::new).collect();
+    }
+    (base_workers.zip(lists))
+        .map(|(base_worker, changes)| MassReport {
+            base_worker,
+            iteration,
+            changes,
+        })
+        .collect()
+}
+
+/// The state of one iteration.
 struct Stage {
     masses: MassColumn,
-    phase: Phase,
-}
-
-#[derive(Default)]
-enum Phase {
-    #[default]
-    Idle,
-    Receiving(Step),
-    Sending(Step),
+    /// Whether a report follows the iteration in every epoch.
+    is_reported: bool,
 }
 
 struct Propagate {
     settings: RankSettings,
-    graph: SharedGraph,
-    results: Rc<RefCell<RankResults>>,
-    units: Input<Units>,
-    messages: Input<Increment>,
-    hub_messages: Input<HubMessage>,
-    message_output: Output<Increment>,
-    hub_output: Output<HubMessage>,
-    summary_output: Output<RankSummary>,
-    /// Indexed by iteration. The last one also owns `results`.
-    stages: Vec<Stage>,
-    /// Reusing working memory across iterations keeps it in the cache.
-    idle_steps: Vec<Step>,
-}
-
-/// Sets the masses of iteration 0 for the seeds that changed, or for all seeds after a rescale.
-fn assign_seed_masses(step: &mut Step, context: &mut StepContext, units: Units) {
-    if let Some(changes) = context.graph.changes(context.epoch) {
-        for (seeds, mass) in [
-            (&changes.removed_seeds, 0),
-            (&changes.added_seeds, units.current),
-        ] {
-            seeds
-                .iter()
-                .for_each(|&index| step.assign_mass(context, index, mass));
-        }
-    }
-    if units.current != units.previous {
-        for index in context.graph.seeds(context.epoch) {
-            step.assign_mass(context, index, units.current);
-        }
-    }
+    graph: SharedRankGraph,
+    placement: Placement,
+    worker: usize,
+    seed_masses: Input<(u32, u64)>,
+    shares: Input<ShareChanges>,
+    corrections: Input<EdgeCorrection>,
+    share_output: Output<ShareChanges>,
+    correction_output: Output<EdgeCorrection>,
+    report_output: Output<UnsplitReport>,
+    /// The iterations of this worker's group.
+    stages: BTreeMap<u32, Stage>,
+    unreported_lists: BTreeMap<Epoch, Vec<Arc<ChangeList>>>,
+    buffers: StepBuffers,
 }
 
 impl Operator for Propagate {
     fn run(&mut self, context: &mut Context) {
         let (epoch, iteration) = (context.epoch(), context.iteration().counter());
         let is_last_iteration = iteration == self.settings.iterations;
-        let (graph, results) = (&*self.graph.borrow(), &mut *self.results.borrow_mut());
-        let no_changes = EdgeChanges::default();
-        let edge_changes = graph.changes(epoch).filter(|_| !is_last_iteration);
-        let edge_changes =
-            edge_changes.map_or(&no_changes, |changes| changes.edges(Direction::Out));
-        let pending = results
-            .pending_epochs
-            .entry(epoch)
-            .or_insert_with(|| PendingEpoch {
-                edited_ids: edge_changes
-                    .indexes()
-                    .map(|index| graph.account_id(index))
-                    .collect(),
-                changes: std::mem::take(&mut results.spare_changes),
-                ..PendingEpoch::default()
-            });
-        let Stage { masses, phase } = &mut self.stages[iteration as usize];
-        let step_context = &mut StepContext {
+        let (graph, no_edits) = (&*self.graph.borrow(), EpochEdits::default());
+        let edits = graph
+            .sources
+            .get_edits(epoch)
+            .filter(|_| !is_last_iteration);
+        let stage = (self.stages.get_mut(&iteration)).expect("the group runs this iteration");
+        let mut step = Step {
             graph,
-            edge_changes,
-            edited_ids: &pending.edited_ids,
+            edits: edits.unwrap_or(&no_edits),
+            placement: self.placement,
+            worker: self.worker,
             epoch,
             iteration,
             damping_percent: if is_last_iteration {
@@ -146,107 +169,66 @@ impl Operator for Propagate {
             } else {
                 self.settings.damping_percent
             },
-            masses,
-            rank_changes: &mut pending.changes,
-            messages: &mut self.message_output.buffer(),
-            hub_messages: &mut self.hub_output.buffer(),
+            masses: &mut stage.masses,
+            buffers: &mut self.buffers,
         };
+        step.touch_edited_accounts();
+        // The other groups get the seed masses too, at their first iteration.
+        for (index, mass) in self
+            .seed_masses
+            .take(context)
+            .into_iter()
+            .filter(|_| iteration == 0)
+        {
+            step.assign_mass(index, mass);
+        }
+        let shares = self.shares.take(context);
+        step.receive_corrections(&self.corrections.take(context));
+        step.receive_shares(shares.iter().map(|bytes| &bytes[..]));
+        step.compare_shares(&mut self.correction_output.buffer());
 
-        if let Phase::Idle = phase {
-            let mut step = self.idle_steps.pop().unwrap_or_default();
-            step.start(step_context);
-            *phase = Phase::Receiving(step);
+        let StepBuffers {
+            mass_changes,
+            share_changes,
+            ..
+        } = &mut self.buffers;
+        if share_changes.len() > 0 {
+            let mut bytes = Vec::new();
+            encode_lists(&[share_changes], &mut bytes);
+            self.share_output.send(bytes.into());
+            share_changes.clear();
         }
-        if let Phase::Receiving(step) = phase {
-            for units in self.units.take(context) {
-                let Units { previous, current } = units;
-                if previous != current {
-                    context.explain_delay(format!(
-                        "recomputing all ranks: units_per_seed changes from {previous} to {current}"
-                    ));
-                }
-                assign_seed_masses(step, step_context, units);
-            }
-            let mut messages = self.messages.take(context);
-            step.receive_messages(step_context, &messages);
-            // An iteration sends about as many messages as it receives, and has sent none yet.
-            messages.clear();
-            *step_context.messages = messages;
-            for message in self.hub_messages.take(context) {
-                step.receive_messages(step_context, &message.expand(graph, epoch));
-            }
-            if !context.is_complete() {
-                return;
-            }
-            step.compare_shares(step_context);
-            pending.iteration = iteration;
-            *phase = Phase::Sending(std::mem::take(step));
-        }
-        if let Phase::Sending(step) = phase {
-            if !step.send_fan_outs(step_context) {
-                return context.resume_next_round();
-            }
-            self.idle_steps.push(std::mem::take(step));
-            *phase = Phase::Idle;
-        }
-        if is_last_iteration {
-            self.idle_steps.retain(|step| !step.is_oversized());
-            self.summary_output.send(results.finish_epoch(epoch, graph));
+        let changes = Arc::new(mass_changes.clone());
+        mass_changes.clear();
+        stage.masses.log_changes(&changes);
+        let mut lists = self.unreported_lists.remove(&epoch).unwrap_or_default();
+        lists.push(changes);
+        let share_byte_count: usize = shares.iter().map(ShareChanges::len).sum();
+        if stage.is_reported || share_byte_count >= MIN_REPORTED_SHARE_BYTES {
+            self.report_output.send(UnsplitReport { iteration, lists });
         } else {
-            context.notify_at(context.iteration().next());
+            self.unreported_lists.insert(epoch, lists);
         }
     }
 
     fn checkpoint(&mut self, iteration: Iteration, writer: &mut StateWriter) {
-        let stage = &mut self.stages[iteration.counter() as usize];
-        stage.masses.write(writer.table(MASSES_TABLE));
-        if iteration.counter() == self.settings.iterations {
-            let history = &mut self.results.borrow_mut().history;
-            history.write(writer, HISTORY_TABLE, codec::encode_into);
+        if let Some(stage) = self.stages.get_mut(&iteration.counter()) {
+            stage.masses.write(writer.table(0));
         }
     }
 
     fn restore(
         &mut self,
         iteration: Iteration,
-        table: u8,
+        _: u8,
         key: &[u8],
         value: &[u8],
     ) -> Result<(), DecodeError> {
-        match (table, self.stages.get_mut(iteration.counter() as usize)) {
-            (MASSES_TABLE, Some(stage)) => {
-                stage
-                    .masses
-                    .restore(key, value, self.graph.borrow().index_count())
-            }
-            (HISTORY_TABLE, _) => self
-                .results
-                .borrow_mut()
-                .history
-                .restore(key, |_| codec::decode(value)),
-            _ => Err(DecodeError::new(format!(
-                "rank has no table {table} at iteration {iteration:?}"
-            ))),
-        }
-    }
-
-    fn finish_restore(&mut self, _: Epoch) {
-        let mut ranks = Vec::new();
-        self.stages
-            .iter()
-            .for_each(|stage| stage.masses.add_to(&mut ranks));
-        let changes = (0..).zip(ranks).map(|(index, rank)| RankChange {
-            index,
-            difference: rank as i64,
-        });
-        let changes: Vec<_> = changes.collect();
-        self.results
-            .borrow_mut()
-            .finished
-            .apply_changes(&changes, &self.graph.borrow());
-    }
-
-    fn retire_epoch(&mut self, epoch: Epoch) {
-        self.results.borrow_mut().history.retire_epoch(epoch);
+        let stage = (self.stages.get_mut(&iteration.counter())).ok_or_else(|| {
+            DecodeError::new(format!("this group has no iteration {iteration:?}"))
+        })?;
+        stage
+            .masses
+            .restore(key, value, self.graph.borrow().sources.index_count())
     }
 }

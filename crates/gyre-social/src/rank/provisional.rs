@@ -3,11 +3,13 @@
 //! The estimate after an iteration takes the masses up to that iteration from the epoch in flight,
 //! and the later ones from the newest epoch that has computed them.
 
+use std::sync::Arc;
+
 use gyre_dataflow::Epoch;
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 
-use super::changes::{BucketCursor, RankChange, RankChanges};
+use super::changes::{Change, ChangeList};
 use super::top::TopCandidates;
 use super::{RankResults, RankSummary, RankedAccount};
 use crate::graph::Graph;
@@ -49,22 +51,26 @@ impl<T> Estimates<T> {
 /// exactly when epochs are large and many are in flight.
 #[derive(Debug, Default)]
 pub(super) struct ChangeSample {
-    cursors: Vec<BucketCursor>,
+    read_list_count: usize,
     total_difference: i64,
     /// By local index, for the candidates and for accounts with a large gain in some iteration.
     differences: HashMap<u32, i64>,
 }
 
 impl ChangeSample {
-    fn read_new_changes(&mut self, changes: &RankChanges, candidates: &TopCandidates) {
+    fn read_new_changes(&mut self, lists: &[Arc<ChangeList>], candidates: &TopCandidates) {
         let min_gain = (candidates.threshold_units() / 64) as i64;
-        changes.visit_new_changes(&mut self.cursors, |RankChange { index, difference }| {
-            self.total_difference = self.total_difference.wrapping_add(difference);
-            if difference > min_gain || candidates.get(index).is_some() {
-                let sum = self.differences.entry(index).or_default();
-                *sum = sum.wrapping_add(difference);
-            }
-        });
+        let new_lists = &lists[std::mem::replace(&mut self.read_list_count, lists.len())..];
+        new_lists
+            .iter()
+            .flat_map(|list| list.iter())
+            .for_each(|Change { index, difference }| {
+                self.total_difference = self.total_difference.wrapping_add(difference);
+                if difference > min_gain || candidates.get(index).is_some() {
+                    let sum = self.differences.entry(index).or_default();
+                    *sum = sum.wrapping_add(difference);
+                }
+            });
     }
 }
 
@@ -74,8 +80,11 @@ impl RankResults {
         let finished = index.map_or(0, |index| self.finished.get(index));
         let mut value = finished;
         let pending = self.pending_epochs.iter().map(|(&epoch, pending)| {
-            value = value
-                .wrapping_add_signed(index.map_or(0, |index| pending.changes.sum_account(index)));
+            value = (pending.changes.iter().flat_map(|list| list.iter()))
+                .filter(|change| Some(change.index) == index)
+                .fold(value, |sum, change| {
+                    sum.wrapping_add_signed(change.difference)
+                });
             Estimate {
                 epoch,
                 iteration: pending.iteration,
@@ -109,7 +118,9 @@ impl RankResults {
                 .sample
                 .read_new_changes(&pending.changes, &finished.top_candidates);
             total = total.wrapping_add_signed(pending.sample.total_difference);
-            for (&index, &difference) in &pending.sample.differences {
+            // A report can precede its epoch on a worker that is catching up.
+            let is_known = |entry: &(&u32, &i64)| (*entry.0 as usize) < graph.index_count();
+            for (&index, &difference) in pending.sample.differences.iter().filter(is_known) {
                 let previous_units = candidates
                     .get(index)
                     .map_or_else(|| finished.get(index), |it| it.rank_units);

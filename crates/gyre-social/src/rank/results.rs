@@ -1,17 +1,26 @@
 //! The ranks of one worker's accounts: in flight, finished and historical.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use gyre_dataflow::Epoch;
-use gyre_model::{AccountId, mix};
+use gyre_dataflow::{DecodeError, Epoch, StateWriter, codec};
+use gyre_model::mix;
 use serde::{Deserialize, Serialize};
 
-use super::changes::{Accumulator, RankChange, RankChanges};
+use super::changes::{Change, ChangeList, consolidate_lists};
 use super::history::{ChangePacker, PackedChanges};
+use super::messages::MassReport;
 use super::provisional::ChangeSample;
+use super::rank_snapshot::RankSnapshot;
 use super::top::{RankedAccount, TopCandidates};
 use crate::graph::Graph;
 use crate::state::{EpochLog, Lookahead, grow_to, prefetch};
+
+const BLOCKS_TABLE: u8 = 0;
+const HISTORY_TABLE: u8 = 1;
+
+/// An epoch sums its changes early if they exceed this and twice their previous sums.
+const MIN_SUMMED_CHANGE_COUNT: usize = 1 << 21;
 
 /// What the summary of an epoch says about the ranks of some workers' accounts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,16 +52,20 @@ pub(super) struct PendingEpoch {
     /// The last finished iteration.
     pub iteration: u32,
     /// The changes to the masses so far.
-    pub changes: RankChanges,
+    pub changes: Vec<Arc<ChangeList>>,
+    change_count: usize,
     /// What provisional queries have read of `changes`.
     pub sample: ChangeSample,
-    /// The id of each account whose out-neighbors the epoch changed. Every iteration reads them.
-    pub edited_ids: Vec<AccountId>,
+}
+
+impl PendingEpoch {
+    fn consolidate(&self, visit: impl FnMut(&[Change])) {
+        consolidate_lists(&Vec::from_iter(self.changes.iter().map(Arc::as_ref)), visit);
+    }
 }
 
 /// The sum of each account's masses, as of the newest epoch that has left the loop.
-///
-/// A restore recomputes it from the masses.
+
 #[derive(Debug)]
 pub(super) struct FinishedRanks {
     /// By local index. The copy of the id saves a cache miss, and is valid if the rank is not 0.
@@ -70,13 +83,13 @@ impl FinishedRanks {
     }
 
     /// Applies `changes`, whose indexes must be distinct and ascending.
-    pub fn apply_changes(&mut self, changes: &[RankChange], graph: &Graph) {
+    pub fn apply_changes(&mut self, changes: &[Change], graph: &Graph) {
         grow_to(
             &mut self.accounts,
             changes.last().map_or(0, |last| last.index as usize + 1),
         );
         let mut lookahead = Lookahead::new(changes);
-        for &RankChange { index, difference } in changes {
+        for &Change { index, difference } in changes {
             lookahead.advance(|later| prefetch(&self.accounts, later.index as usize));
             let ranked = &mut self.accounts[index as usize];
             let previous_units = ranked.rank_units;
@@ -109,9 +122,7 @@ pub struct RankResults {
     pub(super) finished: FinishedRanks,
     pub(super) pending_epochs: BTreeMap<Epoch, PendingEpoch>,
     pub(super) history: EpochLog<PackedChanges>,
-    pub(super) accumulator: Accumulator,
-    /// The emptied buffers of the last finished epoch, for the next one that starts.
-    pub(super) spare_changes: RankChanges,
+    snapshot: RankSnapshot,
 }
 
 impl RankResults {
@@ -125,8 +136,7 @@ impl RankResults {
             },
             pending_epochs: BTreeMap::new(),
             history: EpochLog::default(),
-            accumulator: Accumulator::default(),
-            spare_changes: RankChanges::default(),
+            snapshot: RankSnapshot::default(),
         }
     }
 
@@ -137,7 +147,25 @@ impl RankResults {
             *rank = self.finished.get(index);
         }
         for changes in self.history.iterate_after(epoch) {
-            changes.undo(start_index, ranks);
+            changes.add_multiple(-1, start_index, ranks);
+        }
+    }
+
+    /// Adds `report` to the changes of `epoch`, which is in flight.
+    pub(super) fn add_report(&mut self, epoch: Epoch, report: &MassReport) {
+        let pending = self.pending_epochs.entry(epoch).or_default();
+        pending.iteration = pending.iteration.max(report.iteration);
+        pending.changes.push(report.changes.clone());
+        pending.change_count += report.changes.len();
+        if pending.change_count > MIN_SUMMED_CHANGE_COUNT.max(2 * pending.changes[0].len()) {
+            let mut sums = ChangeList::default();
+            pending.consolidate(|changes| {
+                changes
+                    .iter()
+                    .for_each(|it| sums.push(it.index, it.difference))
+            });
+            (pending.change_count, pending.sample) = (sums.len(), ChangeSample::default());
+            pending.changes = vec![Arc::new(sums)];
         }
     }
 
@@ -145,15 +173,45 @@ impl RankResults {
     pub(super) fn finish_epoch(&mut self, epoch: Epoch, graph: &Graph) -> RankSummary {
         let pending = self.pending_epochs.remove(&epoch).unwrap_or_default();
         let mut packer = ChangePacker::default();
-        self.accumulator.consolidate(&pending.changes, |changes| {
+        pending.consolidate(|changes| {
             self.finished.apply_changes(changes, graph);
             packer.extend(changes);
         });
         if let Some(changes) = packer.finish() {
             self.history.push(epoch, changes);
         }
-        self.spare_changes = pending.changes;
-        self.spare_changes.clear();
         self.finished.summarize()
+    }
+
+    pub(super) fn checkpoint(&mut self, writer: &mut StateWriter) {
+        let epoch = writer.epoch();
+        (self.snapshot).write(writer.table(BLOCKS_TABLE), epoch, &self.finished.accounts);
+        self.history
+            .write(writer, HISTORY_TABLE, codec::encode_into);
+    }
+
+    pub(super) fn restore(
+        &mut self,
+        table: u8,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<(), DecodeError> {
+        match table {
+            BLOCKS_TABLE => self.snapshot.restore(key, value),
+            HISTORY_TABLE => self.history.restore(key, |_| codec::decode(value)),
+            _ => Err(DecodeError::new(format!("the ranks have no table {table}"))),
+        }
+    }
+
+    /// Derives the totals and the top list from the restored ranks.
+    pub(super) fn finish_restore(&mut self, graph: &Graph) {
+        let changes: Vec<_> = ((0..).zip(self.snapshot.finish_restore(&self.history)))
+            .filter(|&(_, rank)| rank != 0)
+            .map(|(index, rank)| Change {
+                index,
+                difference: rank as i64,
+            })
+            .collect();
+        self.finished.apply_changes(&changes, graph);
     }
 }

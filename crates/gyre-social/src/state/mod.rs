@@ -6,13 +6,17 @@
 mod bitmap;
 mod epoch_log;
 mod memory;
+mod packed_list;
 mod rolling_snapshot;
 mod scan;
+mod sorted;
 
 pub use bitmap::Bitmap;
 pub use epoch_log::EpochLog;
 pub use gyre_dataflow::codec::{Decoder, write_ascending, write_signed, write_varint};
 pub use gyre_dataflow::prefetch::{Lookahead, PREFETCH_DISTANCE, prefetch};
 pub use memory::grow_to;
+pub use packed_list::{append_list, read_gaps, write_list};
 pub use rolling_snapshot::{LogScope, RollingSnapshot, SnapshotRecord};
 pub use scan::scan;
+pub use sorted::{append_toggled, apply_toggles, insert_sorted, remove_sorted, seek_vertex};

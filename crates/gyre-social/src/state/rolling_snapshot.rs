@@ -139,12 +139,8 @@ impl RollingSnapshot {
         block_count: usize,
         mut encode_block: impl FnMut(usize, &mut Vec<u8>),
     ) {
-        let (log, mut buffer) = (std::mem::take(&mut self.log), Vec::new());
-        let put_log = |table: &mut TableDelta, key: Vec<u8>| {
-            table.put(&key, &log);
-            log.len()
-        };
-        self.write_records(table, block_count, put_log, |table, key, block| {
+        let mut buffer = Vec::new();
+        self.write_deferred(table, block_count, |table, key, block| {
             buffer.clear();
             encode_block(block, &mut buffer);
             table.put(&key, &buffer);
@@ -152,7 +148,24 @@ impl RollingSnapshot {
         });
     }
 
-    /// Like [`Self::write`], for an owner that keeps the log itself and may defer the encoding.
+    /// Like [`Self::write`], for an owner that defers the encoding of blocks.
+    ///
+    /// `put_block` sets the record at the given key, and returns its estimated length.
+    pub fn write_deferred(
+        &mut self,
+        table: &mut TableDelta,
+        block_count: usize,
+        put_block: impl FnMut(&mut TableDelta, [u8; 9], usize) -> usize,
+    ) {
+        let log = std::mem::take(&mut self.log);
+        let put_log = |table: &mut TableDelta, key: Vec<u8>| {
+            table.put(&key, &log);
+            log.len()
+        };
+        self.write_records(table, block_count, put_log, put_block);
+    }
+
+    /// Like [`Self::write_deferred`], for an owner that keeps the log itself.
     ///
     /// `put_log` and `put_block` set the record at the given key, and return its cost in any unit.
     pub fn write_records(

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use futures::executor::block_on;
 use gyre_dataflow::testing::TestCluster;
-use gyre_dataflow::{Epoch, Grid, InputBatch};
+use gyre_dataflow::{Epoch, Grid, InputBatch, WorkerLayout};
 use gyre_model::api::{AccountRow, CommunitySize, ExportLine};
 use gyre_model::{AccountId, BatchWriter, Event, JobSettings, SummaryContent, normalize_rank};
 use gyre_reference::{Reference, Results};
@@ -45,13 +45,16 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new(settings: &JobSettings, dimensions: &[usize], schedule_seed: u64) -> Self {
-        let grid = Grid::new(dimensions);
+        Self::with_layout(settings, Grid::new(dimensions).into(), schedule_seed)
+    }
+
+    pub fn with_layout(settings: &JobSettings, layout: WorkerLayout, schedule_seed: u64) -> Self {
         Self {
-            worker_count: grid.worker_count(),
-            used_partition_count: grid.worker_count(),
+            worker_count: layout.worker_count(),
+            used_partition_count: layout.base_worker_count(),
             cluster: TestCluster::new(
                 Arc::new(SocialJob::new(settings.clone())),
-                grid,
+                layout,
                 schedule_seed,
             ),
             reference: Reference::new(settings),

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use gyre_dataflow::QueryTransport;
+use gyre_dataflow::{Grid, QueryTransport, WorkerLayout};
 use gyre_model::{Event, JobSettings};
 use gyre_social::graph::VertexSpace;
 
@@ -71,7 +71,7 @@ fn large_fan_out_overlaps_later_epochs_and_a_restore() {
 fn epoch_beyond_the_round_limits_of_a_large_cluster_is_exact_after_a_restore() {
     let mut fixture = Fixture::new(&JobSettings::default(), &[5, 5, 6], 1);
     assert_eq!(VertexSpace::new(fixture.worker_count).get_round_scale(), 4);
-    // Worker 0 decodes all events, and holds all sources, whose degrees are too low for mirrors.
+    // Worker 0 decodes all events, and holds all sources.
     fixture.used_partition_count = 1;
     let partitioner = fixture.cluster.partitioner();
     let sources = (0..).filter(|&source| partitioner.worker_for(source) == 0);
@@ -83,7 +83,7 @@ fn epoch_beyond_the_round_limits_of_a_large_cluster_is_exact_after_a_restore() {
     let mut events: Vec<_> = sources.iter().flat_map(follow_targets).collect();
     events.extend(follow_sources(first_seed).chain([add_seed(first_seed)]));
     fixture.push_epoch(&events);
-    // The mass of every source doubles, so worker 0 sends a message along each edge again.
+    // The mass of every source doubles, so every edge carries a message again.
     let events = follow_sources(second_seed).chain([add_seed(second_seed)]);
     fixture.push_epoch(&events.collect::<Vec<_>>());
     fixture.push_epoch(&[unfollow(sources[0], 7_999)]);
@@ -92,8 +92,8 @@ fn epoch_beyond_the_round_limits_of_a_large_cluster_is_exact_after_a_restore() {
     fixture.complete_and_assert_summaries();
     let round_counts = [0, 1, 2].map(|epoch| fixture.cluster.count_rounds(epoch));
     assert!(
-        round_counts.is_sorted_by(|earlier, later| earlier > later),
-        "round_counts {round_counts:?} show that an epoch did not reach a limit"
+        round_counts[0] > round_counts[1] && round_counts[1] == round_counts[2],
+        "round_counts {round_counts:?} must be greater only for the load"
     );
 }
 
@@ -125,8 +125,9 @@ fn hub_with_deferred_changes_is_exact_at_every_epoch_and_after_restores() {
 }
 
 #[test]
-fn hubs_that_cross_the_mirror_threshold_are_exact_with_overlap_and_restores() {
-    let threshold = u64::from(gyre_social::graph::MIN_MIRRORED_DEGREE);
+fn lists_that_cross_the_block_limit_are_exact_with_overlap_and_restores() {
+    // On each of four workers, a block holds lists of up to 254 targets.
+    let threshold = 4 * 254;
     let follow_range = |hub, targets: Range<u64>| targets.map(move |it| follow(hub, 100 + it));
     let unfollow_range = |hub, targets: Range<u64>| targets.map(move |it| unfollow(hub, 100 + it));
     let replace_edges = |hub, removed, added| {
@@ -185,4 +186,28 @@ fn pinned_units_are_halved_while_the_total_rank_would_overflow() {
         assert_eq!(summary.units_per_seed, expected_units);
         assert_eq!(summary.total_rank_units, 128 * seed_count * expected_units);
     }
+}
+
+#[test]
+fn load_in_several_link_batches_is_exact_after_restores() {
+    let mut settings = JobSettings::default();
+    settings.rank.iterations = 4;
+    let layout = WorkerLayout::from(Grid::new(&[2]))
+        .with_region(gyre_social::rank::REGION_NAME, 2, 1)
+        .with_region(gyre_social::communities::REGION_NAME, 1, 1);
+    let mut fixture = Fixture::with_layout(&settings, layout, 1);
+    let get_account = |number| gyre_model::mix(number) % 600_000;
+    let edges =
+        (0..700_000).map(|it| follow(get_account(2 * it) << 40, get_account(2 * it + 1) << 40));
+    fixture.push_epoch(&Vec::from_iter(
+        edges.chain((0..500).map(|it| add_seed(it << 40))),
+    ));
+    fixture.push_epoch(&[
+        follow(0, 1),
+        unfollow(get_account(0) << 40, get_account(1) << 40),
+    ]);
+    fixture.cluster.run_until_complete();
+    (1..fixture.worker_count).for_each(|worker| fixture.cluster.fail_worker(worker));
+    fixture.push_epoch(&[follow(1, 1 << 40)]);
+    fixture.complete_and_assert_summaries();
 }

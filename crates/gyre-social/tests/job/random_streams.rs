@@ -1,6 +1,8 @@
-//! Random streams, settings, grids, schedules and failures.
+//! Random streams, settings, layouts, schedules and failures.
 
+use gyre_dataflow::{Grid, WorkerLayout};
 use gyre_model::{AccountId, Event, JobSettings};
+use gyre_social::{communities, rank};
 use proptest::prelude::{ProptestConfig, prop_assert_eq, proptest};
 use rand::prelude::*;
 
@@ -58,8 +60,25 @@ fn generate_case(random: &mut StdRng) -> Case {
     }
 }
 
-fn run_case(case: &Case, dimensions: &[usize], has_failures: bool, random: &mut StdRng) -> Fixture {
-    let mut fixture = Fixture::new(&case.settings, dimensions, random.random());
+fn generate_layout(random: &mut StdRng) -> WorkerLayout {
+    let mut layout = WorkerLayout::from(Grid::new(GRIDS.choose(random).unwrap()));
+    if random.random_bool(0.7) {
+        let width = random.random_range(1..=layout.base_worker_count().min(4));
+        layout = layout.with_region(rank::REGION_NAME, random.random_range(1..=4), width);
+    }
+    if random.random_bool(0.5) {
+        layout = layout.with_region(communities::REGION_NAME, 1, 1);
+    }
+    layout
+}
+
+fn run_case(
+    case: &Case,
+    layout: &WorkerLayout,
+    has_failures: bool,
+    random: &mut StdRng,
+) -> Fixture {
+    let mut fixture = Fixture::with_layout(&case.settings, layout.clone(), random.random());
     fixture.cluster.set_checkpoint_interval(2);
     for events in &case.epochs {
         fixture.push_epoch(events);
@@ -77,14 +96,14 @@ fn run_case(case: &Case, dimensions: &[usize], has_failures: bool, random: &mut 
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { max_shrink_iters: 0, ..ProptestConfig::with_cases(64) })]
+    #![proptest_config(ProptestConfig { max_shrink_iters: 0, ..ProptestConfig::with_cases(128) })]
 
     #[test]
     fn results_equal_the_reference_and_batches_ignore_the_schedule(seed: u64) {
         let random = &mut StdRng::seed_from_u64(seed);
-        let (case, dimensions) = (generate_case(random), GRIDS.choose(random).unwrap());
-        let undisturbed = run_case(&case, dimensions, false, random);
-        let mut fixture = run_case(&case, dimensions, true, random);
+        let (case, layout) = (generate_case(random), generate_layout(random));
+        let undisturbed = run_case(&case, &layout, false, random);
+        let mut fixture = run_case(&case, &layout, true, random);
         prop_assert_eq!(fixture.cluster.hash_batches(), undisturbed.cluster.hash_batches());
 
         // The queries then read history that a checkpoint restored.

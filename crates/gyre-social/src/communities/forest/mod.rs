@@ -9,7 +9,8 @@ mod cluster_graph;
 mod trees;
 
 use gyre_dataflow::{
-    Context, Dataflow, DecodeError, Epoch, Input, Iteration, Operator, Output, StateWriter, Stream,
+    Context, Dataflow, DecodeError, Epoch, Input, Iteration, Operator, Output, Route, StateWriter,
+    Stream,
 };
 use gyre_model::AccountId;
 use serde::{Deserialize, Serialize};
@@ -56,8 +57,10 @@ pub(super) fn build(
     updates: &Stream<ResidualUpdate>,
     parameters: Parameters,
 ) -> Stream<Reports> {
-    let updates = updates.send_to(|_| 0);
-    let mut builder = dataflow.root().new_operator("community forest");
+    // Gathering along the grid spares the forest a packet from every base worker.
+    let region = dataflow.new_region(super::REGION_NAME);
+    let updates = updates.send_to(|_| 0).link_to(&region, Route::first());
+    let mut builder = region.new_operator("community forest");
     let updates = builder.new_input(&updates);
     let (reports, report_stream) = builder.new_output();
     builder.build(ForestOperator {
@@ -65,7 +68,7 @@ pub(super) fn build(
         reports,
         forest: Forest::new(parameters.min_cluster_volume),
     });
-    report_stream
+    report_stream.link_to(&dataflow.root(), Route::first())
 }
 
 struct ForestOperator {

@@ -1,12 +1,11 @@
-//! The checkpoint encoding of one neighbor list: its length, and then its gaps in groups.
+//! The encoding of one ascending list: its length, and then its gaps in groups.
 //!
 //! A group is one byte with the width of its widest gap, and each gap at that width. That is about
 //! as short as varints, and no gap's position depends on the previous gap's value.
 
 use gyre_dataflow::DecodeError;
 
-use super::Vertex;
-use crate::state::{Decoder, write_varint};
+use super::{Decoder, write_varint};
 
 const GROUP_LENGTH: usize = 32;
 
@@ -14,13 +13,13 @@ const GROUP_LENGTH: usize = 32;
 const PADDED_GROUP_BYTES: usize = 4 * GROUP_LENGTH + 8;
 
 /// Appends the ascending `list` to `buffer`.
-pub(super) fn write_list(list: &[Vertex], buffer: &mut Vec<u8>) {
+pub fn write_list<T: Copy + Into<u32>>(list: &[T], buffer: &mut Vec<u8>) {
     write_varint(buffer, list.len() as u64);
     let (mut previous, mut gaps) = (0, [0; GROUP_LENGTH]);
     for group in list.chunks(GROUP_LENGTH) {
         let mut gap_bits = 0;
-        for (gap, vertex) in gaps.iter_mut().zip(group) {
-            *gap = vertex.0 - std::mem::replace(&mut previous, vertex.0);
+        for (gap, &element) in gaps.iter_mut().zip(group) {
+            *gap = element.into() - std::mem::replace(&mut previous, element.into());
             gap_bits |= *gap;
         }
         let width = u32::BITS - gap_bits.leading_zeros();
@@ -41,9 +40,26 @@ pub(super) fn write_list(list: &[Vertex], buffer: &mut Vec<u8>) {
     }
 }
 
+/// Reads a whole list, appends it to `elements`, and returns its length.
+#[inline]
+pub fn append_list<T: Clone + From<u32>>(
+    decoder: &mut Decoder,
+    elements: &mut Vec<T>,
+) -> Result<usize, DecodeError> {
+    let (start, length) = (elements.len(), decoder.read_u32()? as usize);
+    if length.div_ceil(GROUP_LENGTH) > decoder.remainder().len() {
+        return Err(DecodeError::new(format!(
+            "list length {length} exceeds its bytes"
+        )));
+    }
+    elements.resize(start + length, 0.into());
+    read_gaps(decoder, &mut elements[start..])?;
+    Ok(length)
+}
+
 /// Reads the gaps of a list, whose length has been read already, and fills `list`.
 #[inline]
-pub(super) fn read_gaps(decoder: &mut Decoder, list: &mut [Vertex]) -> Result<(), DecodeError> {
+pub fn read_gaps<T: From<u32>>(decoder: &mut Decoder, list: &mut [T]) -> Result<(), DecodeError> {
     let mut previous = 0_u32;
     for group in list.chunks_mut(GROUP_LENGTH) {
         let width = usize::from(decoder.read_bytes(1)?[0]);
@@ -62,11 +78,11 @@ pub(super) fn read_gaps(decoder: &mut Decoder, list: &mut [Vertex]) -> Result<()
             }
         };
         let mask = ((1_u64 << width) - 1) as u32;
-        for (position, vertex) in group.iter_mut().enumerate() {
+        for (position, element) in group.iter_mut().enumerate() {
             let (offset, shift) = (position * width / 8, position * width % 8);
             let word = bytes[offset..].first_chunk().expect("the group is padded");
             previous = previous.wrapping_add((u64::from_le_bytes(*word) >> shift) as u32 & mask);
-            *vertex = Vertex(previous);
+            *element = previous.into();
         }
     }
     Ok(())
@@ -78,6 +94,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::graph::Vertex;
 
     fn read_list(decoder: &mut Decoder) -> Result<Vec<Vertex>, DecodeError> {
         let mut list = vec![Vertex(0); decoder.read_u32()? as usize];

@@ -1,6 +1,4 @@
-//! Operations on ascending lists of vertices, which copy whole runs between the changes.
-
-use super::Vertex;
+//! Operations on ascending lists, which copy whole runs between the changes.
 
 /// Returns how many of `length` positions from 0 satisfy `is_counted`, which holds for a prefix.
 ///
@@ -24,19 +22,19 @@ fn count_prefix(length: usize, is_counted: impl Fn(usize) -> bool) -> usize {
 
 /// Returns the number of elements of `list` below `bound`.
 #[inline]
-fn count_below(list: &[Vertex], bound: Vertex) -> usize {
+fn count_below<T: Copy + Ord>(list: &[T], bound: T) -> usize {
     count_prefix(list.len(), |position| list[position] < bound)
 }
 
 /// Advances `list` past its elements below `vertex`, and returns whether it contains `vertex`.
 #[inline]
-pub(super) fn seek_vertex(list: &mut &[Vertex], vertex: Vertex) -> bool {
+pub fn seek_vertex<T: Copy + Ord>(list: &mut &[T], vertex: T) -> bool {
     *list = &list[count_below(list, vertex)..];
     list.first() == Some(&vertex)
 }
 
 /// Moves the elements of `list` that are not in `removed` to its front.
-pub(super) fn remove_sorted(list: &mut [Vertex], removed: &[Vertex]) {
+pub fn remove_sorted<T: Copy + Ord>(list: &mut [T], removed: &[T]) {
     let Some(&first) = removed.first() else {
         return;
     };
@@ -52,7 +50,7 @@ pub(super) fn remove_sorted(list: &mut [Vertex], removed: &[Vertex]) {
 }
 
 /// Merges `added` into `list`, whose last `added.len()` elements are unused.
-pub(super) fn insert_sorted(list: &mut [Vertex], added: &[Vertex]) {
+pub fn insert_sorted<T: Copy + Ord>(list: &mut [T], added: &[T]) {
     let mut unmoved_count = list.len() - added.len();
     for (position, &neighbor) in added.iter().enumerate().rev() {
         if unmoved_count == 0 {
@@ -71,8 +69,20 @@ pub(super) fn insert_sorted(list: &mut [Vertex], added: &[Vertex]) {
 
 /// Returns the first `limit` vertices that occur an odd number of times in `list` and `toggled`
 /// together. `toggled` is ascending and may have repeats.
-pub(super) fn apply_toggles(mut list: &[Vertex], toggled: &[Vertex], limit: usize) -> Vec<Vertex> {
+pub fn apply_toggles<T: Copy + Ord>(list: &[T], toggled: &[T], limit: usize) -> Vec<T> {
     let mut result = Vec::with_capacity(limit.min(list.len() + toggled.len()));
+    append_toggled(list, toggled, limit, &mut result);
+    result
+}
+
+/// Appends the elements of [`apply_toggles`] to `result` until its length is `limit`.
+#[inline]
+pub fn append_toggled<T: Copy + Ord>(
+    mut list: &[T],
+    toggled: &[T],
+    limit: usize,
+    result: &mut Vec<T>,
+) {
     for repeats in toggled
         .chunk_by(PartialEq::eq)
         .filter(|repeats| repeats.len() % 2 == 1)
@@ -89,5 +99,4 @@ pub(super) fn apply_toggles(mut list: &[Vertex], toggled: &[Vertex], limit: usiz
         }
     }
     result.extend_from_slice(&list[..list.len().min(limit - result.len())]);
-    result
 }

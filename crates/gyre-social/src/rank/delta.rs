@@ -1,0 +1,182 @@
+//! The changes of the graph, as the base group passes them to the rank groups.
+
+use bytes::Bytes;
+use gyre_dataflow::{Context, DecodeError, Epoch, Stream};
+use gyre_model::AccountId;
+use serde::{Deserialize, Serialize};
+
+use super::placement::Placement;
+use super::units::Units;
+use crate::graph::{Direction, Graph, ListChange, SharedGraph, Vertex};
+use crate::state::{Decoder, append_list, write_list, write_varint};
+
+/// A delta takes no further list of a direction once it has this many bytes of them.
+const MAX_PART_BYTES: usize = 2 << 20;
+
+/// A part of one base worker's changes in one epoch. Accounts are named by their rank index.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct GraphDelta {
+    /// The input of [`read_source_changes`].
+    pub source_changes: Bytes,
+    /// The input of [`read_toggled_edges`].
+    pub toggled_edges: Bytes,
+    /// The new masses of iteration 0.
+    pub seed_masses: Vec<(u32, u64)>,
+}
+
+/// The change of the accounts that the account at `index` follows.
+pub(super) struct SourceChange<'a> {
+    pub index: u32,
+    pub degree: u32,
+    /// Present if the account followed none before. It had no share then, and the lists are empty.
+    pub id: Option<AccountId>,
+    pub added: &'a [Vertex],
+    pub removed: &'a [Vertex],
+}
+
+/// Returns the changes of `graph` in each epoch that has `units`.
+pub(super) fn build(
+    graph: &SharedGraph,
+    units: &Stream<Units>,
+    placement: Placement,
+) -> Stream<GraphDelta> {
+    let mut builder = units.scope().new_operator("rank.delta");
+    let units = builder.new_input(units);
+    let (output, deltas) = builder.new_output();
+    let graph = graph.clone();
+    // By direction, the number of changed lists that earlier rounds of the epoch have sent.
+    let mut sent_counts = [0; 2];
+    builder.build(move |context: &mut Context| {
+        let (graph, epoch) = (&*graph.borrow(), context.epoch());
+        let encoder = Encoder {
+            graph,
+            epoch,
+            placement,
+        };
+        let mut delta = GraphDelta::default();
+        for units in units.take(context) {
+            let Units { previous, current } = units;
+            if previous != current {
+                context.explain_delay(format!(
+                    "recomputing all ranks: units_per_seed changes from {previous} to {current}"
+                ));
+            }
+            delta.seed_masses = encoder.list_seed_masses(units);
+        }
+        [delta.source_changes, delta.toggled_edges] = Direction::BOTH
+            .map(|direction| encoder.encode_part(direction, &mut sent_counts[direction as usize]));
+        if delta.source_changes.len().max(delta.toggled_edges.len()) >= MAX_PART_BYTES {
+            context.resume_next_round();
+        } else {
+            sent_counts = [0; 2];
+        }
+        output.send(delta);
+    });
+    deltas
+}
+
+struct Encoder<'a> {
+    graph: &'a Graph,
+    epoch: Epoch,
+    placement: Placement,
+}
+
+impl Encoder<'_> {
+    fn get_rank_index(&self, index: u32) -> u32 {
+        self.placement.locate_vertex(self.graph.vertex(index)).1
+    }
+
+    /// Returns the masses of the seeds that changed, or of all seeds after a rescale.
+    fn list_seed_masses(&self, units: Units) -> Vec<(u32, u64)> {
+        let mut masses = Vec::new();
+        if let Some(changes) = self.graph.changes(self.epoch) {
+            masses.extend(changes.removed_seeds.iter().map(|&index| (index, 0)));
+            masses.extend(
+                changes
+                    .added_seeds
+                    .iter()
+                    .map(|&index| (index, units.current)),
+            );
+        }
+        if units.current != units.previous {
+            masses.extend(
+                self.graph
+                    .seeds(self.epoch)
+                    .iter()
+                    .map(|&index| (index, units.current)),
+            );
+        }
+        (masses.into_iter())
+            .map(|(index, mass)| (self.get_rank_index(index), mass))
+            .collect()
+    }
+
+    /// Encodes the changed lists of `direction` from `position` on, and advances `position`.
+    fn encode_part(&self, direction: Direction, position: &mut usize) -> Bytes {
+        let (mut bytes, changes) = (Vec::new(), self.graph.changes(self.epoch));
+        while bytes.len() < MAX_PART_BYTES
+            && let Some(change) = changes.and_then(|it| it.edges(direction).get(*position))
+        {
+            *position += 1;
+            self.encode_change(direction, change, &mut bytes);
+        }
+        bytes.into()
+    }
+
+    fn encode_change(&self, direction: Direction, change: ListChange, bytes: &mut Vec<u8>) {
+        write_varint(bytes, self.get_rank_index(change.index).into());
+        if direction == Direction::Out {
+            let is_new = change.previous_degree == 0;
+            write_varint(bytes, u64::from(change.degree()) << 1 | u64::from(is_new));
+            if is_new {
+                return write_varint(bytes, self.graph.account_id(change.index));
+            }
+        }
+        write_list(change.added, bytes);
+        write_list(change.removed, bytes);
+    }
+}
+
+/// Passes each change of a concatenation of [`GraphDelta::source_changes`] to `visit`.
+pub(super) fn read_source_changes(
+    bytes: &[u8],
+    mut visit: impl FnMut(SourceChange),
+) -> Result<(), DecodeError> {
+    let (mut decoder, mut targets) = (Decoder::new(bytes), Vec::new());
+    while !decoder.is_empty() {
+        let (index, head) = (decoder.read_u32()?, decoder.read_varint()?);
+        let (mut id, mut added_count) = (None, 0);
+        targets.clear();
+        if head & 1 == 1 {
+            id = Some(decoder.read_varint()?);
+        } else {
+            added_count = append_list(&mut decoder, &mut targets)?;
+            append_list(&mut decoder, &mut targets)?;
+        }
+        let (added, removed) = targets.split_at(added_count);
+        visit(SourceChange {
+            index,
+            degree: (head >> 1) as u32,
+            id,
+            added,
+            removed,
+        });
+    }
+    Ok(())
+}
+
+/// Passes the source and the target's rank index of each edge that a concatenation of
+/// [`GraphDelta::toggled_edges`] adds or removes to `visit`.
+pub(super) fn read_toggled_edges(
+    bytes: &[u8],
+    mut visit: impl FnMut(Vertex, u32),
+) -> Result<(), DecodeError> {
+    let (mut decoder, mut sources) = (Decoder::new(bytes), Vec::new());
+    while !decoder.is_empty() {
+        let target = decoder.read_u32()?;
+        append_list(&mut decoder, &mut sources)?;
+        append_list(&mut decoder, &mut sources)?;
+        sources.drain(..).for_each(|source| visit(source, target));
+    }
+    Ok(())
+}

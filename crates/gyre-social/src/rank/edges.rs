@@ -1,0 +1,249 @@
+//! The edges into one rank worker's accounts, listed by source.
+
+use std::borrow::Cow;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use gyre_dataflow::{DecodeError, Epoch, MAX_EPOCHS_IN_FLIGHT, TableDelta};
+use hashbrown::HashMap;
+
+use super::delta::read_toggled_edges;
+use super::edge_block::{BlockEditor, EdgeBlock, SOURCES_PER_BLOCK};
+use crate::graph::Vertex;
+use crate::state::{
+    Decoder, RollingSnapshot, SnapshotRecord, append_list, apply_toggles, grow_to, prefetch,
+    write_list, write_varint,
+};
+
+/// The number of blocks in one checkpoint record.
+const BLOCKS_PER_RECORD: usize = 64;
+const SOURCES_PER_RECORD: usize = BLOCKS_PER_RECORD * SOURCES_PER_BLOCK;
+
+/// A large epoch is applied whenever it has this many toggles, which bounds their memory.
+const MAX_BUFFERED_TOGGLES: usize = 1 << 24;
+
+/// An edge to add or remove: its source in the high half, and its target in the low half.
+type Toggle = u64;
+
+fn create_toggle(source: u32, target: u32) -> Toggle {
+    u64::from(source) << u32::BITS | u64::from(target)
+}
+
+fn get_source(toggle: Toggle) -> u32 {
+    (toggle >> u32::BITS) as u32
+}
+
+/// Returns the block and the slot of `source`.
+#[inline]
+fn locate_source(source: u32) -> (usize, usize) {
+    (
+        source as usize / SOURCES_PER_BLOCK,
+        source as usize % SOURCES_PER_BLOCK,
+    )
+}
+
+/// The newest version of all lists, and the toggles that an epoch in flight must undo.
+pub(super) struct EdgeIndex {
+    blocks: Vec<EdgeBlock>,
+    /// The lists that are too long for their block, by source.
+    long_lists: HashMap<u32, Arc<[u32]>>,
+    /// The toggles of the current epoch that have not been applied.
+    buffered_toggles: Vec<Toggle>,
+    /// Sorted toggles of the epochs after `oldest_epoch`, oldest first.
+    recent_toggles: VecDeque<(Epoch, Vec<Toggle>)>,
+    /// The oldest epoch that may still be read.
+    oldest_epoch: Option<Epoch>,
+    snapshot: RollingSnapshot,
+}
+
+impl Default for EdgeIndex {
+    fn default() -> Self {
+        Self {
+            blocks: Vec::new(),
+            long_lists: HashMap::new(),
+            buffered_toggles: Vec::new(),
+            recent_toggles: VecDeque::new(),
+            oldest_epoch: None,
+            snapshot: RollingSnapshot::new(4),
+        }
+    }
+}
+
+impl EdgeIndex {
+    /// Prefetches what [`Self::get_targets`] reads.
+    #[inline]
+    pub fn prefetch_source(&self, source: Vertex) {
+        prefetch(&self.blocks, locate_source(source.0).0);
+    }
+
+    /// Returns the rank indexes of the local accounts that `source` follows at the end of `epoch`.
+    #[inline]
+    pub fn get_targets(&self, source: Vertex, epoch: Epoch) -> Cow<'_, [u32]> {
+        let (block, slot) = locate_source(source.0);
+        let Some(block) = self.blocks.get(block) else {
+            return Cow::Borrowed(&[]);
+        };
+        let list = (block.get_list(slot)).unwrap_or_else(|| &self.long_lists[&source.0]);
+        if block.may_be_edited_after(slot, epoch, MAX_EPOCHS_IN_FLIGHT as u64) {
+            self.undo_later_toggles(source.0, list, epoch)
+        } else {
+            Cow::Borrowed(list)
+        }
+    }
+
+    #[inline(never)]
+    fn undo_later_toggles<'a>(&self, source: u32, list: &'a [u32], epoch: Epoch) -> Cow<'a, [u32]> {
+        let mut toggled = Vec::new();
+        for (_, toggles) in (self.recent_toggles.iter().rev()).take_while(|entry| entry.0 > epoch) {
+            let toggles = &toggles[toggles.partition_point(|&it| get_source(it) < source)..];
+            toggled.extend(
+                (toggles.iter()).map_while(|&it| (get_source(it) == source).then_some(it as u32)),
+            );
+        }
+        if toggled.is_empty() {
+            return Cow::Borrowed(list);
+        }
+        toggled.sort_unstable();
+        Cow::Owned(apply_toggles(list, &toggled, usize::MAX))
+    }
+
+    /// Adds the `toggled_edges` of a delta. [`Self::apply_buffered_toggles`] must follow the last.
+    pub fn buffer_toggles(&mut self, epoch: Epoch, toggled_edges: &[u8]) {
+        let toggles = &mut self.buffered_toggles;
+        let previous_count = toggles.len();
+        read_toggled_edges(toggled_edges, |source, target| {
+            toggles.push(create_toggle(source.0, target))
+        })
+        .expect("rank.delta writes valid deltas");
+        self.snapshot.record_changes(
+            toggles.len() - previous_count,
+            self.blocks.len() * SOURCES_PER_BLOCK,
+            |log| log.extend_from_slice(toggled_edges),
+        );
+        if toggles.len() >= MAX_BUFFERED_TOGGLES {
+            self.apply_buffered_toggles(epoch);
+        }
+    }
+
+    pub fn apply_buffered_toggles(&mut self, epoch: Epoch) {
+        let mut toggles = std::mem::take(&mut self.buffered_toggles);
+        toggles.sort_unstable();
+        let reader_count = epoch - *self.oldest_epoch.get_or_insert(epoch);
+        self.edit_blocks(&toggles, |block, slot| {
+            block.record_edit(slot, epoch, reader_count)
+        });
+        if reader_count > 0 {
+            self.recent_toggles.push_back((epoch, toggles));
+        }
+    }
+
+    /// Applies the sorted `toggles`, and calls `visit` for each source among them.
+    fn edit_blocks(&mut self, toggles: &[Toggle], visit: impl Fn(&mut EdgeBlock, usize)) {
+        let locate = |toggle: &Toggle| locate_source(get_source(*toggle));
+        grow_to(
+            &mut self.blocks,
+            toggles.last().map_or(0, |it| locate(it).0 + 1),
+        );
+        let (mut buffer, mut toggled, mut position) = (Vec::new(), Vec::new(), 0);
+        for block_toggles in toggles.chunk_by(|left, right| locate(left).0 == locate(right).0) {
+            position += block_toggles.len();
+            if let Some(later) = toggles[position..].get(..17) {
+                prefetch(&self.blocks, locate(&later[16]).0);
+                let (block, slot) = locate(&later[8]);
+                self.blocks[block].prefetch_edit(slot);
+            }
+            let lists =
+                block_toggles.chunk_by(|&left, &right| get_source(left) == get_source(right));
+            let (block, first_slot) = locate(&block_toggles[0]);
+            let block = &mut self.blocks[block];
+            lists
+                .clone()
+                .for_each(|list| visit(block, locate(&list[0]).1));
+            let mut editor = BlockEditor::new(block, first_slot, &mut buffer);
+            for list in lists {
+                let source = get_source(list[0]);
+                toggled.clear();
+                toggled.extend(list.iter().map(|&toggle| toggle as u32));
+                let take_long_list =
+                    || (self.long_lists.remove(&source)).expect("a long list is stored");
+                if let Some(list) =
+                    editor.toggle_targets(locate(&list[0]).1, &toggled, take_long_list)
+                {
+                    self.long_lists.insert(source, list);
+                }
+            }
+            editor.finish();
+        }
+    }
+
+    pub fn retire_epoch(&mut self, epoch: Epoch) {
+        self.oldest_epoch = Some(epoch + 1);
+        while (self
+            .recent_toggles
+            .pop_front_if(|entry| entry.0 <= epoch + 1))
+        .is_some()
+        {}
+    }
+
+    /// Hands the log and the due blocks to `table`, which encodes the blocks later.
+    pub fn write(&mut self, table: &mut TableDelta) {
+        let put_record = |table: &mut TableDelta, key: [u8; 9], number: usize| {
+            let blocks = self.blocks.chunks(BLOCKS_PER_RECORD).nth(number);
+            let blocks = blocks.unwrap_or_default().to_vec();
+            let (mut long_lists, mut byte_count) = (Vec::new(), 0);
+            let sources = (number * SOURCES_PER_RECORD) as u32..=u32::MAX;
+            for (source, list) in sources.zip(blocks.iter().flat_map(EdgeBlock::iterate_lists)) {
+                long_lists.extend(list.is_none().then(|| self.long_lists[&source].clone()));
+                byte_count += 1 + 3 * list.unwrap_or_else(|| &self.long_lists[&source]).len();
+            }
+            table.defer(move |table| table.put(&key, &encode_record(&blocks, &long_lists)));
+            byte_count
+        };
+        let record_count = self.blocks.len().div_ceil(BLOCKS_PER_RECORD);
+        self.snapshot
+            .write_deferred(table, record_count, put_record);
+    }
+
+    pub fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
+        let mut toggles = Vec::new();
+        match self.snapshot.restore(key, value)? {
+            SnapshotRecord::Progress => {}
+            SnapshotRecord::Block(number) => {
+                grow_to(&mut self.blocks, number * BLOCKS_PER_RECORD + 1);
+                let (mut decoder, mut targets) = (Decoder::new(value), Vec::new());
+                let mut source = (number * SOURCES_PER_RECORD) as u32;
+                while !decoder.is_empty() {
+                    source = decoder.read_gap(source)?;
+                    append_list(&mut decoder, &mut targets)?;
+                    toggles.extend(targets.drain(..).map(|it| create_toggle(source, it)));
+                }
+            }
+            SnapshotRecord::Log(scope) => {
+                read_toggled_edges(value, |source, target| {
+                    if scope.contains(source.0 as usize / SOURCES_PER_RECORD) {
+                        toggles.push(create_toggle(source.0, target));
+                    }
+                })?;
+                toggles.sort_unstable();
+            }
+        }
+        self.edit_blocks(&toggles, |_, _| {});
+        Ok(())
+    }
+}
+
+/// Returns each nonempty list of `blocks` after the distance of its source from the previous one.
+fn encode_record(blocks: &[EdgeBlock], long_lists: &[Arc<[u32]>]) -> Vec<u8> {
+    let (mut bytes, mut long_lists, mut previous_offset) = (Vec::new(), long_lists.iter(), 0);
+    for (offset, list) in (0..).zip(blocks.iter().flat_map(EdgeBlock::iterate_lists)) {
+        let list = list.unwrap_or_else(|| long_lists.next().expect("each long list was copied"));
+        if !list.is_empty() {
+            write_varint(
+                &mut bytes,
+                offset - std::mem::replace(&mut previous_offset, offset),
+            );
+            write_list(list, &mut bytes);
+        }
+    }
+    bytes
+}

@@ -1,0 +1,107 @@
+//! The operator that applies the deltas to a rank worker's copy of the graph.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use gyre_dataflow::{
+    Context, DecodeError, Epoch, Input, Iteration, Operator, Output, StateWriter, Stream,
+};
+
+use super::delta::GraphDelta;
+use super::edges::EdgeIndex;
+use super::placement::Placement;
+use super::sources::Sources;
+
+const EDGES_TABLE: u8 = 0;
+const SOURCES_TABLE: u8 = 1;
+const HAS_RUN_TABLE: u8 = 2;
+
+/// The part of the graph that one rank worker needs.
+#[derive(Default)]
+pub(super) struct RankGraph {
+    pub edges: EdgeIndex,
+    pub sources: Sources,
+}
+
+pub(super) type SharedRankGraph = Rc<RefCell<RankGraph>>;
+
+/// Returns the graph that `deltas` maintain, and their seed masses. An operator that has those as an
+/// input runs only once the graph reflects the epoch.
+pub(super) fn build(
+    deltas: &Stream<GraphDelta>,
+    placement: Placement,
+) -> (SharedRankGraph, Stream<(u32, u64)>) {
+    let graph = SharedRankGraph::default();
+    let mut builder = deltas.scope().new_operator("rank.edit");
+    let deltas = builder.new_input(deltas);
+    let (seed_masses, seed_mass_stream) = builder.new_output();
+    builder.run_eagerly();
+    builder.build(Edit {
+        deltas,
+        seed_masses,
+        graph: graph.clone(),
+        placement,
+        source_changes: Vec::new(),
+        has_run: false,
+    });
+    (graph, seed_mass_stream)
+}
+
+struct Edit {
+    deltas: Input<GraphDelta>,
+    seed_masses: Output<(u32, u64)>,
+    graph: SharedRankGraph,
+    placement: Placement,
+    /// Those of the current epoch so far.
+    source_changes: Vec<u8>,
+    /// Whether an earlier epoch has changed the graph, so that accounts may have masses.
+    has_run: bool,
+}
+
+impl Operator for Edit {
+    fn run(&mut self, context: &mut Context) {
+        let (graph, epoch) = (&mut *self.graph.borrow_mut(), context.epoch());
+        for delta in self.deltas.take(context) {
+            graph.edges.buffer_toggles(epoch, &delta.toggled_edges);
+            self.source_changes.extend_from_slice(&delta.source_changes);
+            self.seed_masses.send_all(delta.seed_masses);
+        }
+        if context.is_complete() {
+            graph.edges.apply_buffered_toggles(epoch);
+            let placement = std::mem::replace(&mut self.has_run, true).then_some(self.placement);
+            let source_changes = std::mem::take(&mut self.source_changes);
+            graph
+                .sources
+                .apply_changes(epoch, &source_changes, placement);
+        }
+    }
+
+    fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter) {
+        let graph = &mut *self.graph.borrow_mut();
+        graph.edges.write(writer.table(EDGES_TABLE));
+        graph.sources.write(writer.table(SOURCES_TABLE));
+        writer.table(HAS_RUN_TABLE).put(&[], &[]);
+    }
+
+    fn restore(
+        &mut self,
+        _: Iteration,
+        table: u8,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<(), DecodeError> {
+        self.has_run = true;
+        match table {
+            EDGES_TABLE => self.graph.borrow_mut().edges.restore(key, value),
+            SOURCES_TABLE => self.graph.borrow_mut().sources.restore(key, value),
+            HAS_RUN_TABLE => Ok(()),
+            _ => Err(DecodeError::new(format!("rank.edit has no table {table}"))),
+        }
+    }
+
+    fn retire_epoch(&mut self, epoch: Epoch) {
+        let graph = &mut *self.graph.borrow_mut();
+        graph.edges.retire_epoch(epoch);
+        graph.sources.retire_epoch(epoch);
+    }
+}

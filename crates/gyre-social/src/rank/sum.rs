@@ -1,0 +1,79 @@
+//! The operator that adds an epoch's mass changes to the ranks, on the accounts' base workers.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use gyre_dataflow::{
+    Context, Dataflow, DecodeError, Epoch, Input, Iteration, Operator, Output, Route, StateWriter,
+    Stream,
+};
+
+use super::messages::MassReport;
+use super::{RankResults, RankSummary};
+use crate::graph::SharedGraph;
+
+/// Returns the ranks that `reports` maintain, and each worker's part of their summary.
+pub(super) fn build(
+    dataflow: &Dataflow,
+    graph: &SharedGraph,
+    reports: &Stream<MassReport>,
+    top_k: usize,
+) -> (Rc<RefCell<RankResults>>, Stream<RankSummary>) {
+    let results = Rc::new(RefCell::new(RankResults::new(top_k)));
+    let inspected_results = results.clone();
+    // The order of arrival does not affect the sums, and provisional results need the reports early.
+    let route = Route::nested(|report: &MassReport| report.base_worker).inspect_arrivals(
+        move |epoch, report| inspected_results.borrow_mut().add_report(epoch, report),
+    );
+    let arrivals = reports.link_to(&dataflow.root(), route).map(drop);
+    let mut builder = dataflow.root().new_operator("rank.sum");
+    let arrivals = builder.new_input(&arrivals);
+    let (output, summaries) = builder.new_output();
+    builder.build(Sum {
+        arrivals,
+        output,
+        graph: graph.clone(),
+        results: results.clone(),
+    });
+    (results, summaries)
+}
+
+struct Sum {
+    arrivals: Input<()>,
+    output: Output<RankSummary>,
+    graph: SharedGraph,
+    results: Rc<RefCell<RankResults>>,
+}
+
+impl Operator for Sum {
+    fn run(&mut self, context: &mut Context) {
+        self.arrivals.take(context);
+        let mut results = self.results.borrow_mut();
+        self.output
+            .send(results.finish_epoch(context.epoch(), &self.graph.borrow()));
+    }
+
+    fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter) {
+        self.results.borrow_mut().checkpoint(writer);
+    }
+
+    fn restore(
+        &mut self,
+        _: Iteration,
+        table: u8,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<(), DecodeError> {
+        self.results.borrow_mut().restore(table, key, value)
+    }
+
+    fn finish_restore(&mut self, _: Epoch) {
+        self.results
+            .borrow_mut()
+            .finish_restore(&self.graph.borrow());
+    }
+
+    fn retire_epoch(&mut self, epoch: Epoch) {
+        self.results.borrow_mut().history.retire_epoch(epoch);
+    }
+}
