@@ -243,7 +243,7 @@ pub struct Status {
     pub checkpoint_epoch: Option<Epoch>,
     #[serde(default)]
     pub oldest_epoch: Epoch,
-    pub worker_count: u32,
+    pub partition_count: u32,
     pub nodes: Vec<Member>,
 }
 

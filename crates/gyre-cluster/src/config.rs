@@ -3,7 +3,7 @@
 use std::fmt;
 use std::net::SocketAddr;
 
-use gyre_dataflow::Grid;
+use gyre_dataflow::{Grid, RegionLayout, WorkerLayout};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
@@ -41,12 +41,22 @@ pub struct ClusterConfig {
     pub cluster_id: ClusterId,
     /// The secret that keys the partitioning of records among workers.
     pub seed: u64,
-    /// The arrangement of the logical workers.
+    /// The arrangement of the workers of the base group.
     pub grid: Grid,
+    /// The regions of the job that have worker groups of their own.
+    #[serde(default)]
+    pub regions: Vec<RegionLayout>,
+    /// The number of instances of each worker that run permanently: 1 or 2.
+    #[serde(default = "get_default_copy_count")]
+    pub copy_count: usize,
     /// The job's name and the settings that determine its results.
     pub job_identity: Vec<(String, String)>,
     /// The initial members, in order of id from 0. They determine the first view.
     pub founders: Vec<NodeDescriptor>,
+}
+
+fn get_default_copy_count() -> usize {
+    1
 }
 
 impl ClusterConfig {
@@ -81,13 +91,36 @@ impl ClusterConfig {
             cluster_id,
             seed,
             grid,
+            regions: Vec::new(),
+            copy_count: 1,
             job_identity,
             founders,
         }
     }
 
-    /// Returns the number of logical workers, which is also the number of log partitions.
+    /// Replaces the worker groups of a cluster that has not been started.
+    pub fn set_worker_layout(&mut self, layout: &WorkerLayout) {
+        self.grid = layout.regions()[0].grid.clone();
+        self.regions = layout.regions()[1..].to_vec();
+    }
+
+    /// Returns the worker groups.
+    pub fn worker_layout(&self) -> WorkerLayout {
+        WorkerLayout::new(self.grid.clone(), self.regions.clone())
+    }
+
+    /// Returns the number of logical workers in all groups.
     pub fn worker_count(&self) -> usize {
+        self.worker_layout().worker_count()
+    }
+
+    /// Returns the number of workers that answer queries. They have the first indexes.
+    pub fn base_worker_count(&self) -> usize {
+        self.grid.worker_count()
+    }
+
+    /// Returns the number of log partitions. Partition `p` feeds worker `p`.
+    pub fn partition_count(&self) -> usize {
         self.grid.worker_count()
     }
 
@@ -100,7 +133,9 @@ impl ClusterConfig {
     /// backup checkpoints and the metadata, so that the other nodes only compute.
     pub fn has_dedicated_roles(&self) -> bool {
         let spare_count = self.count_spares();
-        spare_count >= MIN_STORAGE_NODE_COUNT.max((self.founders.len() - spare_count) / 2)
+        let base_node_count = (self.founders.len() - spare_count) * self.base_worker_count()
+            / (self.worker_count() * self.copy_count);
+        spare_count >= MIN_STORAGE_NODE_COUNT.max(base_node_count / 2)
     }
 
     /// Returns whether the nodes share one machine, because they use loopback addresses.

@@ -125,7 +125,7 @@ impl WorldHandle {
     ) -> T {
         let (sender, receiver) = mpsc::unbounded::<Query>();
         let cluster = self.world().cluster.clone();
-        let partitioner = Partitioner::new(cluster.seed, cluster.worker_count());
+        let partitioner = Partitioner::new(cluster.seed, cluster.base_worker_count());
         let serve = receiver.for_each_concurrent(None, async |query| {
             _ = query.reply.send(
                 self.query_worker(machine, query.worker, query.epoch, query.request)

@@ -267,7 +267,7 @@ async fn audit_history(handle: &WorldHandle) -> Result<(), Violation> {
     })
     .await?;
     let cluster = handle.world().cluster.clone();
-    for partition in 0..cluster.worker_count() {
+    for partition in 0..cluster.partition_count() {
         let is_read = async || {
             Ok(readers::read_partition(handle, partition, last_epoch)
                 .await?

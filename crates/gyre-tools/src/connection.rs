@@ -126,7 +126,7 @@ impl Cluster {
             })
             .unwrap_or(partition as usize % client.urls().len())
         };
-        let partition_nodes = (0..status.worker_count.max(1)).map(find_node).collect();
+        let partition_nodes = (0..status.partition_count.max(1)).map(find_node).collect();
         Ok(Self {
             client,
             monitoring_client,

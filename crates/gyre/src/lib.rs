@@ -56,6 +56,7 @@ mod allocator;
 mod bundle;
 mod command_line;
 mod files;
+mod group_options;
 mod hosts;
 mod init;
 mod job_file;

@@ -119,7 +119,7 @@ pub async fn record_history(
     });
 
     let mut producers = JoinSet::new();
-    for partition in 0..status.worker_count {
+    for partition in 0..status.partition_count {
         producers.spawn(producers::run_named_producer(recorder.clone(), partition));
     }
     for index in 0..ANONYMOUS_PRODUCER_COUNT {

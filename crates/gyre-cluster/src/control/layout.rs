@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gyre_dataflow::Grid;
+use gyre_dataflow::WorkerLayout;
 
 use super::{ClusterView, NodeInfo, NodeState, PartitionPlacement, WorkerPlacement};
 use crate::{ClusterConfig, NodeId};
@@ -16,10 +16,12 @@ pub(super) const CHECKPOINT_COPY_COUNT: usize = 2;
 /// The part of the placement that is fixed when the cluster is created.
 #[derive(Clone, Debug)]
 pub(super) struct Layout {
-    grid: Grid,
-    /// The node on which each worker was first placed.
+    pub workers: WorkerLayout,
+    /// The node on which each worker was first placed, and then that of each permanent copy.
     home_nodes: Vec<NodeId>,
-    /// The most workers that any node was first given.
+    /// See [`ClusterConfig::copy_count`].
+    pub copy_count: usize,
+    /// The most instances that any node was first given.
     pub nominal_worker_count: usize,
     /// See [`ClusterConfig::has_dedicated_roles`].
     pub has_dedicated_roles: bool,
@@ -42,14 +44,15 @@ impl Layout {
             "all {} founders are spares",
             cluster.founders.len()
         );
-        let worker_count = cluster.worker_count();
-        let node_count = active_nodes.len().min(worker_count);
+        let instance_count = cluster.worker_count() * cluster.copy_count;
+        let node_count = active_nodes.len().min(instance_count);
         Self {
-            grid: cluster.grid.clone(),
-            home_nodes: (0..worker_count)
-                .map(|worker| active_nodes[worker * node_count / worker_count])
+            workers: cluster.worker_layout(),
+            home_nodes: (0..instance_count)
+                .map(|instance| active_nodes[instance * node_count / instance_count])
                 .collect(),
-            nominal_worker_count: worker_count.div_ceil(node_count),
+            copy_count: cluster.copy_count,
+            nominal_worker_count: instance_count.div_ceil(node_count),
             has_dedicated_roles: cluster.has_dedicated_roles(),
         }
     }
@@ -59,9 +62,16 @@ impl Layout {
         self.home_nodes[worker]
     }
 
+    /// Returns the node on which the permanent copy of `worker` was first placed.
+    fn get_copy_node(&self, worker: usize) -> Option<NodeId> {
+        self.home_nodes
+            .get(self.workers.worker_count() + worker)
+            .copied()
+    }
+
     /// Returns the grid neighbors of `worker`.
     pub fn list_neighbors(&self, worker: usize) -> Vec<usize> {
-        self.grid.neighbors(worker)
+        self.workers.find_group(worker).list_neighbors(worker)
     }
 }
 
@@ -81,20 +91,23 @@ pub fn build_initial_view(cluster: &ClusterConfig) -> ClusterView {
     metadata_replicas.extend(compute_nodes);
     metadata_replicas.truncate(REPLICA_COUNT);
 
-    let (workers, partitions) = (layout.home_nodes.iter().zip(storage))
-        .map(|(&primary, WorkerStorage { replicas, backup })| {
-            let worker = WorkerPlacement {
-                primary,
-                copy: None,
-                checkpoint_holders: std::iter::once(primary).chain(backup).collect(),
-            };
-            let partition = PartitionPlacement {
-                preferred_leader: replicas[0],
-                replicas,
-            };
-            (worker, partition)
+    let place_worker = |(worker, storage): (usize, &WorkerStorage)| {
+        let (primary, copy) = (layout.home_node(worker), layout.get_copy_node(worker));
+        WorkerPlacement {
+            primary,
+            copy,
+            checkpoint_holders: std::iter::once(primary)
+                .chain(copy.or(storage.backup))
+                .collect(),
+        }
+    };
+    let workers = storage.iter().enumerate().map(place_worker).collect();
+    let partitions = (storage.into_iter().take(cluster.partition_count()))
+        .map(|WorkerStorage { replicas, .. }| PartitionPlacement {
+            preferred_leader: replicas[0],
+            replicas,
         })
-        .unzip();
+        .collect();
     let nodes: BTreeMap<_, _> = (cluster.founders.iter())
         .map(|node| {
             let info = NodeInfo::new(&node.peer_address, &node.http_address, node.is_spare);
@@ -125,7 +138,7 @@ fn place_on_neighbors(layout: &Layout, node_ids: &[NodeId]) -> Vec<WorkerStorage
     let mut replica_counts = vec![0; node_ids.len()];
     let mut checkpoint_counts = vec![0; node_ids.len()];
     let mut storage = Vec::new();
-    for (worker, &primary) in layout.home_nodes.iter().enumerate() {
+    for (worker, &primary) in (0..layout.workers.worker_count()).zip(&layout.home_nodes) {
         let mut replicas = vec![primary];
         let neighbors = layout.list_neighbors(worker);
         let neighbor_nodes: Vec<_> = neighbors.iter().map(|&n| layout.home_node(n)).collect();
@@ -161,18 +174,28 @@ fn place_on_storage_nodes(
     storage_nodes: &[NodeId],
     compute_nodes: &[NodeId],
 ) -> Vec<WorkerStorage> {
-    let min_log_node_count = REPLICA_COUNT.max(compute_nodes.len() / 2);
+    let base_node_count =
+        compute_nodes.len() * layout.workers.base_worker_count() / layout.home_nodes.len();
+    let min_log_node_count = REPLICA_COUNT.max(base_node_count / 2);
     let data_nodes = match storage_nodes.len() >= REPLICA_COUNT + min_log_node_count {
         true => &storage_nodes[REPLICA_COUNT..],
         false => storage_nodes,
     };
+    let partition_count = layout.workers.base_worker_count();
     let (log_nodes, backup_nodes) =
         match data_nodes.len() >= compute_nodes.len() + min_log_node_count {
+            // The copies hold the second checkpoints. Empty nodes replace a copy at the least cost.
+            _ if layout.copy_count > 1 => {
+                let count = (data_nodes.len() - data_nodes.len() / 8)
+                    .min(2 * partition_count)
+                    .max(REPLICA_COUNT);
+                (&data_nodes[..count], data_nodes)
+            }
             true => data_nodes.split_at(data_nodes.len() - compute_nodes.len()),
             false => (data_nodes, data_nodes),
         };
     let place_worker = |(worker, home_node)| {
-        let first_index = worker * log_nodes.len() / layout.home_nodes.len();
+        let first_index = worker * log_nodes.len() / partition_count;
         let compute_index = compute_nodes.partition_point(|node| node < home_node);
         WorkerStorage {
             replicas: (first_index..first_index + REPLICA_COUNT)
@@ -181,7 +204,7 @@ fn place_on_storage_nodes(
             backup: Some(backup_nodes[compute_index * backup_nodes.len() / compute_nodes.len()]),
         }
     };
-    (layout.home_nodes.iter().enumerate())
+    ((0..layout.workers.worker_count()).zip(&layout.home_nodes))
         .map(place_worker)
         .collect()
 }

@@ -36,8 +36,9 @@ impl QueryRoutes {
                     view.is_up(member) && !view.metadata_replicas.contains(&member)
                 }),
             );
-            for placement in view.workers.iter().filter(|_| is_dedicated) {
-                if let Ok(index) = relays.binary_search(&placement.primary) {
+            let placements = view.workers.iter().filter(|_| is_dedicated);
+            for compute_node in placements.flat_map(|it| it.instances()) {
+                if let Ok(index) = relays.binary_search(&compute_node) {
                     relays.remove(index);
                 }
             }

@@ -208,6 +208,11 @@ impl ClusterView {
         workers
     }
 
+    /// Returns the replicas of the partition that feeds `worker`, if one does.
+    pub fn get_input_replicas(&self, worker: usize) -> &[NodeId] {
+        self.partitions.get(worker).map_or(&[], |it| &it.replicas)
+    }
+
     /// Returns the partitions of which `node` should hold a replica.
     pub fn hosted_partitions(&self, node: NodeId) -> impl Iterator<Item = usize> {
         (0..self.partitions.len())

@@ -132,9 +132,12 @@ impl FailureState {
         }
     }
 
-    /// Returns whether an instance may run `epoch`. It still answers queries of the earlier ones.
-    pub fn allows_epoch(&self, epoch: Epoch) -> bool {
-        !matches!(self, Self::Stopped(failure, _) if epoch >= failure.epoch)
+    /// Returns the first epoch that an instance may not run. It still answers queries of earlier ones.
+    pub fn get_end_epoch(&self) -> Epoch {
+        match self {
+            Self::Stopped(failure, _) => failure.epoch,
+            _ => Epoch::MAX,
+        }
     }
 
     /// Describes the failure for the status, if the worker has stopped.

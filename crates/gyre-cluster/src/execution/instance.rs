@@ -1,6 +1,6 @@
 //! A restored worker, connected to its input, its neighbors and its store.
 
-use gyre_dataflow::{Batch, Epoch, Waiting, Worker, WorkerError, WorkerEvent, WorkerStatistics};
+use gyre_dataflow::{Batch, Epoch, Worker, WorkerError, WorkerEvent, WorkerStatistics};
 
 use super::activity::Activity;
 use super::batch_log::BatchLog;
@@ -40,10 +40,14 @@ enum RunOutcome {
 pub struct Instance {
     context: ServiceContext,
     index: usize,
-    neighbors: Vec<usize>,
+    /// The workers whose batches this one needs.
+    senders: Vec<usize>,
+    /// The first epoch that the instance may not run.
+    end_epoch: Epoch,
     store: StoreClient,
     worker: Worker,
-    feed: InputFeed,
+    /// `None` outside the base group.
+    feed: Option<InputFeed>,
     publisher: Publisher,
     subscriber: Subscriber,
     received_digests: ReceivedDigests,
@@ -67,13 +71,12 @@ impl Instance {
         context: &ServiceContext,
         store: StoreClient,
         worker: Worker,
-        neighbors: Vec<usize>,
         restored_byte_count: u64,
         view: &ClusterView,
         outbox: &mut Outbox,
     ) -> Result<Self, Fatal> {
         let index = store.worker();
-        for &neighbor in &neighbors {
+        for neighbor in worker.list_receivers() {
             for node in view.workers[neighbor]
                 .instances()
                 .filter(|&node| view.is_live(node))
@@ -90,15 +93,18 @@ impl Instance {
         Ok(Self {
             context: context.clone(),
             index,
-            neighbors,
+            senders: worker.list_senders(),
+            end_epoch: Epoch::MAX,
             store,
-            worker,
-            feed: InputFeed::subscribe(context, store.session(), first_epoch, view, outbox),
+            feed: (worker.group().is_base())
+                .then(|| InputFeed::subscribe(context, store.session(), first_epoch, view, outbox)),
             publisher: Publisher::new(
                 context.node_id,
                 view.generation,
+                worker.group().workers(),
                 Retention::new(log, context.settings.min_discarded_batch_bytes),
             ),
+            worker,
             subscriber: Subscriber::new(view.generation, store.session()),
             received_digests: ReceivedDigests::default(),
             expected_digests: ExpectedDigests::default(),
@@ -125,22 +131,23 @@ impl Instance {
 
     /// Releases the batches that `view` no longer needs, and follows its placement.
     ///
-    /// A primary subscribes to its neighbors' copies too and uses whichever batch arrives first,
-    /// so a copy masks a slow or failed primary before any view says so.
+    /// An instance subscribes to both instances of each sender and uses whichever batch arrives first,
+    /// so one masks a slow or failed other before any view says so. The target of a move needs only one.
     pub fn adopt_view(&mut self, view: &ClusterView) -> Result<(), Fatal> {
         if let Some(epoch) = view.get_released_epoch() {
             self.publisher.release_through(epoch)?;
             self.received_digests.release_through(epoch);
         }
-        let is_primary = view.workers[self.index].primary == self.context.node_id;
+        let is_permanent = view.workers[self.index].primary == self.context.node_id
+            || self.context.cluster.copy_count > 1;
         let list_instances = |&neighbor: &usize| {
             let nodes = view.workers[neighbor]
                 .instances()
-                .take(if is_primary { 2 } else { 1 });
+                .take(if is_permanent { 2 } else { 1 });
             nodes.map(move |node| (neighbor, node))
         };
         self.subscriber
-            .set_sources(self.neighbors.iter().flat_map(list_instances));
+            .set_sources(self.senders.iter().flat_map(list_instances));
         self.publisher
             .retain_subscribers(|(worker, node)| view.workers[worker].is_hosted_on(node));
         Ok(())
@@ -151,10 +158,17 @@ impl Instance {
         self.failure.take()
     }
 
-    /// Passes a sealed epoch to the dataflow, if it `is_allowed`.
-    pub fn handle_input(&mut self, delivery: InputDelivery, is_allowed: impl Fn(Epoch) -> bool) {
-        if let Some(input) = self.feed.accept_delivery(delivery)
-            && is_allowed(input.epoch)
+    /// Runs no epoch from `end_epoch` on.
+    pub fn limit_epochs(&mut self, end_epoch: Epoch) {
+        self.end_epoch = end_epoch;
+    }
+
+    /// Passes a sealed epoch to the dataflow.
+    pub fn handle_input(&mut self, delivery: InputDelivery) {
+        if let Some(input) = self
+            .feed
+            .as_mut()
+            .and_then(|feed| feed.accept_delivery(delivery))
         {
             self.worker.push_input(input);
         }
@@ -251,6 +265,11 @@ impl Instance {
         recomputation: &mut Recomputation,
         outbox: &mut Outbox,
     ) -> Result<bool, Fatal> {
+        // The base group stops at its input instead, and no other group can get ahead of it.
+        let has_to_save =
+            self.feed.is_none() && self.unsaved_checkpoint_count > MAX_UNSAVED_CHECKPOINTS;
+        self.worker
+            .limit_epochs(if has_to_save { 0 } else { self.end_epoch });
         let start_time = self.context.clock.now();
         let outcome = match self.run_dataflow(start_time) {
             Ok(outcome) => outcome,
@@ -289,18 +308,35 @@ impl Instance {
         self.metrics
             .busy_microseconds
             .add((end_time - start_time).as_micros() as u64);
+        // A wait for another group is normal, and does not indicate a straggler.
+        let mut missing_neighbors = self.worker.oldest_epoch_waiting().senders().to_vec();
+        let own_group = self.worker.group().workers();
+        missing_neighbors.retain(|neighbor| own_group.contains(neighbor));
         self.activity
-            .record_run(start_time, end_time, self.list_missing_neighbors(), view);
+            .record_run(start_time, end_time, missing_neighbors, view);
 
         let position = self.progress.update_position(&self.worker, end_time);
-        if self.unsaved_checkpoint_count < MAX_UNSAVED_CHECKPOINTS {
-            self.feed.grant_credit(position.epoch, outbox);
+        if self.unsaved_checkpoint_count < MAX_UNSAVED_CHECKPOINTS
+            && let Some(feed) = &mut self.feed
+        {
+            feed.grant_credit(position.epoch, outbox);
         }
+        let get_position = |sender| match own_group.contains(&sender) {
+            true => position,
+            false => Position {
+                round: self.worker.get_link_position(sender),
+                ..position
+            },
+        };
         self.subscriber
-            .send_subscriptions(position, &self.received_digests, outbox);
+            .send_subscriptions(get_position, &self.received_digests, outbox);
         let is_interrupted = outcome == RunOutcome::Interrupted;
-        let tick =
-            (self.tick_policy).choose_tick(start_time, end_time, is_interrupted, position.epoch);
+        let tick = (self.tick_policy).choose_tick(
+            start_time,
+            end_time,
+            is_interrupted,
+            self.worker.find_exchanging_epoch().unwrap_or(Epoch::MAX),
+        );
         self.metrics
             .sent_bytes
             .add(self.publisher.send_batches(tick, outbox)?);
@@ -319,9 +355,9 @@ impl Instance {
     /// Repeats the subscriptions to the neighbors that the oldest epoch has long been waiting for.
     pub fn renew_stalled_subscriptions(&mut self, now: Instant) {
         if self.progress.is_stalled(now) {
-            let missing_neighbors = self.list_missing_neighbors();
+            let waiting = self.worker.oldest_epoch_waiting();
             self.subscriber
-                .renew_subscriptions(|(worker, _)| missing_neighbors.contains(&worker));
+                .renew_subscriptions(|(worker, _)| waiting.senders().contains(&worker));
         }
     }
 
@@ -374,7 +410,9 @@ impl Instance {
         let mut step_count = 0;
         while self.worker.advance_epochs()? {
             step_count += 1;
-            if step_count == MAX_STEP_COUNT || self.context.clock.now() - start_time >= max_run_time
+            if step_count == MAX_STEP_COUNT
+                || self.worker.take_urgent_flag()
+                || self.context.clock.now() - start_time >= max_run_time
             {
                 return Ok(RunOutcome::Interrupted);
             }
@@ -388,13 +426,6 @@ impl Instance {
         Ok(RunOutcome::Waiting { has_idle_work })
     }
 
-    fn list_missing_neighbors(&self) -> Vec<usize> {
-        match self.worker.oldest_epoch_waiting() {
-            Waiting::Batches { senders, .. } => senders,
-            Waiting::Nothing | Waiting::EarlierEpoch(_) => Vec::new(),
-        }
-    }
-
     fn handle_event(&mut self, event: WorkerEvent, outbox: &mut Outbox) {
         match event {
             WorkerEvent::Send(Batch {
@@ -406,7 +437,7 @@ impl Instance {
                 ..
             }) => {
                 let position = Position { epoch, round };
-                self.progress.record_batch(position);
+                self.progress.record_batch(position, hop);
                 self.publisher
                     .publish(receiver, position, hop as u8, payload);
             }

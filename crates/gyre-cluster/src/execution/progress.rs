@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_dataflow::{Epoch, EpochProgress, Waiting, Worker};
+use gyre_dataflow::{Batch, Epoch, EpochProgress, Waiting, Worker};
 
 use super::Position;
 use crate::Instant;
@@ -21,6 +21,8 @@ pub struct ProgressMonitor {
     rounds: BTreeMap<Epoch, u32>,
     position: Position,
     position_reached_at: Instant,
+    /// Whether the oldest epoch has sent one since the last update, which is progress without a round.
+    has_sent_link_batch: bool,
     /// When the oldest epoch in flight became the oldest.
     epoch_started_at: Instant,
 }
@@ -32,6 +34,7 @@ impl ProgressMonitor {
             rounds: BTreeMap::new(),
             position: Position::start_of(first_epoch),
             position_reached_at: now,
+            has_sent_link_batch: false,
             epoch_started_at: now,
         }
     }
@@ -42,8 +45,12 @@ impl ProgressMonitor {
     }
 
     /// Records that the worker has sent a batch at `position`.
-    pub fn record_batch(&mut self, position: Position) {
-        self.rounds.insert(position.epoch, position.round);
+    pub fn record_batch(&mut self, position: Position, hop: usize) {
+        if hop == Batch::LINK_HOP {
+            self.has_sent_link_batch |= position.epoch == self.position.epoch;
+        } else {
+            self.rounds.insert(position.epoch, position.round);
+        }
     }
 
     /// Forgets `epoch`.
@@ -61,7 +68,7 @@ impl ProgressMonitor {
         if epoch != self.position.epoch || worker.next_input_epoch() == epoch {
             self.epoch_started_at = now;
         }
-        if position != self.position {
+        if std::mem::take(&mut self.has_sent_link_batch) || position != self.position {
             (self.position, self.position_reached_at) = (position, now);
         }
         position
@@ -76,7 +83,9 @@ impl ProgressMonitor {
     pub fn describe_wait(&self, worker: &Worker, worker_index: usize, now: Instant) -> WorkerWait {
         let progress = worker.progress().into_iter().next();
         let cause = match progress.as_ref().map(|progress| &progress.waiting) {
-            None => WaitCause::Input,
+            None if worker.group().is_base() => WaitCause::Input,
+            // The base group knows whether an epoch is due.
+            None => WaitCause::Neighbors(Vec::new()),
             Some(Waiting::Batches { senders, .. }) => WaitCause::Neighbors(senders.clone()),
             Some(Waiting::Nothing | Waiting::EarlierEpoch(_)) => WaitCause::Computation,
         };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::RangeBounds;
+use std::ops::{Range, RangeBounds};
 
 use bytes::Bytes;
 use gyre_dataflow::{Epoch, SortedMap};
@@ -67,16 +67,24 @@ impl Subscription {
 pub struct Publisher {
     node: NodeId,
     generation: u64,
+    /// The workers that share their rounds with this one. The others are behind links.
+    own_group: Range<usize>,
     retention: Retention,
     subscriptions: BTreeMap<InstanceId, Subscription>,
 }
 
 impl Publisher {
     /// Creates the publisher of an instance of `generation` on `node`.
-    pub fn new(node: NodeId, generation: u64, retention: Retention) -> Self {
+    pub fn new(
+        node: NodeId,
+        generation: u64,
+        own_group: Range<usize>,
+        retention: Retention,
+    ) -> Self {
         Self {
             node,
             generation,
+            own_group,
             retention,
             subscriptions: BTreeMap::new(),
         }
@@ -134,7 +142,9 @@ impl Publisher {
     /// Records that `subscriber` has sent a batch at `position`, so it has consumed that epoch's
     /// earlier rounds. Instances that keep pace therefore need no messages for credit.
     pub fn acknowledge_round(&mut self, subscriber: InstanceId, position: Position) {
-        if let Some(subscription) = self.subscriptions.get_mut(&subscriber) {
+        if self.own_group.contains(&subscriber.0)
+            && let Some(subscription) = self.subscriptions.get_mut(&subscriber)
+        {
             subscription.acknowledge_range(Position::start_of(position.epoch)..position);
         }
     }
@@ -169,7 +179,8 @@ impl Publisher {
                 continue;
             };
             let is_remote = node != self.node;
-            if is_remote && !tick.is_due(first.epoch) {
+            // Holding back a link batch would serialize the groups of a loop.
+            if is_remote && self.own_group.contains(&worker) && !tick.is_due(first.epoch) {
                 continue;
             }
             let mut fragments = Vec::new();
@@ -258,6 +269,7 @@ mod tests {
         let mut publisher = Publisher::new(
             NodeId(0),
             0,
+            0..2,
             Retention::new(BatchLog::new(spill_files, u64::MAX), u64::MAX),
         );
         publisher.subscribe(SUBSCRIBER, 0, Position::start_of(0));

@@ -199,7 +199,7 @@ impl WorkerService {
     fn create_worker_config(&self) -> WorkerConfig {
         WorkerConfig {
             index: self.index,
-            grid: self.context.cluster.grid.clone(),
+            layout: self.context.cluster.worker_layout(),
             seed: self.context.cluster.seed,
             max_epochs_in_flight: self.context.settings.max_epochs_in_flight,
         }
@@ -280,7 +280,7 @@ impl WorkerService {
             ..
         } = self;
         store.report_restored(outbox);
-        let neighbors = context.cluster.grid.neighbors(*index);
+
         let byte_count = runs.iter().map(|run| run.byte_count).sum();
         let metrics = WorkerMetrics::new(&context.metrics, *index);
         if let Some(epoch) = epoch {
@@ -294,8 +294,8 @@ impl WorkerService {
                 .restore_microseconds
                 .add(duration.as_micros() as u64);
         }
-        let mut instance =
-            Instance::start(context, *store, worker, neighbors, byte_count, view, outbox)?;
+        let mut instance = Instance::start(context, *store, worker, byte_count, view, outbox)?;
+        instance.limit_epochs(self.failures.get_end_epoch());
         instance.adopt_view(view)?;
         Ok(Some(Box::new(instance)))
     }
@@ -468,7 +468,7 @@ impl Service for WorkerService {
         let (mut run_time, mut previous_epoch) = (None, None);
         if let Some(instance) = &mut self.instance {
             while let Some(delivery) = self.recomputation.pop_input(&self.view, outbox) {
-                instance.handle_input(delivery, |epoch| self.failures.allows_epoch(epoch));
+                instance.handle_input(delivery);
             }
             if is_report_due {
                 instance.renew_stalled_subscriptions(now);

@@ -86,20 +86,24 @@ impl Subscriber {
         Some(payload.freeze())
     }
 
-    /// Sends the subscriptions and credit that are due, for an instance that is at `position`.
+    /// Sends the subscriptions and credit that are due, given the position for each sender.
     pub fn send_subscriptions(
         &mut self,
-        position: Position,
+        get_position: impl Fn(usize) -> Position,
         received: &ReceivedDigests,
         outbox: &mut Outbox,
     ) {
         self.partial_batches.retain(|sender, (batch_position, _)| {
-            *batch_position >= position || self.sources.contains_key(sender)
+            *batch_position >= get_position(sender.0) || self.sources.contains_key(sender)
         });
         for (&(worker, node), source) in &mut self.sources {
+            if source.subscribed_position.is_some() && !source.needs_credit {
+                continue;
+            }
+            let position = get_position(worker);
             if source
                 .subscribed_position
-                .is_none_or(|last| source.needs_credit && last < position)
+                .is_none_or(|last| last < position)
             {
                 let message = ExchangeMessage::Subscribe {
                     session: self.session,

@@ -69,7 +69,8 @@ impl Clients {
         let mut placements = initial_view.partitions.iter();
         let led_partition = placements.position(|placement| placement.preferred_leader == node);
         Self {
-            anonymous_partition: led_partition.unwrap_or(node.0 as usize % cluster.worker_count()),
+            anonymous_partition: led_partition
+                .unwrap_or(node.0 as usize % cluster.partition_count()),
             cluster,
             pending: BTreeMap::new(),
             forwarded_bytes: 0,
@@ -116,7 +117,7 @@ impl Clients {
         &self,
         request: LogRequest,
     ) -> Result<Vec<(usize, PartitionRequest)>, LogError> {
-        let partition_count = self.cluster.worker_count();
+        let partition_count = self.cluster.partition_count();
         let find_partition = |name: &str| find_producer_partition(name, &self.cluster);
         let single_request = match request {
             LogRequest::Append(append) => {
@@ -219,12 +220,12 @@ impl Clients {
                 if let Some(SealPhase::FindOpenEpoch { open_epoch, .. }) = &mut client.seal_phase {
                     *open_epoch = epoch.max(*open_epoch);
                 }
-                client.advance_seal(self.cluster.worker_count())
+                client.advance_seal(self.cluster.partition_count())
             }
             Ok(PartitionResponse::Archived(range)) => {
                 unreachable!("the service resolves {range:?}")
             }
-            Ok(PartitionResponse::Sealed) => client.advance_seal(self.cluster.worker_count()),
+            Ok(PartitionResponse::Sealed) => client.advance_seal(self.cluster.partition_count()),
         };
         if let Action::Reply(_) = action {
             self.forwarded_bytes -= client.payload_bytes;
@@ -310,7 +311,7 @@ fn find_producer_partition(name: &str, cluster: &ClusterConfig) -> usize {
         .rsplit_once('@')
         .and_then(|(_, suffix)| suffix.parse().ok());
     let number = number.unwrap_or_else(|| xxh3_64_with_seed(name.as_bytes(), cluster.seed));
-    (number % cluster.worker_count() as u64) as usize
+    (number % cluster.partition_count() as u64) as usize
 }
 
 fn repeat_request(

@@ -30,7 +30,7 @@ impl NodeHandle {
         epoch: Option<Epoch>,
         request: Vec<u8>,
     ) -> WorkerReply {
-        let worker_count = self.cluster().worker_count();
+        let worker_count = self.cluster().base_worker_count();
         if worker >= worker_count {
             let reason = format!("worker {worker} does not exist: worker_count is {worker_count}");
             return Err(QueryError::Invalid(reason));
@@ -102,7 +102,7 @@ impl NodeHandle {
 
 impl QueryTransport for NodeHandle {
     fn partitioner(&self) -> Partitioner {
-        Partitioner::new(self.cluster().seed, self.cluster().worker_count())
+        Partitioner::new(self.cluster().seed, self.cluster().base_worker_count())
     }
 
     async fn query(

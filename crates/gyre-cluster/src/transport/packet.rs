@@ -41,7 +41,13 @@ pub struct ClusterFingerprint {
 
 impl ClusterFingerprint {
     pub fn new(cluster: &ClusterConfig) -> Self {
-        let job = postcard::to_vec(&(cluster.seed, &cluster.grid, &cluster.job_identity));
+        let job = postcard::to_vec(&(
+            cluster.seed,
+            &cluster.grid,
+            &cluster.regions,
+            cluster.copy_count,
+            &cluster.job_identity,
+        ));
         Self {
             cluster_id: cluster.cluster_id,
             job_hash: xxhash_rust::xxh3::xxh3_64(&job.expect("strings are serializable")),

@@ -102,6 +102,8 @@ impl Cluster {
         });
         let config = ClusterConfig {
             cluster_id: ClusterId(seed),
+            regions: Vec::new(),
+            copy_count: 1,
             seed,
             grid: gyre_dataflow::Grid::for_worker_count(partition_count),
             job_identity: Vec::new(),

@@ -85,6 +85,8 @@ impl Cluster {
         };
         let config = ClusterConfig {
             cluster_id: ClusterId(0),
+            regions: Vec::new(),
+            copy_count: 1,
             seed,
             grid: gyre_dataflow::Grid::for_worker_count(worker_count),
             job_identity: Vec::new(),

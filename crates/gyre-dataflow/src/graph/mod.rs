@@ -88,6 +88,7 @@ pub(crate) struct Graph {
     pub(crate) edges: Vec<Edge>,
     pub(crate) channels: Vec<Rc<dyn Channel>>,
     pub(crate) links: Vec<Link>,
+    region_names: Vec<String>,
     pub(crate) input: Option<(Location, Output<InputBatch>)>,
     pub(crate) output: Rc<RefCell<std::collections::BTreeMap<crate::Epoch, Vec<u8>>>>,
 }
@@ -143,6 +144,11 @@ impl Dataflow {
         xxhash_rust::xxh3::xxh3_64(&crate::codec::encode(&(vertices, edges)))
     }
 
+    /// Returns the names of the regions created so far.
+    pub fn list_region_names(&self) -> Vec<String> {
+        self.root.graph().region_names.clone()
+    }
+
     /// Returns the scope of the base group, outside all loops.
     pub fn root(&self) -> Scope {
         self.root.clone()
@@ -153,6 +159,7 @@ impl Dataflow {
     ///
     /// Its operators must share no state with those outside it.
     pub fn new_region(&self, name: &str) -> Scope {
+        self.root.graph().region_names.push(name.to_owned());
         let shared = &self.root.shared;
         let region_index = shared
             .layout

@@ -122,11 +122,15 @@ impl Worker {
 
     /// Returns what the oldest epoch in flight waits for. It is cheaper than [`Self::progress`].
     pub fn oldest_epoch_waiting(&self) -> Waiting {
-        if self.epochs.is_empty() {
-            Waiting::Nothing
-        } else {
-            self.describe_waiting(0)
+        if !self.epochs.is_empty() {
+            return self.describe_waiting(0);
         }
+        // Outside the base group, the first link starts the next epoch.
+        let first_link =
+            (self.links.iter()).find(|link| !self.group.is_base() && !link.senders.is_empty());
+        first_link.map_or(Waiting::Nothing, |link| {
+            Waiting::for_batches(Batch::LINK_HOP, link.senders.clone())
+        })
     }
 
     fn describe_waiting(&self, index: usize) -> Waiting {

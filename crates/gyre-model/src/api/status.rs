@@ -24,8 +24,12 @@ pub struct Status {
     pub redundancy: Redundancy,
     /// Why `redundancy` is not `full`. A large cluster lists a sample.
     pub redundancy_issues: Vec<String>,
-    /// The number of workers, which is also the number of log partitions.
+    /// The number of workers in all groups, without their copies.
     pub worker_count: u32,
+    /// The groups, in the order of their workers' indexes.
+    pub worker_groups: Vec<WorkerGroupStatus>,
+    /// The number of log partitions.
+    pub partition_count: u32,
     /// The members, in increasing order of id.
     pub nodes: Vec<NodeStatus>,
     /// What the oldest incomplete epoch waits for. It is empty while epochs complete on time.
@@ -101,4 +105,17 @@ pub struct BlockedOn {
 pub struct MembershipReply {
     /// The node concerned.
     pub node: u32,
+}
+
+/// Workers that run one part of the job together.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct WorkerGroupStatus {
+    /// `base`, or a region of the job. Several groups of one region are numbered, as in `rank-0`.
+    pub name: String,
+    /// The index of the group's first worker.
+    pub first_worker: u32,
+    /// The number of workers.
+    pub worker_count: u32,
+    /// The number of running copies that each worker should have.
+    pub copy_count: u32,
 }

@@ -86,7 +86,7 @@ impl Subscription for ResultSubscription {
 
     fn stream_provisional(&self, budget: ReplyBudget) -> BoxStream<'static, (Epoch, String)> {
         let (results, keys) = (Arc::clone(&self.results), self.keys.clone());
-        let worker_count = results.context.node.cluster().worker_count();
+        let worker_count = results.context.node.cluster().base_worker_count();
         let social = (self.social.as_ref()).map(|social| social.stream_provisional(budget.clone()));
         let estimates = async_stream::stream! {
             let mut previous_events = vec![String::new(); keys.len()];

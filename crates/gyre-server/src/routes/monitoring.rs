@@ -88,6 +88,8 @@ pub(super) async fn get_status(
         },
         redundancy_issues: status.redundancy_issues,
         worker_count: server.node.cluster().worker_count() as u32,
+        worker_groups: describe_worker_groups(server.node.cluster()),
+        partition_count: server.node.cluster().partition_count() as u32,
         nodes,
         blocked_on: status
             .blocked_on
@@ -198,4 +200,23 @@ pub(super) async fn get_metrics(State(server): State<Arc<Server>>) -> impl IntoR
         [(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)],
         exposition.render(),
     )
+}
+
+fn describe_worker_groups(
+    cluster: &gyre_cluster::ClusterConfig,
+) -> Vec<gyre_model::api::WorkerGroupStatus> {
+    let layout = cluster.worker_layout();
+    let describe_group = |group: gyre_dataflow::WorkerGroup| {
+        let region = &layout.regions()[group.region_index];
+        gyre_model::api::WorkerGroupStatus {
+            name: match region.group_count {
+                1 => region.name.clone(),
+                _ => format!("{}-{}", region.name, group.group_index),
+            },
+            first_worker: group.first_worker as u32,
+            worker_count: group.workers().len() as u32,
+            copy_count: cluster.copy_count as u32,
+        }
+    };
+    layout.groups().map(describe_group).collect()
 }

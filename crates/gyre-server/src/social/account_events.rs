@@ -110,7 +110,7 @@ pub(super) fn search_log(
     async_stream::try_stream! {
         // Dropping the stream aborts the searches.
         let (mut searches, mut queues) = (JoinSet::new(), Vec::new());
-        for partition in 0..node.cluster().worker_count() {
+        for partition in 0..node.cluster().partition_count() {
             let (from_epoch, to_epoch) = epochs.clone().into_inner();
             let read = ReadRequest { partition, from_epoch, to_epoch, cursor: None };
             let (sender, queue) = mpsc::channel(READ_AHEAD_BATCH_COUNT);

@@ -91,7 +91,7 @@ pub(super) async fn read_events(
         )
         .await;
     }
-    let partition_count = node.cluster().worker_count();
+    let partition_count = node.cluster().partition_count();
     let permit = social.reserve_download(partition_count)?;
     let partitions = (0..partition_count).collect();
     let scan = LogScan::open(node.clone(), partitions, epochs, BatchKind::Events).await?;

@@ -25,7 +25,7 @@ pub(super) struct ProvisionalFeed {
 impl ProvisionalFeed {
     /// Spawns the sampling task.
     pub fn start(node: NodeHandle) -> Self {
-        let worker_count = node.cluster().worker_count();
+        let worker_count = node.cluster().base_worker_count();
         let reader = Reader::new(node);
         let feed = Self {
             samples: watch::Sender::default(),

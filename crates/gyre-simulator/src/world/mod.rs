@@ -106,6 +106,8 @@ impl World {
         let active_count = scenario.node_count - scenario.spare_count;
         let cluster = ClusterConfig {
             cluster_id: ClusterId(scheduler.random.random()),
+            regions: Vec::new(),
+            copy_count: 1,
             seed: scheduler.random.random(),
             grid: gyre_dataflow::Grid::for_worker_count(scenario.worker_count),
             job_identity: job.identity(),

@@ -37,11 +37,6 @@ impl ShareFunction {
         }
     }
 
-    #[inline]
-    pub fn get_out_degree(&self) -> usize {
-        (self.divisor / 100) as usize
-    }
-
     /// Returns the share for `mass`, which is 0 without out-edges, and its slack.
     #[inline]
     pub fn evaluate(&self, mass: u64) -> (u64, Slack) {

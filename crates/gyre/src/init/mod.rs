@@ -53,6 +53,8 @@ pub struct InitCommand {
     /// [default: the fewest packets and hops]
     #[arg(long, value_name = "LENGTHS", value_delimiter = ',')]
     grid: Vec<usize>,
+    #[command(flatten)]
+    groups: crate::group_options::GroupOptions,
     /// The job file
     #[arg(long, value_name = "FILE")]
     job: Option<PathBuf>,
@@ -92,9 +94,18 @@ impl InitCommand {
             },
             usize::from,
         );
-        let active_count = self.count_compute_nodes(node_count, workers_per_node)?;
+        let mut active_count = self.count_compute_nodes(node_count, workers_per_node)?;
+        if !self.groups.groups.is_empty() && self.spares.is_none() && self.compute_nodes.is_none() {
+            let copy_count = self.groups.get_copy_count(node_count)?;
+            let layout =
+                (self.groups).build_layout(&job, active_count * workers_per_node / copy_count)?;
+            active_count =
+                node_count.min(layout.worker_count().div_ceil(workers_per_node) * copy_count);
+        }
         let worker_count = active_count * workers_per_node;
-        if let Some(better_count) = find_cheaper_node_count(active_count, workers_per_node) {
+        if self.groups.groups.is_empty()
+            && let Some(better_count) = find_cheaper_node_count(active_count, workers_per_node)
+        {
             print_diagnostic(format_args!(
                 "warning: {worker_count} workers form a grid with many neighbors per worker; --compute-nodes {better_count} would send far fewer packets"
             ));
@@ -127,6 +138,8 @@ impl InitCommand {
             bootstrap_config.cluster.grid = Grid::new(&self.grid);
         }
 
+        (self.groups).configure_cluster(&mut bootstrap_config.cluster, &job)?;
+        let worker_count = bootstrap_config.cluster.worker_count();
         if !self.insecure {
             write_certificates(&bundle, &addresses)?;
         }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::address::NodeAddress;
 use crate::bundle::BootstrapConfig;
 use crate::files::{read_json, write_json};
+use crate::group_options::GroupOptions;
 use crate::node::{ServerFile, format_directory_name, open_data_directory, parse_directory_index};
 
 const STATE_FILE: &str = "up.json";
@@ -115,16 +116,23 @@ impl ClusterDirectory {
     }
 
     /// Creates the data directories of a new cluster.
-    pub fn create_cluster(&self, layout: Layout, job: &ConfiguredJob) -> Result<()> {
+    pub fn create_cluster(
+        &self,
+        layout: Layout,
+        groups: &GroupOptions,
+        job: &ConfiguredJob,
+    ) -> Result<()> {
         let describe_founder =
             |index| Ok(layout.get_address(index)?.describe_founder(index, false));
         let founders = (0..layout.node_count)
             .map(describe_founder)
             .collect::<Result<_>>()?;
         let worker_count = layout.node_count * layout.workers_per_node;
+        let mut cluster = ClusterConfig::generate(founders, worker_count, job.identity());
+        groups.configure_cluster(&mut cluster, job)?;
         let bootstrap_config = BootstrapConfig {
             job_file: job.settings().to_toml(),
-            cluster: ClusterConfig::generate(founders, worker_count, job.identity()),
+            cluster,
             server: ServerFile {
                 access: Default::default(),
                 awaits_load: true,

@@ -65,6 +65,8 @@ pub struct UpCommand {
     #[arg(long, conflicts_with = "demo")]
     await_load: bool,
     #[command(flatten)]
+    groups: crate::group_options::GroupOptions,
+    #[command(flatten)]
     runtime: RuntimeOptions,
     #[command(flatten)]
     edge_list: gyre_tools::EdgeListArgs,
@@ -84,7 +86,7 @@ impl UpCommand {
         let is_new = stored_layout.is_none();
         if is_new {
             check_new_job(&job)?;
-            directory.create_cluster(layout, &job)?;
+            directory.create_cluster(layout, &self.groups, &job)?;
         }
 
         let mut processes = NodeProcesses::default();

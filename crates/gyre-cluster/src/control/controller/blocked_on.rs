@@ -157,7 +157,12 @@ pub(super) fn list_blocking_workers(
             .iter()
             .any(|&(source, target)| target == node && view.is_live(source));
         let reason = match (instance, own_wait.map(|wait| &wait.cause)) {
-            _ if partitions[worker].is_some_and(|report| report.has_lost_records) => {
+            _ if partitions
+                .get(worker)
+                .copied()
+                .flatten()
+                .is_some_and(|report| report.has_lost_records) =>
+            {
                 BlockReason::InputLost
             }
             _ if !view.is_live(node) || (is_suspect && (is_awaited || instance.is_none())) => {

@@ -199,7 +199,7 @@ fn place_holders(draft: &mut Draft, worker: usize) {
     let placement = &draft.view.workers[worker];
     let committed_holders = draft.view.committed_holders(worker);
     let mut holders: Vec<_> = placement.instances().collect();
-    if !(draft.settings.hot_standby && placement.copy.is_some()) {
+    if !(draft.has_permanent_copies() && placement.copy.is_some()) {
         holders
             .extend(choose_backup(draft, worker).filter(|&backup| placement.copy != Some(backup)));
     }
@@ -231,7 +231,7 @@ fn place_holders(draft: &mut Draft, worker: usize) {
 /// Returns the node that stores the second copy, preferably one that would take the worker over.
 fn choose_backup(draft: &Draft, worker: usize) -> Option<NodeId> {
     let placement = &draft.view.workers[worker];
-    let replicas = &draft.view.partitions[worker].replicas;
+    let replicas = draft.view.get_input_replicas(worker);
     let current_backup = (placement.checkpoint_holders.iter().copied())
         .filter(|&node| node != placement.primary && draft.view.is_up(node))
         .min_by_key(|&node| {

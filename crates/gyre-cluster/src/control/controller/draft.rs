@@ -102,7 +102,7 @@ impl<'a> Draft<'a> {
         }
         let live_nodes = view.nodes.keys().filter(|&&node| view.is_live(node));
         let storage_count = (live_nodes.clone())
-            .filter(|&&node| view.is_up(node) && draft.get_load(node).primary_count == 0)
+            .filter(|&&node| view.is_up(node) && draft.get_load(node).instance_count() == 0)
             .count();
         draft.enforces_roles = layout.has_dedicated_roles
             && storage_count >= REPLICA_COUNT.max(live_nodes.count() / MAX_NODES_PER_STORAGE_NODE);
@@ -111,16 +111,17 @@ impl<'a> Draft<'a> {
 
     /// Returns whether healthy compute and storage nodes may trade roles to shorten the rounds.
     pub fn may_choose_compute_nodes(&self) -> bool {
-        self.layout.has_dedicated_roles
-            && self.settings.move_stragglers
-            && !self.settings.hot_standby
+        self.layout.has_dedicated_roles && self.settings.move_stragglers
+    }
+
+    /// Returns whether every worker runs twice, and not only during a move.
+    pub fn has_permanent_copies(&self) -> bool {
+        self.layout.copy_count > 1 || self.settings.hot_standby
     }
 
     /// Returns whether `node` should hold nothing but its workers and their checkpoints.
     pub fn is_compute_only(&self, node: NodeId) -> bool {
-        let load = self.get_load(node);
-        let is_move_target = load.copy_count > 0 && !self.settings.hot_standby;
-        self.enforces_roles && (load.primary_count > 0 || is_move_target)
+        self.enforces_roles && self.get_load(node).instance_count() > 0
     }
 
     /// Orders the nodes of a cluster with dedicated roles by how well they can take more data.
@@ -295,7 +296,7 @@ impl<'a> Draft<'a> {
             .iter()
             .enumerate()
             .all(|(worker, placement)| {
-                (placement.copy.is_none() || self.settings.hot_standby)
+                (placement.copy.is_none() || self.has_permanent_copies())
                     && placement
                         .instances()
                         .all(|node| self.view.is_live(node) && self.is_caught_up(node, worker))

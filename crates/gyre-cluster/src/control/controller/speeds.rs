@@ -65,7 +65,7 @@ impl SpeedPlanner {
         }
         self.record_loads(draft);
         if now - self.period_started_at >= OBSERVATION_PERIOD {
-            if self.backlogged_step_count * 2 > self.step_count {
+            if self.backlogged_step_count * 2 > self.step_count && !draft.has_permanent_copies() {
                 self.vacate_slowest_node(draft);
             }
             self.start_period(now);
@@ -159,8 +159,12 @@ fn sort_by_speed(draft: &Draft, nodes: impl Iterator<Item = NodeId>) -> Vec<(Dur
 
 /// Lets the slowest compute nodes trade places with the fastest candidates.
 fn swap_slow_nodes(draft: &mut Draft) {
-    let primaries = draft.view.workers.iter().map(|worker| worker.primary);
-    let compute_nodes = sort_by_speed(draft, primaries.collect::<BTreeSet<_>>().into_iter());
+    let nodes = draft
+        .view
+        .workers
+        .iter()
+        .flat_map(|worker| worker.instances());
+    let compute_nodes = sort_by_speed(draft, nodes.collect::<BTreeSet<_>>().into_iter());
     let pairs = compute_nodes.into_iter().rev().zip(list_candidates(draft));
     for ((slow_time, slow_node), (fast_time, fast_node)) in pairs {
         if slow_time < fast_time.mul_f32(MIN_INITIAL_RATIO) || slow_time == fast_time {

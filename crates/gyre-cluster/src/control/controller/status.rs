@@ -275,21 +275,20 @@ fn describe_nodes(
                 .entry(holder)
                 .and_modify(|node| node.checkpoints.push(worker));
         }
+    }
+    for (partition, placement) in view.partitions.iter().enumerate() {
         // A node that is being replaced stays a member until its successor has the whole log.
-        let members = partition_reports[worker]
+        let members = partition_reports[partition]
             .iter()
             .flat_map(|report| &report.members);
-        for &replica in members
-            .chain(&view.partitions[worker].replicas)
-            .collect::<BTreeSet<_>>()
-        {
+        for &replica in members.chain(&placement.replicas).collect::<BTreeSet<_>>() {
             nodes
                 .entry(replica)
-                .and_modify(|node| node.partitions.push(worker));
+                .and_modify(|node| node.partitions.push(partition));
         }
         nodes
-            .entry(view.partitions[worker].preferred_leader)
-            .and_modify(|node| node.led_partitions.push(worker));
+            .entry(placement.preferred_leader)
+            .and_modify(|node| node.led_partitions.push(partition));
     }
     let open_epochs = observations
         .list_reports(now)

@@ -33,7 +33,7 @@ impl StealTimePlanner {
     /// Lets the compute nodes with the most steal time trade roles with their checkpoints' holders.
     pub fn plan_moves(&mut self, draft: &mut Draft) {
         let now = draft.state.now;
-        if !draft.may_choose_compute_nodes()
+        if !draft.may_choose_compute_nodes() || draft.has_permanent_copies()
             || now < self.next_move_at
             || draft.steady_time < MIN_STEADY_TIME
             || draft.backlog_epoch_count < MIN_BACKLOG_EPOCH_COUNT

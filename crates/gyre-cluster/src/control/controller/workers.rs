@@ -92,7 +92,7 @@ impl WorkerPlanner {
                 draft.place_worker(worker, primary, None);
                 self.next_move_at = now + MOVE_TIMEOUT / 2;
             }
-        } else if !draft.settings.hot_standby {
+        } else if !draft.has_permanent_copies() {
             draft.place_worker(worker, copy, None);
         } else if !draft.view.is_up(primary) || is_imbalanced(draft, primary, copy) {
             draft.place_worker(worker, copy, draft.view.is_up(primary).then_some(primary));
@@ -125,7 +125,7 @@ fn get_hosting_cost(draft: &Draft, worker: usize, node: NodeId) -> impl Ord + us
         (!(is_dedicated && has_room)).then_some(instance_count),
         !draft.view.committed_holders(worker).contains(&node),
         is_dedicated.then(|| (Reverse(instance_count), draft.get_storage_cost(node))),
-        !draft.view.partitions[worker].replicas.contains(&node),
+        !draft.view.get_input_replicas(worker).contains(&node),
         draft.view.metadata_replicas.contains(&node),
         draft.is_spare(node),
     )
@@ -169,7 +169,7 @@ fn replace_failed_primary(draft: &mut Draft, worker: usize) {
     };
     // The checkpoint needs a second copy anyway. Fetching it to the worker's final node saves the
     // overloaded holder from serving it twice.
-    let copy = (needs_holder && !draft.settings.hot_standby && !has_room(target))
+    let copy = (needs_holder && !draft.has_permanent_copies() && !has_room(target))
         .then(|| draft.choose_up_node(&[target], |node| get_hosting_cost(draft, worker, node)))
         .flatten()
         .filter(|&node| has_room(node));
@@ -183,7 +183,7 @@ fn start_required_copy(draft: &mut Draft, worker: usize) {
     let placement = &draft.view.workers[worker];
     let primary = placement.primary;
     let must_leave = !draft.view.is_up(primary);
-    if placement.copy.is_some() || !(must_leave || draft.settings.hot_standby) {
+    if placement.copy.is_some() || !(must_leave || draft.has_permanent_copies()) {
         return;
     }
     let get_fit = estimate_memory_fit(draft, worker);

@@ -57,7 +57,7 @@ impl ControlService {
             if placement.primary != node && placement.checkpoint_holders.contains(&node) {
                 let neighbors = self.layout.list_neighbors(worker).into_iter();
                 peers.extend(neighbors.map(|neighbor| view.workers[neighbor].primary));
-                peers.extend(&view.partitions[worker].replicas);
+                peers.extend(view.get_input_replicas(worker));
             }
         }
         // Clients do not use the compute nodes.

@@ -107,7 +107,7 @@ impl Shard {
         let node = &self.environment.node;
         let config = WorkerConfig {
             index: self.index,
-            grid: self.plan.grid.clone(),
+            layout: self.plan.grid.clone().into(),
             seed: node.cluster().seed,
             max_epochs_in_flight: node.settings().max_epochs_in_flight,
         };

@@ -114,7 +114,7 @@ impl Shard {
 
     /// Returns the partitions that this shard reads.
     fn list_partitions(&self) -> Vec<usize> {
-        let partition_count = self.environment.node.cluster().worker_count();
+        let partition_count = self.environment.node.cluster().partition_count();
         let partitions = (self.index..partition_count).step_by(self.plan.hosts.len());
         partitions.collect()
     }

@@ -1,0 +1,120 @@
+//! The options of `up` and `init` that override the worker groups.
+
+use std::num::NonZero;
+use std::str::FromStr;
+
+use anyhow::{Context, Error, Result, bail, ensure};
+use gyre_cluster::ClusterConfig;
+use gyre_dataflow::{Dataflow, Grid, Job, WorkerLayout};
+
+/// Handles and event headers have room for this many workers.
+const MAX_WORKER_COUNT: usize = 1 << 15;
+
+/// One `--group NAME=SHAPE`.
+#[derive(Clone, Debug)]
+pub struct GroupShape {
+    name: String,
+    lengths: Vec<usize>,
+}
+
+impl FromStr for GroupShape {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (name, shape) =
+            (text.split_once('=')).context("expected NAME=SHAPE, such as rank=2x8")?;
+        let parse_length = |length: &str| length.trim().parse().map(NonZero::<usize>::get);
+        let lengths: Vec<usize> = (shape.split(['x', 'X', '×']).map(parse_length))
+            .collect::<Result<_, _>>()
+            .with_context(|| {
+                format!("SHAPE must be positive numbers joined by x, got {shape:?}")
+            })?;
+        let product = lengths
+            .iter()
+            .fold(1, |product, it| it.saturating_mul(product));
+        ensure!(
+            product <= MAX_WORKER_COUNT,
+            "{shape} exceeds {MAX_WORKER_COUNT} workers"
+        );
+        Ok(Self {
+            name: name.trim().to_owned(),
+            lengths,
+        })
+    }
+}
+
+/// Overrides of the layout.
+#[derive(Clone, Default, clap::Args)]
+pub struct GroupOptions {
+    /// Give a region of the job its own workers, as GROUPSxWIDTH (rank=2x8), or set the grid of the
+    /// base group (base=4x4x4) [default: chosen from the hosts]
+    #[arg(long = "group", value_name = "NAME=SHAPE")]
+    pub groups: Vec<GroupShape>,
+    /// The running copies of each worker. A second one hides a slow or failed machine, at twice
+    /// the memory and processor time [default: chosen from the hosts]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=2))]
+    pub copies: Option<u8>,
+}
+
+impl GroupOptions {
+    /// Returns the number of copies of each worker on `node_count` nodes.
+    pub fn get_copy_count(&self, node_count: usize) -> Result<usize> {
+        let copy_count = self.copies.map_or(1, usize::from);
+        ensure!(
+            copy_count <= node_count,
+            "--copies {copy_count} needs as many nodes with workers, got {node_count}"
+        );
+        Ok(copy_count)
+    }
+
+    /// Applies the overrides to a new `cluster`, whose workers so far stand for all copies.
+    pub fn configure_cluster(&self, cluster: &mut ClusterConfig, job: &dyn Job) -> Result<()> {
+        cluster.copy_count =
+            self.get_copy_count(cluster.founders.len() - cluster.count_spares())?;
+        if !self.groups.is_empty() || cluster.copy_count > 1 {
+            cluster.set_worker_layout(
+                &self.build_layout(job, cluster.worker_count() / cluster.copy_count)?,
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the layout of `job` that `--group` describes. Unless it sets the base group, that gets
+    /// what the others leave of `worker_count`.
+    pub fn build_layout(&self, job: &dyn Job, worker_count: usize) -> Result<WorkerLayout> {
+        let dataflow = Dataflow::new_detached();
+        job.build(&dataflow);
+        let region_names = dataflow.list_region_names();
+        let (mut base_grid, mut layout) = (None, WorkerLayout::from(Grid::new(&[1])));
+        for (index, GroupShape { name, lengths }) in self.groups.iter().enumerate() {
+            let is_repeated = self.groups[..index].iter().any(|it| it.name == *name);
+            ensure!(!is_repeated, "--group {name} is given twice");
+            match lengths[..] {
+                _ if name == WorkerLayout::BASE_NAME => base_grid = Some(Grid::new(lengths)),
+                _ if !region_names.contains(name) => bail!(
+                    "--group {name}: besides base, the job has only the regions {region_names:?}"
+                ),
+                [width] => layout = layout.with_region(name, 1, width),
+                [group_count, width] => layout = layout.with_region(name, group_count, width),
+                _ => bail!("--group {name}: SHAPE must be GROUPSxWIDTH, such as 2x8"),
+            }
+        }
+        let regions = &layout.regions()[1..];
+        let other_count = layout.worker_count() - 1;
+        ensure!(
+            base_grid.is_some() || other_count < worker_count,
+            "--group takes {other_count} of the {worker_count} workers, and leaves none for the base group"
+        );
+        let base_grid =
+            base_grid.unwrap_or_else(|| Grid::for_worker_count(worker_count - other_count));
+        for region in regions {
+            let [width, base_width] = [&region.grid, &base_grid].map(Grid::worker_count);
+            ensure!(
+                width <= base_width,
+                "--group {}: width {width} exceeds the {base_width} workers of the base group",
+                region.name
+            );
+        }
+        Ok(WorkerLayout::new(base_grid, regions.to_vec()))
+    }
+}
