@@ -58,7 +58,7 @@ fn build_status() -> Operation {
         redundancy: "full".into(),
         checkpoint_epoch: None,
         oldest_epoch: 0,
-        worker_count: 2,
+        partition_count: 2,
         nodes,
     })
 }

@@ -98,7 +98,7 @@ impl InitCommand {
         if !self.groups.groups.is_empty() && self.spares.is_none() && self.compute_nodes.is_none() {
             let copy_count = self.groups.get_copy_count(node_count)?;
             let layout =
-                (self.groups).build_layout(&job, active_count * workers_per_node / copy_count)?;
+                (self.groups).build_layout(&*job, active_count * workers_per_node / copy_count)?;
             active_count =
                 node_count.min(layout.worker_count().div_ceil(workers_per_node) * copy_count);
         }
@@ -138,7 +138,7 @@ impl InitCommand {
             bootstrap_config.cluster.grid = Grid::new(&self.grid);
         }
 
-        (self.groups).configure_cluster(&mut bootstrap_config.cluster, &job)?;
+        (self.groups).configure_cluster(&mut bootstrap_config.cluster, &*job)?;
         let worker_count = bootstrap_config.cluster.worker_count();
         if !self.insecure {
             write_certificates(&bundle, &addresses)?;
