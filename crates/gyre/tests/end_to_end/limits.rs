@@ -4,6 +4,7 @@ use std::io::Write;
 use std::net::TcpStream;
 
 use gyre_model::mix;
+use serde_json::json;
 
 use crate::support::{
     Cluster, Load, MANUAL_SEAL_JOB, open_connection, read_status, start_get, wait_for,
@@ -98,10 +99,18 @@ fn clients_that_do_not_read_take_bounded_memory_and_delay_no_write() {
     );
     let cluster = Cluster::start_with_files(1, &files, &options);
     let (api, address) = (cluster.get_api(0), cluster.ports.get_address(0));
+    // Long topics in ten communities make the series larger than any socket buffer.
+    let topics: Vec<_> = (0..10).map(|index| format!("{index:0256}")).collect();
+    api.send_epoch((10..20).flat_map(|source| {
+        [
+            json!({"type": "follow", "source": source, "target": source + 10}),
+            json!({"type": "message", "source": source, "topics": topics}),
+        ]
+    }));
     let last_epoch = api.complete_epochs(250);
 
     let paths = [
-        ("/v1/epochs", 400),
+        ("/v1/epochs", 100),
         ("/v1/epochs/latest/accounts/1/following?limit=10000", 50),
         ("/v1/subscribe?from_epoch=0", 50),
     ];
@@ -120,6 +129,7 @@ fn clients_that_do_not_read_take_bounded_memory_and_delay_no_write() {
     let series = wait_for("a series", || {
         Some(api.get("/v1/epochs")).filter(|reply| reply.status != 429)
     });
+    assert!(series.text.len() > 6 << 20, "{}", series.text.len());
     let series = series.expect_json();
     assert_eq!(
         series["summaries"][last_epoch as usize]["epoch"],

@@ -151,19 +151,28 @@ fn failover_onto_full_nodes_stays_within_the_limit() {
     assert_within_limit(&pids);
 }
 
+#[cfg(target_os = "linux")]
+fn flood_limited_node(resource: Resource, limit_bytes: u64) {
+    let cluster = Cluster::start("");
+    let _node = RestartedNode::start_with_limit(&cluster, 2, resource, limit_bytes);
+    let api = cluster.get_api(2);
+    api.wait_until_healthy(CLUSTER_SIZE);
+    let edge_count = fill_memory(&api).len() as u64 * EDGES_PER_BATCH;
+    assert!(edge_count > 0, "no input fits under {resource:?}");
+    let summary = api.wait_for_summary(select_future_epoch(&api));
+    assert_eq!(summary["edge_count"], edge_count);
+}
+
 #[test]
 #[cfg(target_os = "linux")]
-fn flood_is_refused_before_a_resource_limit_aborts_the_node() {
-    for (resource, limit_bytes) in [(Resource::DATA, 384 << 20), (Resource::AS, 512 << 20)] {
-        let cluster = Cluster::start("");
-        let _node = RestartedNode::start_with_limit(&cluster, 2, resource, limit_bytes);
-        let api = cluster.get_api(2);
-        api.wait_until_healthy(CLUSTER_SIZE);
-        let edge_count = fill_memory(&api).len() as u64 * EDGES_PER_BATCH;
-        assert!(edge_count > 0, "no input fits under {resource:?}");
-        let summary = api.wait_for_summary(select_future_epoch(&api));
-        assert_eq!(summary["edge_count"], edge_count);
-    }
+fn flood_is_refused_before_the_data_limit_aborts_the_node() {
+    flood_limited_node(Resource::DATA, 384 << 20);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn flood_is_refused_before_the_address_space_limit_aborts_the_node() {
+    flood_limited_node(Resource::AS, 512 << 20);
 }
 
 #[test]
