@@ -64,8 +64,8 @@ fn trigger_faults(events: &Stream<Event>) -> Stream<((u32, u32), i64)> {
     let hang_requests = events.flat_map(|event| matches!(event, Event::HangOnce).then_some(0_u8));
     hang_requests.broadcast().map(|_| {
         static IS_FIRST_NODE: LazyLock<bool> = LazyLock::new(|| File::create_new("hung").is_ok());
-        while *IS_FIRST_NODE {
-            std::thread::park();
+        if *IS_FIRST_NODE {
+            block_forever();
         }
     });
     let mut builder = events.scope().new_operator("faults");
@@ -79,15 +79,19 @@ fn trigger_faults(events: &Stream<Event>) -> Stream<((u32, u32), i64)> {
                     (0..32).for_each(|key| output.send(((key, std::process::id()), 1)))
                 }
                 Event::Poison => assert!(Path::new("fixed").exists(), "the event is poison"),
-                Event::Hang => loop {
-                    std::thread::park();
-                },
+                Event::Hang => block_forever(),
                 Event::Full => context.refuse_input("the job is full".to_owned()),
                 _ => {}
             }
         }
     });
     process_ids
+}
+
+fn block_forever() -> ! {
+    loop {
+        std::thread::park();
+    }
 }
 
 fn main() -> std::process::ExitCode {

@@ -14,7 +14,7 @@ use utoipa::IntoParams;
 
 use super::Server;
 use crate::extract::{Path, Query};
-use crate::{ApiError, Scope};
+use crate::{ApiError, ReplyBudget, Scope};
 
 fn convert_status(status: ProducerStatus) -> ProducerReply {
     ProducerReply {
@@ -108,7 +108,9 @@ pub(super) struct ListParameters {
 pub(super) async fn list_producers(
     State(server): State<Arc<Server>>,
     Query(parameters): Query<ListParameters>,
+    budget: ReplyBudget,
 ) -> Result<Json<ProducerList>, ApiError> {
+    let _permit = budget.reserve_rows(PRODUCER_PAGE_LENGTH).await?;
     let range = ProducerRange {
         prefix: parameters.prefix.unwrap_or_default(),
         after: parameters.after.unwrap_or_default(),
