@@ -30,6 +30,8 @@ pub struct Recomputation {
     is_verifying: bool,
     stored_outputs: BTreeMap<Epoch, Bytes>,
     deliveries: VecDeque<InputDelivery>,
+    /// The outputs of earlier epochs are dropped, because those epochs have been pruned.
+    first_stored_epoch: Epoch,
     /// Set if the instance has started from the snapshot.
     first_exact_epoch: Option<Epoch>,
 }
@@ -46,6 +48,7 @@ impl Recomputation {
             is_verifying,
             stored_outputs: BTreeMap::new(),
             deliveries: VecDeque::new(),
+            first_stored_epoch: 0,
             first_exact_epoch: None,
         }
     }
@@ -126,7 +129,8 @@ impl Recomputation {
     /// Returns the next sealed epoch, unless its stored summary has yet to arrive.
     pub fn pop_input(&mut self, view: &ClusterView, outbox: &mut Outbox) -> Option<InputDelivery> {
         let epoch = self.deliveries.front()?.epoch;
-        let needs_summary = self.is_verifying && epoch >= view.get_first_stored_epoch();
+        self.first_stored_epoch = view.get_first_stored_epoch();
+        let needs_summary = self.is_verifying && epoch >= self.first_stored_epoch;
         if needs_summary && !self.fetch_summary(epoch, outbox) {
             return None;
         }
@@ -140,7 +144,7 @@ impl Recomputation {
     /// Fails if `output` differs from the stored summary.
     pub fn check_output(&mut self, epoch: Epoch, output: &[u8]) -> Result<bool, JobFailure> {
         match self.stored_outputs.remove(&epoch) {
-            None => Ok(Some(epoch) >= self.first_exact_epoch),
+            None => Ok(epoch >= self.first_stored_epoch),
             Some(stored_output) if self.job.is_output_expected(&stored_output, output) => Ok(false),
             Some(_) => {
                 let message = format!(
