@@ -185,6 +185,9 @@ impl Controller {
                 issues.push(format!("the checkpoint of worker {worker} has {copy_count} of {CHECKPOINT_COPY_COUNT} current copies"));
             }
         }
+        if view.generation > 0 && view.committed_checkpoint.is_none() {
+            issues.push("the recomputed state has no checkpoint yet".to_owned());
+        }
         issues
     }
 }
