@@ -35,6 +35,16 @@ merged only against high watermarks that were requested after it existed.
 A partition that is far ahead is removed from the assignment. librdkafka's `pause` would resume inside a record batch, which
 [loses records on Tansu](audit-integrations.md).
 
+## Cost
+
+A first run with `--until-end`, which merges, on 600,000 records in 3 partitions of Tansu. The two versions alternated, in
+development builds on 32 cores with a load average of 80. Later runs do not merge, and were not timed.
+
+| | Time | CPU time of the bridge |
+|---|---|---|
+| Release 0.1.0 | 2.62, 3.01, 2.81 s | 1.67, 1.68, 1.64 s |
+| With the merge | 3.78, 3.52, 3.27 s | 2.22, 2.32, 2.14 s |
+
 ## Wrong guesses
 
 - `--until-end` first merged up to the high watermarks and then read on to each partition's end. While producers are switching,

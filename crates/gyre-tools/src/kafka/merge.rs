@@ -250,6 +250,9 @@ mod tests {
         merger.set_end_offsets(&[(0, 1), (1, 1)].into(), false);
         assert!(take_steps(&mut merger).is_empty() && !merger.needs_end_offsets());
         push_record(&mut merger, 0, "a", 2);
+        // This record is also newer than the last request for end offsets.
+        assert!(take_steps(&mut merger).is_empty() && merger.needs_end_offsets());
+        merger.set_end_offsets(&[(0, 1), (1, 1)].into(), false);
         assert_eq!(take_steps(&mut merger), "0|1");
     }
 
@@ -262,6 +265,17 @@ mod tests {
             push_record(&mut merger, 1, "b", timestamp);
         }
         assert_eq!(take_steps(&mut merger), "011.");
+    }
+
+    #[test]
+    fn partition_that_is_far_ahead_pauses_until_its_queue_is_empty() {
+        let mut merger = create_merger([1, 1], true);
+        push_record(&mut merger, 1, &"a".repeat(MAX_QUEUED_BYTES), 1);
+        assert!(merger.take_pausing_change() && merger.is_paused(1));
+        push_record(&mut merger, 0, "b", 0);
+        assert!(!merger.take_pausing_change());
+        assert_eq!(take_steps(&mut merger), "01.");
+        assert!(merger.take_pausing_change() && !merger.is_paused(1));
     }
 
     #[test]

@@ -1,6 +1,9 @@
 //! Adding partitions moves keys between them. The records of a key must still apply in order.
 
 use std::ops::Range;
+use std::time::Duration;
+
+use gyre_model::mix;
 
 use super::bridge::*;
 use super::fake_broker::{BrokerState, FakeBroker};
@@ -91,4 +94,22 @@ fn moved_keys_wait_for_an_open_transaction_across_a_crash() {
     broker.lock_state().partitions[1].end_transaction(true);
     wait_until_saved(&broker, &cluster);
     assert_keys_in_order(&cluster, 0..4);
+}
+
+#[test]
+fn crashes_during_a_merge_keep_the_order() {
+    let (broker, cluster) = (FakeBroker::start(), Cluster::start(MANUAL_SEAL_JOB));
+    for number in 0..6 {
+        let partition_count = number as usize + 2;
+        produce_round(&mut broker.lock_state(), partition_count, number);
+        broker.lock_state().partitions[number as usize].max_fetch_record_count = Some(20);
+        for attempt in 0..2 {
+            let mut bridge = spawn_bridge(&cluster, &broker.format_options(), "");
+            bridge.wait_for_output("partitions of events");
+            std::thread::sleep(Duration::from_millis(mix(2 * number + attempt) % 300));
+            bridge.stop(libc::SIGKILL);
+        }
+    }
+    run_to_end(&cluster, &broker.format_options(), "").unwrap();
+    assert_keys_in_order(&cluster, 0..6);
 }
