@@ -120,6 +120,10 @@ impl TestCluster {
                 "worker {index} is deadlocked: {:?}",
                 worker.progress(),
             );
+            assert!(
+                !worker.has_link_batches(),
+                "worker {index} retains link batches of retired epochs"
+            );
         }
     }
 

@@ -179,6 +179,11 @@ impl Worker {
         }
     }
 
+    /// Returns whether the worker stores anything about a link batch that it has received.
+    pub(crate) fn has_link_batches(&self) -> bool {
+        !self.link_inboxes.is_empty() || !self.announced_epochs.is_empty()
+    }
+
     /// Returns whether an iteration has passed its records to another group since the last call.
     /// The driver should then send the batches before the worker does anything else.
     pub fn take_urgent_flag(&mut self) -> bool {

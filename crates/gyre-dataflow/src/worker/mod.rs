@@ -419,6 +419,7 @@ impl Worker {
             .for_each(|state| state.is_stalled = false);
         self.oldest_epoch += 1;
         self.inbox.remove_through(epoch);
+        self.link_inboxes.drain(..(epoch + 1, 0)).for_each(drop);
         for vertex in &mut self.vertices {
             vertex.operator.retire_epoch(epoch);
         }
