@@ -41,10 +41,12 @@ pub enum PeerMessage {
     Update(Update),
     /// Child to parent: summaries on their way to the leader.
     Offer(Vec<SummaryOffer>),
-    /// Child to parent: asks for a position that is current.
+    /// Child to parent or relay: asks for a position that is current.
     Read {
         /// Identifies the reply.
         read_id: u64,
+        /// The Raft term of the sender, if it votes in the metadata group.
+        voter_term: Option<u64>,
     },
     /// Parent to child. `position` covers everything committed before the read was sent.
     ReadReply {

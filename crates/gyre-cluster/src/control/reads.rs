@@ -26,7 +26,9 @@ pub(super) struct ReadBatcher<Reader> {
     id_offset: u64,
     timeout: Duration,
     retry_interval: Duration,
+    min_interval: Duration,
     next_read_number: u64,
+    next_read_at: Instant,
     next_retry_at: Instant,
     waiters: VecDeque<Waiter<Reader>>,
     /// Readers that wait for the local feed to reach their position.
@@ -39,7 +41,9 @@ impl<Reader> ReadBatcher<Reader> {
             id_offset,
             timeout,
             retry_interval,
+            min_interval: Duration::ZERO,
             next_read_number: 0,
+            next_read_at: Instant::ZERO,
             next_retry_at: Instant::ZERO,
             waiters: VecDeque::new(),
             confirmed: VecDeque::new(),
@@ -54,22 +58,34 @@ impl<Reader> ReadBatcher<Reader> {
         });
     }
 
-    /// Returns whether a new reader can have its read, or the last read is overdue.
-    pub fn is_read_due(&self, now: Instant) -> bool {
-        let (Some(oldest), Some(newest)) = (self.waiters.front(), self.waiters.back()) else {
-            return false;
-        };
+    /// Sets the shortest time between two reads.
+    pub fn set_min_interval(&mut self, min_interval: Duration) {
+        self.min_interval = min_interval;
+    }
+
+    /// Returns whether a reader waits for the answer to a read that has been sent.
+    pub fn has_unanswered_read(&self) -> bool {
+        (self.waiters.front()).is_some_and(|oldest| oldest.read_number < self.next_read_number)
+    }
+
+    /// Returns when a new reader can have its read, or else when the last read is overdue.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let (oldest, newest) = (self.waiters.front()?, self.waiters.back()?);
         let has_room = self.next_read_number - oldest.read_number < MAX_READS_IN_FLIGHT;
-        (has_room && newest.read_number == self.next_read_number) || now >= self.next_retry_at
+        match has_room && newest.read_number == self.next_read_number {
+            true => Some(self.next_read_at),
+            false => Some(self.next_retry_at),
+        }
     }
 
     /// Returns the id of a read to send now, if one is due.
     pub fn start_read(&mut self, now: Instant) -> Option<u64> {
-        if !self.is_read_due(now) {
+        if now < self.get_deadline()? {
             return None;
         }
         let read_id = self.next_read_number.wrapping_add(self.id_offset);
         self.next_read_number += 1;
+        self.next_read_at = now + self.min_interval;
         self.next_retry_at = now + self.retry_interval;
         Some(read_id)
     }

@@ -58,6 +58,22 @@ impl<S: StateMachine> Groups<S> {
         replica.request_read(token)
     }
 
+    /// Returns the term of the local replica of `group` if it is a voter. It has voted in no later
+    /// term.
+    pub fn get_voter_term(&self, group: GroupId) -> Option<u64> {
+        self.replicas.get(&group)?.get_voter_term()
+    }
+
+    /// Returns whether the state of `group` reflects every command that was committed when
+    /// [`Groups::get_voter_term`] returned `voter_term` on `voter`.
+    ///
+    /// That needs no message if this node leads in that term and the two are a quorum, because a
+    /// later leader would have needed the vote of one of them.
+    pub fn is_read_confirmed_by(&self, group: GroupId, voter: NodeId, voter_term: u64) -> bool {
+        let replica = self.replicas.get(&group);
+        replica.is_some_and(|replica| replica.is_read_confirmed_by(voter, voter_term))
+    }
+
     /// Returns the applied commands from `first_index` on, with their indexes: about `max_bytes` of
     /// them, and at least one if there is any. Indexes have gaps where Raft has its own entries.
     pub fn read_entries(

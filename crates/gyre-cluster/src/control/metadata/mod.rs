@@ -163,6 +163,16 @@ impl MetadataReplica {
         self.groups.request_read(GROUP, read_id)
     }
 
+    /// See [`Groups::get_voter_term`].
+    pub fn get_voter_term(&self) -> Option<u64> {
+        self.groups.get_voter_term(GROUP)
+    }
+
+    /// See [`Groups::is_read_confirmed_by`].
+    pub fn is_read_confirmed_by(&self, voter: NodeId, voter_term: u64) -> bool {
+        self.groups.is_read_confirmed_by(GROUP, voter.0, voter_term)
+    }
+
     /// Drives the group and records what it has committed in `feed`.
     ///
     /// Returns the ids of the reads that `feed` now satisfies.

@@ -128,10 +128,7 @@ impl ControlService {
         }
         let is_view_committed = self.feed.view().version >= leadership.proposed_view_version;
         let has_command = is_view_committed && self.requests.find_command().is_some();
-        let deadline = match self.feed.view().version != view_version
-            || has_command
-            || self.reads.is_read_due(now)
-        {
+        let deadline = match self.feed.view().version != view_version || has_command {
             true => Some(now),
             false => is_view_committed.then_some(leadership.next_plan_at),
         };

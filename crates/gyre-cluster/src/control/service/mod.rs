@@ -41,7 +41,7 @@ use super::peer_monitor::PeerMonitor;
 use super::protocol::{PeerMessage, Root, send_to_peer};
 use super::reads::ReadBatcher;
 use super::seal_times::SealTimes;
-use super::tree::{Children, Uplink};
+use super::tree::{Children, ReadRelay, Uplink, get_min_read_interval};
 use super::view_file::load_view;
 use super::{ClusterView, ControlMessage, ControlRequest, WaitCause, WorkerReport};
 use crate::metrics::Metric;
@@ -87,6 +87,7 @@ pub struct ControlService {
     pending_reports: BTreeMap<NodeId, NodeReport>,
     offers: Offers,
     reads: ReadBatcher<Reader>,
+    read_relay: ReadRelay,
     requests: Requests,
 
     /// The deadline that the last poll returned.
@@ -137,6 +138,7 @@ impl ControlService {
             pending_reports: BTreeMap::new(),
             offers: Offers::new(retry_interval),
             reads,
+            read_relay: ReadRelay::default(),
             requests: Requests::new(context.random_seed),
             deadline: Instant::ZERO,
             next_tick_at: Instant::ZERO,
@@ -219,7 +221,14 @@ impl ControlService {
                     self.offers.add_summary(now, &self.feed, summary)?;
                 }
             }
-            PeerMessage::Read { read_id } => self.reads.add_reader(
+            PeerMessage::Read {
+                read_id,
+                voter_term: Some(term),
+            } if self.replica.is_read_confirmed_by(peer, term) => {
+                let position = self.feed.position();
+                send_to_peer(outbox, peer, PeerMessage::ReadReply { read_id, position });
+            }
+            PeerMessage::Read { read_id, .. } => self.reads.add_reader(
                 now,
                 Reader::Child {
                     node: peer,
@@ -227,7 +236,8 @@ impl ControlService {
                 },
             ),
             PeerMessage::ReadReply { read_id, position } => {
-                self.reads.record_reply(read_id, position)
+                self.reads.record_reply(read_id, position);
+                (self.read_relay).record_reply(now, peer, self.reads.has_unanswered_read());
             }
             PeerMessage::Request {
                 forward_id,
@@ -355,8 +365,11 @@ impl ControlService {
             probe_deadline,
             self.children.get_silence_deadline(),
         ];
+        let read_deadline = self.get_root(now).and(self.reads.get_deadline());
         (deadlines.into_iter().flatten())
             .map(|deadline| deadline.max(self.next_tick_at))
+            .chain(read_deadline)
+            .chain(self.read_relay.get_deadline())
             .fold(self.next_heartbeat_at, Instant::min)
     }
 
@@ -412,12 +425,12 @@ impl ControlService {
         let Some(parent) = self.uplink.parent().filter(|_| self.leadership.is_none()) else {
             return;
         };
-        let has_root = self.uplink.get_root(now).is_some();
+        let root = self.uplink.get_root(now);
         if is_heartbeat_due {
             // Without a path to the leader, reports could only circulate and grow stale.
             let reports = std::mem::take(&mut self.pending_reports)
                 .into_values()
-                .filter(|_| has_root)
+                .filter(|_| root.is_some())
                 .collect();
             send_to_peer(
                 outbox,
@@ -428,15 +441,24 @@ impl ControlService {
                 },
             );
         }
-        if !has_root {
+        let Some(root) = root else {
             return;
-        }
+        };
         let summaries = self.offers.take_unsent(now);
         if !summaries.is_empty() {
             send_to_peer(outbox, parent, PeerMessage::Offer(summaries));
         }
         if let Some(read_id) = self.reads.start_read(now) {
-            send_to_peer(outbox, parent, PeerMessage::Read { read_id });
+            let (view, node) = (self.feed.view(), self.context.node_id);
+            let target = match parent == root.leader {
+                true => self.read_relay.route_read(now, view, node, parent),
+                false => parent,
+            };
+            let read = PeerMessage::Read {
+                read_id,
+                voter_term: self.replica.get_voter_term(),
+            };
+            send_to_peer(outbox, target, read);
         }
         self.requests
             .forward_requests(now, parent, self.context.settings.failure_timeout, outbox);
@@ -507,6 +529,11 @@ impl Service for ControlService {
             self.monitor.discount_pause(now, pause);
         }
         self.uplink.record_view(self.feed.view());
+        let min_read_interval = get_min_read_interval(self.feed.view(), self.context.node_id);
+        self.reads.set_min_interval(min_read_interval);
+        if self.read_relay.bypass_overdue_relay(now) {
+            self.reads.expedite_retry();
+        }
         if now >= self.next_tick_at {
             self.run_tick(now);
         }

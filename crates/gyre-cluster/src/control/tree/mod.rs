@@ -8,9 +8,11 @@
 //! link before the controller has noticed the failure.
 
 mod children;
+mod read_relay;
 mod uplink;
 
 pub(super) use self::children::Children;
+pub(super) use self::read_relay::{ReadRelay, get_min_read_interval};
 pub(super) use self::uplink::Uplink;
 use super::ClusterView;
 use crate::NodeId;

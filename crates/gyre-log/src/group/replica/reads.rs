@@ -48,6 +48,23 @@ impl<S: StateMachine> Replica<S> {
         self.queue_read(Read::Client { token })
     }
 
+    pub fn get_voter_term(&self) -> Option<u64> {
+        // A rejoining replica may have forgotten a vote in a later term.
+        let is_voter = !self.is_rejoining() && self.membership.voters.contains(&self.node);
+        is_voter.then_some(self.raw_node.raft.term)
+    }
+
+    pub fn is_read_confirmed_by(&self, voter: NodeId, voter_term: u64) -> bool {
+        let raft = &self.raw_node.raft;
+        let voters = self.membership.voters.iter();
+        let confirming_voters = voters.filter(|&&node| node == self.node || node == voter);
+        self.is_leader()
+            && raft.term == voter_term
+            && self.get_leader_term() == Some(voter_term)
+            && confirming_voters.count() >= self.membership.quorum_size()
+            && self.applied_index() == raft.raft_log.committed
+    }
+
     pub(super) fn queue_read(&mut self, read: Read) -> Result<(), NotLeader> {
         self.get_announced_leadership()?.reads.queued.push(read);
         Ok(())

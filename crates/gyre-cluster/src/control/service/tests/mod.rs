@@ -4,6 +4,7 @@ mod clocks;
 mod formation;
 mod network;
 mod random_faults;
+mod reads;
 mod settings;
 
 use std::time::Duration;

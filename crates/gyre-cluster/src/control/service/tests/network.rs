@@ -66,7 +66,7 @@ pub struct Network {
     pub expected_failures: BTreeMap<NodeId, Option<String>>,
     cluster: Arc<ClusterConfig>,
     in_flight: VecDeque<(NodeId, NodeId, Vec<u8>)>,
-    replies: BTreeMap<RequestId, ControlResult>,
+    pub replies: BTreeMap<RequestId, ControlResult>,
     next_id: u64,
 }
 
@@ -220,8 +220,8 @@ impl Network {
         self.run_process(node, vec![(Address::worker(node, 0), message)], Vec::new());
     }
 
-    /// Sends `request` to `node` and runs until it answers.
-    pub fn call(&mut self, node: NodeId, request: ControlRequest) -> ControlResult {
+    /// Sends `request` to `node`. Its result will appear in `replies`.
+    pub fn send_request(&mut self, node: NodeId, request: ControlRequest) -> RequestId {
         self.next_id += 1;
         let request_id = RequestId(self.next_id);
         let message = ControlMessage::Request {
@@ -230,6 +230,12 @@ impl Network {
         }
         .into();
         self.run_process(node, vec![(Address::gateway(node), message)], Vec::new());
+        request_id
+    }
+
+    /// Sends `request` to `node` and runs until it answers.
+    pub fn call(&mut self, node: NodeId, request: ControlRequest) -> ControlResult {
+        let request_id = self.send_request(node, request);
         self.run_until(|network| network.replies.contains_key(&request_id));
         self.replies.remove(&request_id).unwrap()
     }
