@@ -46,12 +46,6 @@ pub struct Settings {
     pub memory_limit_bytes: u64,
     /// Whether workers are moved off a node that the others keep waiting for.
     pub move_stragglers: bool,
-    /// Whether every worker permanently has a running copy on a second node.
-    ///
-    /// It shortens the pause after a failure by the restore and replay, about 0.5 s at 5 million
-    /// edges per worker. It is off because it costs about 55% more processor time and memory. Turn
-    /// it on if workers take many seconds to restore. See `journal/failure-handling.md`.
-    pub hot_standby: bool,
     /// Whether a node that runs no worker, but holds one's checkpoints, restores it as soon as the
     /// primary is silent, in parallel with the failure detection. See `journal/warm-standby.md`.
     pub warm_standby: bool,
@@ -117,7 +111,6 @@ impl Default for Settings {
             archive_object_bytes: 8 << 20,
             memory_limit_bytes: 0,
             move_stragglers: true,
-            hot_standby: false,
             warm_standby: true,
             standby_reserve_percent: 0,
             shared_tick: true,

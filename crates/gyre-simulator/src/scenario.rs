@@ -39,6 +39,8 @@ pub struct Scenario {
     pub spare_count: usize,
     /// The number of logical workers.
     pub worker_count: usize,
+    /// The number of permanent instances of each worker.
+    pub copy_count: usize,
     /// The number of distinct accounts in the workload.
     pub account_count: u64,
     /// Whether some batches are large enough to fill pages, segments and flow control windows.
@@ -103,12 +105,15 @@ impl Scenario {
             checkpoint_interval: Duration::from_millis(choose(random, &[300, 1000, 3000, 3000])),
             max_epochs_in_flight: choose(random, &[2, 4, 16, 16]),
             max_pending_bytes: choose(random, &[2 << 10, 64 << 20, 64 << 20]),
-            hot_standby: random.random_bool(0.15),
+            ..Settings::default()
+        };
+        let copy_count = 1 + usize::from(random.random_bool(0.15) && node_count - spare_count > 1);
+        let settings = Settings {
             shared_tick: random.random_bool(0.5),
             max_resident_batch_bytes: choose(random, &[1 << 10, 64 << 10, 64 << 20]),
             checkpoint_scrub_interval: Duration::from_secs(choose(random, &[2, 5])),
             archive_object_bytes: 2 << 10,
-            ..Settings::default()
+            ..settings
         };
         Self {
             seed,
@@ -117,6 +122,7 @@ impl Scenario {
             node_count,
             spare_count,
             worker_count: (node_count - spare_count) * workers_per_node,
+            copy_count,
             account_count: match random.random_bool(0.04) {
                 true => 3000,
                 false => choose(random, &[8, 40, 200]),
@@ -146,6 +152,7 @@ impl Scenario {
             node_count,
             spare_count: node_count - worker_count,
             worker_count,
+            copy_count: 1,
             account_count: 200,
             has_archive: false,
             has_large_batches: false,

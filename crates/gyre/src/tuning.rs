@@ -71,12 +71,12 @@ mod tests {
     fn overrides_change_only_the_named_settings() {
         let overrides = [
             "failure_timeout=2s",
-            "hot_standby=true",
+            "stop_on_job_failure=true",
             "max_pending_bytes=1000",
         ];
         let expected = Settings {
             failure_timeout: Duration::from_secs(2),
-            hot_standby: true,
+            stop_on_job_failure: true,
             max_pending_bytes: 1000,
             ..Settings::default()
         };
@@ -89,8 +89,8 @@ mod tests {
     #[test]
     fn invalid_overrides_are_rejected() {
         for text in [
-            "hot_standby",
-            "hot_standby=3",
+            "stop_on_job_failure",
+            "stop_on_job_failure=3",
             "failure_timeout=0s",
             "other=1",
             "allow_plaintext_peers=true",

@@ -39,9 +39,6 @@ struct Arguments {
     /// The duration of the steady phase.
     #[arg(long, default_value_t = 30)]
     steady_seconds: u64,
-    /// Keeps a running copy of every worker.
-    #[arg(long)]
-    hot_standby: bool,
     /// Where to create the temporary data directories.
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     directory: PathBuf,
@@ -53,10 +50,7 @@ async fn main() -> Result<()> {
     tracing_subscriber::fmt()
         .with_writer(std::io::stderr)
         .init();
-    let settings = Settings {
-        hot_standby: arguments.hot_standby,
-        ..Settings::default()
-    };
+    let settings = Settings::default();
     let change_bytes =
         arguments.change_megabytes_per_second * 1e6 * settings.epoch_interval.as_secs_f64();
     let job = PageJob {

@@ -14,6 +14,9 @@ use crate::{Epoch, Instant, NodeId};
 /// An instance within this many epochs of the last complete one counts as caught up.
 const MAX_CAUGHT_UP_LAG: u64 = 2;
 
+/// An instance that has caught up counts as such until it is more than this many epochs behind.
+const MAX_COPY_LAG: u64 = 20;
+
 /// The shortest interval over which a worker's load is averaged.
 const LOAD_WINDOW: Duration = Duration::from_millis(900);
 
@@ -46,8 +49,6 @@ pub struct NodeReport {
     pub memory: Option<MemoryUsage>,
     /// How long the reference computation took when the node last had nothing else to do.
     pub reference_time: Option<Duration>,
-    /// The recent fraction of the time for which the hypervisor kept the machine from running.
-    pub steal_fraction: f32,
     pub instances: Vec<InstanceReport>,
     /// The workers whose threads have work but do not run.
     pub stuck_workers: Vec<usize>,
@@ -67,6 +68,8 @@ pub struct InstanceReport {
     pub generation: u64,
     pub is_restoring: bool,
     pub is_caught_up: bool,
+    /// Whether the instance had caught up, has exceeded [`MAX_COPY_LAG`] and has not caught up again.
+    pub has_fallen_behind: bool,
     pub has_discarded_batches: bool,
     pub refusal_reason: Option<String>,
     pub retired_epoch: Option<Epoch>,
@@ -141,7 +144,6 @@ pub(super) struct Reporter {
     log: LogReport,
     memory: Option<MemoryUsage>,
     reference_time: Option<Duration>,
-    steal_fraction: f32,
     has_significant_change: bool,
 }
 
@@ -159,7 +161,6 @@ impl Reporter {
             log: LogReport::default(),
             memory: None,
             reference_time: None,
-            steal_fraction: 0.0,
             has_significant_change: false,
         }
     }
@@ -193,8 +194,15 @@ impl Reporter {
             instance.window_start = (now, report.clone());
         }
         let lag = count_epochs(complete_epoch).saturating_sub(count_epochs(report.retired_epoch));
+        let is_same_run = previous.generation == report.generation
+            && previous.retired_epoch.is_some()
+            && previous.retired_epoch <= report.retired_epoch;
+        let max_lag = match is_same_run && previous.is_caught_up {
+            true => MAX_COPY_LAG,
+            false => MAX_CAUGHT_UP_LAG,
+        };
         let is_caught_up = !report.is_restoring
-            && lag <= MAX_CAUGHT_UP_LAG
+            && lag <= max_lag
             && (report.retired_epoch.is_some() || complete_epoch.is_none());
         let wait = report
             .wait
@@ -215,6 +223,9 @@ impl Reporter {
             generation: report.generation,
             is_restoring: report.is_restoring,
             is_caught_up,
+            has_fallen_behind: is_same_run
+                && !is_caught_up
+                && (previous.is_caught_up || previous.has_fallen_behind),
             has_discarded_batches: report.has_discarded_batches,
             refusal_reason: report.refusal_reason.clone(),
             retired_epoch: report.retired_epoch,
@@ -240,10 +251,6 @@ impl Reporter {
             || report.pending_event_count / PENDING_EVENT_STEP
                 != self.log.pending_event_count / PENDING_EVENT_STEP;
         self.log = report;
-    }
-
-    pub fn record_steal_fraction(&mut self, fraction: f32) {
-        self.steal_fraction = fraction;
     }
 
     pub fn record_reference_time(&mut self, duration: Duration) {
@@ -306,7 +313,6 @@ impl Reporter {
             is_disk_full: self.is_disk_full,
             memory: self.memory,
             reference_time: self.reference_time,
-            steal_fraction: self.steal_fraction,
             checkpoints: self.checkpoints.clone(),
             led_partitions: self.log.led_partitions.clone(),
             unreachable_nodes,

@@ -91,7 +91,7 @@ pub enum NodeRole {
 pub struct WorkerStatus {
     /// The worker index.
     pub worker: usize,
-    /// Whether the instance is the target of a move or a hot standby.
+    /// Whether the instance is the target of a move or the second of two copies.
     pub is_copy: bool,
     /// Whether the instance has yet to report that it is running.
     pub is_restoring: bool,

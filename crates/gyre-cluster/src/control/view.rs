@@ -135,9 +135,9 @@ impl NodeState {
 /// Where one logical worker runs and where its checkpoints are stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerPlacement {
-    /// The node whose instance feeds the grid neighbors and answers queries.
+    /// The node of the only instance, of the source of a move, or of the healthier of two copies.
     pub primary: NodeId,
-    /// A second instance: the target of a move, or a hot standby.
+    /// A second instance: the target of a move, or the other permanent copy.
     pub copy: Option<NodeId>,
     /// The nodes that should store this worker's checkpoints, `primary` and
     /// `copy` included. A node that is listed here but not among the holders
@@ -257,6 +257,11 @@ impl WorkerPlacement {
     /// Returns the nodes that run an instance of the worker, primary first.
     pub fn instances(&self) -> impl Iterator<Item = NodeId> + use<> {
         std::iter::once(self.primary).chain(self.copy)
+    }
+
+    /// Returns the node of the instance that is not on `node`.
+    pub fn find_twin(&self, node: NodeId) -> Option<NodeId> {
+        self.instances().find(|&twin| twin != node)
     }
 
     /// Returns whether `node` runs the primary or the copy.

@@ -67,7 +67,7 @@ pub struct NodeStatus {
     pub version: Option<String>,
     /// The workers that it runs.
     pub workers: Vec<u32>,
-    /// The workers of which it runs a second copy, for a move or as a hot standby.
+    /// The workers of which it runs a second copy, permanently or for a move.
     pub worker_copies: Vec<u32>,
     /// The log partitions of which it holds a replica.
     pub partitions: Vec<u32>,

@@ -107,7 +107,7 @@ impl World {
         let cluster = ClusterConfig {
             cluster_id: ClusterId(scheduler.random.random()),
             regions: Vec::new(),
-            copy_count: 1,
+            copy_count: scenario.copy_count,
             seed: scheduler.random.random(),
             grid: gyre_dataflow::Grid::for_worker_count(scenario.worker_count),
             job_identity: job.identity(),

@@ -1,11 +1,14 @@
 //! Finds the workers that delay the completion of the oldest epoch, and the reasons.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use super::crash_loops::find_crashed_hosts;
 use super::observations::Observations;
 use crate::control::node_report::count_epochs;
-use crate::control::{BlockReason, BlockedOn, ClusterView, MemoryUsage, WaitCause, WorkerWait};
+use crate::control::{
+    BlockReason, BlockedOn, ClusterView, MemoryUsage, WaitCause, WorkerPlacement, WorkerWait,
+};
 use crate::{Epoch, Instant, NodeId};
 
 const STUCK_EXPLANATION: &str =
@@ -106,9 +109,28 @@ pub(super) fn list_blocking_workers(
     complete_epoch: Option<Epoch>,
     observations: &Observations,
 ) -> Vec<BlockedOn> {
-    let instances: Vec<_> = (view.workers.iter().enumerate())
-        .map(|(worker, placement)| observations.get_instance(now, view, placement.primary, worker))
-        .collect();
+    let links = observations.list_broken_links(now, view);
+    let is_suspect = |node| {
+        // The initial load saturates healthy nodes, which then answer probes late.
+        (complete_epoch.is_some() || observations.get_report(now, node).is_none())
+            && (links.iter()).any(|&(source, target)| target == node && view.is_live(source))
+    };
+    // A worker delays the others only as much as its most advanced instance does.
+    let choose_instance = |(worker, placement): (usize, &WorkerPlacement)| {
+        let instances = (placement.instances())
+            .map(|node| (node, observations.get_instance(now, view, node, worker)));
+        let best = instances.min_by_key(|&(node, instance)| {
+            (
+                !view.is_live(node),
+                !instance.is_some_and(|it| it.is_caught_up),
+                is_suspect(node) || observations.is_stuck(now, node, worker),
+                Reverse(instance.and_then(|it| it.retired_epoch)),
+            )
+        });
+        best.expect("a worker has a primary")
+    };
+    let (nodes, instances): (Vec<_>, Vec<_>) =
+        view.workers.iter().enumerate().map(choose_instance).unzip();
     // The longest wait for each worker's batches.
     let mut waits_for: Vec<Option<&WorkerWait>> = vec![None; instances.len()];
     for wait in instances
@@ -125,13 +147,11 @@ pub(super) fn list_blocking_workers(
             }
         }
     }
-    let links = observations.list_broken_links(now, view);
-
     let partitions = observations.list_partitions(now, view);
 
     let mut entries = Vec::new();
     for (worker, instance) in instances.into_iter().enumerate() {
-        let node = view.workers[worker].primary;
+        let node = nodes[worker];
         if let Some(hosts) = find_crashed_hosts(view, worker) {
             let hosts: Vec<_> = hosts.iter().map(NodeId::to_string).collect();
             let entry = BlockedOn {
@@ -153,9 +173,8 @@ pub(super) fn list_blocking_workers(
         let is_awaited = waits_for[worker].is_some();
         // If all workers stop taking input at the same epoch, none of them waits for another.
         let has_explanation = own_wait.is_some_and(|wait| wait.explanation.is_some());
-        let is_suspect = links
-            .iter()
-            .any(|&(source, target)| target == node && view.is_live(source));
+        let is_computing = own_wait.is_some_and(|wait| wait.cause == WaitCause::Computation);
+        let is_suspect = is_suspect(node) && !is_computing;
         let reason = match (instance, own_wait.map(|wait| &wait.cause)) {
             _ if partitions
                 .get(worker)

@@ -4,7 +4,7 @@
 //! and until it ends the node serves the checkpoint to no spare.
 
 use super::draft::Draft;
-use super::worker_loads::compute_median;
+use super::scores::compute_median;
 use crate::NodeId;
 
 /// Whether a worker fits in the memory of a node, best first.
@@ -35,7 +35,7 @@ pub(super) fn estimate_memory_fit(draft: &Draft, worker: usize) -> impl Fn(NodeI
             return MemoryFit::Likely;
         };
         let instance_count = draft.get_load(node).instance_count() as u64;
-        // A worker reuses the memory of a warm standby.
+        // The first worker reuses the memory that a former one has left.
         let used_bytes = if instance_count == 0 {
             0
         } else {

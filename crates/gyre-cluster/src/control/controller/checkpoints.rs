@@ -1,9 +1,11 @@
 //! Chooses checkpoint holders, commits checkpoints, and has the state recomputed if one is lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::copies::choose_successor;
 use super::draft::Draft;
+use super::workers::has_discarded_batches;
 use crate::control::CommittedCheckpoint;
 use crate::control::layout::CHECKPOINT_COPY_COUNT;
 use crate::control::node_report::count_epochs;
@@ -89,16 +91,14 @@ fn update_committed_holders(draft: &mut Draft) {
 
 /// Commits the newest epoch from which every worker can recover.
 ///
-/// The commit lets senders discard their batches up to that epoch, so every primary must have
+/// The commit lets senders discard their batches up to that epoch, so every worker must have
 /// passed it. Worker 0 cannot regenerate summaries up to it, so it must be complete.
 fn commit_newest_checkpoint(draft: &mut Draft) {
     let view = &draft.view;
-    let Some(stored) = draft
-        .observations
-        .get_checkpoints(view, view.workers[0].primary, 0)
-    else {
-        return;
-    };
+    let epochs: BTreeSet<_> = (view.workers[0].instances())
+        .filter_map(|node| draft.observations.get_checkpoints(view, node, 0))
+        .flat_map(|stored| stored.epochs.iter().copied())
+        .collect();
     let live_count = view
         .nodes
         .values()
@@ -109,13 +109,16 @@ fn commit_newest_checkpoint(draft: &mut Draft) {
         let holders: Vec<_> = (placement.checkpoint_holders.iter().copied())
             .filter(|&node| view.is_live(node) && draft.stores_checkpoint(node, worker, epoch))
             .collect();
-        let primary = draft.get_instance(placement.primary, worker)?;
-        (primary.retired_epoch >= Some(epoch)
-            && holders.contains(&placement.primary)
-            && holders.len() >= CHECKPOINT_COPY_COUNT.min(live_count))
+        let (writer, _) = draft
+            .iterate_permanent_instances(worker)
+            .find(|(node, instance)| {
+                instance.retired_epoch >= Some(epoch) && holders.contains(node)
+            })?;
+        (holders.len() >= CHECKPOINT_COPY_COUNT.min(live_count)
+            || may_commit_alone(draft, writer, worker, epoch))
         .then_some(holders)
     };
-    let newest = (stored.epochs.iter().rev().copied())
+    let newest = (epochs.into_iter().rev())
         .filter(|&epoch| {
             view.checkpoint_epoch() < Some(epoch) && Some(epoch) <= draft.state.complete_epoch
         })
@@ -129,6 +132,20 @@ fn commit_newest_checkpoint(draft: &mut Draft) {
     if newest.is_some() {
         draft.view.committed_checkpoint = newest;
     }
+}
+
+/// Returns whether the checkpoint of `worker` at `epoch` may be committed while only `writer` has it.
+///
+/// With two copies, no commit waits for a second holder that is down, is still fetching the committed
+/// checkpoint, or is a whole checkpoint interval behind.
+fn may_commit_alone(draft: &Draft, writer: NodeId, worker: usize, epoch: Epoch) -> bool {
+    let view = &draft.view;
+    let is_only_holder = view.committed_checkpoint.is_some()
+        && (view.committed_holders(worker).iter())
+            .all(|&node| node == writer || !view.is_live(node));
+    let stored = draft.observations.get_checkpoints(view, writer, worker);
+    draft.has_permanent_copies()
+        && (is_only_holder || stored.is_some_and(|stored| stored.epochs.last() > Some(&epoch)))
 }
 
 /// Returns to another generation if live nodes hold a newer checkpoint of it for every worker, as
@@ -163,23 +180,34 @@ fn resume_former_generation(draft: &mut Draft) {
 
 /// Returns the first epoch whose batches senders must keep for a copy that is behind the checkpoint.
 ///
-/// A primary that restores cannot regenerate those batches, and one that is short of disk space
-/// must release them. The copy then starts again from the committed checkpoint.
+/// A worker that restores cannot regenerate those batches, and one that is short of disk space
+/// must release them. The copy then starts again from the committed checkpoint, if a live node has it.
 fn find_replay_epoch(draft: &Draft) -> Option<Epoch> {
-    let checkpoint_epoch = draft.view.checkpoint_epoch()?;
+    let view = &draft.view;
+    let checkpoint_epoch = view.checkpoint_epoch()?;
+    let is_running =
+        |worker| (draft.iterate_permanent_instances(worker)).any(|(_, it)| it.is_caught_up);
+    // A new metadata leader has no reports yet.
+    let is_unreported = |worker: usize| {
+        let primary = view.workers[worker].primary;
+        view.is_live(primary) && draft.observations.get_last_report(primary).is_none()
+    };
+    let can_restore = |worker| {
+        view.committed_holders(worker)
+            .iter()
+            .any(|&node| view.is_live(node))
+    };
+    let can_replay =
+        (0..view.workers.len()).all(|worker| is_running(worker) || is_unreported(worker));
+    if has_discarded_batches(draft) || (!can_replay && (0..view.workers.len()).all(can_restore)) {
+        return None;
+    }
     let mut needed_epoch = checkpoint_epoch + 1;
-    for (worker, placement) in draft.view.workers.iter().enumerate() {
-        draft
-            .get_instance(placement.primary, worker)
-            .filter(|primary| {
-                draft.view.is_live(placement.primary)
-                    && primary.is_caught_up
-                    && !primary.has_discarded_batches
-            })?;
-        if let Some(node) = placement.copy.filter(|&node| draft.view.is_live(node)) {
+    for (worker, placement) in view.workers.iter().enumerate() {
+        for node in placement.instances().filter(|&node| view.is_live(node)) {
             let retired_epoch = draft
                 .get_instance(node, worker)
-                .and_then(|copy| copy.retired_epoch);
+                .and_then(|it| it.retired_epoch);
             needed_epoch = needed_epoch.min(count_epochs(retired_epoch));
         }
     }
@@ -193,13 +221,15 @@ fn find_replay_epoch(draft: &Draft) -> Option<Epoch> {
     (needed_epoch.max(epoch) <= checkpoint_epoch).then_some(epoch)
 }
 
-/// Lists the instances' nodes and one backup as holders. A former holder stays listed until they
+/// Lists the instances' nodes and one backup or successor as holders. A former holder stays listed until they
 /// have fetched enough copies of the committed checkpoint.
 fn place_holders(draft: &mut Draft, worker: usize) {
     let placement = &draft.view.workers[worker];
     let committed_holders = draft.view.committed_holders(worker);
     let mut holders: Vec<_> = placement.instances().collect();
-    if !(draft.has_permanent_copies() && placement.copy.is_some()) {
+    if draft.has_permanent_copies() {
+        holders.extend(choose_successor(draft, worker));
+    } else {
         holders
             .extend(choose_backup(draft, worker).filter(|&backup| placement.copy != Some(backup)));
     }

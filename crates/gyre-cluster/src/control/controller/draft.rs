@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use super::LeaderState;
 use super::observations::Observations;
-use super::worker_loads::compute_median;
+use super::scores::compute_median;
 use crate::control::layout::{Layout, REPLICA_COUNT};
-use crate::control::node_report::{InstanceReport, WorkerLoad};
+use crate::control::node_report::InstanceReport;
 use crate::control::{ClusterView, NodeState};
 use crate::{Epoch, NodeId, Settings};
 
@@ -116,7 +116,7 @@ impl<'a> Draft<'a> {
 
     /// Returns whether every worker runs twice, and not only during a move.
     pub fn has_permanent_copies(&self) -> bool {
-        self.layout.copy_count > 1 || self.settings.hot_standby
+        self.layout.copy_count > 1
     }
 
     /// Returns whether `node` should hold nothing but its workers and their checkpoints.
@@ -244,15 +244,54 @@ impl<'a> Draft<'a> {
         }
     }
 
-    /// Returns the loads of the primaries, by worker index.
-    ///
-    /// # Panics
-    ///
-    /// Panics unless [`Self::is_steady`] holds.
-    pub fn list_steady_loads(&self) -> impl Iterator<Item = &'a WorkerLoad> {
-        (self.view.workers.iter().enumerate())
-            .map(|(worker, placement)| self.get_instance(placement.primary, worker))
-            .map(|instance| &instance.expect("a steady worker has reported").load)
+    /// Lists `node` as the first checkpoint holder of `worker`, which makes it the successor.
+    pub fn prefer_holder(&mut self, worker: usize, node: NodeId) {
+        let holders = &mut self.view.workers[worker].checkpoint_holders;
+        let is_new = !holders.contains(&node);
+        holders.retain(|&holder| holder != node);
+        holders.insert(0, node);
+        self.get_load_mut(node).checkpoint_count += usize::from(is_new);
+    }
+
+    /// Iterates over the nodes that could take workers without giving up a worker or a log.
+    pub fn iterate_idle_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.view.nodes.keys().copied().filter(|node| {
+            let load = self.get_load(*node);
+            self.view.is_up(*node)
+                && load.instance_count() + load.replica_count == 0
+                && !self.view.metadata_replicas.contains(node)
+        })
+    }
+
+    /// Iterates over the instances of `worker` that live nodes have reported.
+    pub fn iterate_instances(
+        &self,
+        worker: usize,
+    ) -> impl Iterator<Item = (NodeId, &'a InstanceReport)> {
+        (self.view.workers[worker].instances())
+            .filter(|&node| self.view.is_live(node))
+            .filter_map(move |node| Some((node, self.get_instance(node, worker)?)))
+    }
+
+    /// Iterates over those of them that all receivers subscribe to, unlike the target of a move.
+    pub fn iterate_permanent_instances(
+        &self,
+        worker: usize,
+    ) -> impl Iterator<Item = (NodeId, &'a InstanceReport)> {
+        let primary = self.view.workers[worker].primary;
+        (self.iterate_instances(worker))
+            .filter(move |&(node, _)| node == primary || self.has_permanent_copies())
+    }
+
+    /// Returns whether the instance of `worker` on `node` keeps up, and can continue to.
+    pub fn is_healthy(&self, node: NodeId, worker: usize) -> bool {
+        self.view.is_live(node) && self.is_caught_up(node, worker) && !self.is_impaired(node)
+    }
+
+    /// Returns whether a node other than `node` runs a healthy instance of `worker`.
+    pub fn has_healthy_twin(&self, node: NodeId, worker: usize) -> bool {
+        (self.view.workers[worker].instances())
+            .any(|twin| twin != node && self.is_healthy(twin, worker))
     }
 
     /// Returns the reported state of the instance of `worker` on `node`.
@@ -289,18 +328,12 @@ impl<'a> Draft<'a> {
         Duration::from_secs(self.get_checkpoint_bytes(worker) / MIN_TRANSFER_BYTES_PER_SECOND)
     }
 
-    /// Returns whether no worker is recovering or moving.
+    /// Returns whether no worker is recovering or moving, other than behind a second copy.
     pub fn is_steady(&self) -> bool {
-        self.view
-            .workers
-            .iter()
-            .enumerate()
-            .all(|(worker, placement)| {
-                (placement.copy.is_none() || self.has_permanent_copies())
-                    && placement
-                        .instances()
-                        .all(|node| self.view.is_live(node) && self.is_caught_up(node, worker))
-            })
+        (self.view.workers.iter().enumerate()).all(|(worker, placement)| {
+            (placement.copy.is_none() || self.has_permanent_copies())
+                && (self.iterate_instances(worker)).any(|(_, instance)| instance.is_caught_up)
+        })
     }
 
     /// Returns the nodes that run the grid neighbors of `worker`.

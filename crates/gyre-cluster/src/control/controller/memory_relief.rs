@@ -27,7 +27,10 @@ pub(super) struct MemoryReliefPlanner {
 pub(super) fn list_exhausted_nodes(draft: &Draft) -> Vec<(NodeId, MemoryUsage)> {
     (draft.observations.list_reports(draft.state.now))
         .filter_map(|report| Some((report.node, report.memory?)))
-        .filter(|&(node, usage)| usage.is_exhausted() && draft.get_load(node).primary_count > 0)
+        .filter(|&(node, usage)| {
+            usage.is_exhausted()
+                && (0..draft.view.workers.len()).any(|worker| is_movable(draft, node, worker))
+        })
         .collect()
 }
 
@@ -55,16 +58,26 @@ impl MemoryReliefPlanner {
 
 /// Moves one worker from `source`, which has `usage`, to the node that offers the largest share.
 fn move_worker(draft: &mut Draft, source: NodeId, usage: MemoryUsage) -> Option<()> {
-    let worker = (draft.view.workers.iter()).rposition(|placement| placement.primary == source)?;
+    let worker =
+        (0..draft.view.workers.len()).rfind(|&worker| is_movable(draft, source, worker))?;
+    let twin =
+        (draft.view.workers[worker].find_twin(source)).filter(|_| draft.has_permanent_copies());
     let count_instances = |node| draft.get_load(node).instance_count() as u64;
     let current_share = usage.limit_bytes / count_instances(source);
     let offers = (draft.observations.list_reports(draft.state.now)).filter_map(|report| {
         let (node, usage) = (report.node, report.memory?);
-        let is_eligible =
-            draft.view.is_up(node) && usage.projected_bytes() < usage.threshold_bytes();
+        let is_eligible = draft.view.is_up(node)
+            && Some(node) != twin
+            && usage.projected_bytes() < usage.threshold_bytes();
         is_eligible.then(|| (usage.limit_bytes / (count_instances(node) + 1), node))
     });
     let (share, target) = offers.max()?;
     (share as f64 >= current_share as f64 * MIN_SHARE_GAIN)
-        .then(|| draft.place_worker(worker, target, None))
+        .then(|| draft.place_worker(worker, twin.unwrap_or(target), twin.map(|_| target)))
+}
+
+/// Returns whether `node` runs `worker`, other than as the target of a move.
+fn is_movable(draft: &Draft, node: NodeId, worker: usize) -> bool {
+    let nodes = draft.view.workers[worker].instances();
+    nodes.take(draft.layout.copy_count).any(|host| host == node)
 }

@@ -7,11 +7,11 @@
 //! | Module | Decides |
 //! |---|---|
 //! | [`liveness`] | which nodes are down, and when they return |
-//! | [`stragglers`] | which nodes are slow, according to [`worker_loads`] |
+//! | [`stragglers`] | which nodes are slow, according to their [`scores`] |
 //! | [`crash_loops`] | which workers seem to crash their nodes, and get no further ones |
-//! | [`workers`] | failover, moves, hot standby and rebalancing |
-//! | [`speeds`] | which machines compute, in a cluster with dedicated roles |
-//! | [`steal_time`] | which of those machines are on contended hosts |
+//! | [`workers`] | failover, moves and rebalancing |
+//! | [`copies`] | which of a worker's two copies is evicted, and where it is replaced |
+//! | [`speeds`] | which machines compute, before epoch 0 |
 //! | [`checkpoints`] | checkpoint holders, the committed checkpoint, restart from the log |
 //! | [`replicas`] | the members and leaders of the Raft groups |
 //! | [`memory`] | whether input must stop for lack of memory |
@@ -21,6 +21,7 @@ mod admin;
 mod blocked_on;
 mod capacity;
 mod checkpoints;
+mod copies;
 mod crash_loops;
 mod draft;
 mod liveness;
@@ -28,14 +29,13 @@ mod memory;
 mod memory_relief;
 mod observations;
 mod replicas;
+mod scores;
 mod settling;
 mod speeds;
 mod status;
-mod steal_time;
 mod stragglers;
 #[cfg(test)]
 mod tests;
-mod worker_loads;
 mod workers;
 
 use std::sync::Arc;
@@ -46,9 +46,7 @@ use self::liveness::LivenessPlanner;
 use self::memory_relief::MemoryReliefPlanner;
 use self::observations::Observations;
 use self::settling::SettlingTracker;
-use self::speeds::SpeedPlanner;
 pub(super) use self::status::build_local_status;
-use self::steal_time::StealTimePlanner;
 use self::stragglers::StragglerPlanner;
 use self::workers::WorkerPlanner;
 use super::layout::Layout;
@@ -91,8 +89,6 @@ pub(super) struct Controller {
     stragglers: StragglerPlanner,
     workers: WorkerPlanner,
     memory_relief: MemoryReliefPlanner,
-    speeds: SpeedPlanner,
-    steal_time: StealTimePlanner,
     checkpoints: CheckpointPlanner,
     is_handover_requested: bool,
 }
@@ -119,8 +115,6 @@ impl Controller {
             stragglers: StragglerPlanner::new(now),
             workers: WorkerPlanner::new(now),
             memory_relief: MemoryReliefPlanner::default(),
-            speeds: SpeedPlanner::new(now),
-            steal_time: StealTimePlanner::default(),
             checkpoints: CheckpointPlanner::default(),
             is_handover_requested: false,
         }
@@ -163,8 +157,7 @@ impl Controller {
             crash_loops::record_host_failures(&mut draft);
             self.workers.plan_placements(&mut draft, &self.liveness);
             self.memory_relief.plan_moves(&mut draft);
-            self.speeds.plan(&mut draft);
-            self.steal_time.plan_moves(&mut draft);
+            speeds::choose_compute_nodes(&mut draft);
         }
         self.checkpoints.plan_checkpoints(&mut draft);
         replicas::place_groups(&mut draft, &self.liveness);

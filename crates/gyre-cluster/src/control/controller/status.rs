@@ -70,17 +70,30 @@ impl Controller {
             complete_epoch,
             &self.observations,
         ));
+        let stragglers = self
+            .stragglers
+            .list_stragglers()
+            .filter(|&(node, straggler)| {
+                let worker = straggler.score.worker;
+                let twin = view.workers[worker]
+                    .find_twin(node)
+                    .filter(|&twin| view.is_live(twin));
+                let twin =
+                    twin.and_then(|twin| self.observations.get_instance(now, view, twin, worker));
+                straggler.score.reason == BlockReason::HeavyKey
+                    || !twin.is_some_and(|it| it.is_caught_up)
+            });
         status
             .blocked_on
-            .extend(self.stragglers.list_stragglers().map(|(node, straggler)| {
+            .extend(stragglers.map(|(node, straggler)| {
                 let entry = describe_block(
                     node,
-                    straggler.reason,
+                    straggler.score.reason,
                     complete_epoch,
                     now - straggler.since,
                 );
                 BlockedOn {
-                    worker: Some(straggler.worker),
+                    worker: Some(straggler.score.worker),
                     ..entry
                 }
             }));
@@ -142,25 +155,40 @@ impl Controller {
             );
         }
         for (worker, placement) in view.workers.iter().enumerate() {
-            let instance = self
-                .observations
-                .get_instance(now, view, placement.primary, worker);
-            if get_incarnation(placement.primary).is_none()
-                || !instance.is_some_and(|instance| instance.is_caught_up)
-            {
+            let instances = placement
+                .instances()
+                .take(self.layout.copy_count)
+                .filter_map(|node| {
+                    Some((
+                        node,
+                        self.observations.get_instance(now, view, node, worker)?,
+                    ))
+                });
+            let mut running_count = 0;
+            for (node, instance) in instances {
+                running_count +=
+                    usize::from(instance.is_caught_up && get_incarnation(node).is_some());
+                if instance.has_discarded_batches {
+                    issues.push(format!(
+                        "worker {worker} has discarded retained batches for lack of disk space"
+                    ));
+                }
+                let explanation = instance
+                    .wait
+                    .as_ref()
+                    .and_then(|it| it.explanation.as_deref());
+                if explanation == Some(WorkerWait::UNSAVED_CHECKPOINTS_EXPLANATION) {
+                    issues.push(format!(
+                        "worker {worker} cannot save its checkpoints on node {node}"
+                    ));
+                }
+            }
+            let expected_count = self.layout.copy_count;
+            if running_count == 0 {
                 issues.push(format!("worker {worker} has not caught up"));
-            }
-            if instance.is_some_and(|instance| instance.has_discarded_batches) {
+            } else if running_count < expected_count {
                 issues.push(format!(
-                    "worker {worker} has discarded retained batches for lack of disk space"
-                ));
-            }
-            let explanation =
-                instance.and_then(|instance| instance.wait.as_ref()?.explanation.as_deref());
-            if explanation == Some(WorkerWait::UNSAVED_CHECKPOINTS_EXPLANATION) {
-                issues.push(format!(
-                    "worker {worker} cannot save its checkpoints on node {}",
-                    placement.primary
+                    "worker {worker} has {running_count} of {expected_count} running copies"
                 ));
             }
             // A copy that is catching up stores no new checkpoint.
@@ -233,7 +261,11 @@ fn describe_nodes(
     complete_epoch: Option<Epoch>,
     observations: &Observations,
 ) -> ClusterStatus {
-    let primaries: BTreeSet<_> = view.workers.iter().map(|worker| worker.primary).collect();
+    let hosts: BTreeSet<_> = view
+        .workers
+        .iter()
+        .flat_map(|worker| worker.instances().take(layout.copy_count))
+        .collect();
     let mut nodes: BTreeMap<_, _> = (view.nodes.iter())
         .map(|(&id, info)| {
             let report = observations.get_last_report(id);
@@ -243,7 +275,7 @@ fn describe_nodes(
                 pid: report.map(|report| report.process_id),
                 version: report.map(|report| report.software_version.clone()),
                 state: info.state,
-                role: match (layout.has_dedicated_roles, primaries.contains(&id)) {
+                role: match (layout.has_dedicated_roles, hosts.contains(&id)) {
                     (true, true) => NodeRole::Compute,
                     (true, false) => NodeRole::Storage,
                     (false, false) if info.is_spare => NodeRole::Spare,

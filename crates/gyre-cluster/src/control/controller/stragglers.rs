@@ -8,13 +8,20 @@ use std::time::Duration;
 
 use super::draft::Draft;
 use super::memory_relief::list_exhausted_nodes;
-use super::worker_loads::find_stragglers;
+use super::scores::{NodeScore, score_nodes};
 use crate::control::layout::CHECKPOINT_COPY_COUNT;
 use crate::control::{BlockReason, NodeState};
 use crate::{Epoch, Instant, NodeId};
 
 /// The time spent as a straggler, less the time not, after which a machine is marked slow.
 const MIN_EVIDENCE: Duration = Duration::from_secs(3);
+
+/// A node that is no straggler is marked slow too, if its score is this many times that of an idle
+/// node, and no second copy masks it.
+const MIN_SLOWDOWN_RATIO: f32 = 1.6;
+
+/// Such a node needs this many times the evidence.
+const MILD_EVIDENCE_FACTOR: u32 = 10;
 
 /// Loads are ignored for this time after a recovery or a move. They are averages that are reported
 /// late, and the new instance still has the epochs in flight to catch up on.
@@ -35,12 +42,10 @@ const MAX_CHECKPOINT_DELAY: Duration = Duration::from_secs(20);
 /// At most one node in this many is marked slow at a time, and at least one may be.
 const NODES_PER_SLOW_NODE: usize = 10;
 
-/// A worker that delays the others.
+/// A node with a bad score.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Straggler {
-    pub worker: usize,
-    /// [`BlockReason::SlowMachine`] or [`BlockReason::HeavyKey`].
-    pub reason: BlockReason,
+    pub score: NodeScore,
     pub evidence: Duration,
     pub since: Instant,
 }
@@ -77,7 +82,9 @@ impl StragglerPlanner {
     /// Returns the stragglers that have lasted long enough to be named in the status.
     pub fn list_stragglers(&self) -> impl Iterator<Item = (NodeId, Straggler)> {
         (self.stragglers.iter())
-            .filter(|(_, straggler)| straggler.evidence >= MIN_EVIDENCE / 4)
+            .filter(|(_, straggler)| {
+                straggler.score.is_straggler() && straggler.evidence >= MIN_EVIDENCE / 4
+            })
             .map(|(&node, &straggler)| (node, straggler))
     }
 
@@ -89,8 +96,9 @@ impl StragglerPlanner {
             .retain(|_, (moved_at, _)| now - *moved_at < MOVE_MEMORY);
         self.quarantine_impaired_nodes(draft);
         self.end_quarantines(draft);
-        self.stragglers
-            .retain(|&node, straggler| draft.view.workers[straggler.worker].primary == node);
+        self.stragglers.retain(|&node, straggler| {
+            draft.view.workers[straggler.score.worker].is_hosted_on(node)
+        });
         // The others also wait for a node that is out of memory, which says nothing about its speed.
         if !list_exhausted_nodes(draft).is_empty() {
             self.stragglers.clear();
@@ -104,41 +112,39 @@ impl StragglerPlanner {
         }
         self.quarantine_lagging_holder(draft);
 
-        let current = find_stragglers(draft);
+        let scores = list_bad_scores(draft);
+        let weigh_time = |score: NodeScore| match score.is_straggler() {
+            true => elapsed,
+            false => elapsed / MILD_EVIDENCE_FACTOR,
+        };
         self.stragglers.retain(|node, straggler| {
-            if !current.contains_key(node) {
-                straggler.evidence = straggler.evidence.saturating_sub(elapsed);
+            if !scores.contains_key(node) {
+                straggler.evidence = straggler
+                    .evidence
+                    .saturating_sub(weigh_time(straggler.score));
             }
             !straggler.evidence.is_zero()
         });
-        for (node, (worker, reason)) in current {
-            let previous = self.stragglers.get(&node);
-            let since = previous.map_or(now, |previous| previous.since);
-            let evidence = (previous.map_or(Duration::ZERO, |previous| previous.evidence)
-                + elapsed)
-                .min(MIN_EVIDENCE);
-            let earlier_move = self
-                .moves
-                .get_mut(&worker)
-                .filter(|(_, host)| *host != node && !draft.is_measured_slow(node));
-            let reason = earlier_move.map_or(reason, |(confirmed_at, _)| {
-                *confirmed_at = now;
-                BlockReason::HeavyKey
-            });
-            self.stragglers.insert(
-                node,
-                Straggler {
-                    worker,
-                    reason,
-                    evidence,
-                    since,
-                },
-            );
-            if evidence == MIN_EVIDENCE
-                && reason == BlockReason::SlowMachine
-                && self.quarantine_node(draft, node, "the other nodes keep waiting for it")
+        for (node, mut score) in scores {
+            if let Some((confirmed_at, host)) = self.moves.get_mut(&score.worker)
+                && *host != node
+                && !draft.is_measured_slow(node)
+                && !draft.has_healthy_twin(node, score.worker)
             {
-                self.moves.insert(worker, (now, node));
+                (*confirmed_at, score.reason) = (now, BlockReason::HeavyKey);
+            }
+            let straggler = self.stragglers.entry(node).or_insert(Straggler {
+                score,
+                evidence: Duration::ZERO,
+                since: now,
+            });
+            straggler.score = score;
+            straggler.evidence = MIN_EVIDENCE.min(straggler.evidence + weigh_time(score));
+            if straggler.evidence == MIN_EVIDENCE
+                && score.reason == BlockReason::SlowMachine
+                && self.quarantine_node(draft, node, "it is much slower than the other nodes")
+            {
+                self.moves.insert(score.worker, (now, node));
             }
         }
     }
@@ -256,6 +262,20 @@ impl StragglerPlanner {
             }
         }
     }
+}
+
+/// Returns the scores of the stragglers, and of the nodes that an idle one would clearly outperform.
+fn list_bad_scores(draft: &Draft) -> BTreeMap<NodeId, NodeScore> {
+    let idle_slowdown = (draft.iterate_idle_nodes())
+        .filter(|_| draft.may_choose_compute_nodes() && !draft.has_permanent_copies())
+        .filter(|&node| draft.observations.get_reference_time(node).is_some())
+        .map(|node| draft.get_slowdown(node).max(1.0))
+        .fold(f32::INFINITY, f32::min);
+    let mut scores = score_nodes(draft);
+    scores.retain(|_, score| {
+        score.is_straggler() || score.slowdown >= idle_slowdown * MIN_SLOWDOWN_RATIO
+    });
+    scores
 }
 
 /// Returns the only node that stores no newer checkpoint than the committed one for some worker.

@@ -1,13 +1,14 @@
-//! Places worker instances: failover, moves, hot standby and rebalancing.
+//! Places worker instances: failover, moves and rebalancing.
 //!
-//! A move starts a copy, waits until it has caught up, and then makes it the primary. A hot standby
-//! is a copy that is promoted only when its primary fails or has to leave.
+//! A move starts a copy, waits until it has caught up, and then makes it the primary. A worker
+//! with two permanent copies moves as [`copies`](super::copies) describes.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::capacity::{MemoryFit, estimate_memory_fit, has_room_for_workers_of};
+use super::copies::CopyPlanner;
 use super::crash_loops::find_crashed_hosts;
 use super::draft::Draft;
 use super::liveness::LivenessPlanner;
@@ -30,6 +31,7 @@ pub(super) struct WorkerPlanner {
     lagging_since: BTreeMap<usize, Instant>,
     /// No copy starts before this time, so that senders can release batches after an abandoned move.
     next_move_at: Instant,
+    copies: CopyPlanner,
 }
 
 impl WorkerPlanner {
@@ -37,6 +39,7 @@ impl WorkerPlanner {
         Self {
             lagging_since: BTreeMap::new(),
             next_move_at: now,
+            copies: CopyPlanner::default(),
         }
     }
 
@@ -50,6 +53,11 @@ impl WorkerPlanner {
                 continue;
             }
             replace_failed_primary(draft, worker);
+            if draft.has_permanent_copies() {
+                let is_urgent = draft.is_impaired(draft.view.workers[worker].primary);
+                (self.copies).plan_copies(draft, worker, is_urgent || may_start_copies);
+                continue;
+            }
             self.advance_copy(draft, worker);
             // Completion waits for such a move, so no condition that delays it would ever end.
             let is_urgent = draft.is_impaired(draft.view.workers[worker].primary);
@@ -61,6 +69,7 @@ impl WorkerPlanner {
             && now >= self.next_move_at
             && draft.steady_time >= draft.settings.checkpoint_interval
             && draft.is_steady()
+            && !is_any_copy_missing(draft)
             && draft.view.committed_checkpoint.is_some()
         {
             rebalance_workers(draft, liveness);
@@ -92,25 +101,28 @@ impl WorkerPlanner {
                 draft.place_worker(worker, primary, None);
                 self.next_move_at = now + MOVE_TIMEOUT / 2;
             }
-        } else if !draft.has_permanent_copies() {
+        } else {
             draft.place_worker(worker, copy, None);
-        } else if !draft.view.is_up(primary) || is_imbalanced(draft, primary, copy) {
-            draft.place_worker(worker, copy, draft.view.is_up(primary).then_some(primary));
         }
     }
 }
 
-/// Returns whether some primary would have to restart in order to serve a new copy of a neighbor.
-fn has_discarded_batches(draft: &Draft) -> bool {
-    let placements = draft.view.workers.iter().enumerate();
-    let mut primaries =
-        placements.filter_map(|(worker, placement)| draft.get_instance(placement.primary, worker));
-    primaries.any(|instance| instance.has_discarded_batches)
+/// Returns whether some instance would have to restart in order to serve a new copy of a neighbor.
+pub(super) fn has_discarded_batches(draft: &Draft) -> bool {
+    (0..draft.view.workers.len())
+        .flat_map(|worker| draft.iterate_permanent_instances(worker))
+        .any(|(_, instance)| instance.has_discarded_batches)
 }
 
-/// Returns whether moving one primary from `source` to `target` evens out their loads.
-fn is_imbalanced(draft: &Draft, source: NodeId, target: NodeId) -> bool {
-    draft.get_load(source).primary_count >= draft.get_load(target).primary_count + 2
+/// Returns whether a permanent copy is behind or is being replaced.
+fn is_any_copy_missing(draft: &Draft) -> bool {
+    draft.has_permanent_copies()
+        && (draft.view.workers.iter().enumerate()).any(|(worker, placement)| {
+            let mut nodes = placement
+                .instances()
+                .chain(placement.checkpoint_holders.iter().copied());
+            placement.copy.is_none() || nodes.any(|node| !draft.is_healthy(node, worker))
+        })
 }
 
 /// Orders the nodes that could run `worker`: by load, then by how much of its data they hold.
@@ -178,25 +190,19 @@ fn replace_failed_primary(draft: &mut Draft, worker: usize) {
     draft.place_worker(worker, target, copy.or(former_primary));
 }
 
-/// Starts a copy if the primary's node is slow or draining, or as a hot standby.
+/// Starts a move if the primary's node is slow or draining.
 fn start_required_copy(draft: &mut Draft, worker: usize) {
     let placement = &draft.view.workers[worker];
     let primary = placement.primary;
-    let must_leave = !draft.view.is_up(primary);
-    if placement.copy.is_some() || !(must_leave || draft.has_permanent_copies()) {
+    if placement.copy.is_some() || draft.view.is_up(primary) {
         return;
     }
     let get_fit = estimate_memory_fit(draft, worker);
     let target = draft.choose_up_node(&[primary], |node| {
-        // Spares stay free of standbys, and a standby starts where the checkpoint already is.
-        let is_inconvenient = !must_leave && !placement.checkpoint_holders.contains(&node);
         (
             get_fit(node),
-            is_inconvenient,
-            !must_leave && draft.is_spare(node),
-            must_leave
-                && draft.get_load(node).instance_count() >= draft.layout.nominal_worker_count,
-            must_leave && draft.is_measured_slow(node),
+            draft.get_load(node).instance_count() >= draft.layout.nominal_worker_count,
+            draft.is_measured_slow(node),
             get_hosting_cost(draft, worker, node),
         )
     });
@@ -211,7 +217,7 @@ fn rebalance_workers(draft: &mut Draft, liveness: &LivenessPlanner) {
     let min_uptime = draft.settings.failure_timeout * MIN_UPTIME_IN_TIMEOUTS;
     let mut counts: BTreeMap<NodeId, usize> = (draft.view.nodes.keys())
         .filter(|&&node| draft.view.is_up(node))
-        .map(|&node| (node, draft.get_load(node).primary_count))
+        .map(|&node| (node, draft.get_load(node).instance_count()))
         .collect();
     let max_count = counts.values().copied().max().unwrap_or(0);
     let mut targets: Vec<_> = (counts.keys().copied())
@@ -229,15 +235,22 @@ fn rebalance_workers(draft: &mut Draft, liveness: &LivenessPlanner) {
 
     let mut is_moving = vec![false; draft.view.workers.len()];
     for target in targets {
-        let get_source = |worker: usize| draft.view.workers[worker].primary;
         let get_count = |node| counts.get(&node).copied().unwrap_or(0);
+        let get_source = |worker: usize| {
+            let nodes = draft.view.workers[worker].instances();
+            nodes
+                .max_by_key(|&node| get_count(node))
+                .expect("a worker has a primary")
+        };
         let is_worth_moving = |worker: usize| {
             let source = get_source(worker);
-            let frees_spare = draft.is_spare(source)
+            let frees_spare = !draft.has_permanent_copies()
+                && draft.is_spare(source)
                 && !draft.is_spare(target)
                 && draft.layout.home_node(worker) == target;
             let may_use_target = !draft.is_spare(target) || get_count(source) > nominal_count;
             (frees_spare || (may_use_target && get_count(source) >= get_count(target) + 2))
+                && !draft.view.workers[worker].is_hosted_on(target)
                 && has_room_for_workers_of(draft, source, target, get_count(target) + 1)
         };
         // Workers that have never been restored are the last to be disturbed.
@@ -259,8 +272,12 @@ fn rebalance_workers(draft: &mut Draft, liveness: &LivenessPlanner) {
         is_moving[worker] = true;
         counts.entry(source).and_modify(|count| *count -= 1);
         counts.entry(target).and_modify(|count| *count += 1);
-        if draft.view.workers[worker].copy != Some(target) {
-            draft.place_worker(worker, source, Some(target));
+        match draft.view.workers[worker].find_twin(source) {
+            Some(twin) => {
+                draft.place_worker(worker, twin, Some(source));
+                draft.prefer_holder(worker, target);
+            }
+            None => draft.place_worker(worker, source, Some(target)),
         }
     }
 }

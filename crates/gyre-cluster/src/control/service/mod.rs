@@ -12,7 +12,6 @@ mod requests;
 mod settings;
 mod speed_monitor;
 mod standby_heartbeats;
-mod steal_monitor;
 #[cfg(test)]
 mod tests;
 
@@ -30,7 +29,6 @@ use self::publisher::Publisher;
 use self::requests::{Origin, Reader, Requests};
 use self::settings::SettingsAdoption;
 use self::speed_monitor::SpeedMonitor;
-use self::steal_monitor::StealMonitor;
 use super::cluster_clock::{ClusterClock, answer_clock_request};
 use super::feed::Feed;
 use super::layout::{Layout, build_initial_view};
@@ -79,7 +77,6 @@ pub struct ControlService {
     reporter: Reporter,
     memory_monitor: MemoryMonitor,
     speed_monitor: SpeedMonitor,
-    steal_monitor: StealMonitor,
     preconnect_queue: PreconnectQueue,
     /// The unreachable nodes in the last report.
     reported_suspects: Vec<NodeId>,
@@ -132,7 +129,6 @@ impl ControlService {
             reporter: Reporter::new(node, context.incarnation, context.process_id),
             memory_monitor: MemoryMonitor::new(&context),
             speed_monitor: SpeedMonitor::default(),
-            steal_monitor: StealMonitor::default(),
             preconnect_queue: PreconnectQueue::default(),
             reported_suspects: Vec::new(),
             pending_reports: BTreeMap::new(),
@@ -328,10 +324,6 @@ impl ControlService {
             self.reporter.record_memory(usage);
         }
         self.sample_speed(now);
-        let steal_fraction = self
-            .steal_monitor
-            .measure_fraction(now, &*self.context.clock);
-        self.reporter.record_steal_fraction(steal_fraction);
         self.children.probe_silent_children(now, &mut self.monitor);
         for node in self.replica.list_awaited_members() {
             self.monitor.suspect_node(now, node);

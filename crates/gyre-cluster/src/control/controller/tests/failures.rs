@@ -331,38 +331,6 @@ fn leader_that_reaches_few_nodes_resigns_instead_of_evicting_them() {
 }
 
 #[test]
-fn hot_standby_takes_over_without_a_restore() {
-    let mut model = Model::new(
-        8,
-        1,
-        8,
-        Settings {
-            hot_standby: true,
-            ..Settings::default()
-        },
-    );
-    model.run_for_seconds(7);
-    let standby = model.view.workers[5].copy.unwrap();
-    model.stopped_nodes.insert(NodeId(5));
-    model.run_until(|model| model.view.workers[5].primary == standby);
-    let epoch = model.complete_epoch;
-    assert_eq!(
-        model.run_until(|model| model.complete_epoch > epoch),
-        Duration::from_millis(100)
-    );
-
-    model.run_for_seconds(30);
-    assert!(
-        model
-            .view
-            .workers
-            .iter()
-            .all(|worker| worker.copy.is_some_and(|copy| model.view.is_up(copy)))
-    );
-    assert_eq!(model.count_primaries(NodeId(8)), 1);
-}
-
-#[test]
 fn outage_of_most_nodes_is_reported_but_moves_nothing() {
     let mut model = Model::start(12, 0, 12);
     model.stopped_nodes.extend((4..12).map(NodeId));

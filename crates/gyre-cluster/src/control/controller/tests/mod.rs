@@ -1,5 +1,6 @@
 //! Scenarios for the controller, in virtual time.
 
+mod copies;
 mod failures;
 mod incarnations;
 mod membership;

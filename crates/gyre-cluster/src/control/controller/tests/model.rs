@@ -14,7 +14,7 @@ use crate::control::{
     AdminCommand, ClusterStatus, ClusterView, ControlError, MemoryUsage, PartitionReport,
     Redundancy, StoredCheckpoints, WaitCause, WorkerWait, build_initial_view,
 };
-use crate::{Epoch, Instant, NodeId, Settings};
+use crate::{ClusterConfig, Epoch, Instant, NodeId, Settings};
 
 /// One step of the model is one epoch.
 const STEP: Duration = Duration::from_millis(100);
@@ -39,6 +39,12 @@ pub struct Model {
     pub heavy_worker: Option<(usize, f32)>,
     /// Nodes whose instances never finish restoring.
     pub stuck_nodes: BTreeSet<NodeId>,
+    /// Nodes whose instances have fallen behind, with the epoch at which they stand.
+    pub lagging_nodes: BTreeMap<NodeId, Epoch>,
+    /// The time that a new holder takes to fetch a whole checkpoint.
+    pub transfer_time: Duration,
+    /// When each holder has fetched it, by node and worker.
+    stored_from: BTreeMap<(NodeId, usize), Instant>,
     /// The worker, the one that it waits for and the fraction of the time.
     pub wait_fractions: Vec<(usize, usize, f32)>,
     /// A node that stores no new checkpoints.
@@ -61,7 +67,6 @@ pub struct Model {
     pub pending_event_count: u64,
     pub incarnations: BTreeMap<NodeId, u64>,
     pub reference_times: BTreeMap<NodeId, Duration>,
-    pub steal_fractions: BTreeMap<NodeId, f32>,
     /// The fraction of the time that a node's workers compute, if it is not the typical one.
     pub busy_fractions: BTreeMap<NodeId, f32>,
     /// The fraction of the time that a node's workers wait for a core, if it is not the typical one.
@@ -90,15 +95,26 @@ impl Model {
         worker_count: usize,
         settings: Settings,
     ) -> Self {
-        let cluster = build_cluster(active_count, spare_count, worker_count);
-        let view = build_initial_view(&cluster);
-        let (layout, settings) = (Arc::new(Layout::new(&cluster)), Arc::new(settings));
+        Self::from_cluster(
+            &build_cluster(active_count, spare_count, worker_count),
+            settings,
+        )
+    }
+
+    /// Returns `cluster` as it is about to start.
+    pub fn from_cluster(cluster: &ClusterConfig, settings: Settings) -> Self {
+        let view = build_initial_view(cluster);
+        let (layout, settings) = (Arc::new(Layout::new(cluster)), Arc::new(settings));
         let leader = view.metadata_replicas[0];
         let instances = view
             .workers
             .iter()
             .enumerate()
-            .map(|(worker, placement)| ((placement.primary, worker), Instant::ZERO));
+            .flat_map(|(worker, placement)| {
+                placement
+                    .instances()
+                    .map(move |node| ((node, worker), Instant::ZERO))
+            });
         Self {
             running_from: instances.collect(),
             view,
@@ -111,6 +127,9 @@ impl Model {
             slow_nodes: BTreeSet::new(),
             heavy_worker: None,
             stuck_nodes: BTreeSet::new(),
+            lagging_nodes: BTreeMap::new(),
+            transfer_time: Duration::ZERO,
+            stored_from: BTreeMap::new(),
             wait_fractions: Vec::new(),
             former_stored: BTreeMap::new(),
             stalled_store: None,
@@ -125,7 +144,6 @@ impl Model {
             pending_event_count: 0,
             incarnations: BTreeMap::new(),
             reference_times: BTreeMap::new(),
-            steal_fractions: BTreeMap::new(),
             busy_fractions: BTreeMap::new(),
             run_queue_fractions: BTreeMap::new(),
             awaits_load: false,
@@ -285,7 +303,9 @@ impl Model {
         assert!(next.checkpoint_epoch() <= self.complete_epoch);
         assert!(next.get_released_epoch() <= next.checkpoint_epoch());
         for (worker, placement) in next.workers.iter().enumerate() {
-            let (holders, partition) = (&placement.checkpoint_holders, &next.partitions[worker]);
+            let holders = &placement.checkpoint_holders;
+            let partition = &next.partitions[worker % next.partitions.len()];
+            assert_ne!(placement.copy, Some(placement.primary));
             assert!(
                 next.committed_holders(worker)
                     .iter()
@@ -343,19 +363,24 @@ impl Model {
 
     fn is_instance_running(&self, node: NodeId, worker: usize) -> bool {
         !self.stuck_nodes.contains(&node)
+            && !self.lagging_nodes.contains_key(&node)
             && self
                 .running_from
                 .get(&(node, worker))
                 .is_some_and(|&from| from <= self.now)
     }
 
+    /// Iterates over the nodes from which the batches of `worker` are available.
+    fn iterate_senders(&self, worker: usize) -> impl Iterator<Item = NodeId> {
+        let nodes = self.view.workers[worker]
+            .instances()
+            .take(self.layout.copy_count);
+        nodes.filter(move |&node| self.is_instance_running(node, worker))
+    }
+
     fn can_complete_epoch(&self) -> bool {
         let hosts = |node| self.count_primaries(node) > 0;
-        self.view
-            .workers
-            .iter()
-            .enumerate()
-            .all(|(worker, placement)| self.is_instance_running(placement.primary, worker))
+        (0..self.view.workers.len()).all(|worker| self.iterate_senders(worker).next().is_some())
             && !self
                 .broken_links
                 .iter()
@@ -397,9 +422,12 @@ impl Model {
             let can_restore = view
                 .checkpoint_epoch()
                 .is_none_or(|epoch| epochs.contains(&epoch));
-            let writers = holders
-                .into_iter()
-                .filter(|&node| Some(node) != self.stalled_store);
+            let writers = holders.into_iter().filter(|&node| {
+                let stored_from = self.stored_from.entry((node, worker));
+                *stored_from.or_insert(self.now + self.transfer_time) <= self.now
+                    && Some(node) != self.stalled_store
+                    && !self.lagging_nodes.contains_key(&node)
+            });
             self.stored
                 .extend(writers.map(|node| ((node, worker), epochs.clone())));
             for node in placement
@@ -453,7 +481,6 @@ impl Model {
                 limit_bytes: 1000 << 20,
                 max_limit_bytes: 1000 << 20,
             }),
-            steal_fraction: self.steal_fractions.get(&node).copied().unwrap_or(0.0),
             reference_time: self.reference_times.get(&node).copied(),
             instances: view
                 .hosted_workers(node)
@@ -474,6 +501,7 @@ impl Model {
 
     fn describe_instance(&self, node: NodeId, worker: usize) -> InstanceReport {
         let is_running = self.is_instance_running(node, worker);
+        let lagging_epoch = self.lagging_nodes.get(&node).copied();
         let is_disk_full = self.full_disk_nodes.contains(&node);
         let record_factor = self
             .heavy_worker
@@ -481,8 +509,8 @@ impl Model {
             .map(|(_, factor)| factor);
         let is_busy = record_factor.is_some() || self.slow_nodes.contains(&node);
         let is_missing = |&other: &usize| {
-            let primary = self.view.workers[other].primary;
-            !self.is_instance_running(primary, other) || self.is_link_broken(node, primary)
+            self.iterate_senders(other)
+                .all(|sender| self.is_link_broken(node, sender))
         };
         let missing: Vec<_> = self
             .layout
@@ -493,11 +521,12 @@ impl Model {
         InstanceReport {
             worker,
             generation: self.view.generation,
-            is_restoring: !is_running,
+            is_restoring: !is_running && lagging_epoch.is_none(),
+            has_fallen_behind: lagging_epoch.is_some(),
             is_caught_up: is_running,
             has_discarded_batches: false,
             refusal_reason: self.refusal_reasons.get(&worker).cloned(),
-            retired_epoch: self.complete_epoch.filter(|_| is_running),
+            retired_epoch: self.complete_epoch.filter(|_| is_running).or(lagging_epoch),
             restored_byte_count: 0,
             load: WorkerLoad {
                 busy_fraction: if is_busy {

@@ -124,37 +124,3 @@ fn lastingly_slower_machine_is_replaced_only_by_a_faster_one() {
         assert!(are_roles_separate(&model.view));
     }
 }
-
-#[test]
-fn machine_on_a_contended_host_is_replaced_only_by_a_less_contended_one() {
-    for (source_fraction, holder_fraction, is_moved) in
-        [(0.2, 0.01, true), (0.04, 0.0, false), (0.2, 0.15, false)]
-    {
-        let mut model = Model::new(16, 12, 16, Settings::default());
-        let (source, holder) = (NodeId(4), model.view.workers[4].checkpoint_holders[1]);
-        model.steal_fractions = [(source, source_fraction), (holder, holder_fraction)].into();
-        model.busy_fractions.insert(source, 0.2);
-        model.run_for_seconds(20);
-        assert_eq!(model.started_instances, []);
-        model.run_for_seconds(100);
-        assert_eq!(model.count_primaries(holder), usize::from(is_moved));
-        assert!(are_roles_separate(&model.view));
-
-        // A move is followed by a pause without moves.
-        model.steal_fractions.insert(NodeId(12), 0.3);
-        model.run_for_seconds(100);
-        assert_eq!(model.count_primaries(NodeId(12)), usize::from(is_moved));
-    }
-}
-
-#[test]
-fn move_to_a_contended_host_keeps_the_primary_running() {
-    let mut model = Model::new(9, 20, 9, Settings::default());
-    model.run_for_seconds(60);
-    let (source, target) = (NodeId(4), model.view.workers[5].checkpoint_holders[1]);
-    model.reference_times = [(target, Duration::from_millis(20))].into();
-    model.steal_fractions.insert(target, 0.2);
-    model.busy_fractions.insert(source, 0.35);
-    model.run_until(|model| model.view.workers[4].is_hosted_on(target));
-    assert_eq!(model.view.workers[4].primary, source);
-}
