@@ -46,15 +46,6 @@ pub struct Settings {
     pub memory_limit_bytes: u64,
     /// Whether workers are moved off a node that the others keep waiting for.
     pub move_stragglers: bool,
-    /// Whether a node that runs no worker, but holds one's checkpoints, restores it as soon as the
-    /// primary is silent, in parallel with the failure detection. See `journal/warm-standby.md`.
-    pub warm_standby: bool,
-    /// The memory that such a node keeps resident for the restore, as a percentage of one worker's.
-    ///
-    /// At 100, a failover of 8 million edges on a virtual machine is about 1 s shorter. It is 0
-    /// because that costs the cluster about 28 bytes per edge. Raise it if the storage nodes' memory
-    /// has no other use. See `journal/warm-standby.md`.
-    pub standby_reserve_percent: u8,
     /// Whether the batches of younger epochs wait to share a write with the oldest epoch's.
     pub shared_tick: bool,
     /// Whether workers have real-time priority while they are idle for much of the time. It has no
@@ -111,8 +102,6 @@ impl Default for Settings {
             archive_object_bytes: 8 << 20,
             memory_limit_bytes: 0,
             move_stragglers: true,
-            warm_standby: true,
-            standby_reserve_percent: 0,
             shared_tick: true,
             realtime_workers: true,
             max_resident_batch_bytes: 32 << 20,

@@ -78,11 +78,6 @@ pub trait Clock: Send + Sync {
         ThreadTimes::default()
     }
 
-    /// Returns the total time, per core, for which the hypervisor has kept this machine from running.
-    fn get_steal_time(&self) -> Duration {
-        Duration::ZERO
-    }
-
     /// Runs a fixed computation of about 2 ms and returns how long it took, as a measure of the
     /// machine's speed.
     fn time_reference_computation(&self) -> Duration {

@@ -4,7 +4,6 @@
 //! An allocator can avoid that by giving the array address space of its own. That would waste page
 //! faults on short-lived buffers, so operators mark the arrays for which it pays.
 
-use std::cell::Cell;
 use std::sync::OnceLock;
 
 /// Calls its argument, which reallocates one long-lived array.
@@ -14,20 +13,6 @@ pub type ReallocationHook = fn(&mut dyn FnMut());
 pub const MIN_HOOKED_BYTES: usize = 1 << 20;
 
 static HOOK: OnceLock<ReallocationHook> = OnceLock::new();
-
-thread_local! {
-    /// Set during [`reuse_free_pages`].
-    static IS_HOOK_DISABLED: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Calls `work` without the hook, so that its arrays take the allocator's free pages, which are
-/// resident, instead of new address space. Each is copied once, when it first grows afterwards.
-pub fn reuse_free_pages<T>(work: impl FnOnce() -> T) -> T {
-    let was_disabled = IS_HOOK_DISABLED.replace(true);
-    let result = work();
-    IS_HOOK_DISABLED.set(was_disabled);
-    result
-}
 
 /// Lets the process's allocator prepare for each large [`reserve_array`]. The first call wins.
 pub fn set_reallocation_hook(hook: ReallocationHook) {
@@ -40,7 +25,7 @@ pub fn reserve_array<T>(array: &mut Vec<T>, capacity: usize) {
         return;
     }
     let additional_count = capacity - array.len();
-    match HOOK.get().filter(|_| !IS_HOOK_DISABLED.get()) {
+    match HOOK.get() {
         Some(hook) if capacity.saturating_mul(size_of::<T>()) >= MIN_HOOKED_BYTES => {
             // An array without any capacity would be allocated instead of reallocated.
             array.reserve_exact(usize::from(array.capacity() == 0));

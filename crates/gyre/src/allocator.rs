@@ -153,7 +153,7 @@ pub async fn manage_pages(node: NodeHandle) {
         if let Some(usage) = node.measure_memory() {
             let decision = policy.observe(Instant::now(), usage, has_completed);
             allow_huge_pages(decision.uses_huge_pages);
-            if gyre_cluster::poll_reserve_shrinkage() || decision.must_purge {
+            if decision.must_purge {
                 _ = tokio::task::spawn_blocking(|| mimalloc::collect(true)).await;
             }
         }

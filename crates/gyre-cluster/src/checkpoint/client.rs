@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use gyre_dataflow::{CheckpointReader, RecordVisitor, StateDelta, TableId, Worker};
 use gyre_storage::File;
@@ -52,12 +51,6 @@ impl StoreClient {
         );
     }
 
-    /// Sends [`LocalRequest::FindCommitted`].
-    pub fn find_committed(&self, outbox: &mut Outbox) {
-        let session = self.session;
-        self.send_request(LocalRequest::FindCommitted { session }, outbox);
-    }
-
     /// Sends [`LocalRequest::Restored`].
     pub fn report_restored(&self, outbox: &mut Outbox) {
         let session = self.session;
@@ -93,7 +86,7 @@ impl StoreClient {
     /// Loads `runs` into the new `worker`, and returns whether that succeeded.
     ///
     /// It fails if a run is corrupt or has just been merged away. The store is then told, and the
-    /// caller must discard `worker` and ask again. It also fails as soon as `is_outdated` is set.
+    /// caller must discard `worker` and ask again.
     ///
     /// # Errors
     ///
@@ -103,7 +96,6 @@ impl StoreClient {
         context: &ServiceContext,
         runs: &[RunInfo],
         worker: &mut Worker,
-        is_outdated: &AtomicBool,
         outbox: &mut Outbox,
     ) -> Result<bool, Fatal> {
         let Some(last_run) = runs.last() else {
@@ -111,15 +103,11 @@ impl StoreClient {
         };
         let directory = RunDirectory::for_worker(context, self.generation, self.worker);
         let result = directory.open_runs(runs).and_then(|runs| {
-            let result = worker.restore(
-                last_run.id.checkpoint.epoch,
-                &mut MergedRuns { runs, is_outdated },
-            );
+            let result = worker.restore(last_run.id.checkpoint.epoch, &mut MergedRuns { runs });
             result.map_err(|error| error.downcast().unwrap_or_else(RunError::Io))
         });
         match result {
             Ok(()) => Ok(true),
-            Err(RunError::Io(_)) if is_outdated.load(Ordering::Relaxed) => Ok(false),
             Err(RunError::Corrupt { run, source }) => {
                 tracing::warn!(
                     "the restore of worker {} starts again: {source}",
@@ -149,13 +137,11 @@ impl StoreClient {
 }
 
 /// The checkpoint that consecutive runs, oldest first, add up to. Its errors wrap a [`RunError`].
-pub(super) struct MergedRuns<'a> {
+pub(super) struct MergedRuns {
     pub runs: Vec<Arc<RunReader>>,
-    /// Reading fails once this is set.
-    pub is_outdated: &'a AtomicBool,
 }
 
-impl CheckpointReader for MergedRuns<'_> {
+impl CheckpointReader for MergedRuns {
     fn list_tables(&self) -> Vec<TableId> {
         list_tables(&self.runs)
     }
@@ -164,9 +150,6 @@ impl CheckpointReader for MergedRuns<'_> {
         let mut merger = TableMerger::new(&self.runs, table).map_err(io::Error::other)?;
         let mut key_buffer = Vec::new();
         while let Some(record) = merger.get_record() {
-            if self.is_outdated.load(Ordering::Relaxed) {
-                return Err(io::ErrorKind::Interrupted.into());
-            }
             if let Some(value) = record.value {
                 record
                     .key

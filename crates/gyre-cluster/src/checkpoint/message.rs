@@ -1,8 +1,5 @@
 //! Messages that the Store service receives from workers and from other stores.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-
 use bytes::Bytes;
 use gyre_dataflow::{Epoch, StateDelta};
 use gyre_storage::File;
@@ -46,12 +43,6 @@ pub enum LocalRequest {
         /// The session.
         session: u64,
     },
-    /// Asks for [`StoreEvent::Committed`] on behalf of a warm standby, without starting a session.
-    /// The store answers once it holds the committed checkpoint.
-    FindCommitted {
-        /// The session that the standby would open.
-        session: u64,
-    },
     /// Saves the changes since the session's previous checkpoint.
     Save {
         /// The session.
@@ -82,16 +73,6 @@ pub enum StoreEvent {
         session: u64,
         /// The runs of the committed checkpoint, oldest first. Empty if there is no checkpoint.
         runs: Vec<RunInfo>,
-    },
-    /// The answer to [`LocalRequest::FindCommitted`].
-    Committed {
-        /// The session of the request.
-        session: u64,
-        /// The runs of the committed checkpoint, oldest first.
-        runs: Vec<RunInfo>,
-        /// The store sets this once another checkpoint is committed.
-        #[serde(skip)]
-        is_outdated: Arc<AtomicBool>,
     },
     /// One of the session's deltas no longer counts as unsaved: it is durable on this node, or is
     /// queued behind a much larger one.

@@ -23,7 +23,6 @@ mod run;
 mod scrub;
 mod service;
 mod session;
-mod standby_watch;
 #[cfg(test)]
 mod tests;
 mod worker_store;

@@ -30,8 +30,15 @@ const MAX_READ_INTERVAL: Duration = Duration::from_millis(40);
 /// one-core machine, every byte sent takes processor time from the worker.
 const MIN_READ_INTERVAL: Duration = Duration::from_millis(4);
 
-/// That limit doubles after each such period, so that a state of gigabytes gets its second copy too.
-const RATE_DOUBLING_PERIOD: Duration = Duration::from_secs(8);
+/// A transfer that would take longer at that rate is spread over this time. It restores redundancy,
+/// and has to outpace the deltas that accumulate meanwhile.
+const REPAIR_DURATION: Duration = Duration::from_secs(5);
+
+/// The shortest pause in such a transfer, which limits it to 61 MB/s.
+const MIN_REPAIR_READ_INTERVAL: Duration = Duration::from_micros(800);
+
+/// The limit doubles after each such period, so that a state of many gigabytes gets its second copy too.
+const RATE_DOUBLING_PERIOD: Duration = Duration::from_secs(25);
 
 /// The pause after a slice of a merge on a node that holds one worker's checkpoints, as a multiple
 /// of the slice's duration.
@@ -50,11 +57,13 @@ pub fn select_merge_pause(slice_duration: Duration, worker_count: usize) -> Dura
 ///
 /// A background transfer is spread over half a checkpoint interval, with one read outstanding. If
 /// that is too slow for its length or its link, the window doubles after each further such period.
-/// A whole checkpoint takes longer, because of [`MIN_READ_INTERVAL`].
+/// A whole checkpoint takes longer, because of the rate limit.
 pub struct TransferPacer {
     start_time: Instant,
     duration: Duration,
     read_interval: Duration,
+    /// The pause that the rate limit requires at first.
+    min_read_interval: Duration,
     next_read_time: Instant,
     /// When the rate limit allows the next read.
     rate_limit_time: Instant,
@@ -71,6 +80,8 @@ impl TransferPacer {
             start_time: now,
             duration,
             read_interval: (duration / read_count).min(MAX_READ_INTERVAL),
+            min_read_interval: (REPAIR_DURATION / read_count)
+                .clamp(MIN_REPAIR_READ_INTERVAL, MIN_READ_INTERVAL),
             next_read_time: now,
             rate_limit_time: now,
             is_urgent: false,
@@ -96,10 +107,10 @@ impl TransferPacer {
             return Some(URGENT_CHUNK_LENGTH);
         }
         self.next_read_time += self.read_interval;
-        // A late poll is made up for by one interval at most, which bounds a burst.
+        // A late poll is made up for by a few milliseconds at most, which bounds a burst.
         let delay = (now - self.rate_limit_time).saturating_sub(MIN_READ_INTERVAL);
         let rate_factor = 2_u32.saturating_pow(self.count_periods(now, RATE_DOUBLING_PERIOD));
-        self.rate_limit_time += delay + MIN_READ_INTERVAL / rate_factor;
+        self.rate_limit_time += delay + self.min_read_interval / rate_factor;
         Some(CHUNK_LENGTH)
     }
 
@@ -169,7 +180,11 @@ mod tests {
 
     #[test]
     fn whole_checkpoint_is_rate_limited_and_a_huge_one_accelerates() {
-        for (byte_count, expected_seconds) in [(70 << 20, 5..7), (7500 << 20, 45..60)] {
+        for (byte_count, expected_seconds) in [
+            (70 << 20, 4..6),
+            (1_500_000_000, 24..26),
+            (7500 << 20, 55..65),
+        ] {
             let (duration, _) = simulate_transfer(byte_count, Duration::from_millis(1), false);
             assert!(
                 expected_seconds.contains(&duration.as_secs()),

@@ -125,6 +125,7 @@ impl StoreService {
         let is_compacting = self.stores.values().any(WorkerStore::is_compacting);
         for store in self.stores.values_mut() {
             if store.is_compacting() == is_compacting
+                && (is_compacting || store.has_merge_backlog() || !store.has_lagging_holder(view))
                 && store.compact_slice(now, committed_epoch)?
             {
                 return Ok(true);

@@ -79,7 +79,6 @@ fn visit_records(
 ) {
     let mut reader = MergedRuns {
         runs: directory.open_runs(runs).unwrap(),
-        is_outdated: &false.into(),
     };
     for id in reader.list_tables() {
         let mut visitor = |key: &[u8], value: &[u8]| {

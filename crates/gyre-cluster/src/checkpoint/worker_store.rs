@@ -14,7 +14,6 @@ use super::replication::Replicator;
 use super::run::RunError;
 use super::scrub::Scrubber;
 use super::session::Session;
-use super::standby_watch::StandbyWatch;
 use super::{LocalRequest, PeerMessage, RunId, SLICE_LENGTH, StoreBody, StoreEvent};
 use crate::control::{ClusterView, StoredCheckpoints};
 use crate::execution::WorkerMessage;
@@ -27,12 +26,15 @@ const FULL_DISK_BACKOFF: Duration = Duration::from_secs(1);
 pub struct WorkerStore {
     node: NodeId,
     worker: usize,
+    /// Whether the worker has two permanent copies.
+    has_twin: bool,
     directory: RunDirectory,
     catalog: Catalog,
     /// A session that opens once the committed checkpoint is here.
     pending_session: Option<u64>,
     session: Option<Session>,
-    standby_watch: StandbyWatch,
+    /// Whether the newest runs came from another node, and the instance has not overtaken them.
+    is_following: bool,
     replicator: Replicator,
     compaction: Option<Compaction>,
     scrubber: Scrubber,
@@ -57,11 +59,12 @@ impl WorkerStore {
         Ok(Self {
             node: context.node_id,
             worker,
+            has_twin: context.cluster.copy_count > 1,
             directory,
             catalog,
             pending_session: None,
             session: None,
-            standby_watch: StandbyWatch::default(),
+            is_following: false,
             replicator: Replicator::new(
                 context.node_id,
                 worker,
@@ -90,6 +93,14 @@ impl WorkerStore {
     /// Returns whether runs arrive faster than paced merges remove them.
     pub fn has_merge_backlog(&self) -> bool {
         self.catalog.has_merge_backlog()
+    }
+
+    /// Returns whether a live holder lacks the committed checkpoint. A merge would remove the last
+    /// checkpoint that it has in common with this node, and make its transfer start over.
+    pub fn has_lagging_holder(&self, view: &ClusterView) -> bool {
+        let mut holders = view.workers[self.worker].checkpoint_holders.iter();
+        holders
+            .any(|node| view.is_live(*node) && !view.committed_holders(self.worker).contains(node))
     }
 
     /// Returns whether writing is paused because the disk was full.
@@ -162,7 +173,6 @@ impl WorkerStore {
             LocalRequest::Close { session } if current_id == Some(session) => {
                 (self.session, self.pending_session) = (None, None);
             }
-            LocalRequest::FindCommitted { session } => self.standby_watch.handle_request(session),
             LocalRequest::CloseFiles(files) => self.file_closer.push_files(files),
             LocalRequest::Discard { run } => self.discard_run(run)?,
             _ => {}
@@ -178,21 +188,13 @@ impl WorkerStore {
         outbox: &mut Outbox,
     ) -> io::Result<Instant> {
         if now >= self.write_time {
-            let result = self.write_slices(now, outbox);
+            let result = self.write_slices(now, view, outbox);
             self.recover_from_error(now, result)?;
         }
         let result = self
             .scrubber
             .verify_slice(now, &self.catalog, &self.directory);
         self.recover_from_error(now, result)?;
-
-        // A node that takes over another worker needs the standby's processor and memory at once.
-        let is_displaced = !view.workers[self.worker].is_hosted_on(self.node)
-            && view.hosted_workers(self.node).next().is_some();
-        let standby_epoch = view.checkpoint_epoch().filter(|_| !is_displaced);
-        if let Some(event) = self.standby_watch.poll(standby_epoch, &self.catalog) {
-            self.send_event(event, outbox);
-        }
 
         let is_saving = self
             .session
@@ -259,10 +261,16 @@ impl WorkerStore {
         Ok(true)
     }
 
-    fn write_slices(&mut self, now: Instant, outbox: &mut Outbox) -> Result<(), RunError> {
+    fn write_slices(
+        &mut self,
+        now: Instant,
+        view: &ClusterView,
+        outbox: &mut Outbox,
+    ) -> Result<(), RunError> {
         if let Some(session) = &mut self.session
             && let Some(run) = session.save_slice(&self.directory)?
         {
+            self.is_following &= Some(run.id.checkpoint.epoch) <= view.checkpoint_epoch();
             self.metrics.saved_checkpoints.add(1);
             self.metrics.saved_bytes.add(run.byte_count);
             self.catalog.insert(run);
@@ -273,12 +281,15 @@ impl WorkerStore {
             let session = session.id();
             self.send_event(StoreEvent::Saved { session }, outbox);
         }
-        let is_restoring = self.is_restoring();
+        // No epoch waits for a second copy, but every epoch waits for the twin that it reads from.
+        let is_masked = self.has_twin && view.workers[self.worker].primary != self.node;
+        let is_urgent = self.is_restoring() && !is_masked;
         let (catalog, directory) = (&self.catalog, &self.directory);
-        if let Some(run) =
-            self.replicator
-                .advance_download(now, is_restoring, catalog, directory, outbox)?
+        if let Some(run) = self
+            .replicator
+            .advance_download(now, is_urgent, catalog, directory, outbox)?
         {
+            self.is_following = true;
             self.metrics.downloaded_bytes.add(run.byte_count);
             self.catalog.insert(run);
         }
@@ -302,7 +313,9 @@ impl WorkerStore {
                 let head = session.head();
                 self.catalog.is_restorable(head) && head.map(|head| head.epoch) < Some(epoch)
             });
-            if self.is_assigned(view) && !is_lagging {
+            // A new copy shares its runs with its twin, so it can be the second holder at little cost.
+            let is_needed = self.is_following && view.committed_holders(self.worker).len() == 1;
+            if self.is_assigned(view) && (!is_lagging || is_needed) {
                 request_deadline = self.replicator.request_checkpoint(now, epoch, view, outbox);
             }
         } else if let Some(session) = self.pending_session.take() {

@@ -53,7 +53,7 @@ pub use message::{
     MAX_SUMMARIES_PER_REPLY, MAX_SUMMARY_BYTES, MAX_SUMMARY_LIST_BYTES, Summary, SummaryOffer,
     limit_summaries,
 };
-pub(crate) use query_routes::QueryRoutes;
+pub(crate) use query_routes::{QueryRoute, QueryRoutes};
 pub use report::{
     LogReport, NeighborWait, PartitionReport, StoreReport, StoredCheckpoints, WaitCause,
     WorkerReport, WorkerWait,

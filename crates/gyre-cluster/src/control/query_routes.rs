@@ -7,7 +7,7 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::ClusterView;
+use super::{ClusterView, WorkerPlacement};
 use crate::{ClusterConfig, NodeId};
 
 /// With at most this many nodes that run workers, every query is sent directly.
@@ -46,15 +46,37 @@ impl QueryRoutes {
         Self { node, relays }
     }
 
-    /// Returns the node to which a query for a worker on `target` is sent: a relay, or `target`.
-    ///
+    /// Iterates over the routes to the instances in `placement`, primary first. They share no relay.
+    pub fn iterate_routes(&self, placement: &WorkerPlacement) -> impl Iterator<Item = QueryRoute> {
+        placement.instances().map(|target| {
+            let earlier_twin = placement.find_twin(target).filter(|&twin| twin < target);
+            let used_relay = earlier_twin.and_then(|twin| self.choose_relay(twin, None));
+            let relay = (self.choose_relay(target, used_relay)).filter(|&relay| {
+                relay != self.node && target != self.node && !placement.is_hosted_on(relay)
+            });
+            QueryRoute { target, relay }
+        })
+    }
+
     /// Rendezvous hashing makes all members of a group agree, and a failure changes few routes.
-    pub fn get_next_hop(&self, target: NodeId) -> NodeId {
-        let get_weight =
-            |relay: &NodeId| xxh3_64_with_seed(&relay.0.to_le_bytes(), target.0.into());
-        (self.relays.iter().copied().max_by_key(get_weight))
-            .filter(|&relay| relay != self.node && target != self.node)
-            .unwrap_or(target)
+    fn choose_relay(&self, target: NodeId, excluded: Option<NodeId>) -> Option<NodeId> {
+        (self.relays.iter().copied())
+            .filter(|&relay| Some(relay) != excluded)
+            .max_by_key(|relay| xxh3_64_with_seed(&relay.0.to_le_bytes(), target.0.into()))
+    }
+}
+
+/// The path of a query to one instance of a worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct QueryRoute {
+    pub target: NodeId,
+    pub relay: Option<NodeId>,
+}
+
+impl QueryRoute {
+    /// Returns the node to which the query is sent.
+    pub fn get_next_hop(self) -> NodeId {
+        self.relay.unwrap_or(self.target)
     }
 }
 
@@ -71,8 +93,8 @@ mod tests {
         let mut connections = BTreeSet::new();
         for source in cluster.founders.iter().filter(|node| node.is_spare) {
             let routes = QueryRoutes::new(cluster, view, source.id);
-            for target in view.workers.iter().map(|worker| worker.primary) {
-                let hop = routes.get_next_hop(target);
+            for route in view.workers.iter().flat_map(|it| routes.iterate_routes(it)) {
+                let (target, hop) = (route.target, route.get_next_hop());
                 for end in [source.id, target].into_iter().filter(|&end| end != hop) {
                     connections.insert([hop.min(end), hop.max(end)]);
                 }
@@ -98,6 +120,20 @@ mod tests {
         view.workers[7].primary = NodeId(700);
         let next_connections = list_connections(&cluster, &view);
         assert!(next_connections.difference(&connections).count() <= 60);
+    }
+
+    #[test]
+    fn copies_of_a_worker_have_different_relays() {
+        let cluster = ClusterConfig {
+            copy_count: 2,
+            ..build_cluster(192, 208, 96)
+        };
+        let view = build_initial_view(&cluster);
+        let routes = QueryRoutes::new(&cluster, &view, NodeId(300));
+        for placement in &view.workers {
+            let relays = Vec::from_iter(routes.iterate_routes(placement).map(|route| route.relay));
+            assert_ne!(relays[0], relays[1]);
+        }
     }
 
     #[test]

@@ -7,10 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterSettings, InputSnapshot};
-use crate::{Epoch, NodeId, Settings};
-
-/// The workers of which one node is the warm standby at most. Each has a thread.
-const MAX_STANDBY_COUNT: usize = 4;
+use crate::{Epoch, NodeId};
 
 /// Which nodes exist and what each of them runs and stores.
 ///
@@ -191,21 +188,6 @@ impl ClusterView {
     /// Returns the workers of which `node` runs the primary or the copy.
     pub fn hosted_workers(&self, node: NodeId) -> impl Iterator<Item = usize> {
         (0..self.workers.len()).filter(move |&worker| self.workers[worker].is_hosted_on(node))
-    }
-
-    /// Returns the workers for which `node` runs a Worker service: those that it hosts, or else
-    /// the first few whose checkpoints it holds, as their warm standby.
-    pub fn list_worker_services(&self, node: NodeId, settings: &Settings) -> Vec<usize> {
-        let mut workers: Vec<_> = self.hosted_workers(node).collect();
-        if workers.is_empty() && settings.warm_standby {
-            let is_held = |&worker: &usize| self.workers[worker].checkpoint_holders.contains(&node);
-            workers.extend(
-                (0..self.workers.len())
-                    .filter(is_held)
-                    .take(MAX_STANDBY_COUNT),
-            );
-        }
-        workers
     }
 
     /// Returns the replicas of the partition that feeds `worker`, if one does.

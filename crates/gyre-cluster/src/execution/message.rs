@@ -36,11 +36,6 @@ pub enum WorkerMessage {
     },
     /// A message from the local checkpoint store.
     Store(StoreEvent),
-    /// Tells a warm standby that the node of the worker's primary is alive.
-    PrimaryHeartbeat {
-        /// That node's resident memory per worker.
-        resident_bytes: u64,
-    },
 }
 
 /// The job's answer to a [`WorkerMessage::Query`].

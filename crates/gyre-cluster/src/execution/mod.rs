@@ -3,7 +3,7 @@
 //! An instance restores the committed checkpoint, then subscribes to its log partition and to the
 //! batches of its grid neighbors from the next epoch on. Every instance retains the batches that
 //! it has produced since the committed checkpoint, and serves any subscriber. Crash recovery,
-//! restarting the whole cluster, moving a worker and hot standby are therefore one mechanism, and
+//! restarting the whole cluster, moving a worker and a second copy are therefore one mechanism, and
 //! none of them rolls back a healthy worker.
 
 mod activity;
@@ -21,7 +21,6 @@ mod replay_check;
 mod retention;
 mod service;
 mod spill;
-mod standby;
 mod subscriber;
 mod tick;
 

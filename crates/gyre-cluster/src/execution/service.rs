@@ -1,10 +1,8 @@
 //! The Worker service, which restores an instance and replaces it when it cannot continue.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use gyre_dataflow::growth::reuse_free_pages;
 use gyre_dataflow::{Epoch, Job, QueryError, Worker, WorkerConfig};
 
 use super::failure::{FailureState, JobFailure};
@@ -12,12 +10,11 @@ use super::instance::Instance;
 use super::metrics::WorkerMetrics;
 use super::queries::{Query, QueryQueue};
 use super::recomputation::Recomputation;
-use super::standby::Standby;
 use super::{WorkerMessage, WorkerReply};
 use crate::checkpoint::{RunInfo, StoreClient, StoreEvent};
 use crate::control::{ClusterView, ControlMessage, WorkerReport};
 use crate::input::LogMessage;
-use crate::memory::{self, MEMORY_RESERVE, MemoryGuard, MemoryLimit};
+use crate::memory::{self, MemoryGuard, MemoryLimit};
 use crate::{
     Address, Fatal, Instant, Message, Notice, Outbox, Reply, Service, ServiceContext, ServiceId,
 };
@@ -29,7 +26,7 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const MOVED_WORKER_REASON: &str = "the worker has moved to another node";
 const OTHER_GENERATION_REASON: &str = "the workers' state was replaced during the request";
 
-/// Hosts this node's instance of one logical worker, or its warm standby.
+/// Hosts this node's instance of one logical worker.
 pub struct WorkerService {
     context: ServiceContext,
     index: usize,
@@ -40,7 +37,6 @@ pub struct WorkerService {
     /// `None` while the service waits for its checkpoint.
     instance: Option<Box<Instance>>,
     recomputation: Recomputation,
-    standby: Standby,
     failures: FailureState,
     queries: QueryQueue,
     report_time: Instant,
@@ -61,14 +57,13 @@ impl WorkerService {
             job,
             view: Arc::default(),
             instance: None,
-            standby: Standby::default(),
             failures: FailureState::default(),
             queries: QueryQueue::default(),
             report_time: Instant::ZERO,
         })
     }
 
-    /// Returns whether the view runs the worker here. Otherwise the service is its standby.
+    /// Returns whether the view runs the worker here. Otherwise the service is about to be stopped.
     fn is_hosted(&self) -> bool {
         let placement = self.view.workers.get(self.index);
         placement.is_some_and(|placement| placement.is_hosted_on(self.context.node_id))
@@ -138,16 +133,10 @@ impl WorkerService {
         if previous.generation != self.view.generation {
             self.discard_instance(outbox);
             self.queries.refuse_all(OTHER_GENERATION_REASON, outbox);
-            self.standby = Standby::default();
             self.failures = FailureState::default();
         }
         if !was_hosted {
             self.report_time = Instant::ZERO;
-        }
-        if !self.is_hosted() {
-            let workers =
-                (self.view).list_worker_services(self.context.node_id, &self.context.settings);
-            self.standby.record_placement(self.index, &workers);
         }
         match &mut self.instance {
             // The neighbors have released the batches that the instance still needs.
@@ -168,20 +157,6 @@ impl WorkerService {
                 match self.instance {
                     Some(_) => self.report_time = Instant::ZERO,
                     None => self.discard_instance(outbox),
-                }
-            }
-            (
-                StoreEvent::Committed {
-                    session,
-                    runs,
-                    is_outdated,
-                },
-                None,
-            ) if session == current => {
-                if self.standby.accept_answer()
-                    && let Some(worker) = self.restore_worker(&runs, &is_outdated, outbox)?
-                {
-                    self.standby.keep_worker(&runs, worker);
                 }
             }
             (StoreEvent::Saved { session }, Some(instance)) if session == current => {
@@ -205,36 +180,16 @@ impl WorkerService {
         }
     }
 
-    /// Returns a worker restored from `runs`, or `None` if they are corrupt or `is_outdated` is set.
+    /// Returns a worker restored from `runs`, or `None` if they are corrupt.
     fn restore_worker(
         &mut self,
         runs: &[RunInfo],
-        is_outdated: &AtomicBool,
         outbox: &mut Outbox,
     ) -> Result<Option<Worker>, Fatal> {
         let context = &self.context;
         let mut worker = Worker::new(self.create_worker_config(), &*self.job);
-        let start_time = context.clock.now();
-        let mut restore =
-            || (self.store).restore_worker(context, runs, &mut worker, is_outdated, outbox);
-        let is_restored = if self.standby.has_reserve() {
-            MEMORY_RESERVE.lock().release_pages(start_time);
-            (self.memory_guard).run(self.memory_limit, || reuse_free_pages(&mut restore))?
-        } else {
-            self.memory_guard.run(self.memory_limit, restore)?
-        };
-        if is_restored && !self.is_hosted() {
-            let duration = context.clock.now() - start_time;
-            tracing::info!(
-                "the primary of worker {} is silent; restored its standby in {duration:?}",
-                self.index
-            );
-            let help = "Checkpoints that warm standbys loaded because a primary was silent.";
-            (context
-                .metrics
-                .register_counter("standby_restores", help, &[]))
-            .add(1);
-        }
+        let restore = || (self.store).restore_worker(context, runs, &mut worker, outbox);
+        let is_restored = self.memory_guard.run(self.memory_limit, restore)?;
         Ok(is_restored.then_some(worker))
     }
 
@@ -249,13 +204,10 @@ impl WorkerService {
             return Ok(None);
         }
         let start_time = self.context.clock.now();
-        let worker = match (
-            self.view.get_snapshot_start(),
-            self.standby.take_worker(runs),
-        ) {
+        let worker = match self.view.get_snapshot_start() {
             // The store has a newer view than this service.
-            (Some(_), _) if epoch.is_some() => None,
-            (Some(start), _) => match self
+            Some(_) if epoch.is_some() => None,
+            Some(start) => match self
                 .recomputation
                 .create_worker(self.create_worker_config(), start)
             {
@@ -265,13 +217,11 @@ impl WorkerService {
                     None
                 }
             },
-            (None, None) => self.restore_worker(runs, &AtomicBool::new(false), outbox)?,
-            (None, worker) => worker,
+            None => self.restore_worker(runs, outbox)?,
         };
         let Some(worker) = worker else {
             return Ok(None);
         };
-        self.standby = Standby::default();
         let Self {
             context,
             index,
@@ -422,10 +372,6 @@ impl Service for WorkerService {
                     );
                 }
             }
-            (WorkerMessage::PrimaryHeartbeat { resident_bytes }, ..) => {
-                self.standby
-                    .record_heartbeat(now, &self.context.settings, resident_bytes);
-            }
             (WorkerMessage::Exchange { .. } | WorkerMessage::Input(_), ..) => {}
         }
         Ok(())
@@ -433,7 +379,7 @@ impl Service for WorkerService {
 
     fn handle_notice(
         &mut self,
-        now: Instant,
+        _: Instant,
         notice: Notice,
         outbox: &mut Outbox,
     ) -> Result<(), Fatal> {
@@ -442,11 +388,6 @@ impl Service for WorkerService {
             (Notice::PeerConnected(node), Some(instance)) => instance.handle_connection(node),
             (Notice::PeerDisconnected(node), Some(instance)) => {
                 instance.handle_message_loss(|(_, subscriber_node)| subscriber_node == node);
-            }
-            (Notice::PeerDisconnected(node), None)
-                if (self.view.workers.get(self.index)).is_some_and(|it| it.primary == node) =>
-            {
-                self.standby.record_disconnect(now);
             }
             (Notice::Undeliverable(address), Some(instance)) => {
                 instance
@@ -462,8 +403,7 @@ impl Service for WorkerService {
         let is_report_due = now >= self.report_time;
         if !self.is_hosted() {
             self.queries.refuse_all(MOVED_WORKER_REASON, outbox);
-            let epoch = self.view.checkpoint_epoch();
-            return Ok((self.standby).poll(now, epoch, self.memory_limit, &self.store, outbox));
+            return Ok(None);
         }
         let (mut run_time, mut previous_epoch) = (None, None);
         if let Some(instance) = &mut self.instance {
@@ -514,8 +454,7 @@ impl Service for WorkerService {
         ))
     }
 
-    fn stop(&mut self, now: Instant, outbox: &mut Outbox) -> Result<(), Fatal> {
-        self.standby.stop(now);
+    fn stop(&mut self, _: Instant, outbox: &mut Outbox) -> Result<(), Fatal> {
         self.end_session(outbox);
         Ok(())
     }

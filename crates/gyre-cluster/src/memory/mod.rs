@@ -3,12 +3,9 @@
 mod guard;
 #[cfg(target_os = "linux")]
 mod linux;
-mod reserve;
 
 pub use guard::GuardedAllocator;
 pub(crate) use guard::{MemoryGuard, RETRY_INTERVAL, is_any_thread_blocked, set_block_handler};
-pub(crate) use reserve::MEMORY_RESERVE;
-pub use reserve::poll_reserve_shrinkage;
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::ServiceContext;

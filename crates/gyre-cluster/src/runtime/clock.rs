@@ -48,22 +48,6 @@ impl Clock for SystemClock {
         }
         times
     }
-
-    fn get_steal_time(&self) -> Duration {
-        parse_steal_time(&fs::read_to_string("/proc/stat").unwrap_or_default())
-    }
-}
-
-/// Returns the mean steal time of the cores in `statistics`, the content of `/proc/stat`.
-fn parse_steal_time(statistics: &str) -> Duration {
-    let core_lines = statistics
-        .lines()
-        .skip(1)
-        .take_while(|line| line.starts_with("cpu"));
-    let centiseconds: Vec<u64> = core_lines
-        .filter_map(|line| line.split(' ').nth(8)?.parse().ok())
-        .collect();
-    Duration::from_millis(10 * centiseconds.iter().sum::<u64>() / centiseconds.len().max(1) as u64)
 }
 
 /// Returns the network thread's directory in `/proc`.
@@ -73,17 +57,4 @@ fn find_network_thread() -> Option<PathBuf> {
         fs::read_to_string(directory.join("comm"))
             .is_ok_and(|name| name.trim_end() == NETWORK_THREAD_NAME)
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn steal_time_is_the_mean_of_the_cores() {
-        let statistics = "cpu  2 4 6 8 10 12 14 40 0 0\ncpu0 1 2 3 4 5 6 7 10 0 0\n\
-                          cpu1 1 2 3 4 5 6 7 30 0 0\nintr 1 2 3 4 5 6 7 8 9\n";
-        assert_eq!(parse_steal_time(statistics), Duration::from_millis(200));
-        assert_eq!(parse_steal_time(""), Duration::ZERO);
-    }
 }

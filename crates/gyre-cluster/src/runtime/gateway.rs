@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use super::IncomingCall;
+use super::hedging::HedgeBudget;
 use crate::{Address, Reply, RequestId};
 
 /// Matches replies to pending requests. It has no thread: whoever delivers a reply completes it.
@@ -15,6 +16,7 @@ pub struct Gateway {
     next_request_id: AtomicU64,
     pending: Mutex<HashMap<RequestId, (Address, oneshot::Sender<Reply>)>>,
     calls: OnceLock<mpsc::UnboundedSender<IncomingCall>>,
+    pub hedge_budget: HedgeBudget,
 }
 
 /// A request that has not been answered. Dropping it discards the reply.
@@ -32,6 +34,7 @@ impl Gateway {
             next_request_id: AtomicU64::new(rand::random()),
             pending: Mutex::default(),
             calls: OnceLock::new(),
+            hedge_budget: HedgeBudget::default(),
         }
     }
 

@@ -6,6 +6,7 @@ mod cluster_settings;
 mod deferred_writes;
 mod gateway;
 mod handle;
+mod hedging;
 mod mailbox;
 #[cfg(target_os = "linux")]
 mod realtime;

@@ -24,7 +24,7 @@ const WATCHDOG_PRIORITY: i32 = 2;
 
 /// Returns whether `node` hosts `worker`, and at most `core_count` workers in all.
 ///
-/// No round waits for a standby. Busy workers that share a core would starve all other threads: the
+/// Busy workers that share a core would starve all other threads: the
 /// one that waits for the core uses no CPU time, so it is promoted whenever the other is demoted.
 pub fn is_worker_eligible(
     view: &ClusterView,

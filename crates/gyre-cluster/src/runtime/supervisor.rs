@@ -242,7 +242,7 @@ impl Supervisor {
     }
 
     fn stop_removed_workers(&self, view: &ClusterView) {
-        let workers = view.list_worker_services(self.router.node_id, &self.context.settings);
+        let workers = Vec::from_iter(view.hosted_workers(self.router.node_id));
         for index in self.router.list_workers() {
             if !workers.contains(&index) {
                 self.router.close_mailbox(ServiceId::Worker(index));
@@ -252,7 +252,7 @@ impl Supervisor {
 
     fn start_added_workers(self: &Arc<Self>, view: &Arc<ClusterView>) -> io::Result<()> {
         let running_workers = self.router.list_workers();
-        for index in view.list_worker_services(self.router.node_id, &self.context.settings) {
+        for index in view.hosted_workers(self.router.node_id) {
             if !running_workers.contains(&index) {
                 let notices = vec![Notice::View(Arc::clone(view))];
                 let service = ServiceId::Worker(index);

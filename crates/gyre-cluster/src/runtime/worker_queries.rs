@@ -1,4 +1,4 @@
-//! Queries to the workers, directly or through a relay.
+//! Queries to either instance of a worker, directly or through a relay.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use super::NodeHandle;
 use super::handle::REQUEST_TIMEOUT;
-use crate::control::{ClusterView, QueryRoutes};
+use crate::control::{ClusterView, QueryRoute, QueryRoutes};
 use crate::execution::{WorkerMessage, WorkerReply};
 use crate::{Address, Lane, Message, Reply};
 
@@ -35,35 +35,49 @@ impl NodeHandle {
             let reason = format!("worker {worker} does not exist: worker_count is {worker_count}");
             return Err(QueryError::Invalid(reason));
         }
-        let result = timeout(
-            REQUEST_TIMEOUT,
-            self.query_primary(generation, worker, epoch, &request),
-        )
-        .await;
-        result.unwrap_or_else(|_| {
+        let query = |is_hedge| self.query_instance(is_hedge, generation, worker, epoch, &request);
+        // Two hedges are only a last resort: a provisional one, because the copy may be replaying,
+        // and one that bypasses the relay of a single instance, because it opens a connection.
+        let may_hedge_early = epoch.is_some() && self.cluster().copy_count > 1;
+        let reply = (self.get_router().gateway.hedge_budget).run_query(may_hedge_early, query);
+        let result = timeout(REQUEST_TIMEOUT, reply).await.ok().flatten();
+        result.unwrap_or_else(|| {
             let reason = format!("worker {worker} did not answer within {REQUEST_TIMEOUT:?}");
             Err(QueryError::Unavailable(reason))
         })
     }
 
-    /// Asks the primary instance of `worker`, again whenever its route changes or the request is
-    /// lost. After a loss it uses no relay until the worker moves.
-    async fn query_primary(
+    /// Returns the route to the primary of `worker`, or if `is_hedge` an independent one.
+    fn find_route(&self, view: &ClusterView, worker: usize, is_hedge: bool) -> Option<QueryRoute> {
+        let routes = QueryRoutes::new(self.cluster(), view, self.node_id());
+        let mut routes = routes.iterate_routes(&view.workers[worker]);
+        let first = routes.next()?;
+        match is_hedge {
+            true => routes.next().or(first.relay.map(|_| QueryRoute {
+                relay: None,
+                ..first
+            })),
+            false => Some(first),
+        }
+    }
+
+    /// Asks one instance of `worker`, again whenever its route changes or the request is lost. After
+    /// a loss it uses no relay until the worker moves. Returns `None` if a hedge has no route.
+    async fn query_instance(
         &self,
+        is_hedge: bool,
         generation: u64,
         worker: usize,
         epoch: Option<Epoch>,
         request: &[u8],
-    ) -> WorkerReply {
+    ) -> Option<WorkerReply> {
         let mut views = self.supervisor.view.subscribe();
         let mut failed_target = None;
         loop {
             let get_route = move |view: &Option<Arc<ClusterView>>| {
-                let view = view.as_ref()?;
-                let target = Address::worker(view.workers[worker].primary, worker);
-                let routes = QueryRoutes::new(self.cluster(), view, self.node_id());
-                let relay = Some(routes.get_next_hop(target.node))
-                    .filter(|&hop| hop != target.node && failed_target != Some(target));
+                let route = self.find_route(view.as_ref()?, worker, is_hedge)?;
+                let target = Address::worker(route.target, worker);
+                let relay = route.relay.filter(|_| failed_target != Some(target));
                 Some((target, relay.map(Address::gateway)))
             };
             let route = get_route(&views.borrow_and_update());
@@ -89,11 +103,13 @@ impl NodeHandle {
                 tokio::select! {
                     biased;
                     reply = reply => if let Some(Reply::Worker(reply)) = reply {
-                        return reply;
+                        return Some(reply);
                     },
                     _ = views.wait_for(|view| get_route(view) != route) => continue,
                 }
                 failed_target = Some(target);
+            } else if is_hedge {
+                return None;
             }
             sleep(RETRY_DELAY).await;
         }

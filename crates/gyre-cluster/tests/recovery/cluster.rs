@@ -144,8 +144,7 @@ impl Cluster {
         for &node in view.nodes.keys().filter(|&&node| view.is_live(node)) {
             expected.push(Address::store(node));
             expected.extend(
-                view.list_worker_services(node, &self.settings)
-                    .into_iter()
+                view.hosted_workers(node)
                     .map(|worker| Address::worker(node, worker)),
             );
         }
@@ -211,12 +210,6 @@ impl Cluster {
             request: vec![7],
         };
         self.enqueue(Address::gateway(to.node), to, Lane::Normal, query.into());
-    }
-
-    /// Sends `standby` a heartbeat from the node of its primary.
-    pub fn send_heartbeat(&mut self, standby: Address) {
-        let heartbeat = WorkerMessage::PrimaryHeartbeat { resident_bytes: 0 };
-        self.deliver_message(Address::control(standby.node), standby, heartbeat.into());
     }
 
     /// Seals `epoch_count` more epochs and runs until they are complete.

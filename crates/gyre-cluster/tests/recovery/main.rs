@@ -102,51 +102,6 @@ fn failover_restores_only_the_failed_worker() {
 }
 
 #[test]
-fn warm_standby_takes_over_without_reading_its_runs() {
-    for seed in 0..5 {
-        let mut cluster = create_cluster(4, SMALL, seed);
-        cluster.commit_epochs(11);
-        cluster.commit_epochs(10);
-        cluster.crash_node(NodeId(3));
-        cluster.run_for(Duration::from_secs(1));
-        for path in list_runs(&cluster, 4, 3) {
-            cluster.disks[4].remove_file(&path).unwrap();
-        }
-        cluster.view.workers[3].primary = NodeId(4);
-        cluster.view.workers[3].checkpoint_holders = vec![NodeId(4)];
-        cluster.publish_view();
-        cluster.complete_epochs(2);
-        assert_eq!(cluster.get_metric(4, "worker_restores"), 1);
-    }
-}
-
-#[test]
-fn warm_standby_restores_only_while_its_primary_is_silent() {
-    let mut cluster = create_cluster(4, SMALL, 0);
-    let standby = Address::worker(NodeId(4), 3);
-    for expected_count in 0..3 {
-        for _ in 0..5 {
-            cluster.send_heartbeat(standby);
-            cluster.epoch_count += 4;
-            cluster.run_for(Duration::from_millis(100));
-        }
-        assert_eq!(cluster.get_metric(4, "standby_restores"), expected_count);
-        while cluster.view.checkpoint_epoch() != Some(cluster.epoch_count - 4) {
-            cluster.send_heartbeat(standby);
-            cluster.run_for(Duration::from_millis(100));
-        }
-        cluster.run_for(Duration::from_secs(2));
-        assert_eq!(
-            cluster.get_metric(4, "standby_restores"),
-            expected_count + 1
-        );
-    }
-    cluster.commit_epochs(9);
-    fail_over(&mut cluster, 3, NodeId(4));
-    cluster.commit_epochs(9);
-}
-
-#[test]
 fn replay_exceeds_the_window_and_reads_spilled_batches() {
     for seed in [5, 6] {
         let mut cluster = create_cluster(2, LARGE, seed);

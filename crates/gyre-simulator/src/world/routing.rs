@@ -244,7 +244,7 @@ impl World {
         view: &Arc<ClusterView>,
     ) -> Result<(), Violation> {
         let (node_id, now) = (self.machines[index].node_id, self.scheduler.now());
-        let workers = view.list_worker_services(node_id, &self.scenario.settings);
+        let workers = Vec::from_iter(view.hosted_workers(node_id));
         for (worker, placement) in view.workers.iter().enumerate() {
             if !placement.is_hosted_on(node_id) {
                 self.checker

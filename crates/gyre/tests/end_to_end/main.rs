@@ -27,3 +27,4 @@ mod subscriptions;
 mod support;
 mod tools;
 mod undeclared_input;
+mod worker_copies;

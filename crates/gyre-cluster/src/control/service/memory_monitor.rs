@@ -41,10 +41,6 @@ impl MemoryMonitor {
     }
 
     /// Returns the resident bytes of the last sample.
-    pub fn get_resident_bytes(&self) -> u64 {
-        self.resident_metric.get()
-    }
-
     /// Returns the node's usage if a sample is due.
     pub fn sample_usage(
         &mut self,

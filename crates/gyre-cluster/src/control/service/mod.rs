@@ -11,7 +11,6 @@ mod publisher;
 mod requests;
 mod settings;
 mod speed_monitor;
-mod standby_heartbeats;
 #[cfg(test)]
 mod tests;
 
@@ -408,7 +407,6 @@ impl ControlService {
         let is_heartbeat_due = self.is_heartbeat_due(now);
         if is_heartbeat_due {
             self.next_heartbeat_at = now + self.context.settings.heartbeat_interval;
-            self.send_standby_heartbeats(outbox);
             let view = self.feed.view();
             if self.leadership.is_some() || view.metadata_replicas.contains(&self.context.node_id) {
                 (self.cluster_clock).sample_peers(now, &self.context, view, outbox);

@@ -56,14 +56,16 @@ impl ControlService {
         for (worker, placement) in view.workers.iter().enumerate() {
             if placement.primary != node && placement.checkpoint_holders.contains(&node) {
                 let neighbors = self.layout.list_neighbors(worker).into_iter();
-                peers.extend(neighbors.map(|neighbor| view.workers[neighbor].primary));
+                peers.extend(neighbors.flat_map(|neighbor| view.workers[neighbor].instances()));
                 peers.extend(view.get_input_replicas(worker));
             }
         }
         // Clients do not use the compute nodes.
         if !self.layout.has_dedicated_roles || view.hosted_workers(node).next().is_none() {
             let routes = QueryRoutes::new(&self.context.cluster, view, node);
-            peers.extend((view.workers.iter()).map(|worker| routes.get_next_hop(worker.primary)));
+            let base_workers = &view.workers[..self.layout.workers.base_worker_count()];
+            let routes = base_workers.iter().flat_map(|it| routes.iterate_routes(it));
+            peers.extend(routes.map(|route| route.get_next_hop()));
         }
         let mut seen_peers = BTreeSet::new();
         peers.retain(|&peer| seen_peers.insert(peer));

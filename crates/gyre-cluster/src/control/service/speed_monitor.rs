@@ -56,10 +56,7 @@ impl ControlService {
         let is_busy = self.reporter.is_computing()
             || view.metadata_replicas.contains(&node)
             || view.hosted_partitions(node).next().is_some()
-            || (view.committed_checkpoint.is_some()
-                && !view
-                    .list_worker_services(node, &self.context.settings)
-                    .is_empty());
+            || (view.committed_checkpoint.is_some() && view.has_placement_on(node));
         if is_busy {
             self.speed_monitor.next_sample_at = now + STEADY_INTERVAL;
         } else if let Some(duration) = self.speed_monitor.take_sample(now, &*self.context.clock) {

@@ -44,8 +44,11 @@ pub(super) fn list_ancestors(view: &ClusterView, node: NodeId) -> Vec<NodeId> {
     while index >= FAN_OUT {
         index = index / FAN_OUT - 1;
         let (&ancestor, info) = members[index];
-        let is_promoted =
-            info.is_spare && view.workers.iter().any(|worker| worker.primary == ancestor);
+        let is_promoted = info.is_spare
+            && view
+                .workers
+                .iter()
+                .any(|worker| worker.is_hosted_on(ancestor));
         ancestors.extend((view.is_up(ancestor) && !is_promoted).then_some(ancestor));
     }
     ancestors

@@ -13,6 +13,7 @@ pub struct Deployment {
     /// The running nodes, by the index of their address.
     pub processes: BTreeMap<usize, Process>,
     founder_count: usize,
+    node_options: String,
     ports: PortRange,
     directory: TempDir,
 }
@@ -20,6 +21,15 @@ pub struct Deployment {
 impl Deployment {
     /// Runs `gyre init` with `options` for `founder_count` hosts, and waits until all are ready.
     pub fn start(founder_count: usize, options: &str) -> Self {
+        Self::start_with_node_options(founder_count, options, "")
+    }
+
+    /// Like [`Self::start`], with further `node_options` of `gyre node`.
+    pub fn start_with_node_options(
+        founder_count: usize,
+        options: &str,
+        node_options: &str,
+    ) -> Self {
         let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
         let hosts = (0..founder_count).map(|index| ports.get_address(index) + "\n");
         fs::write(directory.path().join("hosts"), hosts.collect::<String>()).unwrap();
@@ -28,6 +38,7 @@ impl Deployment {
         let mut deployment = Self {
             processes: BTreeMap::new(),
             founder_count,
+            node_options: node_options.to_owned(),
             ports,
             directory,
         };
@@ -61,7 +72,10 @@ impl Deployment {
             true => format!("--id {index}"),
             false => format!("--join {first_address} --address {address}"),
         };
-        let arguments = format!("node --data-dir node-{index} --bundle bundle {options}");
+        let arguments = format!(
+            "node --data-dir node-{index} --bundle bundle {options} {}",
+            self.node_options
+        );
         let process = Process::spawn(self.directory.path(), &arguments);
         self.processes.insert(index, process);
     }

@@ -146,7 +146,8 @@ fn returning_node_of_a_small_cluster_gets_its_share_of_the_copies() {
     run_without_gap(&mut model, 20, 90);
     assert_eq!(count_instances(&model), [4, 4, 4, 0]);
     model.stopped_nodes.clear();
+    model.started_instances.clear();
     run_without_gap(&mut model, 60, 90);
     assert_eq!(count_instances(&model), [3; 4]);
-    assert_eq!(model.started_instances.len(), 6);
+    assert_eq!(model.started_instances.len(), 3);
 }

@@ -1,8 +1,8 @@
 use std::time::Duration;
 
 use super::model::Model;
+use crate::NodeId;
 use crate::control::{AdminCommand, BlockReason, NodeState, Redundancy};
-use crate::{NodeId, Settings};
 
 #[test]
 fn healthy_cluster_changes_only_its_checkpoint() {

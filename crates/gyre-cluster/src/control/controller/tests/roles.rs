@@ -101,11 +101,13 @@ fn fastest_machines_get_the_workers_before_epoch_0() {
     assert_eq!(odd_count, 8);
     assert!(are_roles_separate(&model.view));
     assert_eq!(count_stored_items(&model.view).len(), initial_counts.len());
-    assert_eq!(model.started_instances.len(), 4);
+    let first_time = model.reference_times[&model.view.workers[0].primary];
+    assert!(first_time <= Duration::from_millis(22));
+    model.started_instances.clear();
 
     model.awaits_load = false;
     model.run_for_seconds(100);
-    assert_eq!(model.started_instances.len(), 4);
+    assert_eq!(model.started_instances, []);
 }
 
 #[test]
