@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, HeaderName, header};
+use axum::http::{HeaderMap, HeaderName, Method, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use futures::StreamExt;
@@ -39,6 +39,20 @@ fn create_unconfirmed_error(subject: &str) -> ApiError {
         "this node cannot check {subject} until the metadata group has confirmed its settings; retry, or use another node"
     );
     ApiError::new(ErrorCode::Unavailable, message)
+}
+
+/// Returns a function that gives an `unavailable` error the code `refused` if `request` writes to
+/// the log, because the code tells the client that nothing was saved.
+fn create_refusal_converter(request: &Request) -> impl Fn(ApiError) -> ApiError + use<> {
+    let is_write = request.method() == Method::POST
+        && matches!(request.uri().path(), "/v1/events" | "/v1/epochs/seal");
+    move |error| {
+        if is_write {
+            error.into_refusal()
+        } else {
+            error
+        }
+    }
 }
 
 /// Returns who must have confirmed the tokens for a request to `route`. The exceptions let an
@@ -164,7 +178,10 @@ pub(crate) async fn check_origin(
 ) -> Result<Response, ApiError> {
     let requires_token = access.stored_config.requires_token();
     if let Some(origin) = find_foreign_origin(request.headers(), requires_token)? {
-        access.check_foreign_origin(origin).await?;
+        access
+            .check_foreign_origin(origin)
+            .await
+            .map_err(create_refusal_converter(&request))?;
     }
     Ok(next.run(request).await)
 }
@@ -181,7 +198,10 @@ pub(crate) async fn authenticate(
         return Ok(next.run(request).await);
     }
     let token_key = parse_token_key(request.headers())?;
-    let scope = access.find_scope(&token_key, route.as_str()).await?;
+    let scope = access
+        .find_scope(&token_key, route.as_str())
+        .await
+        .map_err(create_refusal_converter(&request))?;
     request.extensions_mut().insert(scope);
     let response = next.run(request).await;
     if get_header(response.headers(), header::CONTENT_TYPE) != Some("text/event-stream") {

@@ -33,6 +33,14 @@ impl ApiError {
         }
     }
 
+    /// Replaces the code `unavailable` with `refused`, for a write that has not reached the log.
+    pub(crate) fn into_refusal(mut self) -> Self {
+        if self.code == ErrorCode::Unavailable {
+            self.code = ErrorCode::Refused;
+        }
+        self
+    }
+
     /// Creates the 202 reply to a query of an epoch that is being rebuilt.
     pub(crate) fn from_progress(progress: RebuildProgress) -> Self {
         let message = format!("epoch {} is being rebuilt", progress.epoch);
