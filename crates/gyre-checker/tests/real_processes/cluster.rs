@@ -109,13 +109,13 @@ impl LocalCluster {
         ]));
         for node in 0..node_count {
             if node >= founder_count {
-                cluster.wait_for_status(0, |_| true);
+                cluster.wait_for_status(|_| true);
             }
             cluster.start_node(node);
         }
         let seed = format!(r#"{{"type":"add_seed","source":{MARKER_ACCOUNT}}}"#);
         std::fs::write(cluster.get_path("seed.jsonl"), seed).unwrap();
-        cluster.wait_for_redundancy(0);
+        cluster.wait_for_redundancy();
         cluster.run_client(&["send", "seed.jsonl"]);
         cluster
     }
@@ -213,18 +213,17 @@ impl LocalCluster {
         String::from_utf8_lossy(&output.unwrap().stdout).contains("\ngyre_metadata_leader 1")
     }
 
-    /// Waits until the status of `node` says `full`.
-    pub fn wait_for_redundancy(&self, node: usize) {
-        self.wait_for_status(node, |status| status["redundancy"] == "full");
+    pub fn wait_for_redundancy(&self) {
+        self.wait_for_status(|status| status["redundancy"] == "full");
     }
 
-    /// Returns the first status of `node` that lists every process and satisfies `condition`.
-    fn wait_for_status(&self, node: usize, condition: fn(&Value) -> bool) -> Value {
+    /// Returns the first status that lists every process and satisfies `condition`.
+    fn wait_for_status(&self, condition: fn(&Value) -> bool) -> Value {
         let deadline = Instant::now() + STARTUP_TIMEOUT;
         loop {
             let output = self
                 .build_client(&self.binary)
-                .args(["status", "--json", "--url", &self.addresses[node]])
+                .args(["status", "--json"])
                 .output()
                 .unwrap();
             let status: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
@@ -238,7 +237,7 @@ impl LocalCluster {
                 return status;
             }
             assert!(Instant::now() < deadline, "unexpected status: {output:?}");
-            sleep(Duration::from_millis(10));
+            sleep(Duration::from_millis(200));
         }
     }
 

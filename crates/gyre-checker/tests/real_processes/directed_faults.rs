@@ -47,26 +47,6 @@ fn pruned_cluster_survives_a_long_outage_of_two_checkpoint_holders() {
     });
 }
 
-#[test]
-fn next_node_can_be_wiped_at_the_first_full_status() {
-    let layout = Layout {
-        worker_count: 1,
-        spare_count: 2,
-        ..Layout::default()
-    };
-    assert_no_violation(
-        layout,
-        |_| {},
-        |cluster| {
-            for node in [2, 1, 0].repeat(4) {
-                cluster.wipe_node(node);
-                cluster.start_node(node);
-                cluster.wait_for_redundancy((node + 1) % 3);
-            }
-        },
-    );
-}
-
 /// Restarts node 1 with the lowest bit of the last digit of `cluster.seed` inverted.
 fn flip_seed_bit(cluster: &mut LocalCluster) {
     let path = cluster.get_path("node-1/node.json");

@@ -75,7 +75,7 @@ fn detects_old_disk_that_votes() {
             run_command(cluster.build_command("cp").args(["-a", "node-1", "image"]));
             cluster.start_node(1);
             sleep(Duration::from_secs(2));
-            cluster.wait_for_redundancy(0);
+            cluster.wait_for_redundancy();
             cluster.kill_nodes(&[2]);
             sleep(Duration::from_secs(4));
             cluster.kill_nodes(&[0, 1, 2]);
