@@ -5,8 +5,8 @@ use serde_json::{Value, json};
 use crate::support::{Deployment, Load, pause_process, send_signal, wait_until};
 
 fn start_cluster(settings: &str) -> Deployment {
-    let cluster = Deployment::start_with_node_options(10, "--compute-nodes 4 --copies 2", settings);
-    cluster.get_api(7).wait_until_healthy(10);
+    let cluster = Deployment::start_with_node_options(8, "--compute-nodes 4 --copies 2", settings);
+    cluster.get_api(7).wait_until_healthy(8);
     cluster
 }
 
@@ -34,7 +34,7 @@ fn either_paused_copy_stops_no_epoch_query_or_checkpoint() {
             get_status(&cluster)["checkpoint_epoch"].as_u64() > epoch
         });
         send_signal(pid, libc::SIGCONT);
-        api.wait_until_healthy(10);
+        api.wait_until_healthy(8);
     }
     load.stop_and_verify(&[api]);
 }
