@@ -119,7 +119,7 @@ impl ClusterConfig {
         self.grid.worker_count()
     }
 
-    /// Returns the number of log partitions. Partition `p` feeds worker `p`.
+    /// Returns the number of log partitions: one per base worker of the first deployment.
     pub fn partition_count(&self) -> usize {
         self.grid.worker_count()
     }

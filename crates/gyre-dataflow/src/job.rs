@@ -118,7 +118,7 @@ impl From<crate::DecodeError> for QueryError {
     }
 }
 
-/// One batch of encoded events from a worker's input partition.
+/// One batch of encoded events from a partition of the input log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InputBatch {
     /// The number of events before this batch in its partition.
@@ -145,7 +145,8 @@ impl InputBatch {
 pub struct EpochInput {
     /// The sealed epoch.
     pub epoch: Epoch,
-    /// The epoch's batches, in offset order.
+    /// The epoch's batches, in the order (partition, offset). A later worker has later partitions,
+    /// and a worker may have none.
     pub batches: Vec<InputBatch>,
     /// Whether all workers must checkpoint this epoch. A replay must pass the same value.
     pub checkpoint: bool,

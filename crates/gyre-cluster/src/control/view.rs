@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterSettings, InputSnapshot};
+use crate::input::PartitionAssignment;
 use crate::{Epoch, NodeId};
 
 /// Which nodes exist and what each of them runs and stores.
@@ -39,7 +40,7 @@ pub struct ClusterView {
     pub metadata_replicas: Vec<NodeId>,
     /// The placement of each logical worker, by worker index.
     pub workers: Vec<WorkerPlacement>,
-    /// The placement of each log partition. Partition `p` feeds worker `p`.
+    /// The placement of each log partition.
     pub partitions: Vec<PartitionPlacement>,
     /// The checkpoint from which a starting worker restores.
     pub committed_checkpoint: Option<CommittedCheckpoint>,
@@ -190,9 +191,18 @@ impl ClusterView {
         (0..self.workers.len()).filter(move |&worker| self.workers[worker].is_hosted_on(node))
     }
 
-    /// Returns the replicas of the partition that feeds `worker`, if one does.
+    /// Returns which worker reads which partitions.
+    pub fn get_partition_assignment(&self) -> PartitionAssignment {
+        PartitionAssignment {
+            partition_count: self.partitions.len(),
+            base_worker_count: self.partitions.len(),
+        }
+    }
+
+    /// Returns the replicas of the first partition that `worker` reads, if it reads any.
     pub fn get_input_replicas(&self, worker: usize) -> &[NodeId] {
-        self.partitions.get(worker).map_or(&[], |it| &it.replicas)
+        let partitions = &self.partitions[self.get_partition_assignment().get_partitions(worker)];
+        partitions.first().map_or(&[], |it| &it.replicas)
     }
 
     /// Returns the partitions of which `node` should hold a replica.

@@ -1,4 +1,6 @@
-//! An instance's subscription to its partition of the input log.
+//! An instance's subscription to its partitions of the input log.
+
+use std::collections::VecDeque;
 
 use gyre_dataflow::{Epoch, EpochInput, InputBatch};
 
@@ -10,6 +12,9 @@ use crate::{Address, Outbox, ServiceContext};
 pub struct InputFeed {
     log: Address,
     subscription_id: u64,
+    first_partition: usize,
+    /// The epochs that some other partition has not delivered yet, from `first_partition` on.
+    queues: Vec<VecDeque<InputDelivery>>,
     #[cfg(feature = "planted-bugs")]
     from_epoch: Epoch,
     max_epochs_in_flight: Epoch,
@@ -18,10 +23,11 @@ pub struct InputFeed {
 }
 
 impl InputFeed {
-    /// Subscribes to the epochs from `from_epoch` on. If `view` starts the workers from its
+    /// Subscribes `worker` to the epochs from `from_epoch` on. If `view` starts the workers from its
     /// snapshot, that is the input of `from_epoch`.
     pub fn subscribe(
         context: &ServiceContext,
+        worker: usize,
         subscription_id: u64,
         from_epoch: Epoch,
         view: &ClusterView,
@@ -30,9 +36,11 @@ impl InputFeed {
         let log = Address::log(context.node_id);
         let max_epochs_in_flight = context.settings.max_epochs_in_flight as Epoch;
         let through_epoch = from_epoch + max_epochs_in_flight;
+        let partitions = view.get_partition_assignment().get_partitions(worker);
         outbox.send(
             log,
             LogMessage::Subscribe {
+                partitions: partitions.clone(),
                 subscription_id,
                 from_epoch,
                 through_epoch,
@@ -42,6 +50,8 @@ impl InputFeed {
         Self {
             log,
             subscription_id,
+            first_partition: partitions.start,
+            queues: vec![VecDeque::new(); partitions.len().max(1)],
             #[cfg(feature = "planted-bugs")]
             from_epoch,
             max_epochs_in_flight,
@@ -49,32 +59,41 @@ impl InputFeed {
         }
     }
 
-    /// Returns the input in `delivery`, unless it belongs to an earlier subscription.
+    /// Returns the input of the next epoch, if `delivery` is the last part of it to arrive.
     pub fn accept_delivery(&mut self, delivery: InputDelivery) -> Option<EpochInput> {
-        let InputDelivery {
-            subscription_id,
-            epoch,
-            checkpoint,
-            batches,
-        } = delivery;
-        if subscription_id != self.subscription_id {
+        if delivery.subscription_id != self.subscription_id {
             return None;
         }
-        #[cfg(feature = "planted-bugs")]
-        let batches = {
-            use gyre_log::planted_bugs::{PlantedBug, is_planted};
-            let is_skipped =
-                is_planted(PlantedBug::SkipReplay) && epoch > 0 && epoch == self.from_epoch;
-            if is_skipped { Vec::new() } else { batches }
+        let mut input = EpochInput {
+            epoch: delivery.epoch,
+            batches: Vec::new(),
+            checkpoint: false,
         };
-        let batches = (batches.into_iter())
-            .map(|batch| InputBatch::new(batch.offset, batch.event_count, batch.payload))
-            .collect();
-        Some(EpochInput {
-            epoch,
-            batches,
-            checkpoint,
-        })
+        let index = delivery
+            .partition
+            .map_or(0, |partition| partition - self.first_partition);
+        self.queues[index].push_back(delivery);
+        if self.queues.iter().any(VecDeque::is_empty) {
+            return None;
+        }
+        for delivery in self.queues.iter_mut().filter_map(VecDeque::pop_front) {
+            input.checkpoint |= delivery.checkpoint;
+            input.batches.extend(
+                (delivery.batches.into_iter())
+                    .map(|batch| InputBatch::new(batch.offset, batch.event_count, batch.payload)),
+            );
+        }
+        #[cfg(feature = "planted-bugs")]
+        {
+            use gyre_log::planted_bugs::{PlantedBug, is_planted};
+            if is_planted(PlantedBug::SkipReplay)
+                && input.epoch > 0
+                && input.epoch == self.from_epoch
+            {
+                input.batches.clear();
+            }
+        }
+        Some(input)
     }
 
     /// Allows the epochs that can be in flight together with `oldest_epoch`.

@@ -96,8 +96,9 @@ impl Instance {
             senders: worker.list_senders(),
             end_epoch: Epoch::MAX,
             store,
-            feed: (worker.group().is_base())
-                .then(|| InputFeed::subscribe(context, store.session(), first_epoch, view, outbox)),
+            feed: (worker.group().is_base()).then(|| {
+                InputFeed::subscribe(context, index, store.session(), first_epoch, view, outbox)
+            }),
             publisher: Publisher::new(
                 context.node_id,
                 view.generation,

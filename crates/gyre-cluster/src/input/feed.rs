@@ -6,12 +6,14 @@ use super::{InputDelivery, LogError, SavedBatch, SnapshotPartDecoder};
 use crate::Epoch;
 use crate::control::InputSnapshot;
 
-/// One worker's subscription.
+/// One worker's subscription to one partition.
 ///
 /// It keeps one blocking read outstanding at the partition's leader, which answers as soon as the
 /// next seal commits. A read names its position, so any leader can continue it.
 pub(super) struct Feed {
     subscription_id: u64,
+    /// `None` if the worker needs only the seals.
+    partition: Option<usize>,
     next_epoch: Epoch,
     through_epoch: Epoch,
     cursor: Option<u64>,
@@ -26,12 +28,14 @@ pub(super) struct Feed {
 impl Feed {
     pub fn new(
         subscription_id: u64,
+        partition: Option<usize>,
         from_epoch: Epoch,
         through_epoch: Epoch,
         snapshot: Option<InputSnapshot>,
     ) -> Self {
         Self {
             subscription_id,
+            partition,
             next_epoch: from_epoch,
             through_epoch,
             cursor: None,
@@ -78,6 +82,7 @@ impl Feed {
         let mut deliveries = Vec::new();
         for record in page.records {
             match (record, &mut self.snapshot) {
+                (SavedRecord::Batch(_), _) if self.partition.is_none() => {}
                 (SavedRecord::Batch(batch), Some((_, decoder))) => {
                     if let Some(payload) = decoder.decode_part(&batch).map_err(LogError::Invalid)? {
                         self.batches.push(SavedBatch { payload, ..batch });
@@ -108,6 +113,7 @@ impl Feed {
         self.next_epoch += 1;
         InputDelivery {
             subscription_id: self.subscription_id,
+            partition: self.partition,
             epoch,
             checkpoint,
             batches: std::mem::take(&mut self.batches),

@@ -1,6 +1,7 @@
 //! Messages that the Log service receives, and what it sends to clients and workers.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -25,11 +26,13 @@ pub enum LogMessage {
         /// What the client asks for.
         request: LogRequest,
     },
-    /// Starts sending the sealed epochs of worker `w`'s partition to the sender, `Worker(w)`, as
+    /// Starts sending the sealed epochs of `partitions` to the sender, a worker, as
     /// [`InputDelivery`]s. It replaces the sender's previous subscription.
     ///
-    /// Every epoch is delivered exactly once and in order, across failures of other nodes.
+    /// Each partition delivers every epoch exactly once and in order, across failures of other nodes.
     Subscribe {
+        /// If the range is empty, the partition before it delivers its seals without batches.
+        partitions: Range<usize>,
         /// Returned in each delivery, so that those of a replaced subscription can be dropped.
         subscription_id: u64,
         /// The first epoch to deliver.
@@ -94,7 +97,7 @@ pub enum LogRequest {
 /// Asks for one page of the batches in a range of sealed epochs of one partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadRequest {
-    /// The partition, which is less than the cluster's worker count.
+    /// The partition, which is less than the cluster's partition count.
     pub partition: usize,
     /// The first epoch.
     pub from_epoch: Epoch,
@@ -137,11 +140,13 @@ pub enum LogResponse {
     SealedEpochCount(u64),
 }
 
-/// One committed, sealed epoch of a partition, for the worker that the partition feeds.
+/// One committed, sealed epoch of a partition, for a worker that has subscribed to it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InputDelivery {
     /// The id given in [`LogMessage::Subscribe`].
     pub subscription_id: u64,
+    /// The partition, or `None` for a worker that reads none.
+    pub partition: Option<usize>,
     /// The epoch.
     pub epoch: Epoch,
     /// Whether workers checkpoint this epoch. Only partition 0 sets it.

@@ -5,6 +5,7 @@
 //! together, and feeds the sealed epochs to the workers.
 
 mod archive;
+mod assignment;
 mod clients;
 mod feed;
 mod health;
@@ -16,6 +17,7 @@ mod sealer;
 mod service;
 mod snapshot_part;
 
+pub use assignment::PartitionAssignment;
 pub use gyre_log::partition::{
     AppendRequest, LogError, MAX_CURSOR_LENGTH, MAX_PAYLOAD_LENGTH, MAX_PRODUCER_NAME_LENGTH,
     PRODUCER_PAGE_LENGTH, ProducerRange, ProducerSequence, ProducerStatus, Receipt,

@@ -33,7 +33,13 @@ const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
 /// What a routed request belongs to.
 enum Owner {
     Client(ClientKey),
-    Feed { worker: usize, read_id: u64 },
+    Feed { key: FeedKey, read_id: u64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct FeedKey {
+    worker: ServiceId,
+    partition: usize,
 }
 
 /// A node's replicas of the input log, and its entry point to all partitions.
@@ -46,8 +52,7 @@ pub struct LogService {
     router: Router<Owner>,
     clients: Clients,
     reservations: Reservations,
-    /// By worker index, which is also the partition.
-    feeds: BTreeMap<usize, Feed>,
+    feeds: BTreeMap<FeedKey, Feed>,
     next_read_id: u64,
     sealer: Sealer,
     archive_reader: ArchiveReader<Owner>,
@@ -243,8 +248,8 @@ impl LogService {
                 let action = self.clients.handle_result(key, result);
                 self.perform_client_action(now, key, action, outbox);
             }
-            Owner::Feed { worker, read_id } => {
-                let Some(feed) = self.feeds.get_mut(&worker) else {
+            Owner::Feed { key, read_id } => {
+                let Some(feed) = self.feeds.get_mut(&key) else {
                     return;
                 };
                 if !feed.finish_read(read_id) {
@@ -256,19 +261,19 @@ impl LogService {
                 });
                 match deliveries {
                     Ok(deliveries) => {
-                        let address = Address::worker(self.context.node_id, worker);
+                        let address = Address::new(self.context.node_id, key.worker);
                         for delivery in deliveries {
                             outbox.send(address, WorkerMessage::Input(delivery));
                         }
                     }
                     Err(error @ LogError::Pruned { .. }) => {
                         // The worker is behind the committed checkpoint, and restores again.
-                        tracing::warn!(worker, %error, "ending a worker's subscription");
-                        self.feeds.remove(&worker);
+                        tracing::warn!(?key, %error, "ending a worker's subscription");
+                        self.feeds.remove(&key);
                     }
                     Err(error @ LogError::Invalid(_)) => {
-                        tracing::error!(worker, %error, "cannot read a worker's input");
-                        self.feeds.remove(&worker);
+                        tracing::error!(?key, %error, "cannot read a worker's input");
+                        self.feeds.remove(&key);
                     }
                     // The read timed out, and the next one repeats it.
                     _ => {}
@@ -302,19 +307,17 @@ impl LogService {
     }
 
     fn start_feed_reads(&mut self, now: Instant) {
-        for (&worker, feed) in &mut self.feeds {
+        for (&key, feed) in &mut self.feeds {
             let read_id = self.next_read_id;
             if let Some(range) = feed.start_read(read_id) {
                 self.next_read_id += 1;
-                let (owner, request) = (
-                    Owner::Feed { worker, read_id },
-                    PartitionRequest::Read(range),
-                );
+                let (owner, request) =
+                    (Owner::Feed { key, read_id }, PartitionRequest::Read(range));
                 self.router.submit(
                     now,
                     now + REQUEST_TIMEOUT,
                     owner,
-                    (worker, request),
+                    (key.partition, request),
                     &mut self.peers,
                 );
             }
@@ -419,25 +422,38 @@ impl Service for LogService {
             }
             (
                 Message::Log(LogMessage::Subscribe {
+                    partitions,
                     subscription_id,
                     from_epoch,
                     through_epoch,
                     snapshot,
                 }),
-                ServiceId::Worker(worker),
+                worker @ ServiceId::Worker(_),
             ) => {
-                self.feeds.insert(
-                    worker,
-                    Feed::new(subscription_id, from_epoch, through_epoch, snapshot),
-                );
+                self.feeds.retain(|key, _| key.worker != worker);
+                for partition in partitions.start.min(partitions.end - 1)..partitions.end {
+                    let read_partition = partitions.contains(&partition).then_some(partition);
+                    let feed = Feed::new(
+                        subscription_id,
+                        read_partition,
+                        from_epoch,
+                        through_epoch,
+                        snapshot,
+                    );
+                    self.feeds.insert(FeedKey { worker, partition }, feed);
+                }
             }
-            (Message::Log(LogMessage::Credit { through_epoch }), ServiceId::Worker(worker)) => {
-                if let Some(feed) = self.feeds.get_mut(&worker) {
+            (Message::Log(LogMessage::Credit { through_epoch }), worker) => {
+                for (_, feed) in self
+                    .feeds
+                    .iter_mut()
+                    .filter(|(key, _)| key.worker == worker)
+                {
                     feed.extend_credit(through_epoch);
                 }
             }
-            (Message::Log(LogMessage::Unsubscribe), ServiceId::Worker(worker)) => {
-                self.feeds.remove(&worker);
+            (Message::Log(LogMessage::Unsubscribe), worker) => {
+                self.feeds.retain(|key, _| key.worker != worker);
             }
             _ => tracing::warn!(%from, "the log service ignored an unexpected message"),
         }

@@ -298,6 +298,7 @@ impl Cluster {
             self.send_from_worker(old.node, partition, LogMessage::Unsubscribe);
         }
         let message = LogMessage::Subscribe {
+            partitions: partition..partition + 1,
             subscription_id: self.next_id,
             from_epoch,
             through_epoch: from_epoch + CREDIT_EPOCHS,

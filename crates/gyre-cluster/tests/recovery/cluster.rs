@@ -397,6 +397,7 @@ impl Cluster {
                 let payload = codec::encode(&self.workload.generate_updates(worker, epoch)).into();
                 let delivery = InputDelivery {
                     subscription_id: input.id,
+                    partition: Some(worker),
                     epoch,
                     checkpoint: worker == 0 && epoch % CHECKPOINT_INTERVAL == 0,
                     batches: vec![SavedBatch {

@@ -121,10 +121,11 @@ impl Checker {
             {
                 Ok(())
             }
-            (_, ServiceId::Worker(partition), Message::Worker(WorkerMessage::Input(delivery))) => {
+            (_, _, Message::Worker(WorkerMessage::Input(delivery))) => {
                 self.times.record_seal(now, delivery.epoch);
-                self.input
-                    .record_delivery(partition, delivery.epoch, &delivery.batches)
+                delivery.partition.map_or(Ok(()), |partition| {
+                    (self.input).record_delivery(partition, delivery.epoch, &delivery.batches)
+                })
             }
             (
                 ServiceId::Worker(sender),

@@ -27,11 +27,11 @@ const PEER_SHIFT: u32 = 4;
 pub(super) struct Endpoint {
     /// The worker of the event's other account, or of the only account of a seed event.
     pub peer: u16,
-    /// The log partition of the event.
+    /// The worker that read the event from the log.
     ///
-    /// The last event for an edge wins, in the order (partition, offset). A large epoch is sent over
-    /// several rounds, which keeps each partition's order but interleaves the partitions.
-    pub partition: u16,
+    /// The last event for an edge wins. Workers read ascending ranges of partitions, so the order of
+    /// the log is that by reader and then by arrival, even if a large epoch takes several rounds.
+    pub reader: u16,
     /// The neighbor list that the event edits, or `None` for a seed event.
     pub direction: Option<Direction>,
     pub is_addition: bool,
@@ -144,7 +144,7 @@ pub(super) fn read_endpoints(
         let direction = Direction::BOTH[usize::from(header & INCOMING != 0)];
         let endpoint = Endpoint {
             peer: (header >> PEER_SHIFT) as u16,
-            partition: packet.sender as u16,
+            reader: packet.sender as u16,
             direction: (header & SEED == 0).then_some(direction),
             is_addition: header & ADDITION != 0,
         };

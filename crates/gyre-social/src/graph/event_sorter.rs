@@ -18,7 +18,7 @@ const RETAINED_CAPACITY: usize = 256;
 #[derive(Debug, Default)]
 pub(super) struct EventSorter {
     /// From the high bits down, an element holds the low bits of the index, the neighbor, the
-    /// partition, and one bit that is set for an addition.
+    /// reader, and one bit that is set for an addition.
     buckets: Vec<Vec<u64>>,
     event_count: usize,
     addition_count: usize,
@@ -33,7 +33,7 @@ impl EventSorter {
         self.addition_count
     }
 
-    /// Adds an event. Those of one partition must be added in the order of the log.
+    /// Adds an event. Those of one reader must be added in the order of the log.
     #[inline]
     pub fn push(
         &mut self,
@@ -47,7 +47,7 @@ impl EventSorter {
         self.buckets[bucket].push(
             u64::from(index) << INDEX_SHIFT
                 | u64::from(neighbor.0) << NEIGHBOR_SHIFT
-                | u64::from(endpoint.partition) << 1
+                | u64::from(endpoint.reader) << 1
                 | u64::from(endpoint.is_addition),
         );
         self.event_count += 1;
@@ -59,7 +59,7 @@ impl EventSorter {
     pub fn drain(&mut self, mut visit: impl FnMut(&[Assignment])) {
         let mut assignments = Vec::with_capacity(self.event_count.min(MIN_GROUP_LENGTH));
         for (bucket, events) in (0..).zip(&mut self.buckets) {
-            // The sort is stable, so one partition's events stay in offset order.
+            // The sort is stable, so one reader's events stay in offset order.
             events.sort_by_key(|event| event >> 1);
             let edges = events.chunk_by(|left, right| (left ^ right) >> NEIGHBOR_SHIFT == 0);
             assignments.extend(edges.map(|events| {

@@ -160,9 +160,10 @@ fn place_partition(
     report: &PartitionReport,
 ) {
     let replicas = &draft.view.partitions[partition].replicas;
-    let worker = &draft.view.workers[partition];
+    let reader = draft.view.get_partition_assignment().get_reader(partition);
+    let worker = &draft.view.workers[reader];
     let choose_replica = |excluded: &[NodeId]| {
-        let neighbor_nodes = draft.list_neighbor_nodes(partition);
+        let neighbor_nodes = draft.list_neighbor_nodes(reader);
         let replica_limit = (REPLICA_COUNT + 1) * draft.layout.nominal_worker_count;
         draft.choose_live_node(excluded, |node| {
             let replica_count = draft.get_load(node).replica_count;
@@ -200,11 +201,12 @@ fn colocate_with_worker(
     report: &PartitionReport,
 ) -> Option<Vec<NodeId>> {
     let replicas = &draft.view.partitions[partition].replicas;
-    let worker = &draft.view.workers[partition];
+    let reader = draft.view.get_partition_assignment().get_reader(partition);
+    let worker = &draft.view.workers[reader];
     if draft.layout.has_dedicated_roles
         || replicas.contains(&worker.primary)
         || !draft.view.is_up(worker.primary)
-        || !draft.is_caught_up(worker.primary, partition)
+        || !draft.is_caught_up(worker.primary, reader)
         || !is_settled(replicas, report)
         || !replicas.iter().all(|&node| draft.view.is_live(node))
     {
@@ -237,7 +239,8 @@ fn colocate_with_worker(
 /// the current choice.
 fn choose_partition_leader(draft: &mut Draft, partition: usize) {
     let placement = &draft.view.partitions[partition];
-    let primary = draft.view.workers[partition].primary;
+    let reader = draft.view.get_partition_assignment().get_reader(partition);
+    let primary = draft.view.workers[reader].primary;
     let leader = placement.replicas.iter().copied().min_by_key(|&node| {
         let is_unfit = (!draft.view.is_live(node), !draft.view.is_up(node));
         (
