@@ -109,6 +109,15 @@ impl WorkerLayout {
             })
     }
 
+    /// Returns the name of the region of `group`, with a suffix such as `-0` if it has several groups.
+    pub fn format_group_name(&self, group: &WorkerGroup) -> String {
+        let region = &self.regions[group.region_index];
+        match region.group_count {
+            1 => region.name.clone(),
+            _ => format!("{}-{}", region.name, group.group_index),
+        }
+    }
+
     /// Returns the group of `worker`.
     ///
     /// # Panics

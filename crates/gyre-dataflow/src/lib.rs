@@ -60,8 +60,8 @@ pub use codec::DecodeError;
 pub use consolidation::consolidate_by;
 pub use digest::BatchDigest;
 pub use graph::{
-    BoundedFeedback, BoundedLoop, Dataflow, Feedback, Input, Message, OperatorBuilder, Output,
-    Record, Route, Scope, SharedState, Stream,
+    BoundedFeedback, BoundedLoop, Dataflow, Feedback, GraphError, Input, Message, OperatorBuilder,
+    Output, Record, Route, Scope, SharedState, Stream,
 };
 pub use grid::Grid;
 pub use job::{EpochInput, InputBatch, Job, QueryError, QueryHandler, QueryTransport};

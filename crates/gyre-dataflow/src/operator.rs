@@ -71,6 +71,7 @@ pub struct Context {
     is_complete: bool,
     pub(crate) upstream_iteration: Option<u32>,
     pub(crate) notifications: SmallVec<[Iteration; 1]>,
+    pub(crate) is_in_bounded_loop: bool,
     pub(crate) resumes: bool,
     pub(crate) explanation: Option<String>,
     pub(crate) refusal_reason: Option<String>,
@@ -83,6 +84,7 @@ impl Context {
             is_complete,
             upstream_iteration: None,
             notifications: SmallVec::new(),
+            is_in_bounded_loop: false,
             resumes: false,
             explanation: None,
             refusal_reason: None,
@@ -123,8 +125,13 @@ impl Context {
     ///
     /// # Panics
     ///
-    /// Panics unless `iteration` is strictly later than the current one.
+    /// Panics unless `iteration` is strictly later than the current one. Also panics directly in a
+    /// [`BoundedLoop`](crate::BoundedLoop), where another group may run that iteration.
     pub fn notify_at(&mut self, iteration: Iteration) {
+        assert!(
+            !self.is_in_bounded_loop,
+            "notify_at is unavailable in a bounded loop; use BoundedLoop::new_operator or feedback"
+        );
         let current = self.iteration();
         assert!(
             current != iteration

@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use gyre_dataflow::testing::job_from_fn;
 use gyre_dataflow::{
-    Batch, Context, Epoch, EpochInput, Grid, Input, InputBatch, Job, Operator, Output, Stream,
-    Timestamp, Worker, WorkerConfig, WorkerEvent, codec,
+    Batch, Context, Dataflow, Epoch, EpochInput, Grid, Input, InputBatch, Job, Operator, Output,
+    Route, Stream, Timestamp, Worker, WorkerConfig, WorkerEvent, WorkerLayout, codec,
 };
 use stateright::{Checker, Model, Property};
 
@@ -47,6 +47,60 @@ impl Operator for Accumulator {
     }
 }
 
+fn add_accumulator(records: &Stream<Record>, is_timing_dependent: bool) -> Stream<Record> {
+    let mut builder = records.scope().new_operator("accumulate");
+    let input = builder.new_input(records);
+    let (output, results) = builder.new_output();
+    builder.build(Accumulator {
+        input,
+        output,
+        sums: Vec::new(),
+        is_timing_dependent,
+    });
+    results
+}
+
+fn read_records(dataflow: &Dataflow) -> Stream<Record> {
+    (dataflow.input()).map(|batch| (batch.payload[0], batch.offset + 1))
+}
+
+fn output_total(dataflow: &Dataflow, records: &Stream<Record>) {
+    let values = records.map(|(_, value)| value);
+    let total = values.gather(|total, value| *total = total.wrapping_add(value));
+    dataflow.output(&total.map(|total| codec::encode(&total)));
+}
+
+/// Creates a bounded loop in the region `ring`, which a record without remaining iterations does not
+/// start. Each iteration accumulates, after an exchange if `has_exchange`.
+fn create_ring_job(
+    iteration_count: u32,
+    has_exchange: bool,
+    is_timing_dependent: bool,
+) -> Arc<dyn Job> {
+    job_from_fn(move |dataflow| {
+        let records = read_records(dataflow).filter(|&(remaining, _)| remaining > 0);
+        let region = dataflow.new_region("ring");
+        let width = region.partitioner().worker_count();
+        let create_route = || Route::to(move |&(_, value): &Record| value as usize % width);
+        let ring = region.new_bounded_loop("ring", iteration_count, &records);
+        let (feedback, previous) = ring.feedback();
+        let mut records = (ring.enter(&records.link_to(&region, create_route()))).concat(&previous);
+        if has_exchange {
+            records = records.send_to(|_| 0);
+        }
+        let results = add_accumulator(&records, is_timing_dependent);
+        feedback.connect(&results, create_route());
+        output_total(
+            dataflow,
+            &results.leave().link_to(&dataflow.root(), Route::to(|_| 0)),
+        );
+    })
+}
+
+fn create_ring_layout(base_width: usize, group_count: usize, width: usize) -> WorkerLayout {
+    WorkerLayout::from(Grid::new(&[base_width])).with_region("ring", group_count, width)
+}
+
 /// Creates `depth` nested loops, the innermost of which exchanges and accumulates.
 fn create_job(depth: usize, is_timing_dependent: bool) -> Arc<dyn Job> {
     fn add_loop(
@@ -61,16 +115,7 @@ fn create_job(depth: usize, is_timing_dependent: bool) -> Arc<dyn Job> {
             add_loop(&records, depth - 1, is_timing_dependent)
         } else {
             let records = records.send_to(|&(remaining, _)| usize::from(remaining % 2));
-            let mut builder = scope.new_operator("accumulate");
-            let input = builder.new_input(&records);
-            let (output, results) = builder.new_output();
-            builder.build(Accumulator {
-                input,
-                output,
-                sums: Vec::new(),
-                is_timing_dependent,
-            });
-            results
+            add_accumulator(&records, is_timing_dependent)
         };
         let unfinished = results.filter(|&(remaining, _)| remaining > 0);
         feedback.connect(&unfinished.map(|(remaining, value)| (remaining - 1, value)));
@@ -78,12 +123,8 @@ fn create_job(depth: usize, is_timing_dependent: bool) -> Arc<dyn Job> {
     }
 
     job_from_fn(move |dataflow| {
-        let records = dataflow
-            .input()
-            .map(|batch| (batch.payload[0], batch.offset + 1));
-        let values = add_loop(&records, depth, is_timing_dependent).map(|(_, value)| value);
-        let total = values.gather(|total, value| *total = total.wrapping_add(value));
-        dataflow.output(&total.map(|total| codec::encode(&total)));
+        let records = add_loop(&read_records(dataflow), depth, is_timing_dependent);
+        output_total(dataflow, &records);
     })
 }
 
@@ -103,6 +144,8 @@ struct Observation {
     input_counts: BTreeMap<usize, usize>,
     delivered: BTreeSet<BatchId>,
     sent: BTreeSet<BatchId>,
+    /// The link batches that flow control may withhold indefinitely.
+    withholdable: BTreeSet<BatchId>,
     has_replaced: bool,
     is_finished: bool,
     /// Whether a batch or an output differed from the first schedule's.
@@ -136,8 +179,8 @@ struct Trace {
 
 struct ProgressModel {
     job: Arc<dyn Job>,
-    grid: Grid,
-    /// The iterations that each epoch's record takes. Worker `epoch % worker_count` gets it.
+    layout: WorkerLayout,
+    /// The iterations that each epoch's record takes. Worker `epoch % base_worker_count` gets it.
     iteration_counts: Vec<u8>,
     may_replace: bool,
     /// The run in which each epoch finishes before the next one starts.
@@ -147,14 +190,14 @@ struct ProgressModel {
 impl ProgressModel {
     fn new(
         job: Arc<dyn Job>,
-        dimensions: &[usize],
+        layout: impl Into<WorkerLayout>,
         iteration_counts: &[u8],
         may_replace: bool,
     ) -> Self {
-        let (grid, iteration_counts) = (Grid::new(dimensions), iteration_counts.to_vec());
+        let (layout, iteration_counts) = (layout.into(), iteration_counts.to_vec());
         let mut model = Self {
             job,
-            grid,
+            layout,
             iteration_counts,
             may_replace,
             expected: None,
@@ -188,7 +231,7 @@ impl ProgressModel {
                 .get(&worker)
                 .map_or(0, |count| *count)
         };
-        let workers = (0..self.grid.worker_count())
+        let workers = (0..self.layout.base_worker_count())
             .filter(|&worker| get_count(worker) < self.iteration_counts.len());
         undelivered
             .copied()
@@ -201,19 +244,19 @@ impl ProgressModel {
         let create_worker = |index| {
             let config = WorkerConfig {
                 index,
-                layout: self.grid.clone().into(),
+                layout: self.layout.clone(),
                 seed: 0,
                 max_epochs_in_flight: 3,
             };
             Worker::new(config, &*self.job)
         };
-        let mut workers: Vec<_> = (0..self.grid.worker_count()).map(create_worker).collect();
+        let mut workers: Vec<_> = (0..self.layout.worker_count()).map(create_worker).collect();
         let (mut observation, mut trace) = (Observation::default(), Trace::default());
         for &action in history {
             let index = match action {
                 Action::PushInput(index) => {
                     let epoch = workers[index].next_input_epoch();
-                    let is_owner = epoch as usize % workers.len() == index;
+                    let is_owner = epoch as usize % self.layout.base_worker_count() == index;
                     let batch =
                         InputBatch::new(epoch, 1, vec![self.iteration_counts[epoch as usize]]);
                     let batches = Vec::from_iter(is_owner.then_some(batch));
@@ -250,6 +293,22 @@ impl ProgressModel {
             .iter()
             .all(|worker| worker.oldest_unretired_epoch() == epoch_count);
         observation.sent = trace.batches.keys().copied().collect();
+        let is_withholdable = |&&id: &&BatchId| {
+            let (receiver, sender, epoch, round) = id;
+            let worker = &workers[receiver];
+            trace.batches[&id].hop == Batch::LINK_HOP
+                && (epoch, round)
+                    > (
+                        worker.oldest_unretired_epoch(),
+                        worker.get_link_position(sender),
+                    )
+        };
+        observation.withholdable = observation
+            .sent
+            .iter()
+            .filter(is_withholdable)
+            .copied()
+            .collect();
         (observation, trace)
     }
 
@@ -291,7 +350,7 @@ impl Model for ProgressModel {
         if !state.observation.has_diverged {
             actions.extend(self.list_actions(&state.observation));
             if self.may_replace && !state.observation.has_replaced {
-                actions.extend((0..self.grid.worker_count()).map(Action::Replace));
+                actions.extend((0..self.layout.worker_count()).map(Action::Replace));
             }
         }
     }
@@ -311,7 +370,12 @@ impl Model for ProgressModel {
             }),
             // Actions only add to what was received, so without a deadlock every run finishes.
             Property::always("no deadlock", |model: &Self, state: &State| {
-                state.observation.is_finished || !model.list_actions(&state.observation).is_empty()
+                let observation = &state.observation;
+                let is_guaranteed = |action: &Action| match action {
+                    Action::Deliver(id) => !observation.withholdable.contains(id),
+                    _ => true,
+                };
+                observation.is_finished || model.list_actions(observation).iter().any(is_guaranteed)
             }),
         ]
     }
@@ -331,7 +395,7 @@ fn assert_holds(model: ProgressModel) {
 fn three_overlapping_epochs_in_a_loop() {
     assert_holds(ProgressModel::new(
         create_job(1, false),
-        &[2],
+        Grid::new(&[2]),
         &[3, 0, 2],
         false,
     ));
@@ -341,7 +405,7 @@ fn three_overlapping_epochs_in_a_loop() {
 fn two_overlapping_epochs_in_nested_loops() {
     assert_holds(ProgressModel::new(
         create_job(2, false),
-        &[2],
+        Grid::new(&[2]),
         &[3, 2],
         false,
     ));
@@ -351,7 +415,7 @@ fn two_overlapping_epochs_in_nested_loops() {
 fn relayed_batches_on_a_two_dimensional_grid() {
     assert_holds(ProgressModel::new(
         create_job(1, false),
-        &[2, 2],
+        Grid::new(&[2, 2]),
         &[1],
         false,
     ));
@@ -361,7 +425,7 @@ fn relayed_batches_on_a_two_dimensional_grid() {
 fn worker_replaced_at_any_moment() {
     assert_holds(ProgressModel::new(
         create_job(1, false),
-        &[2],
+        Grid::new(&[2]),
         &[1, 1],
         true,
     ));
@@ -369,9 +433,49 @@ fn worker_replaced_at_any_moment() {
 
 #[test]
 fn operator_that_depends_on_timing_is_found() {
-    let model = ProgressModel::new(create_job(1, true), &[2], &[2, 2], false);
+    let model = ProgressModel::new(create_job(1, true), Grid::new(&[2]), &[2, 2], false);
     model
         .checker()
+        .spawn_bfs()
+        .join()
+        .assert_any_discovery("identical batches");
+}
+
+#[test]
+fn overlapping_and_idle_epochs_on_a_ring_of_two_groups() {
+    let (job, layout) = (
+        create_ring_job(3, false, false),
+        create_ring_layout(1, 2, 1),
+    );
+    assert_holds(ProgressModel::new(
+        job.clone(),
+        layout.clone(),
+        &[1, 1],
+        false,
+    ));
+    assert_holds(ProgressModel::new(job, layout, &[1, 0], false));
+}
+
+#[test]
+fn links_between_groups_that_exchange() {
+    let (job, layout) = (create_ring_job(2, true, false), create_ring_layout(2, 1, 2));
+    assert_holds(ProgressModel::new(job, layout, &[1], false));
+}
+
+#[test]
+fn ring_worker_replaced_at_any_moment() {
+    let (job, layout) = (
+        create_ring_job(4, false, false),
+        create_ring_layout(1, 2, 1),
+    );
+    assert_holds(ProgressModel::new(job, layout, &[1], true));
+}
+
+#[test]
+fn ring_operator_that_depends_on_timing_is_found() {
+    let (job, layout) = (create_ring_job(3, false, true), create_ring_layout(1, 2, 1));
+    let checker = ProgressModel::new(job, layout, &[1, 1], false).checker();
+    checker
         .spawn_bfs()
         .join()
         .assert_any_discovery("identical batches");

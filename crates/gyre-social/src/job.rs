@@ -1,5 +1,6 @@
 //! The assembly of the three results into one job.
 
+use std::num::NonZero;
 use std::sync::Arc;
 
 use gyre_dataflow::{
@@ -23,6 +24,7 @@ const STATE_FORMAT_VERSION: u32 = 6;
 pub struct SocialJob {
     settings: JobSettings,
     resumed_units: Option<rank::ResumedUnits>,
+    part_bytes: Option<NonZero<usize>>,
 }
 
 impl SocialJob {
@@ -31,11 +33,21 @@ impl SocialJob {
         Self {
             settings,
             resumed_units: None,
+            part_bytes: None,
         }
+    }
+
+    /// Makes the job [split](Dataflow::set_part_bytes) its work at `part_bytes`, for tests.
+    #[must_use]
+    pub fn with_part_bytes(self, part_bytes: Option<NonZero<usize>>) -> Self {
+        Self { part_bytes, ..self }
     }
 
     /// Builds the job without an output, and returns its summaries and its query handler.
     pub fn build_operators(&self, dataflow: &Dataflow) -> (Stream<Vec<u8>>, Box<dyn QueryHandler>) {
+        if let Some(part_bytes) = self.part_bytes {
+            dataflow.set_part_bytes(part_bytes);
+        }
         let top_k = self.settings.trending.top_k;
         let graph = graph::build(dataflow, &dataflow.input());
         let communities = communities::build(dataflow, &graph, top_k);

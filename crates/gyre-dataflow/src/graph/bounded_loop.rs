@@ -31,17 +31,52 @@ impl Repetition {
 ///
 /// If its region has G groups, iteration i runs on group i mod G. Each group then needs only the
 /// state of its own iterations, and an iteration costs one network hop.
+///
+/// ```
+/// use gyre_dataflow::testing::{TestCluster, job_from_fn};
+/// use gyre_dataflow::{Grid, InputBatch, Route, WorkerLayout, codec};
+///
+/// // Doubles every input byte five times, and adds up the values of all iterations.
+/// let job = job_from_fn(|dataflow| {
+///     let numbers = dataflow.input().flat_map(|batch| batch.payload.into_iter().map(u64::from));
+///     let region = dataflow.new_region("doubling");
+///     let partitioner = region.partitioner();
+///     let create_route = || Route::to(move |&number| partitioner.worker_for(number));
+///
+///     let doubling = region.new_bounded_loop("doubling", 5, &numbers);
+///     let initial = doubling.enter(&numbers.link_to(&region, create_route()));
+///     let (feedback, previous) = doubling.feedback();
+///     let doubled = initial.concat(&previous).map(|number| 2 * number);
+///     feedback.connect(&doubled, create_route());
+///
+///     let values = doubled.leave().link_to(&dataflow.root(), Route::to(|_| 0));
+///     let sum = values.gather(|sum, value| *sum += value);
+///     dataflow.output(&sum.map(|sum| codec::encode(&sum)));
+/// });
+///
+/// // The result is the same on the base group alone, and with three more groups of two workers.
+/// let base = WorkerLayout::from(Grid::new(&[2]));
+/// for layout in [base.clone(), base.with_region("doubling", 3, 2)] {
+///     let mut cluster = TestCluster::new(job.clone(), layout, 7);
+///     cluster.push_epoch(vec![vec![InputBatch::new(0, 2, vec![1, 10])]]);
+///     cluster.run_until_complete();
+///     assert_eq!(codec::decode::<u64>(&cluster.outputs()[0]), Ok(11 * (2 + 4 + 8 + 16 + 32)));
+/// }
+/// ```
 #[derive(Clone)]
 pub struct BoundedLoop {
     scope: Scope,
     /// The iterations of this worker's group.
     repetition: Repetition,
-    first_link: Rc<OnceCell<usize>>,
+    /// Has a record on every worker in each epoch in which the loop runs.
+    trigger: Stream<bool>,
+    /// The order that all feedback links of the loop share.
+    link_order: Rc<OnceCell<usize>>,
 }
 
 impl Scope {
     /// Creates a loop in this region that runs the iterations `0..iteration_count` in each epoch in
-    /// which any worker has a record of `trigger`. No record may enter it in another epoch.
+    /// which any worker has a record of `trigger`. A record that enters it in another epoch fails the job.
     ///
     /// # Panics
     ///
@@ -63,10 +98,12 @@ impl Scope {
             end: iteration_count,
         };
         builder.build(move |context: &mut Context| drop(input.take(context)));
+        let scope = self.new_child(name, true);
         BoundedLoop {
-            scope: self.new_loop(name),
+            trigger: trigger.enter(&scope),
+            scope,
             repetition,
-            first_link: Rc::default(),
+            link_order: Rc::default(),
         }
     }
 }
@@ -77,15 +114,30 @@ impl BoundedLoop {
         (self.repetition.first..self.repetition.end).step_by(self.repetition.stride as usize)
     }
 
-    /// Brings the records of `stream` into the loop, at the first iteration of their group.
+    /// Brings the records of `stream` into the loop, at iteration 0. On every group, its
+    /// consumers run only after its producers have finished the epoch.
     pub fn enter<T: Clone + 'static>(&self, stream: &Stream<T>) -> Stream<T> {
-        let (stream, Repetition { first, end, .. }) = (stream.clone(), self.repetition);
-        let stream = if first < end {
-            stream
-        } else {
-            stream.filter(|_| false)
-        };
-        (stream.enter(&self.scope)).summarize(self.scope.clone(), PathSummary::advance(1, first))
+        let (is_first_group, name) = (
+            self.iterations().next() == Some(0),
+            self.scope.path.name.clone(),
+        );
+        let mut builder = self.scope.new_operator("enter loop");
+        let (trigger, input) = (
+            builder.new_input(&self.trigger),
+            builder.new_input(&stream.enter(&self.scope)),
+        );
+        let (output, stream) = builder.new_output();
+        builder.build(move |context: &mut Context| {
+            assert!(
+                !trigger.take(context).is_empty(),
+                "a record enters loop {name:?} in an epoch without a record of its trigger"
+            );
+            let records = input.take(context);
+            if is_first_group {
+                output.send_all(records);
+            }
+        });
+        stream
     }
 
     /// Starts an operator that runs on every worker at each of [`Self::iterations`].
@@ -118,6 +170,10 @@ impl BoundedLoop {
         (feedback, stream)
     }
 
+    fn get_link_order(&self) -> usize {
+        *(self.link_order).get_or_init(|| self.scope.graph().declared_links.len())
+    }
+
     /// Returns `stream` at the next iteration, on the group that runs it.
     fn link_to_next_group<T: Message>(&self, stream: &Stream<T>, route: Route<T>) -> Stream<T> {
         let Repetition {
@@ -139,13 +195,10 @@ impl BoundedLoop {
             let groups = self.scope.shared.layout.groups();
             Vec::from_iter(groups.filter(|it| (it.region_index, it.group_index) == key))
         };
-        let first_link = self
-            .first_link
-            .get_or_init(|| self.scope.graph().links.len());
         stream.add_link(
             [sending, receiving].map(|it| self.new_repeated_operator("link", it)),
             [stride - 1, 1].map(find_group),
-            Some(*first_link),
+            self.get_link_order(),
             route,
         )
     }
@@ -179,7 +232,7 @@ impl<T: Message> BoundedFeedback<T> {
             }
         });
         let delayed = if stride == 1 {
-            (limited.route_within_group(scope, route))
+            (limited.route_within_group(scope, owner.get_link_order(), route))
                 .summarize(scope.clone(), PathSummary::advance(1, 1))
         } else {
             owner.link_to_next_group(&limited, route)

@@ -7,7 +7,9 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 
 use super::channel::Destination;
-use super::{Input, Message, OperatorBuilder, Output, Schedule, Scope, Source, Stream};
+use super::{
+    DeclaredLink, Input, Message, OperatorBuilder, Output, Schedule, Scope, Source, Stream,
+};
 use crate::batch::HopWriter;
 use crate::progress::{Location, PathSummary};
 use crate::{DecodeError, Epoch, SortedMap, Timestamp, WorkerGroup};
@@ -102,8 +104,9 @@ impl<T: Message> Stream<T> {
             "link_to cannot start or end in a loop; a cycle across groups needs a BoundedLoop",
         );
         let [source_index, target_index] = [&self.scope, region].map(|it| it.path.region_index);
+        let order = region.graph().declared_links.len();
         if source_index == target_index {
-            return self.route_within_group(region, route);
+            return self.route_within_group(region, order, route);
         }
         let list_groups = |index| {
             let groups = region.shared.layout.groups();
@@ -116,28 +119,39 @@ impl<T: Message> Stream<T> {
         self.add_link(
             builders,
             [source_index, target_index].map(list_groups),
-            None,
+            order,
             route,
         )
     }
 
     /// Returns the records in `scope`, which the same group runs, after following `route`.
-    pub(super) fn route_within_group(&self, scope: &Scope, route: Route<T>) -> Self {
-        let routed = match route.topology {
-            Topology::Full => self.add_channel(route.destination, None),
-            Topology::Nested | Topology::First => self.clone(),
+    pub(super) fn route_within_group(&self, scope: &Scope, order: usize, route: Route<T>) -> Self {
+        let (routed, select_worker) = match (route.topology, route.destination) {
+            (Topology::Full, destination) => (self.add_channel(destination, None), None),
+            (_, Destination::To(select_worker)) => (self.clone(), Some(select_worker)),
+            (_, Destination::All) => (self.clone(), None),
         };
         let identity = PathSummary::between(scope.path.depth, scope.path.depth);
         let routed = routed.summarize(scope.clone(), identity);
-        let Some(inspect) = route.inspect else {
-            return routed;
-        };
-        let mut builder = scope.new_operator("inspect");
+        let (mut builder, own_index) = (scope.new_operator("link"), scope.worker_index());
+        scope.graph().declared_links.push(DeclaredLink {
+            source_region: self.scope.path.region_name.clone(),
+            sender_location: builder.location(),
+            receiver_location: builder.location(),
+            order,
+        });
         let input = builder.new_input(&routed);
         let (output, stream) = builder.new_output();
         builder.build_stateless(move |context: &mut crate::Context| {
             let records = input.take(context);
-            records.iter().for_each(|it| inspect(context.epoch(), it));
+            if let Some(select_worker) = &select_worker {
+                for record in &records {
+                    find_receiver(&[own_index], select_worker(record));
+                }
+            }
+            if let Some(inspect) = &route.inspect {
+                records.iter().for_each(|it| inspect(context.epoch(), it));
+            }
             output.send_all(records);
         });
         stream
@@ -148,7 +162,7 @@ impl<T: Message> Stream<T> {
         &self,
         [mut sender, mut receiver]: [OperatorBuilder; 2],
         groups: [Vec<WorkerGroup>; 2],
-        first_loop_link: Option<usize>,
+        order: usize,
         route: Route<T>,
     ) -> Self {
         let input = sender.new_input(self);
@@ -171,8 +185,9 @@ impl<T: Message> Stream<T> {
         let link = Link {
             sender_location: sender.location(),
             receiver_location: receiver.location(),
-            order: first_loop_link.unwrap_or(index),
-            is_feedback: first_loop_link.is_some(),
+            order,
+            is_feedback: self.scope.path.is_in_bounded_loop,
+            max_bytes_per_round: 2 * self.scope.part_bytes(),
             receivers: list_workers(&groups[1], &receiver_indexes),
             payload_count: match route.destination {
                 Destination::To(_) => receiver_indexes.len(),
@@ -188,11 +203,26 @@ impl<T: Message> Stream<T> {
             }),
             senders,
         };
+        self.scope.graph().declared_links.push(DeclaredLink {
+            source_region: self.scope.path.region_name.clone(),
+            sender_location: link.sender_location,
+            receiver_location: link.receiver_location,
+            order,
+        });
         self.scope.graph().links.push(link);
         sender.build_with_schedule(Schedule::LinkSender(index), Source);
         receiver.build_with_schedule(Schedule::LinkReceiver(index), Source);
         stream
     }
+}
+
+/// Returns the position of `worker` in `receiver_indexes`, which are those that a sender reaches.
+fn find_receiver(receiver_indexes: &[usize], worker: usize) -> usize {
+    receiver_indexes.binary_search(&worker).unwrap_or_else(|_| {
+        panic!(
+            "the route leads from this sender to the workers {receiver_indexes:?}, not to {worker}"
+        )
+    })
 }
 
 /// One worker's view of a link.
@@ -203,6 +233,8 @@ pub(crate) struct Link {
     pub(crate) order: usize,
     /// Whether the link leads from one iteration of a loop to the next.
     pub(crate) is_feedback: bool,
+    /// A round takes no further batch once it has this many bytes, which bounds its own batches.
+    pub(crate) max_bytes_per_round: usize,
     /// The workers that send to this one, in ascending order.
     pub(crate) senders: Vec<usize>,
     /// The workers that this one sends to. They get the payloads in turn, cyclically.
@@ -257,9 +289,7 @@ impl<T: Message> LinkRecords for TypedLinkRecords<T> {
             for record in &records {
                 let position = match &self.route.destination {
                     Destination::To(select_worker) => {
-                        let worker = select_worker(record);
-                        (self.receiver_indexes.binary_search(&worker))
-                            .unwrap_or_else(|_| panic!("the route does not reach worker {worker}"))
+                        find_receiver(&self.receiver_indexes, select_worker(record))
                     }
                     Destination::All => 0,
                 };

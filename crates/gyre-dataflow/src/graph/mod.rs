@@ -11,8 +11,10 @@ mod port;
 
 mod scope;
 mod stream;
+mod validation;
 
-use std::cell::{RefCell, RefMut};
+use std::cell::{Cell, RefCell, RefMut};
+use std::num::NonZero;
 use std::rc::Rc;
 
 pub(crate) use bounded_loop::Repetition;
@@ -26,11 +28,17 @@ pub use port::{Input, Output};
 pub(crate) use port::{InputPort, OutputPort};
 pub use scope::{Feedback, Scope};
 pub use stream::Stream;
+use validation::DeclaredLink;
+pub use validation::GraphError;
+pub(crate) use validation::Validator;
 
 use crate::progress::{Edge, Location};
 use crate::{
     Context, Grid, InputBatch, Iteration, Operator, Partitioner, WorkerGroup, WorkerLayout,
 };
+
+/// See [`Scope::part_bytes`].
+const DEFAULT_PART_BYTES: usize = 2 << 20;
 
 /// When the worker runs a vertex that has input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,7 +95,9 @@ pub(crate) struct Graph {
     pub(crate) vertices: Vec<Option<Vertex>>,
     pub(crate) edges: Vec<Edge>,
     pub(crate) channels: Vec<Rc<dyn Channel>>,
+    /// The links between different groups.
     pub(crate) links: Vec<Link>,
+    pub(crate) declared_links: Vec<DeclaredLink>,
     region_names: Vec<String>,
     pub(crate) input: Option<(Location, Output<InputBatch>)>,
     pub(crate) output: Rc<RefCell<std::collections::BTreeMap<crate::Epoch, Vec<u8>>>>,
@@ -101,6 +111,7 @@ pub(crate) struct Shared {
     group: WorkerGroup,
     layout: WorkerLayout,
     seed: u64,
+    part_bytes: Cell<usize>,
 }
 
 /// One worker's dataflow graph, which [`Job::build`](crate::Job::build) fills.
@@ -119,8 +130,9 @@ impl Dataflow {
                 group: layout.find_group(worker_index),
                 layout,
                 seed,
+                part_bytes: Cell::new(DEFAULT_PART_BYTES),
             }),
-            0,
+            WorkerLayout::BASE_NAME,
         );
         let mut builder = root.new_operator("input");
         let (output, input) = builder.new_output();
@@ -158,15 +170,24 @@ impl Dataflow {
     /// to `name`, or else on the base group. Records enter and leave it by [`Stream::link_to`].
     ///
     /// Its operators must share no state with those outside it.
+    ///
+    /// # Panics
+    ///
+    /// Panics if `name` is `base` or that of another region.
     pub fn new_region(&self, name: &str) -> Scope {
-        self.root.graph().region_names.push(name.to_owned());
-        let shared = &self.root.shared;
-        let region_index = shared
-            .layout
-            .regions()
-            .iter()
-            .position(|it| it.name == name);
-        Scope::new_root(shared.clone(), region_index.unwrap_or(0))
+        let names = &mut self.root.graph().region_names;
+        assert!(
+            name != WorkerLayout::BASE_NAME && !names.iter().any(|it| it == name),
+            "region name {name:?} is already in use"
+        );
+        names.push(name.to_owned());
+        Scope::new_root(self.root.shared.clone(), name)
+    }
+
+    /// Sets [`Scope::part_bytes`] for what is built afterwards, so that a test splits small epochs.
+    /// It determines batches, so it must not change during a cluster's life.
+    pub fn set_part_bytes(&self, part_bytes: NonZero<usize>) {
+        self.root.shared.part_bytes.set(part_bytes.get());
     }
 
     /// Returns this worker's partition of the input, in offset order.

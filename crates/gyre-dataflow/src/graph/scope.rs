@@ -13,7 +13,18 @@ pub(crate) struct ScopePath {
     pub(crate) depth: u8,
     /// The index in the layout of the region whose groups run the scope.
     pub(crate) region_index: usize,
+    /// The region that the job declared, even if the base group runs it.
+    pub(crate) region_name: Rc<str>,
+    /// Whether the outermost loop is a [`BoundedLoop`](super::BoundedLoop).
+    pub(crate) is_in_bounded_loop: bool,
     parent: Option<Rc<ScopePath>>,
+}
+
+impl ScopePath {
+    /// Returns whether the innermost loop is a [`BoundedLoop`](super::BoundedLoop).
+    pub(crate) fn is_bounded_loop(&self) -> bool {
+        self.is_in_bounded_loop && self.depth == 1
+    }
 }
 
 /// The root of a dataflow, a region or a loop. All timestamps in a scope have the same loop counters.
@@ -24,13 +35,17 @@ pub struct Scope {
 }
 
 impl Scope {
-    pub(super) fn new_root(shared: Rc<Shared>, region_index: usize) -> Self {
+    pub(super) fn new_root(shared: Rc<Shared>, region_name: &str) -> Self {
+        let mut regions = shared.layout.regions().iter();
+        let region_index = regions.position(|it| it.name == region_name).unwrap_or(0);
         Self {
             shared,
             path: Rc::new(ScopePath {
                 name: String::new(),
                 depth: 0,
                 region_index,
+                region_name: region_name.into(),
+                is_in_bounded_loop: false,
                 parent: None,
             }),
         }
@@ -42,6 +57,10 @@ impl Scope {
     ///
     /// Panics if the loop would be nested deeper than [`MAX_LOOP_DEPTH`].
     pub fn new_loop(&self, name: &str) -> Self {
+        self.new_child(name, self.path.is_in_bounded_loop)
+    }
+
+    pub(super) fn new_child(&self, name: &str, is_in_bounded_loop: bool) -> Self {
         let depth = self.path.depth + 1;
         assert!(
             usize::from(depth) <= MAX_LOOP_DEPTH,
@@ -51,6 +70,8 @@ impl Scope {
             name: name.to_owned(),
             depth,
             region_index: self.path.region_index,
+            region_name: self.path.region_name.clone(),
+            is_in_bounded_loop,
             parent: Some(self.path.clone()),
         };
         Self {
@@ -70,11 +91,16 @@ impl Scope {
     ///
     /// # Panics
     ///
-    /// Panics in the root scope.
+    /// Panics in the root scope, and directly in a bounded loop.
     pub fn feedback<T: Clone + 'static>(&self) -> (Feedback<T>, Stream<T>) {
         assert!(
             self.path.depth > 0,
             "feedback requires a loop; call new_loop first"
+        );
+        assert!(
+            !self.path.is_bounded_loop(),
+            "loop {:?} is bounded; call BoundedLoop::feedback",
+            self.path.name
         );
         let mut builder = self.new_operator("feedback");
         let (output, stream) = builder.new_output();
@@ -91,6 +117,17 @@ impl Scope {
     /// Returns the assignment of keys to the workers of a group that [`Stream::exchange`] uses.
     pub fn partitioner(&self) -> Partitioner {
         Partitioner::new(self.shared.seed, self.get_region().grid.worker_count())
+    }
+
+    /// Returns the name of the scope's region, which is the same in every layout.
+    pub fn region_name(&self) -> &str {
+        &self.path.region_name
+    }
+
+    /// Returns the bytes of output after which an operator should
+    /// [resume in the next round](Context::resume_next_round), 2 MiB by default.
+    pub fn part_bytes(&self) -> usize {
+        self.shared.part_bytes.get()
     }
 
     /// Returns whether the base group runs this scope.
@@ -130,9 +167,12 @@ impl Scope {
     pub(super) fn assert_same(&self, other: &Self) {
         assert!(
             Rc::ptr_eq(&self.path, &other.path),
-            "a stream of scope {:?} cannot be used in scope {:?}; call enter, leave or link_to first",
+            "a stream of scope {:?} in region {} cannot be used in scope {:?} in region {}; call \
+             enter, leave or link_to first",
             other.path.name,
+            other.path.region_name,
             self.path.name,
+            self.path.region_name,
         );
     }
 }

@@ -56,6 +56,11 @@ impl PathSummary {
         self.retained_depth <= other.retained_depth && self.increments.less_equal(&other.increments)
     }
 
+    /// Returns whether the path never leaves its outermost loop.
+    pub(crate) fn stays_in_loop(&self) -> bool {
+        self.retained_depth > 0
+    }
+
     /// Returns whether a cycle with this summary increases every iteration lexicographically.
     pub(crate) fn advances(&self) -> bool {
         self.increments.counters[..usize::from(self.retained_depth)]

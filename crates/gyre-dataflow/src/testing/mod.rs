@@ -9,8 +9,9 @@ use std::sync::Arc;
 pub use memory::MemoryCheckpoint;
 pub use seeded::TestCluster;
 pub use threaded::{ThreadedCluster, ThreadedReport};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Dataflow, Job, QueryHandler};
+use crate::{Dataflow, Grid, Job, QueryHandler, Worker, WorkerLayout};
 
 /// Returns the job that `build` describes. `build` returns the query handler, or `()` for none.
 pub fn job_from_fn<F, H>(build: F) -> Arc<dyn Job>
@@ -35,4 +36,35 @@ where
     }
 
     Arc::new(FunctionJob(build))
+}
+
+/// Returns a valid layout of `job` with `base_worker_count` base workers, which `seed` selects.
+///
+/// Each region runs on the base group, or on up to three groups that are no wider than it.
+pub fn draw_layout(job: &dyn Job, base_worker_count: usize, seed: u64) -> WorkerLayout {
+    let dataflow = Dataflow::new_detached();
+    job.build(&dataflow);
+    let add_region = |layout: WorkerLayout, name: &String| {
+        let hash = xxh3_64_with_seed(name.as_bytes(), seed) as usize;
+        let (group_count, width) = (hash % 4, 1 + hash / 4 % base_worker_count);
+        add_valid_region(job, layout, name, group_count, width)
+    };
+    let base = Grid::for_worker_count(base_worker_count).into();
+    dataflow.list_region_names().iter().fold(base, add_region)
+}
+
+/// Gives the region `name` its own `group_count` groups of `width` workers. If `job` cannot run on
+/// those, it gets one group, or one worker per group, or none.
+pub fn add_valid_region(
+    job: &dyn Job,
+    layout: WorkerLayout,
+    name: &str,
+    group_count: usize,
+    width: usize,
+) -> WorkerLayout {
+    let shapes = [(group_count, width), (1, width), (group_count, 1), (1, 1)];
+    (shapes.into_iter().filter(|_| group_count > 0))
+        .map(|(group_count, width)| layout.clone().with_region(name, group_count, width))
+        .find(|candidate| Worker::check_layout(job, candidate).is_ok())
+        .unwrap_or(layout)
 }

@@ -28,6 +28,8 @@ struct Slot {
     network: Vec<Batch>,
     /// The worker's relative speed.
     weight: u64,
+    /// Whether the worker gets link batches before its oldest epoch needs them.
+    has_link_credit: bool,
 }
 
 /// Runs all workers of a job on one thread, with batches delayed, reordered and duplicated by a
@@ -67,6 +69,7 @@ impl TestCluster {
                 uncommitted: VecDeque::new(),
                 network: Vec::new(),
                 weight: 1 << cluster.draw_below(5),
+                has_link_credit: true,
             };
             cluster.slots.push(slot);
         }
@@ -76,6 +79,12 @@ impl TestCluster {
     /// Checkpoints the epochs pushed from now on that are multiples of `interval`, 3 by default.
     pub fn set_checkpoint_interval(&mut self, interval: Epoch) {
         self.checkpoint_interval = interval;
+    }
+
+    /// Delivers to worker `index` only the link batches that flow control must never withhold, as if
+    /// its window were always full.
+    pub fn exhaust_link_credit(&mut self, index: usize) {
+        self.slots[index].has_link_credit = false;
     }
 
     /// Seals the next epoch with `batches[worker]` as each worker's input, and returns its number.
@@ -229,11 +238,13 @@ impl TestCluster {
 
     fn act_on_worker(&mut self, index: usize) -> bool {
         let first = self.draw_below(3);
-        (first..first + 3).any(|action| match action % 3 {
+        let has_acted = (first..first + 3).any(|action| match action % 3 {
             0 => self.deliver_input(index),
             1 => self.deliver_batch(index),
             _ => self.step_worker(index),
-        })
+        });
+        // A step that only starts to wait for a link does no work, but can grant credit.
+        has_acted || self.deliver_batch(index)
     }
 
     fn deliver_input(&mut self, index: usize) -> bool {
@@ -251,9 +262,23 @@ impl TestCluster {
         if queued_count == 0 {
             return false;
         }
-        let position = self.draw_below(queued_count) as usize;
+        let first = self.draw_below(queued_count) as usize;
         let is_duplicated = self.draw_below(20) == 0;
         let slot = &mut self.slots[index];
+        let worker = slot.worker.get_mut();
+        let has_credit = |&position: &usize| {
+            let batch = &slot.network[position];
+            slot.has_link_credit
+                || batch.hop != Batch::LINK_HOP
+                || (batch.epoch, batch.round)
+                    <= (
+                        worker.oldest_unretired_epoch(),
+                        worker.get_link_position(batch.sender),
+                    )
+        };
+        let Some(position) = (first..slot.network.len()).chain(0..first).find(has_credit) else {
+            return false;
+        };
         let batch = if is_duplicated {
             slot.network[position].clone()
         } else {

@@ -7,12 +7,8 @@ use super::epoch::{Phase, Task};
 use super::inbox::{Arrival, BatchSequence};
 use super::{Worker, WorkerEvent};
 use crate::batch::Payload;
-use crate::graph::{Link, Vertex};
-use crate::progress::Reachability;
+use crate::graph::Link;
 use crate::{Batch, DecodeError, Iteration, Timestamp, codec};
-
-/// A round takes no further link batch once it has this many bytes, which bounds its own batches.
-const MAX_LINK_BYTES_PER_ROUND: usize = 4 << 20;
 
 /// The progress part of a link batch's payload.
 #[derive(Serialize, Deserialize)]
@@ -29,30 +25,6 @@ struct LinkHeader {
 pub(super) struct LinkInbox {
     batches: BatchSequence,
     delivered_count: u32,
-}
-
-/// Asserts that no link can need the records of a link that is received after it.
-///
-/// The first unfinished link of the oldest epoch can then always advance, so groups cannot deadlock.
-pub(super) fn assert_links_are_ordered(links: &[Link], vertices: &[Vertex], paths: &Reachability) {
-    let get_region = |location: usize| vertices[location].scope.region_index;
-    for (index, link) in links.iter().enumerate() {
-        let region = get_region(link.sender_location);
-        assert!(
-            region == 0
-                || (links[..index].iter()).any(|it| get_region(it.receiver_location) == region),
-            "link {index} leaves a region that no earlier link enters",
-        );
-        for (upstream_index, upstream) in links.iter().enumerate() {
-            assert!(
-                upstream.order < link.order
-                    || upstream.order == link.order && link.is_feedback
-                    || !paths.reaches_location(upstream.receiver_location, link.sender_location),
-                "link {index} depends on link {upstream_index}; build links in the order in which \
-                 records cross them, and use a BoundedLoop for a cycle",
-            );
-        }
-    }
 }
 
 impl Worker {
@@ -155,7 +127,7 @@ impl Worker {
                 inbox.expect("the batch has arrived").delivered_count += 1;
                 state.link_byte_count += byte_count;
             });
-        if is_closed || state.link_byte_count >= MAX_LINK_BYTES_PER_ROUND {
+        if is_closed || state.link_byte_count >= link.max_bytes_per_round {
             state.finish_task(task, !is_closed, &self.vertices);
         } else {
             state.phase = Phase::Selecting;

@@ -17,15 +17,16 @@ use checkpoint::Stages;
 use epoch::{EpochState, Phase, Task};
 pub use error::{WorkerError, catch_panic};
 use inbox::Inbox;
-use link::{LinkInbox, assert_links_are_ordered};
+use link::LinkInbox;
 pub use status::{EpochProgress, FrontierElement, Waiting, WorkerStatistics};
 
 use crate::batch::HopWriter;
-use crate::graph::{Channel, Link, Schedule, Vertex};
+use crate::graph::{Channel, Link, Schedule, Validator, Vertex};
 use crate::progress::{Edge, Location, Pointstamp, Reachability};
 use crate::{
-    Batch, CheckpointReader, Dataflow, Epoch, EpochInput, HISTORY_EPOCHS, InputBatch, Iteration,
-    Job, Output, QueryError, QueryHandler, SortedMap, StateDelta, WorkerGroup, WorkerLayout,
+    Batch, CheckpointReader, Dataflow, Epoch, EpochInput, GraphError, HISTORY_EPOCHS, InputBatch,
+    Iteration, Job, Output, QueryError, QueryHandler, SortedMap, StateDelta, WorkerGroup,
+    WorkerLayout,
 };
 
 /// The greatest value of [`WorkerConfig::max_epochs_in_flight`].
@@ -109,8 +110,30 @@ impl Worker {
     /// # Panics
     ///
     /// Panics if `config` is out of range, an operator or feedback edge was left unfinished, or
-    /// a cycle advances no loop counter or crosses groups outside a bounded loop.
+    /// [`Self::check_layout`] fails.
     pub fn new(config: WorkerConfig, job: &dyn Job) -> Self {
+        Self::try_new(config, job).unwrap_or_else(|error| panic!("{error}"))
+    }
+
+    /// Checks that `job` can run on `layout`, by building the last worker of each group.
+    ///
+    /// # Errors
+    ///
+    /// Fails in every layout if a cycle advances no loop counter or a link depends on a later one.
+    /// Fails if `layout` gives a region workers that would deadlock or change the results.
+    pub fn check_layout(job: &dyn Job, layout: &WorkerLayout) -> Result<(), GraphError> {
+        layout.groups().try_for_each(|group| {
+            let config = WorkerConfig {
+                index: group.workers().end - 1,
+                layout: layout.clone(),
+                seed: 0,
+                max_epochs_in_flight: 1,
+            };
+            Self::try_new(config, job).map(drop)
+        })
+    }
+
+    fn try_new(config: WorkerConfig, job: &dyn Job) -> Result<Self, GraphError> {
         let worker_count = config.layout.worker_count();
         assert!(
             config.index < worker_count
@@ -127,19 +150,19 @@ impl Worker {
             })
             .collect();
         let depths: Vec<u8> = vertices.iter().map(|vertex| vertex.scope.depth).collect();
-        let reachability = Reachability::new(&depths, &graph.edges).unwrap_or_else(|location| {
-            panic!(
-                "operator {} is on a cycle that advances no counter",
-                vertices[location].name
-            )
-        });
-        assert_links_are_ordered(&graph.links, &vertices, &reachability);
-        assert!(
-            group.is_base() || graph.links.iter().any(|link| !link.senders.is_empty()),
-            "no link reaches worker {} of region {:?}",
-            config.index,
-            config.layout.regions()[group.region_index].name,
-        );
+        let reachability = Reachability::new(&depths, &graph.edges).map_err(|location| {
+            let name = &vertices[location].name;
+            GraphError(format!(
+                "operator {name} is on a cycle that advances no counter"
+            ))
+        })?;
+        let validator = Validator {
+            vertices: &vertices,
+            edges: &graph.edges,
+            paths: &reachability,
+        };
+        validator.check_link_order(&graph.declared_links)?;
+        validator.check_group(&config.layout, config.index, &graph.links)?;
         let find_trigger = |(location, vertex): (Location, &Vertex)| {
             let iteration = vertex.repetition?.get_first_iteration()?;
             Some((
@@ -150,7 +173,7 @@ impl Worker {
                 },
             ))
         };
-        Self {
+        Ok(Self {
             inbox: Inbox::new(&group, config.index),
             group,
             links: graph.links,
@@ -180,7 +203,7 @@ impl Worker {
             events: VecDeque::new(),
             statistics: WorkerStatistics::default(),
             refusal_reasons: BTreeMap::new(),
-        }
+        })
     }
 
     /// Loads the checkpoint of `epoch` into a new worker; its first input is then `epoch + 1`.
@@ -379,6 +402,7 @@ impl Worker {
 
     /// Does one unit of work for `epochs[index]`, and returns whether there was any.
     fn advance_epoch(&mut self, index: usize) -> Result<bool, WorkerError> {
+        let epoch = self.epochs[index].epoch;
         match self.epochs[index].phase {
             Phase::Selecting => {
                 match self.epochs[index].select_task(
@@ -390,13 +414,17 @@ impl Worker {
                         self.epochs[index].phase = Phase::Selected(task);
                         return self.advance_epoch(index);
                     }
-                    None => self.end_round(index),
+                    None => {
+                        self.catch_routing_panic("exchange", epoch, |it| it.end_round(index))?
+                    }
                 }
                 Ok(true)
             }
             Phase::Selected(task) => match self.vertices[task.pointstamp.location].schedule {
                 Schedule::LinkSender(link) => {
-                    self.send_link_batches(index, task, link);
+                    self.catch_routing_panic("link", epoch, |it| {
+                        it.send_link_batches(index, task, link)
+                    })?;
                     Ok(true)
                 }
                 Schedule::LinkReceiver(link) => Ok(self.receive_link_batches(index, task, link)),
@@ -404,7 +432,9 @@ impl Worker {
                 _ => self.run_task(index, task).map(|()| true),
             },
             Phase::Exchanging { .. } if self.epochs[index].is_paused => Ok(false),
-            Phase::Exchanging { hop } => self.receive_hop(index, hop),
+            Phase::Exchanging { hop } => {
+                self.catch_routing_panic("exchange", epoch, |it| it.receive_hop(index, hop))?
+            }
             Phase::Finished => Ok(false),
         }
     }

@@ -53,7 +53,9 @@ impl Worker {
             self.announced_epochs.insert(epoch, flag.map_err(reject)?);
         }
         let arrival = match batch.hop {
-            Batch::LINK_HOP => self.accept_link_batch(batch),
+            Batch::LINK_HOP => {
+                self.catch_routing_panic("link", epoch, |it| it.accept_link_batch(batch))?
+            }
             _ => self.inbox.insert(batch),
         };
         match arrival.map_err(reject)? {

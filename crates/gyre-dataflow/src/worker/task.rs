@@ -44,6 +44,7 @@ impl Worker {
             self.stages.prepare_run(location, vertex, timestamp);
         }
         let mut context = Context::new(timestamp, task.is_complete);
+        context.is_in_bounded_loop = vertex.scope.is_bounded_loop();
         if !task.is_complete {
             context.upstream_iteration = (self.epochs[index].frontier.iter())
                 .filter(|source| self.reachability.reaches_remotely(source, &task.pointstamp))
@@ -97,6 +98,20 @@ impl Worker {
         }
         self.flush_outputs(index, task.pointstamp);
         Ok(())
+    }
+
+    /// Runs `action`, which calls the job's routing functions, and reports a panic as one of `operator`.
+    pub(super) fn catch_routing_panic<T>(
+        &mut self,
+        operator: &str,
+        epoch: Epoch,
+        action: impl FnOnce(&mut Self) -> T,
+    ) -> Result<T, WorkerError> {
+        catch_panic(|| action(self)).map_err(|message| WorkerError::Panicked {
+            operator: operator.to_owned(),
+            epoch,
+            message,
+        })
     }
 
     /// Delivers the records that the vertex at `source` has sent to their local consumers.

@@ -12,9 +12,9 @@ use super::packet::Packet;
 use super::{Direction, VertexSpace};
 use crate::state::write_varint;
 
-/// A round takes no further batch once it has this many events, times
-/// [`VertexSpace::get_round_scale`], which bounds a load's memory.
-const MAX_EVENTS_PER_ROUND: usize = 1 << 16;
+/// The bytes that an event counts as. A round takes no further batch once it has
+/// [`VertexSpace::get_round_scale`] times [`gyre_dataflow::Scope::part_bytes`], which bounds a load's memory.
+const BYTES_PER_EVENT: usize = 32;
 
 const ADDITION: u32 = 1;
 const INCOMING: u32 = 2;
@@ -44,8 +44,8 @@ pub(super) fn build(dataflow: &Dataflow, input: &Stream<InputBatch>) -> Stream<P
     let input = builder.new_input(input);
     let (output, packets) = builder.new_output();
     let (worker, partitioner) = (dataflow.worker_index(), dataflow.partitioner());
-    let event_limit =
-        MAX_EVENTS_PER_ROUND * VertexSpace::new(partitioner.worker_count()).get_round_scale();
+    let event_limit = dataflow.root().part_bytes().div_ceil(BYTES_PER_EVENT)
+        * VertexSpace::new(partitioner.worker_count()).get_round_scale();
     let mut pending_batches = VecDeque::new();
     let mut writer = EndpointWriter::new(partitioner.worker_count());
     builder.build(move |context: &mut Context| {

@@ -10,9 +10,6 @@ use super::units::Units;
 use crate::graph::{Direction, Graph, ListChange, SharedGraph, Vertex};
 use crate::state::{Decoder, append_list, write_list, write_varint};
 
-/// A delta takes no further list of a direction once it has this many bytes of them.
-const MAX_PART_BYTES: usize = 2 << 20;
-
 /// A part of one base worker's changes in one epoch. Accounts are named by their rank index.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct GraphDelta {
@@ -43,7 +40,7 @@ pub(super) fn build(
     let mut builder = units.scope().new_operator("rank.delta");
     let units = builder.new_input(units);
     let (output, deltas) = builder.new_output();
-    let graph = graph.clone();
+    let (graph, part_bytes) = (graph.clone(), deltas.scope().part_bytes());
     // By direction, the number of changed lists that earlier rounds of the epoch have sent.
     let mut sent_counts = [0; 2];
     builder.build(move |context: &mut Context| {
@@ -52,6 +49,7 @@ pub(super) fn build(
             graph,
             epoch,
             placement,
+            part_bytes,
         };
         let mut delta = GraphDelta::default();
         for units in units.take(context) {
@@ -65,7 +63,7 @@ pub(super) fn build(
         }
         [delta.source_changes, delta.toggled_edges] = Direction::BOTH
             .map(|direction| encoder.encode_part(direction, &mut sent_counts[direction as usize]));
-        if delta.source_changes.len().max(delta.toggled_edges.len()) >= MAX_PART_BYTES {
+        if delta.source_changes.len().max(delta.toggled_edges.len()) >= part_bytes {
             context.resume_next_round();
         } else {
             sent_counts = [0; 2];
@@ -79,6 +77,8 @@ struct Encoder<'a> {
     graph: &'a Graph,
     epoch: Epoch,
     placement: Placement,
+    /// A delta takes no further list of a direction once it has this many bytes of them.
+    part_bytes: usize,
 }
 
 impl Encoder<'_> {
@@ -114,7 +114,7 @@ impl Encoder<'_> {
     /// Encodes the changed lists of `direction` from `position` on, and advances `position`.
     fn encode_part(&self, direction: Direction, position: &mut usize) -> Bytes {
         let (mut bytes, changes) = (Vec::new(), self.graph.changes(self.epoch));
-        while bytes.len() < MAX_PART_BYTES
+        while bytes.len() < self.part_bytes
             && let Some(change) = changes.and_then(|it| it.edges(direction).get(*position))
         {
             *position += 1;

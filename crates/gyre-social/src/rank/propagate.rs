@@ -21,9 +21,6 @@ use super::step::{Step, StepBuffers};
 /// costs a packet per base worker. The last report is then small.
 const REPORT_INTERVAL: u32 = 11;
 
-/// An iteration that receives this many bytes of shares is reported at once, to bound the memory.
-const MIN_REPORTED_SHARE_BYTES: usize = 1 << 20;
-
 /// The mass changes of one worker up to `iteration` that it has not reported before.
 #[derive(Clone)]
 struct UnsplitReport {
@@ -79,6 +76,7 @@ pub(super) fn build(
             .zip(next_iterations)
             .map(create_stage)
             .collect(),
+        min_reported_share_bytes: region.part_bytes() / 2,
         unreported_lists: BTreeMap::new(),
         buffers: StepBuffers::default(),
     };
@@ -143,6 +141,8 @@ struct Propagate {
     report_output: Output<UnsplitReport>,
     /// The iterations of this worker's group.
     stages: BTreeMap<u32, Stage>,
+    /// An iteration that receives this many bytes of shares is reported at once, to bound the memory.
+    min_reported_share_bytes: usize,
     unreported_lists: BTreeMap<Epoch, Vec<Arc<ChangeList>>>,
     buffers: StepBuffers,
 }
@@ -173,13 +173,7 @@ impl Operator for Propagate {
             buffers: &mut self.buffers,
         };
         step.touch_edited_accounts();
-        // The other groups get the seed masses too, at their first iteration.
-        for (index, mass) in self
-            .seed_masses
-            .take(context)
-            .into_iter()
-            .filter(|_| iteration == 0)
-        {
+        for (index, mass) in self.seed_masses.take(context) {
             step.assign_mass(index, mass);
         }
         let shares = self.shares.take(context);
@@ -204,7 +198,7 @@ impl Operator for Propagate {
         let mut lists = self.unreported_lists.remove(&epoch).unwrap_or_default();
         lists.push(changes);
         let share_byte_count: usize = shares.iter().map(ShareChanges::len).sum();
-        if stage.is_reported || share_byte_count >= MIN_REPORTED_SHARE_BYTES {
+        if stage.is_reported || share_byte_count >= self.min_reported_share_bytes {
             self.report_output.send(UnsplitReport { iteration, lists });
         } else {
             self.unreported_lists.insert(epoch, lists);

@@ -1,29 +1,23 @@
-//! Runs generated dataflows under seeded schedules and failures.
-//!
-//! Every stateful operator checks progress safety against its own complete run history, and sends
-//! records that depend on all input at earlier timestamps. A record that arrives late, or state
-//! that a checkpoint loses, therefore changes the batches.
+//! Generated pieces of a dataflow within one region.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use gyre_dataflow::testing::{TestCluster, job_from_fn};
 use gyre_dataflow::{
-    Context, DecodeError, Grid, Input, InputBatch, Iteration, Job, Operator, Output, StateWriter,
-    Stream, Timestamp, codec,
+    Context, Dataflow, DecodeError, Input, Iteration, Operator, Output, StateWriter, Stream,
+    Timestamp, codec,
 };
 use proptest::prelude::*;
 
 /// A record: `fuel` bounds the number of loop iterations that it and its successors take.
 #[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
-struct Token {
-    value: u64,
-    fuel: u8,
+pub struct Token {
+    pub value: u64,
+    pub fuel: u8,
 }
 
 /// A piece of a generated dataflow, from one stream to another of the same scope.
 #[derive(Clone, Debug)]
-enum Shape {
+pub enum Shape {
     Probe {
         is_eager: bool,
         runs_every_epoch: bool,
@@ -35,14 +29,14 @@ enum Shape {
     Loop(Box<Shape>),
 }
 
-fn generate_shape() -> impl Strategy<Value = Shape> {
+pub fn generate_shape(max_depth: u32) -> impl Strategy<Value = Shape> {
     let leaf = prop_oneof![
         4 => any::<(bool, bool)>()
             .prop_map(|(is_eager, runs_every_epoch)| Shape::Probe { is_eager, runs_every_epoch }),
         4 => Just(Shape::Exchange),
         1 => Just(Shape::AllReduce),
     ];
-    leaf.prop_recursive(4, 24, 4, |inner| {
+    leaf.prop_recursive(max_depth, 24, 4, |inner| {
         prop_oneof![
             3 => prop::collection::vec(inner.clone(), 2..5).prop_map(Shape::Sequence),
             1 => (inner.clone(), inner.clone())
@@ -53,7 +47,7 @@ fn generate_shape() -> impl Strategy<Value = Shape> {
     })
 }
 
-fn mix(left: u64, right: u64) -> u64 {
+pub fn mix(left: u64, right: u64) -> u64 {
     (left.rotate_left(23) ^ right)
         .wrapping_mul(0x9E37_79B9_7F4A_7C15)
         .rotate_left(31)
@@ -65,6 +59,7 @@ struct Probe {
     /// A hash of the input at each timestamp.
     input_hashes: BTreeMap<Timestamp, u64>,
     finished: Vec<Timestamp>,
+    can_notify: bool,
     /// Tokens held for a notification or for the next round.
     held: BTreeMap<Timestamp, Vec<Token>>,
 }
@@ -104,7 +99,7 @@ impl Operator for Probe {
                 value: mix(value, history_hash),
                 fuel,
             };
-            if token.value.is_multiple_of(5) && fuel > 0 && timestamp.iteration != Iteration::ROOT {
+            if token.value.is_multiple_of(5) && fuel > 0 && self.can_notify {
                 let iteration = timestamp.iteration.next().next();
                 let held = self
                     .held
@@ -155,7 +150,13 @@ impl Operator for Probe {
     }
 }
 
-fn build_shape(shape: &Shape, stream: &Stream<Token>) -> Stream<Token> {
+pub fn build_shape(shape: &Shape, stream: &Stream<Token>) -> Stream<Token> {
+    build_nested_shape(shape, stream, false)
+}
+
+/// Builds `shape`. `can_notify` is true directly inside an unbounded loop.
+fn build_nested_shape(shape: &Shape, stream: &Stream<Token>, can_notify: bool) -> Stream<Token> {
+    let build_shape = |shape, stream: &Stream<Token>| build_nested_shape(shape, stream, can_notify);
     match shape {
         &Shape::Probe {
             is_eager,
@@ -176,6 +177,7 @@ fn build_shape(shape: &Shape, stream: &Stream<Token>) -> Stream<Token> {
                 output,
                 input_hashes,
                 finished,
+                can_notify,
                 held,
             });
             result
@@ -197,7 +199,7 @@ fn build_shape(shape: &Shape, stream: &Stream<Token>) -> Stream<Token> {
         Shape::Loop(body) => {
             let inner = stream.scope().new_loop("loop");
             let (feedback, repeated) = inner.feedback();
-            let result = build_shape(body, &stream.enter(&inner).concat(&repeated));
+            let result = build_nested_shape(body, &stream.enter(&inner).concat(&repeated), true);
             let repeats = |token: &Token| token.fuel > 0 && !(token.value >> 8).is_multiple_of(4);
             let advance = |token: Token| Token {
                 value: mix(token.value, 1),
@@ -209,63 +211,16 @@ fn build_shape(shape: &Shape, stream: &Stream<Token>) -> Stream<Token> {
     }
 }
 
-fn build_job(shape: Shape) -> Arc<dyn Job> {
-    job_from_fn(move |dataflow| {
-        let to_token = |byte: u8| Token {
-            value: mix(byte.into(), 7),
-            fuel: byte % 8,
-        };
-        let tokens = dataflow
-            .input()
-            .flat_map(move |batch| batch.payload.into_iter().map(to_token));
-        let values = build_shape(&shape, &tokens).map(|token| token.value);
-        let sums = values.gather(|sum, value| *sum = sum.wrapping_add(value));
-        dataflow.output(&sums.map(|sum| codec::encode(&sum)));
-    })
+pub fn read_tokens(dataflow: &Dataflow) -> Stream<Token> {
+    let to_token = |byte: u8| Token {
+        value: mix(byte.into(), 7),
+        fuel: byte % 8,
+    };
+    (dataflow.input()).flat_map(move |batch| batch.payload.into_iter().map(to_token))
 }
 
-fn push_epoch(cluster: &mut TestCluster, grid: &Grid, bytes: &[u8]) {
-    let mut payloads = vec![Vec::new(); grid.worker_count()];
-    for &byte in bytes {
-        payloads[usize::from(byte) % grid.worker_count()].push(byte);
-    }
-    let to_batches = |payload: Vec<u8>| vec![InputBatch::new(0, payload.len() as u32, payload)];
-    cluster.push_epoch(payloads.into_iter().map(to_batches).collect());
-}
-
-proptest! {
-    #![proptest_config(ProptestConfig { max_shrink_iters: 200, ..ProptestConfig::default() })]
-
-    #[test]
-    fn batches_are_identical_under_every_schedule_and_failure(
-        shape in generate_shape(),
-        dimensions in prop::sample::select(vec![vec![1], vec![3], vec![2, 2], vec![3, 2], vec![2, 2, 2]]),
-        epochs in prop::collection::vec(prop::collection::vec(any::<u8>(), 0..6), 1..10),
-        failures in prop::collection::vec((0..400_usize, 0..8_usize), 0..6),
-        seed: u64,
-    ) {
-        let (job, grid) = (build_job(shape), Grid::new(&dimensions));
-        let mut sequential = TestCluster::new(job.clone(), grid.clone(), 0);
-        for bytes in &epochs {
-            push_epoch(&mut sequential, &grid, bytes);
-            sequential.run_until_complete();
-        }
-
-        let mut overlapped = TestCluster::new(job, grid.clone(), seed);
-        for bytes in &epochs {
-            push_epoch(&mut overlapped, &grid, bytes);
-        }
-        for (action_count, worker) in failures {
-            overlapped.run_actions(action_count);
-            overlapped.fail_worker(worker % grid.worker_count());
-        }
-        overlapped.run_until_complete();
-
-        prop_assert_eq!(overlapped.outputs().len(), epochs.len());
-        prop_assert_eq!(overlapped.outputs(), sequential.outputs());
-        prop_assert_eq!(overlapped.hash_batches(), sequential.hash_batches());
-        for worker in 0..grid.worker_count() {
-            prop_assert_eq!(overlapped.committed_checkpoint(worker), sequential.committed_checkpoint(worker));
-        }
-    }
+pub fn output_sum(dataflow: &Dataflow, tokens: &Stream<Token>) {
+    let values = tokens.map(|token| token.value);
+    let sums = values.gather(|sum, value| *sum = sum.wrapping_add(value));
+    dataflow.output(&sums.map(|sum| codec::encode(&sum)));
 }
