@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use gyre_collections::Data;
-use gyre_dataflow::{Dataflow, Stream};
+use gyre_dataflow::{Dataflow, Stream, WorkerLayout};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -51,13 +51,18 @@ impl<'a> JobBuilder<'a> {
         name: &str,
         updates: impl Into<Stream<((K, V), i64)>>,
     ) {
+        let updates = updates.into();
+        let region = updates.scope().region_name().to_owned();
         let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"_-".contains(&byte);
         if !(1..=MAX_NAME_BYTES).contains(&name.len()) || !name.bytes().all(is_allowed) {
             self.report_error(ConfigurationError::InvalidResultName(name.to_owned()));
         } else if (self.results.iter()).any(|result| result.reader.name() == name) {
             self.report_error(ConfigurationError::DuplicateResult(name.to_owned()));
+        } else if region != WorkerLayout::BASE_NAME {
+            let name = name.to_owned();
+            self.report_error(ConfigurationError::ResultInRegion { name, region });
         } else {
-            let result = PublishedResult::build(self.results.len(), name, &updates.into());
+            let result = PublishedResult::build(self.results.len(), name, &updates);
             self.results.push(result);
         }
     }
@@ -102,7 +107,7 @@ impl<'a> JobBuilder<'a> {
         value
     }
 
-    /// Returns the worker's graph, for low-level operators and loops.
+    /// Returns the worker's graph, for low-level operators, loops and regions.
     pub fn dataflow(&self) -> &'a Dataflow {
         self.dataflow
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gyre_dataflow::{Dataflow, DecodeError, Epoch, Job, QueryHandler};
+use gyre_dataflow::{Dataflow, DecodeError, Epoch, GraphError, Grid, Job, QueryHandler, Worker};
 use gyre_model::api::ResultTotals;
 use gyre_model::{EventFormat, JobSettings};
 use gyre_social::SocialJob;
@@ -23,6 +23,19 @@ pub enum ConfigurationError {
     /// Two results have the same name.
     #[error("result {0} is published twice")]
     DuplicateResult(String),
+    /// A result is published outside the base group, which answers the queries.
+    #[error(
+        "result {name} is published in region {region}; call link_to(&job.dataflow().root(), route) first"
+    )]
+    ResultInRegion {
+        /// The result's name.
+        name: String,
+        /// The region of its stream.
+        region: String,
+    },
+    /// The dataflow could deadlock.
+    #[error(transparent)]
+    InvalidGraph(#[from] GraphError),
     /// A parameter has the wrong type.
     #[error("parameters.{key} is invalid: {cause}")]
     InvalidParameter {
@@ -53,11 +66,11 @@ pub struct ConfiguredJob {
 }
 
 impl Application {
-    /// Checks `settings` and the application's declarations, by building its graph once.
+    /// Checks `settings` and the application's declarations, by building its graph.
     ///
     /// # Errors
     ///
-    /// Returns the first invalid parameter or result name.
+    /// Returns the first invalid parameter, result or link.
     pub fn configure(
         &self,
         settings: JobSettings,
@@ -108,12 +121,16 @@ impl Application {
             let graph_hash = format!("{:016x}", dataflow.hash_graph());
             identity.push(("operator_graph".to_owned(), graph_hash));
         }
-        Ok(Arc::new(ConfiguredJob {
+        let job = ConfiguredJob {
             application: self.clone(),
             settings,
             identity,
             results,
-        }))
+        };
+        if !self.is_built_in() {
+            Worker::check_layout(&job, &Grid::for_worker_count(1).into())?;
+        }
+        Ok(Arc::new(job))
     }
 }
 

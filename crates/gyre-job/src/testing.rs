@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use gyre_dataflow::testing::TestCluster;
-use gyre_dataflow::{Epoch, Grid, InputBatch};
+use gyre_dataflow::testing::{TestCluster, draw_layout};
+use gyre_dataflow::{Epoch, InputBatch, WorkerLayout};
 use gyre_model::api::ResultTotals;
 use gyre_model::{EventFormat, JobSettings, parse_json_lines};
 use serde::Serialize;
@@ -20,9 +20,10 @@ const ACTIONS_PER_PUSH: usize = 8;
 /// The configuration of a [`TestJob`].
 #[derive(Clone, Copy, Debug)]
 pub struct TestOptions<'a> {
-    /// The number of workers, 4 by default.
+    /// The number of workers in the base group, 4 by default.
     pub worker_count: usize,
-    /// Selects the delays, reordering and duplication of messages, which must not affect results.
+    /// Selects the groups of the job's regions, and the delays, reordering and duplication of
+    /// messages. None of them may affect results.
     pub seed: u64,
     /// The text of the job file.
     pub job_file: &'a str,
@@ -63,6 +64,7 @@ impl Default for TestOptions<'_> {
 pub struct TestJob {
     job: Arc<ConfiguredJob>,
     cluster: TestCluster,
+    layout: WorkerLayout,
     /// The number of events in each partition.
     offsets: Vec<u64>,
     max_round_count: u32,
@@ -80,13 +82,19 @@ impl TestJob {
     pub fn with_options(application: Application, options: TestOptions) -> Self {
         let settings = expect_ok(JobSettings::from_toml(options.job_file));
         let job = expect_ok(application.configure(settings));
-        let grid = Grid::for_worker_count(options.worker_count);
+        let layout = draw_layout(&*job, options.worker_count, options.seed);
         Self {
-            cluster: TestCluster::new(job.clone(), grid, options.seed),
+            cluster: TestCluster::new(job.clone(), layout.clone(), options.seed),
+            layout,
             job,
             offsets: vec![0; options.worker_count],
             max_round_count: options.max_round_count,
         }
+    }
+
+    /// Returns the worker groups that [`TestOptions::seed`] has selected.
+    pub fn layout(&self) -> &WorkerLayout {
+        &self.layout
     }
 
     /// Seals the next epoch with `events`, and returns its number, counting from 0.
@@ -121,7 +129,8 @@ impl TestJob {
     #[track_caller]
     pub fn run_actions(&mut self, action_count: usize) -> bool {
         let has_work = self.cluster.run_actions(action_count);
-        for progress in self.cluster.get_progress(0) {
+        let groups = self.layout.groups();
+        for progress in groups.flat_map(|group| self.cluster.get_progress(group.first_worker)) {
             for element in &progress.frontier {
                 assert!(
                     progress.round <= self.max_round_count || element.loop_name.is_empty(),

@@ -2,12 +2,18 @@
 
 use gyre::Application;
 use gyre::collections::{Collection, Keyed};
+use gyre::dataflow::{Route, Stream};
 
 fn main() -> std::process::ExitCode {
     gyre::run(Application::extend_social("mutual", |social, job| {
-        let follows = Collection::from(social.follows());
+        let region = job.dataflow().new_region("mutual");
+        let follows = Collection::from(social.follows().link_to(&region, Route::to(|_| 0)));
         let reversed = follows.map(|(source, target)| (target, source));
         let mutual = follows.map(|edge| (edge, ())).semijoin(&reversed);
-        job.publish("mutual", &mutual.map(|(edge, ())| edge));
+        let rows = Stream::from(&mutual.map(|(edge, ())| edge));
+        job.publish(
+            "mutual",
+            rows.link_to(&job.dataflow().root(), Route::to(|_| 0)),
+        );
     }))
 }

@@ -161,7 +161,16 @@ fn subscriber_sees_the_iterations_of_an_unfinished_loop() {
 
 #[test]
 fn extended_social_job_serves_built_in_and_added_results() {
-    let cluster = Cluster::start_program(MUTUAL_FOLLOWS, 4, MANUAL_SEAL_JOB);
+    assert_mutual_follows_are_served("");
+}
+
+#[test]
+fn extended_social_job_runs_on_groups() {
+    assert_mutual_follows_are_served("--group base=2 --group mutual=2 --group rank=2x1 --copies 2");
+}
+
+fn assert_mutual_follows_are_served(options: &str) {
+    let cluster = Cluster::start_program_with_options(MUTUAL_FOLLOWS, 4, MANUAL_SEAL_JOB, options);
     let api = cluster.get_api(0);
     let create_event =
         |(kind, source, target)| json!({"type": kind, "source": source, "target": target});
