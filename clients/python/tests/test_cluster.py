@@ -118,3 +118,10 @@ def test_example_finds_the_bot_ring(
     assert "Found 60 of 60 bots, with 0 false positives" in output
     assert "posted {'free-coins': 60}" in output
     assert output.endswith("its community has 60 accounts\n")
+
+
+def test_status_lists_the_worker_groups(timed_urls: list[str]) -> None:
+    with gyre.Client(timed_urls) as client:
+        status = client.get_status()
+    assert status.worker_groups == [gyre.WorkerGroup("base", 0, status.worker_count, 1)]
+    assert status.partition_count == status.worker_count

@@ -98,6 +98,14 @@ pub struct DataDirectory {
     _lock: File,
 }
 
+fn read_config_file(directory: &Path) -> Result<ConfigFile, DirectoryError> {
+    let path = directory.join(CONFIG_FILE);
+    decode_json(&read_file(&path)?).map_err(|error| DirectoryError::Invalid {
+        path,
+        reason: error.to_string(),
+    })
+}
+
 impl DataDirectory {
     /// Returns whether [`DataDirectory::create`] has finished at `path`.
     pub fn is_initialized(path: &Path) -> bool {
@@ -135,21 +143,22 @@ impl DataDirectory {
         write_config_file(path, config, credentials.is_some())
     }
 
+    /// Reads the cluster's configuration from the directory at `path`, which may be in use.
+    pub fn read_cluster_config(path: &Path) -> Result<ClusterConfig, DirectoryError> {
+        Ok(read_config_file(path)?.cluster)
+    }
+
     /// Locks the directory at `path` and reads its configuration.
     pub fn open(path: &Path) -> Result<Self, DirectoryError> {
         if !Self::is_initialized(path) {
             return Err(DirectoryError::NotInitialized(path.to_owned()));
         }
         let lock = lock_directory(path)?;
-        let config_path = path.join(CONFIG_FILE);
         let ConfigFile {
             node,
             cluster,
             file_checksums,
-        } = decode_json(&read_file(&config_path)?).map_err(|error| DirectoryError::Invalid {
-            path: config_path,
-            reason: error.to_string(),
-        })?;
+        } = read_config_file(path)?;
         for (name, expected_checksum) in &file_checksums {
             let path = path.join(name);
             if compute_checksum(&read_file(&path)?) != *expected_checksum {

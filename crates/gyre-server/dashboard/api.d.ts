@@ -59,6 +59,13 @@ interface NodeStatus {
   restored_bytes: number;
 }
 
+interface WorkerGroup {
+  name: string;
+  first_worker: number;
+  worker_count: number;
+  copy_count: number;
+}
+
 interface BlockedOn {
   node: number;
   worker: number | null;
@@ -78,6 +85,7 @@ interface Status {
   oldest_epoch: number;
   redundancy: string;
   redundancy_issues: string[];
+  worker_groups: WorkerGroup[];
   nodes: NodeStatus[];
   blocked_on: BlockedOn[];
 }

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Error, Result, bail, ensure};
 use gyre_cluster::ClusterConfig;
-use gyre_dataflow::{Dataflow, Grid, Job, WorkerLayout};
+use gyre_dataflow::{Dataflow, Grid, Job, Worker, WorkerLayout};
 
 /// Handles and event headers have room for this many workers.
 const MAX_WORKER_COUNT: usize = 1 << 15;
@@ -115,6 +115,31 @@ impl GroupOptions {
                 region.name
             );
         }
-        Ok(WorkerLayout::new(base_grid, regions.to_vec()))
+        let layout = WorkerLayout::new(base_grid, regions.to_vec());
+        Worker::check_layout(job, &layout).context("--group is invalid")?;
+        Ok(layout)
+    }
+
+    /// Returns how `cluster` was created, if one of the given options differs from that.
+    pub fn describe_difference(&self, cluster: &ClusterConfig) -> Option<String> {
+        if (self.copies).is_some_and(|given| usize::from(given) != cluster.copy_count) {
+            return Some(format!("with --copies {}", cluster.copy_count));
+        }
+        self.groups.iter().find_map(|GroupShape { name, lengths }| {
+            let (stored, is_equal) = if name == WorkerLayout::BASE_NAME {
+                (
+                    cluster.grid.dimensions().to_vec(),
+                    cluster.grid == Grid::new(lengths),
+                )
+            } else if let Some(region) = cluster.regions.iter().find(|it| it.name == *name) {
+                let stored = vec![region.group_count, region.grid.worker_count()];
+                let is_equal = stored == *lengths || stored == [&[1], &lengths[..]].concat();
+                (stored, is_equal)
+            } else {
+                return Some(format!("without --group {name}"));
+            };
+            let shape = Vec::from_iter(stored.iter().map(usize::to_string)).join("x");
+            (!is_equal).then(|| format!("with --group {name}={shape}"))
+        })
     }
 }

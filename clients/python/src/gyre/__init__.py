@@ -21,6 +21,7 @@ from gyre.results import (
     Status,
     Summary,
     Topic,
+    WorkerGroup,
 )
 from gyre.snapshot import Snapshot
 
@@ -54,4 +55,5 @@ __all__ = [
     "Topic",
     "UnavailableError",
     "Unfollow",
+    "WorkerGroup",
 ]

@@ -119,6 +119,15 @@ class NodeStatus(Struct, frozen=True):
     workers: list[int]
 
 
+class WorkerGroup(Struct, frozen=True):
+    """Workers with consecutive indexes that run one part of the job together."""
+
+    name: str
+    first_worker: int
+    worker_count: int
+    copy_count: int
+
+
 class BlockedOn(Struct, frozen=True):
     """A cause of delayed completion."""
 
@@ -144,3 +153,5 @@ class Status(Struct, frozen=True):
     worker_count: int
     nodes: list[NodeStatus]
     blocked_on: list[BlockedOn]
+    worker_groups: list[WorkerGroup]
+    partition_count: int

@@ -191,7 +191,8 @@ async fn query_status(recorder: &Recorder, node: usize) {
 /// Samples the counters of restored bytes on `node`.
 pub(super) async fn sample_metrics(recorder: Arc<Recorder>, node: usize) {
     let parse_counter = |line: &str| {
-        let sample = line.strip_prefix("gyre_worker_restored_bytes_total{worker=\"")?;
+        let sample = line.strip_prefix("gyre_worker_restored_bytes_total{")?;
+        let (_, sample) = sample.split_once("worker=\"")?;
         let (worker, byte_count) = sample.split_once("\"} ")?;
         Some((worker.parse().ok()?, byte_count.parse().ok()?))
     };

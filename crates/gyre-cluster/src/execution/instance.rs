@@ -116,7 +116,7 @@ impl Instance {
             restored_byte_count,
             activity: Activity::default(),
             reported_statistics: WorkerStatistics::default(),
-            metrics: WorkerMetrics::new(&context.metrics, index),
+            metrics: WorkerMetrics::new(context, index),
         })
     }
 

@@ -1,8 +1,9 @@
-//! The metrics of a Worker service, labeled with the worker's index.
+//! The metrics of a Worker service, labeled with the worker's index and group.
 
 use gyre_dataflow::WorkerStatistics;
 
-use crate::metrics::{Metric, Registry};
+use crate::ServiceContext;
+use crate::metrics::Metric;
 
 /// Handles to one worker's time series on this node.
 #[derive(Clone)]
@@ -22,10 +23,12 @@ pub struct WorkerMetrics {
 }
 
 impl WorkerMetrics {
-    /// Registers the series of `worker` in `registry`.
-    pub fn new(registry: &Registry, worker: usize) -> Self {
+    /// Registers the series of `worker` in the registry of `context`.
+    pub fn new(context: &ServiceContext, worker: usize) -> Self {
+        let (registry, layout) = (&context.metrics, context.cluster.worker_layout());
+        let group = layout.format_group_name(&layout.find_group(worker));
         let worker = worker.to_string();
-        let labels = [("worker", worker.as_str())];
+        let labels = [("group", group.as_str()), ("worker", worker.as_str())];
         let register_counter = |name, help| registry.register_counter(name, help, &labels);
         let register_gauge = |name, help| registry.register_gauge(name, help, &labels);
         Self {

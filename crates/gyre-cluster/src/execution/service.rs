@@ -232,7 +232,7 @@ impl WorkerService {
         store.report_restored(outbox);
 
         let byte_count = runs.iter().map(|run| run.byte_count).sum();
-        let metrics = WorkerMetrics::new(&context.metrics, *index);
+        let metrics = WorkerMetrics::new(context, *index);
         if let Some(epoch) = epoch {
             let duration = context.clock.now() - start_time;
             tracing::info!(

@@ -48,6 +48,11 @@ function formatIds(ids) {
   return ids.slice(0, MAX_LISTED_IDS).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "") || "–";
 }
 
+/** @param {BlockedOn[]} causes */
+function formatReasons(causes) {
+  return [...new Set(causes.map(({ reason }) => reason.replaceAll("_", " ")))].join(", ") || "–";
+}
+
 /** @param {BlockedOn} cause */
 function describeCause({ node, worker, operator, epoch, iteration, reason, explanation, duration_ms }) {
   const location = [
@@ -86,8 +91,34 @@ export function renderHealth(status) {
   ]);
 }
 
+/** @param {WorkerGroup} group @param {Status} status */
+function describeGroup({ name, first_worker, worker_count, copy_count }, status) {
+  const lastWorker = first_worker + worker_count - 1;
+  /** @param {number | null} worker */
+  const isMember = (worker) => worker !== null && worker >= first_worker && worker <= lastWorker;
+  const instanceNodes = status.nodes
+    .filter((node) => node.state !== "down")
+    .flatMap((node) => [...node.workers, ...node.worker_copies].filter(isMember).map(() => node.id));
+  return [
+    name,
+    worker_count === 1 ? String(first_worker) : `${first_worker}–${lastWorker}`,
+    `${instanceNodes.length} of ${worker_count * copy_count}`,
+    formatIds([...new Set(instanceNodes)]),
+    formatReasons(status.blocked_on.filter(({ worker }) => isMember(worker))),
+  ];
+}
+
+/** Lists the worker groups, unless there is only one, with one copy. @param {Status} status */
+function renderWorkerGroups(status) {
+  const groups = status.worker_groups;
+  const isShown = groups.length > 1 || groups.some((group) => group.copy_count > 1);
+  const rows = groups.map((group) => describeGroup(group, status));
+  setContent("worker-groups", isShown ? createTable(["Group", "Workers", "Instances", "Nodes", "Delay"], rows) : []);
+}
+
 /** Draws a cell for every node, and a table row for the most urgent ones that match the filter. @param {Status} status */
 export function renderNodes(status) {
+  renderWorkerGroups(status);
   const causesByNode = Map.groupBy(status.blocked_on, (cause) => cause.node);
   const entries = status.nodes.map((node) => {
     const causes = causesByNode.get(node.id) ?? [];
@@ -127,7 +158,7 @@ export function renderNodes(status) {
       formatIds(node.worker_copies),
       formatIds(node.partitions) + (node.is_metadata_replica ? " + metadata" : ""),
       node.restored_bytes === 0 ? "–" : `${(node.restored_bytes / 2 ** 20).toFixed(1)} MiB`,
-      [...new Set(causes.map(({ reason }) => reason.replaceAll("_", " ")))].join(", ") || "–",
+      formatReasons(causes),
       node.version ?? "–",
     ]);
   const headings = ["Node", "State", "Address", "Workers", "Copies", "Log replicas", "Restored", "Delay", "Version"];

@@ -206,17 +206,11 @@ fn describe_worker_groups(
     cluster: &gyre_cluster::ClusterConfig,
 ) -> Vec<gyre_model::api::WorkerGroupStatus> {
     let layout = cluster.worker_layout();
-    let describe_group = |group: gyre_dataflow::WorkerGroup| {
-        let region = &layout.regions()[group.region_index];
-        gyre_model::api::WorkerGroupStatus {
-            name: match region.group_count {
-                1 => region.name.clone(),
-                _ => format!("{}-{}", region.name, group.group_index),
-            },
-            first_worker: group.first_worker as u32,
-            worker_count: group.workers().len() as u32,
-            copy_count: cluster.copy_count as u32,
-        }
+    let describe_group = |group: gyre_dataflow::WorkerGroup| gyre_model::api::WorkerGroupStatus {
+        name: layout.format_group_name(&group),
+        first_worker: group.first_worker as u32,
+        worker_count: group.workers().len() as u32,
+        copy_count: cluster.copy_count as u32,
     };
     layout.groups().map(describe_group).collect()
 }

@@ -1,7 +1,7 @@
 //! `gyre status`.
 
 use anyhow::Result;
-use gyre_model::api::Status;
+use gyre_model::api::{Status, WorkerGroupStatus};
 
 use crate::connection::ConnectionArgs;
 use crate::output::{escape_text, format_optional, format_table, print_report};
@@ -24,6 +24,26 @@ impl StatusArgs {
         let status = self.connection.connect()?.get_status().await?;
         Ok(print_report(self.json, &status, format_status(&status))?)
     }
+}
+
+fn format_ids(ids: &[u32]) -> String {
+    Vec::from_iter(ids.iter().map(u32::to_string)).join(",")
+}
+
+fn format_group(status: &Status, group: &WorkerGroupStatus) -> [String; 4] {
+    let workers = group.first_worker..group.first_worker + group.worker_count;
+    let nodes = (status.nodes.iter()).filter(|node| {
+        (node.workers.iter().chain(&node.worker_copies)).any(|it| workers.contains(it))
+    });
+    [
+        escape_text(&group.name),
+        match group.worker_count {
+            1 => workers.start.to_string(),
+            _ => format!("{}-{}", workers.start, workers.end - 1),
+        },
+        group.copy_count.to_string(),
+        format_ids(&Vec::from_iter(nodes.map(|node| node.id))),
+    ]
 }
 
 fn format_status(status: &Status) -> String {
@@ -49,19 +69,26 @@ fn format_status(status: &Status) -> String {
             escape_text(&node.role),
             format_optional(node.pid),
             format_optional(node.version.as_ref()),
-            node.workers
-                .iter()
-                .map(u32::to_string)
-                .collect::<Vec<_>>()
-                .join(","),
+            format_ids(&node.workers),
+            format_ids(&node.worker_copies),
         ]
     });
     sections.push(format_table(
         [
-            "NODE", "ADDRESS", "STATE", "ROLE", "PID", "VERSION", "WORKERS",
+            "NODE", "ADDRESS", "STATE", "ROLE", "PID", "VERSION", "WORKERS", "COPIES",
         ],
         nodes,
     ));
+    if status.worker_groups.len() > 1 || status.worker_groups.iter().any(|it| it.copy_count > 1) {
+        let groups = status
+            .worker_groups
+            .iter()
+            .map(|group| format_group(status, group));
+        sections.push(format_table(
+            ["GROUP", "WORKERS", "COPIES", "NODES"],
+            groups,
+        ));
+    }
     if !status.blocked_on.is_empty() {
         let causes = status.blocked_on.iter().map(|cause| {
             [

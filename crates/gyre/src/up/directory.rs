@@ -182,6 +182,14 @@ impl ClusterDirectory {
         Ok(indexes)
     }
 
+    /// Returns the configuration of the first of the nodes `indexes` that has a readable one.
+    pub fn read_cluster_config(&self, indexes: &[usize]) -> Result<ClusterConfig> {
+        let read_config =
+            |&index: &usize| DataDirectory::read_cluster_config(&self.get_node_path(index));
+        let config = indexes.iter().map(read_config).reduce(Result::or);
+        Ok(config.context("the cluster has no node")??)
+    }
+
     pub fn get_node_path(&self, index: usize) -> PathBuf {
         self.path.join(format_directory_name(index))
     }

@@ -124,11 +124,17 @@ impl UpCommand {
         ] {
             ensure!(
                 given.is_none_or(|given| given == stored),
-                "the cluster in {} was created with {option} {stored}; omit the option, or choose another --data-dir",
-                self.data_dir.display()
+                self.explain_fixed_option(&format!("with {option} {stored}"))
             );
         }
         Ok(layout)
+    }
+
+    fn explain_fixed_option(&self, difference: &str) -> String {
+        format!(
+            "the cluster in {} was created {difference}; omit the option, or choose another --data-dir",
+            self.data_dir.display()
+        )
     }
 
     /// Starts the nodes and reports their exits. It returns only with an error.
@@ -146,9 +152,17 @@ impl UpCommand {
             .map(|&index| Ok(format!("http://{}", layout.get_address(index)?)))
             .collect::<Result<_>>()?;
         let verb = if is_new { "Starting" } else { "Restarting" };
-        let worker_count = layout.node_count * layout.workers_per_node;
+        let cluster = directory.read_cluster_config(&indexes)?;
+        if let Some(difference) = self.groups.describe_difference(&cluster) {
+            bail!(self.explain_fixed_option(&difference));
+        }
+        let worker_count = cluster.worker_count();
+        let copies = match cluster.copy_count {
+            1 => String::new(),
+            copy_count => format!(", copies {copy_count}"),
+        };
         report!(
-            "{verb} the cluster in {}: nodes {}, workers {worker_count}",
+            "{verb} the cluster in {}: nodes {}, workers {worker_count}{copies}",
             self.data_dir.display(),
             indexes.len()
         );

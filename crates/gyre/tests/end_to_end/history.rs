@@ -11,7 +11,7 @@ use crate::support::*;
 
 const JOB: &str = "[epochs]\ninterval_ms = 0\n[trending]\nwindow_epochs = 3\n";
 
-fn start_cluster(options: &str) -> Cluster {
+pub fn start_cluster(options: &str) -> Cluster {
     let files = [
         ("job.toml", JOB),
         ("edges", "1 2\n2 3\n3 1\n1 3\n4 5\n"),
@@ -32,7 +32,7 @@ fn send_events(api: &Api, partition: u64, epoch: u64, events: &[Value]) {
 }
 
 /// Completes `epoch` with events whose outcome depends on the order of epochs and of partitions.
-fn complete_busy_epoch(api: &Api, epoch: u64) {
+pub fn complete_busy_epoch(api: &Api, epoch: u64) {
     let edge = |kind, source, target| json!({"type": kind, "source": source, "target": target});
     let message =
         json!({"type": "message", "source": epoch % 5, "topics": ["all", format!("t{epoch}")]});
@@ -60,7 +60,7 @@ fn wait_for_snapshot(api: &Api, first_log_epoch: u64) {
 }
 
 /// Returns the sorted lines of the reply to every kind of query.
-fn collect_answers(api: &Api, epoch: u64) -> Vec<Vec<String>> {
+pub fn collect_answers(api: &Api, epoch: u64) -> Vec<Vec<String>> {
     let get_lines = |route| {
         let text = api
             .get_after_rebuild(&format!("/v1/epochs/{epoch}{route}"))

@@ -6,6 +6,7 @@ mod closed_output;
 mod command_line;
 mod environment;
 mod formats;
+mod groups;
 mod history;
 mod hostile;
 mod input;

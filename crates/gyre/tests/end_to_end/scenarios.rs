@@ -24,7 +24,12 @@ fn generate_events(scenario: Scenario) -> String {
 
 #[test]
 fn node_killed_during_each_scenario_changes_no_digest() {
-    let cluster = Cluster::start_awaiting_load(MANUAL_SEAL_JOB);
+    assert_scenarios_survive_failures("");
+}
+
+/// Runs every scenario on a cluster with further `options` of `gyre up`.
+pub fn assert_scenarios_survive_failures(options: &str) {
+    let cluster = Cluster::start_awaiting_load_with_options(MANUAL_SEAL_JOB, options);
     cluster.run_client(0, "load --initial --generate 20k --finish");
     let (api, mut restarted_nodes) = (cluster.get_api(0), Vec::new());
     for (epoch, &scenario) in (1..).zip(Scenario::ALL) {

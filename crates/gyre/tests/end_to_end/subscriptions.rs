@@ -94,13 +94,18 @@ fn subscriber_that_does_not_read_stalls_nothing_and_misses_nothing() {
 
 #[test]
 fn provisional_events_are_labeled_and_precede_completion() {
+    assert_provisional_events_precede_completion("");
+}
+
+/// Checks the provisional results of a cluster with further `options` of `gyre up`.
+pub fn assert_provisional_events_precede_completion(options: &str) {
     let edges: String = (0..60_000u64)
         .map(|index| format!("{} {}\n", index % 10_000, gyre_model::mix(index) % 10_000))
         .collect();
     let cluster = Cluster::start_with_files(
         3,
         &[("edges", &edges), ("job.toml", MANUAL_SEAL_JOB)],
-        "--edges edges --job job.toml",
+        &format!("--edges edges --job job.toml {options}"),
     );
     let api = cluster.get_api(1);
     assert_eq!(
