@@ -110,6 +110,7 @@ impl ClusterClock {
         view: &ClusterView,
     ) -> Option<ClusterTime> {
         let apply = |offset: Offset| (offset + convert_to_micros(instant)).max(0) as u64 / 1000;
+        let is_outstanding = |peer| view.is_live(peer) && !self.samples.contains_key(&peer);
         let median_offsets = self.find_median_offsets(now, context, view);
         let estimate = match (median_offsets, self.holdover_offset) {
             (Some((low, high)), _) if high - low <= MAX_SKEW_MICROS => {
@@ -119,13 +120,10 @@ impl ClusterClock {
                 });
             }
             (Some((low, high)), Some(holdover)) => holdover.clamp(low, high),
-            (None, Some(holdover)) => holdover,
-            _ if list_peers(context, view).any(|peer| !self.samples.contains_key(&peer)) => {
-                return None;
-            }
+            (None, holdover) => holdover?,
+            _ if list_peers(context, view).any(is_outstanding) => return None,
             // `sealed_at` never decreases, so a time that is too late does more harm.
             (Some((low, _)), None) => low,
-            (None, None) => read_local_offset(context),
         };
         Some(ClusterTime::Estimated(apply(estimate)))
     }
@@ -189,9 +187,10 @@ pub(super) fn answer_clock_request(
     }
 }
 
+/// A replica that the view marks as down may still answer, and be part of the quorum.
 fn list_peers(context: &ServiceContext, view: &ClusterView) -> impl Iterator<Item = NodeId> {
     let replicas = view.metadata_replicas.iter().copied();
-    replicas.filter(|&node| node != context.node_id && view.is_live(node))
+    replicas.filter(|&node| node != context.node_id)
 }
 
 fn read_local_offset(context: &ServiceContext) -> Offset {

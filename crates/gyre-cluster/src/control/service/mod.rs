@@ -408,7 +408,11 @@ impl ControlService {
         if is_heartbeat_due {
             self.next_heartbeat_at = now + self.context.settings.heartbeat_interval;
             let view = self.feed.view();
-            if self.leadership.is_some() || view.metadata_replicas.contains(&self.context.node_id) {
+            // A view in which this node is the only replica is stale unless the node leads.
+            let replicas = &view.metadata_replicas;
+            if self.leadership.is_some()
+                || replicas.len() > 1 && replicas.contains(&self.context.node_id)
+            {
                 (self.cluster_clock).sample_peers(now, &self.context, view, outbox);
             }
         }

@@ -5,8 +5,9 @@ use std::time::Duration;
 use super::network::{Network, build_summary};
 use super::settings::start_network;
 use super::{LATEST, restart_cluster};
+use crate::control::cluster_clock::ClusterClock;
 use crate::control::metadata::Command;
-use crate::control::{ControlReply, Summary};
+use crate::control::{ControlReply, NodeState, Summary};
 use crate::{Epoch, NodeId};
 
 const MONTH_SECONDS: i64 = 30 * 86_400;
@@ -74,6 +75,16 @@ fn new_leader_knows_when_an_incomplete_epoch_was_sealed() {
     for epoch in [1, 2] {
         assert_eq!(complete_epoch(&mut network, epoch), expected_time);
     }
+}
+
+#[test]
+fn local_clock_alone_gives_no_time_although_the_other_replicas_are_marked_down() {
+    let network = Network::start(3);
+    let mut view = network.get_view(NodeId(0)).clone();
+    (view.nodes.values_mut().skip(1)).for_each(|node| node.state = NodeState::Down);
+    let context = &network.processes[&NodeId(0)].service.context;
+    let time = ClusterClock::default().get_time_at(network.now, network.now, context, &view);
+    assert_eq!(time, None);
 }
 
 fn get_oldest_epoch(network: &Network) -> Epoch {

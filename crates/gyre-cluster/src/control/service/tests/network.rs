@@ -42,7 +42,7 @@ impl Clock for StartClock {
 }
 
 pub struct Process {
-    service: ControlService,
+    pub service: ControlService,
     started_at: Instant,
     deadline: Instant,
     pub view: Option<Arc<ClusterView>>,
