@@ -31,7 +31,7 @@ pub use credentials::{CertificateAuthority, Credentials, CredentialsError};
 pub use descriptors::DescriptorShares;
 pub use directory::{DataDirectory, DirectoryError, NodeConfig};
 pub use factory::{PERMANENT_SERVICES, create_service};
-pub use memory::{GuardedAllocator, MemoryReading};
+pub use memory::{GuardedAllocator, MemoryReading, set_release_hook};
 pub use message::{Message, Notice, Reply, RequestId};
 pub use priority::lower_thread_priority;
 pub use runtime::{IncomingCall, JoinRequest, Node, NodeHandle, StartError};

@@ -145,6 +145,7 @@ pub async fn manage_pages(node: NodeHandle) {
     );
     if !is_address_space_limited() {
         set_reallocation_hook(remap_array);
+        gyre_cluster::set_release_hook(|| mimalloc::collect(true));
     }
     let mut policy = PurgePolicy::new(Instant::now());
     let mut complete_epoch = node.watch_complete();

@@ -19,6 +19,7 @@ use super::{ExchangeMessage, Position, WorkerReply};
 use crate::checkpoint::StoreClient;
 use crate::control::{ClusterView, ControlMessage, SummaryOffer, WorkerReport, WorkerWait};
 use crate::input::InputDelivery;
+use crate::memory::MemoryLimit;
 use crate::{Address, Fatal, Instant, NodeId, Outbox, ServiceContext};
 
 /// The limit of a poll in steps, for a simulated clock that stands still during a poll.
@@ -89,7 +90,9 @@ impl Instance {
         // Spilling stops well before it would cause input to be refused.
         let reserved_bytes = 2 * context.settings.min_free_disk_bytes;
         let spill_files = SpillFiles::open(context.file_system.clone(), reserved_bytes, index)?;
-        let log = BatchLog::new(spill_files, context.settings.max_resident_batch_bytes);
+        let max_resident_bytes = MemoryLimit::new(context, view)
+            .limit_buffer_bytes(context.settings.max_resident_batch_bytes);
+        let log = BatchLog::new(spill_files, max_resident_bytes);
         Ok(Self {
             context: context.clone(),
             index,

@@ -9,10 +9,12 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::{Cell, OnceCell};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use super::MemoryLimit;
+use crate::control::MemoryUsage;
 
 /// The time between two measurements while a worker is paused or blocked.
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -39,6 +41,28 @@ thread_local! {
 }
 
 static AWAITED_BYTES: AtomicU64 = AtomicU64::new(0);
+
+static RELEASE_HOOK: OnceLock<fn()> = OnceLock::new();
+
+/// Sets the function that returns the calling thread's free pages to the operating system.
+///
+/// A worker calls it near the limit. Other threads free its checkpoints and batches, but only it can
+/// release their pages, so a waiting worker could otherwise wait for its own garbage.
+pub fn set_release_hook(hook: fn()) {
+    _ = RELEASE_HOOK.set(hook);
+}
+
+/// Measures the usage, after releasing this thread's free pages if it is above the threshold.
+fn measure_after_release(limit: MemoryLimit) -> Option<MemoryUsage> {
+    let usage = limit.measure_usage()?;
+    match RELEASE_HOOK.get() {
+        Some(release_pages) if usage.resident_bytes >= usage.threshold_bytes() => {
+            release_pages();
+            limit.measure_usage()
+        }
+        _ => Some(usage),
+    }
+}
 
 /// Returns the size of the allocations inside which threads are waiting for memory.
 pub(super) fn count_awaited_bytes() -> u64 {
@@ -108,7 +132,7 @@ fn charge_bytes(byte_count: usize) {
 extern "C" fn wait_for_memory(byte_count: u64) {
     BUDGET_BYTES.set(usize::MAX);
     let mut retry_count = 0;
-    while let Some(usage) = LIMIT.get().and_then(MemoryLimit::measure_usage) {
+    while let Some(usage) = LIMIT.get().and_then(measure_after_release) {
         IS_NEAR_LIMIT.set(usage.is_at_pause_level());
         let needed_bytes = usage.resident_bytes.saturating_add(byte_count);
         if let Some(headroom) = (usage.limit_bytes / 100 * BLOCK_PERCENT).checked_sub(needed_bytes)
@@ -142,7 +166,7 @@ impl MemoryGuard {
     pub fn must_pause(&mut self, limit: MemoryLimit) -> bool {
         if self.is_near_limit {
             self.is_near_limit =
-                (limit.measure_usage()).is_some_and(|usage| usage.is_at_pause_level());
+                measure_after_release(limit).is_some_and(|usage| usage.is_at_pause_level());
         }
         self.is_near_limit
     }

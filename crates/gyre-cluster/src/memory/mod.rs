@@ -4,7 +4,7 @@ mod guard;
 #[cfg(target_os = "linux")]
 mod linux;
 
-pub use guard::GuardedAllocator;
+pub use guard::{GuardedAllocator, set_release_hook};
 pub(crate) use guard::{MemoryGuard, RETRY_INTERVAL, is_any_thread_blocked, set_block_handler};
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
@@ -44,6 +44,11 @@ impl MemoryLimit {
             sharing_node_count: sharing_nodes.count().max(1) as u64,
             measure_memory: context.measure_memory,
         }
+    }
+
+    /// Returns `max_bytes`, or less if one buffer of that size per worker would crowd out the state.
+    pub fn limit_buffer_bytes(self, max_bytes: u64) -> u64 {
+        (self.measure_usage()).map_or(max_bytes, |usage| max_bytes.min(usage.limit_bytes / 64))
     }
 
     /// Reads the node's usage and limit, with `growth_bytes` 0.
