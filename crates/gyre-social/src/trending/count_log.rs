@@ -60,26 +60,28 @@ impl CountLog {
     /// Records that `change` resulted in `count`. The caller keeps `position` with a positive count.
     #[inline]
     pub fn record(&mut self, change: &CountChange, count: u64, position: &mut LogPosition) {
-        let index = match position.0.checked_sub(self.saved_position + 1) {
-            Some(index) => index as usize,
-            None => {
-                let index = (self.free_indexes.pop()).unwrap_or_else(|| self.counts.push(None));
-                *self.counts.get_mut(index) = Some(Entry {
-                    key: (change.group, change.topic.clone()),
-                    count,
-                    needs_tombstone: count as i64 != change.difference,
-                });
-                position.0 = self.saved_position + 1 + index as u64;
-                index
-            }
+        let create_entry = || {
+            Some(Entry {
+                key: (change.group, change.topic.clone()),
+                count,
+                needs_tombstone: count as i64 != change.difference,
+            })
         };
-        let slot = self.counts.get_mut(index);
-        slot.as_mut().expect("position refers to an entry").count = count;
-        if count == 0 {
-            self.free_indexes.push(index);
-            if let Some(entry) = slot.take().filter(|entry| entry.needs_tombstone) {
-                self.tombstones.push(Some(entry));
+        if let Some(index) = position.0.checked_sub(self.saved_position + 1) {
+            let slot = self.counts.get_mut(index as usize);
+            slot.as_mut().expect("position refers to an entry").count = count;
+            if count == 0 {
+                self.free_indexes.push(index as usize);
+                if let Some(entry) = slot.take().filter(|entry| entry.needs_tombstone) {
+                    self.tombstones.push(Some(entry));
+                }
             }
+        } else if count == 0 {
+            self.tombstones.push(create_entry());
+        } else {
+            let index = (self.free_indexes.pop()).unwrap_or_else(|| self.counts.push(None));
+            *self.counts.get_mut(index) = create_entry();
+            position.0 = self.saved_position + 1 + index as u64;
         }
     }
 

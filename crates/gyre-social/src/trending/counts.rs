@@ -3,15 +3,14 @@
 use std::collections::BTreeSet;
 
 use gyre_dataflow::{
-    Context, DecodeError, Epoch, Input, Iteration, Operator, Output, Partitioner, StateWriter,
-    Stream, codec,
+    Context, DecodeError, Epoch, Input, Iteration, Operator, Output, StateWriter, Stream, codec,
 };
 use gyre_model::{AccountId, fnv1a_64, weight};
 use hashbrown::HashMap;
 
 use super::authors::{CountChange, combine_changes};
 use super::count_log::{CountLog, LogPosition};
-use super::lists::TopicList;
+use super::lists::PartialList;
 use super::ranking::{Ranking, list_first_of_sum};
 use super::topic::Topic;
 use crate::communities::{ClusterChange, ClusterId, Communities, CommunityIndex, Group};
@@ -22,11 +21,11 @@ pub(super) fn build(
     changes: &Stream<CountChange>,
     communities: &Communities,
     top_k: usize,
-) -> (Stream<TopicList>, Stream<u64>) {
+) -> (Stream<PartialList>, Stream<u64>) {
     let scope = changes.scope();
     let partitioner = scope.partitioner();
     let (changes, changed_clusters) = list_changed_clusters(changes);
-    let select_key = move |change: &CountChange| select_exchange_key(&partitioner, change);
+    let select_key = move |change: &CountChange| change.topic.compute_exchange_key(&partitioner);
     let changes = changes.exchange_combined(select_key, combine_changes);
     let changed_clusters = changed_clusters.all_reduce(BTreeSet::extend);
 
@@ -41,6 +40,7 @@ pub(super) fn build(
         digest_changes,
         index: communities.index.clone(),
         top_k,
+        worker_index: scope.worker_index(),
         groups: HashMap::new(),
         log: CountLog::default(),
         current_epoch: EpochChanges::default(),
@@ -48,18 +48,6 @@ pub(super) fn build(
     builder.run_eagerly();
     builder.build(operator);
     (list_stream, digest_stream)
-}
-
-/// Returns the key whose owner counts `change`.
-///
-/// A cluster can hold most accounts, so its counts are spread over all workers. Clients choose the
-/// topics, so the hash is the secret one of `partitioner`, not the digest's public `fnv1a_64`.
-#[inline]
-fn select_exchange_key(partitioner: &Partitioner, change: &CountChange) -> u64 {
-    match change.group {
-        Group::Small(name) => name,
-        Group::Large(_) => partitioner.hash_bytes(change.topic.as_bytes()),
-    }
 }
 
 /// Passes `changes` through, and lists the clusters that they mention.
@@ -107,10 +95,11 @@ struct Counts {
     changes: Input<CountChange>,
     changed_clusters: Input<BTreeSet<ClusterId>>,
     cluster_changes: Input<ClusterChange>,
-    lists: Output<TopicList>,
+    lists: Output<PartialList>,
     digest_changes: Output<u64>,
     index: CommunityIndex,
     top_k: usize,
+    worker_index: usize,
     groups: HashMap<Group, GroupCounts>,
     log: CountLog,
     current_epoch: EpochChanges,
@@ -153,6 +142,7 @@ impl Counts {
                     self.log.record(change, count, position);
                 });
             }
+            counts.ranking.release_memory();
         }
     }
 
@@ -162,6 +152,7 @@ impl Counts {
 
     /// Sends this worker's top topics of the community `name`, which has these `clusters`.
     fn send_list(&mut self, name: AccountId, clusters: Vec<ClusterId>) {
+        let sender = clusters.is_empty().then_some(self.worker_index);
         let groups = clusters
             .into_iter()
             .map(Group::Large)
@@ -175,8 +166,9 @@ impl Counts {
             .collect();
         let topics = list_first_of_sum(&mut rankings, self.top_k);
         self.groups.extend(members);
-        self.lists.send(TopicList {
+        self.lists.send(PartialList {
             community: name,
+            sender,
             topics,
         });
     }
@@ -250,8 +242,9 @@ impl Operator for Counts {
 
 #[cfg(test)]
 mod tests {
+    use gyre_dataflow::Partitioner;
+
     use super::*;
-    use crate::communities::DEFAULT_GROUP;
 
     const WORKER_COUNT: usize = 8;
 
@@ -259,12 +252,7 @@ mod tests {
     fn list_workers(topics: &[String], seed: u64) -> Vec<usize> {
         let partitioner = Partitioner::new(seed, WORKER_COUNT);
         let find_worker = |topic: &String| {
-            let change = CountChange {
-                group: DEFAULT_GROUP,
-                topic: Topic::new(topic.as_bytes()),
-                difference: 1,
-            };
-            partitioner.worker_for(select_exchange_key(&partitioner, &change))
+            partitioner.worker_for(Topic::new(topic.as_bytes()).compute_exchange_key(&partitioner))
         };
         topics.iter().map(find_worker).collect()
     }
@@ -291,13 +279,9 @@ mod tests {
     /// Topics with equal public hashes would have equal keys under every seed.
     #[test]
     fn exchange_key_of_a_topic_depends_on_the_seed() {
-        let change = CountChange {
-            group: DEFAULT_GROUP,
-            topic: Topic::new(b"topic"),
-            difference: 1,
-        };
+        let topic = Topic::new(b"topic");
         let [first_key, second_key] =
-            [1, 2].map(|seed| select_exchange_key(&Partitioner::new(seed, WORKER_COUNT), &change));
+            [1, 2].map(|seed| topic.compute_exchange_key(&Partitioner::new(seed, WORKER_COUNT)));
         assert_ne!(first_key, second_key);
     }
 }

@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use gyre_dataflow::{
-    Context, DecodeError, History, Input, Iteration, Operator, Output, StateMap, StateWriter,
-    Stream, codec,
+    Context, DecodeError, History, Input, Iteration, Operator, Output, Partitioner, StateMap,
+    StateWriter, Stream, codec,
 };
 use gyre_model::AccountId;
 use serde::{Deserialize, Serialize};
@@ -16,11 +16,22 @@ use crate::communities::CommunitySummary;
 const CURRENT_TABLE: u8 = 0;
 const HISTORY_TABLE: u8 = 1;
 const TOP_NAMES_TABLE: u8 = 2;
+const SURPLUS_TABLE: u8 = 3;
 
 /// Some of the topics of `community`, in trending order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct TopicList {
     pub community: AccountId,
+    pub topics: Vec<RankedTopic>,
+}
+
+/// The top topics of `community` among those that some workers count.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct PartialList {
+    pub community: AccountId,
+    /// For a small community, the worker whose earlier list this one replaces. All workers list a
+    /// large community in the same epoch, so its lists can be merged on the way.
+    pub sender: Option<usize>,
     pub topics: Vec<RankedTopic>,
 }
 
@@ -31,11 +42,11 @@ pub(super) struct ListStore {
     pub history: History<AccountId, Vec<RankedTopic>>,
 }
 
-/// Leaves one list per community, sorted by name. The lists of a community must be disjoint.
-fn merge_lists(lists: &mut Vec<TopicList>, top_k: usize) {
-    lists.sort_by_key(|list| list.community);
+/// Sorts `lists` by name and sender, and leaves one per large community.
+fn merge_lists(lists: &mut Vec<PartialList>, top_k: usize) {
+    lists.sort_by_key(|list| (list.community, list.sender));
     lists.dedup_by(|next, first| {
-        let is_same = next.community == first.community;
+        let is_same = (next.community, next.sender) == (first.community, first.sender);
         if is_same {
             first.topics.append(&mut next.topics);
         }
@@ -48,7 +59,7 @@ fn merge_lists(lists: &mut Vec<TopicList>, top_k: usize) {
 
 /// Returns the lists of the largest communities that changed or became largest, and the store.
 pub(super) fn build(
-    partial_lists: &Stream<TopicList>,
+    partial_lists: &Stream<PartialList>,
     summaries: &Stream<CommunitySummary>,
     top_k: usize,
 ) -> (Stream<TopicList>, Rc<RefCell<ListStore>>) {
@@ -64,7 +75,9 @@ pub(super) fn build(
         summaries: builder.new_input(summaries),
         top_lists,
         top_k,
+        partitioner: partial_lists.scope().partitioner(),
         store: store.clone(),
+        surplus_topics: StateMap::default(),
         top_names: Vec::new(),
     };
     builder.build(operator);
@@ -72,22 +85,58 @@ pub(super) fn build(
 }
 
 struct Lists {
-    partial_lists: Input<TopicList>,
+    partial_lists: Input<PartialList>,
     summaries: Input<CommunitySummary>,
     top_lists: Output<TopicList>,
     top_k: usize,
+    partitioner: Partitioner,
     store: Rc<RefCell<ListStore>>,
+    /// The entries of the workers' latest lists of a small community that follow its top topics.
+    surplus_topics: StateMap<AccountId, Vec<RankedTopic>>,
     /// The largest communities, whose lists worker 0 holds.
     top_names: Vec<AccountId>,
 }
 
+impl Lists {
+    /// Returns the top topics of a community after its new `lists`, which are sorted by sender.
+    fn replace_lists(&mut self, lists: &mut [PartialList], store: &ListStore) -> Vec<RankedTopic> {
+        let community = lists[0].community;
+        let mut topics = self.surplus_topics.remove(&community).unwrap_or_default();
+        if lists[0].sender.is_none() {
+            return std::mem::take(&mut lists[0].topics);
+        }
+        topics.extend(store.current.get(&community).into_iter().flatten().cloned());
+        topics.retain(|entry| {
+            let key = entry.topic.compute_exchange_key(&self.partitioner);
+            let sender = Some(self.partitioner.worker_for(key));
+            lists
+                .binary_search_by_key(&sender, |list| list.sender)
+                .is_err()
+        });
+        topics.extend(
+            lists
+                .iter_mut()
+                .flat_map(|list| std::mem::take(&mut list.topics)),
+        );
+        topics.sort();
+        if topics.len() > self.top_k {
+            self.surplus_topics
+                .insert(community, topics.split_off(self.top_k));
+        }
+        topics.shrink_to_fit();
+        topics
+    }
+}
+
 impl Operator for Lists {
     fn run(&mut self, context: &mut Context) {
-        let store = &mut *self.store.borrow_mut();
+        let store = Rc::clone(&self.store);
+        let store = &mut *store.borrow_mut();
         let mut lists = self.partial_lists.take(context);
         merge_lists(&mut lists, self.top_k);
         let mut previous_lists = Vec::new();
-        for TopicList { community, topics } in lists {
+        for lists in lists.chunk_by_mut(|left, right| left.community == right.community) {
+            let (community, topics) = (lists[0].community, self.replace_lists(lists, store));
             if store.current.get(&community).map_or(&[][..], Vec::as_slice) != topics {
                 let previous = if topics.is_empty() {
                     store.current.remove(&community)
@@ -124,6 +173,7 @@ impl Operator for Lists {
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter<'_>) {
         let mut store = self.store.borrow_mut();
         store.current.checkpoint(writer.table(CURRENT_TABLE));
+        self.surplus_topics.checkpoint(writer.table(SURPLUS_TABLE));
         store.history.checkpoint(writer.table(HISTORY_TABLE));
         writer
             .table(TOP_NAMES_TABLE)
@@ -139,6 +189,7 @@ impl Operator for Lists {
     ) -> Result<(), DecodeError> {
         match table {
             CURRENT_TABLE => self.store.borrow_mut().current.restore(key, value),
+            SURPLUS_TABLE => self.surplus_topics.restore(key, value),
             HISTORY_TABLE => self.store.borrow_mut().history.restore(key, value),
             _ => codec::decode(value).map(|top_names| self.top_names = top_names),
         }

@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | `mentions` | input partition | the epochs that had messages |
 //! | `authors` | author | the window of mentions |
-//! | `counts` | topic for a cluster, name for a small community | count per group and topic |
+//! | `counts` | topic | count per group and topic |
 //! | `lists` | community name | each community's top topics, with history |
 //! | `summary` | worker 0 | the digest and the largest communities' topics |
 

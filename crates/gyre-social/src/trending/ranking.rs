@@ -69,12 +69,16 @@ impl Ranking {
         }
     }
 
+    /// Shrinks the table if it is mostly empty.
+    pub fn release_memory(&mut self) {
+        if self.counters.capacity() / 4 > self.counters.len() {
+            self.counters.shrink_to_fit();
+        }
+    }
+
     /// Returns the first `length` topics in trending order.
     pub fn list_first(&mut self, length: usize) -> Vec<RankedTopic> {
         let topic_count = self.counters.len();
-        if self.counters.capacity() / 4 > topic_count {
-            self.counters.shrink_to_fit();
-        }
         let leader_count = length.saturating_mul(2).max(topic_count.isqrt());
         if topic_count <= leader_count.max(MAX_UNINDEXED_TOPICS) {
             (self.leaders, self.cutoff) = (BTreeSet::new(), None);

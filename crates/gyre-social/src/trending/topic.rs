@@ -5,7 +5,7 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use gyre_dataflow::{DecodeError, codec};
+use gyre_dataflow::{DecodeError, Partitioner, codec};
 use gyre_model::TopicCount;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -44,6 +44,15 @@ impl Topic {
             Self::Inline { length, bytes } => &bytes[..usize::from(*length)],
             Self::Shared(bytes) => bytes,
         }
+    }
+
+    /// Returns the key whose owner counts the topic in every group.
+    ///
+    /// No move of authors can therefore collect counts on one worker. Clients choose the topics, so
+    /// the hash is the secret one of `partitioner`, not the digest's public `fnv1a_64`.
+    #[inline]
+    pub fn compute_exchange_key(&self, partitioner: &Partitioner) -> u64 {
+        partitioner.hash_bytes(self.as_bytes())
     }
 
     /// Returns the length of the topic's allocation.

@@ -3,6 +3,7 @@
 use futures::TryStreamExt;
 use futures::executor::block_on;
 use gyre_model::{AccountId, Event, JobSettings};
+use gyre_workload::HostileEpisode;
 
 use crate::fixture::{Fixture, follow, unfollow};
 
@@ -56,4 +57,21 @@ fn export_of_long_lists_has_pages_of_a_bounded_size() {
     fixture.assert_whole_results(epoch);
     let pages: Vec<_> = block_on(fixture.reader().export_results(epoch).try_collect()).unwrap();
     assert_eq!(pages.iter().map(Vec::len).max(), Some(256));
+}
+
+#[test]
+fn hostile_episodes_equal_the_reference_across_failures() {
+    let mut settings = JobSettings::default();
+    settings.rank.iterations = 1;
+    settings.trending.window_epochs = 4;
+    for seed in 0..24 {
+        let mut fixture = Fixture::new(&settings, &[3, 2], seed);
+        fixture.cluster.set_checkpoint_interval(1);
+        for events in &HostileEpisode::new(seed, 1100).generate_batches()[..6] {
+            let epoch = fixture.push_epoch(events);
+            fixture.cluster.fail_worker(epoch as usize);
+            fixture.complete_and_assert_summaries();
+            fixture.assert_whole_results(epoch);
+        }
+    }
 }
