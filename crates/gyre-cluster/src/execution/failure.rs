@@ -112,7 +112,7 @@ impl FailureState {
     ) {
         let is_first = match *self {
             Self::Healthy => true,
-            Self::Retrying(epoch) => retired_epoch >= Some(epoch),
+            Self::Retrying(epoch) => retired_epoch >= Some(epoch) && failure.epoch != epoch,
             Self::Stopped(..) => false,
         };
         *self = if is_first && failure.reason == BlockReason::OperatorFailed {
