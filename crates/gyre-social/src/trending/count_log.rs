@@ -1,5 +1,7 @@
 //! The counts that changed since the last checkpoint.
 
+use std::sync::Arc;
+
 use gyre_dataflow::TableDelta;
 
 use super::authors::CountChange;
@@ -9,90 +11,97 @@ use crate::communities::Group;
 /// The entries that one deferred call encodes.
 const CHUNK_LENGTH: usize = 2048;
 
-/// The number of a count's slot among all slots ever used. The default refers to none.
+type Key = (Group, Topic);
+
+/// The number of a count's slot among all slots ever used, above one bit that is set if the last
+/// checkpoint holds the count. The default refers to no slot.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct LogPosition(u64);
 
-struct Entry {
-    key: (Group, Topic),
-    /// 0 deletes the record.
-    count: u64,
-    /// Whether deleting the count takes a tombstone, because a checkpoint holds it.
-    needs_tombstone: bool,
-}
-
-/// A list that grows without moving its entries.
-#[derive(Default)]
-struct Slots(Vec<Vec<Option<Entry>>>);
-
-impl Slots {
-    /// Appends `entry`, and returns its index.
-    #[inline]
-    fn push(&mut self, entry: Option<Entry>) -> usize {
-        if (self.0.last()).is_none_or(|chunk| chunk.len() == CHUNK_LENGTH) {
-            self.0.push(Vec::new());
-        }
-        let chunk_index = self.0.len() - 1;
-        self.0[chunk_index].push(entry);
-        chunk_index * CHUNK_LENGTH + self.0[chunk_index].len() - 1
-    }
-
-    #[inline]
-    fn get_mut(&mut self, index: usize) -> &mut Option<Entry> {
-        &mut self.0[index / CHUNK_LENGTH][index % CHUNK_LENGTH]
+/// Appends `key` to `chunks`, which grow without moving earlier chunks.
+#[inline]
+fn push_key(chunks: &mut Vec<Vec<Key>>, key: Key) {
+    match chunks.last_mut() {
+        Some(chunk) if chunk.len() < CHUNK_LENGTH => chunk.push(key),
+        _ => chunks.push(vec![key]),
     }
 }
 
 /// The current value of each changed count. A checkpoint takes them without a lookup.
 ///
-/// A count that comes and goes between two checkpoints leaves no entry. The log is therefore never
-/// longer than the counts of the last checkpoint plus the current ones, however often they move.
+/// A count that comes and goes between two checkpoints frees its slot. The log is therefore never
+/// longer than the counts of the last checkpoint plus their peak since, however often they move.
 #[derive(Default)]
 pub(super) struct CountLog {
-    counts: Slots,
+    /// The key of each slot.
+    keys: Vec<Vec<Key>>,
+    /// The count of each slot, or 0 if it is free. An update only stores to it, so it waits for no
+    /// cache miss.
+    counts: Vec<u64>,
     free_indexes: Vec<usize>,
-    tombstones: Slots,
-    /// The greatest position that an earlier checkpoint may have taken.
-    saved_position: u64,
+    /// The counts of the last checkpoint that have reached 0 since.
+    deleted_keys: Vec<Vec<Key>>,
+    /// The greatest slot number that an earlier checkpoint may have taken.
+    saved_number: u64,
 }
 
 impl CountLog {
     /// Records that `change` resulted in `count`. The caller keeps `position` with a positive count.
     #[inline]
     pub fn record(&mut self, change: &CountChange, count: u64, position: &mut LogPosition) {
-        let create_entry = || {
-            Some(Entry {
-                key: (change.group, change.topic.clone()),
-                count,
-                needs_tombstone: count as i64 != change.difference,
-            })
-        };
-        if let Some(index) = position.0.checked_sub(self.saved_position + 1) {
-            let slot = self.counts.get_mut(index as usize);
-            slot.as_mut().expect("position refers to an entry").count = count;
-            if count == 0 {
-                self.free_indexes.push(index as usize);
-                if let Some(entry) = slot.take().filter(|entry| entry.needs_tombstone) {
-                    self.tombstones.push(Some(entry));
+        let create_key = || (change.group, change.topic.clone());
+        let is_saved = match (position.0 >> 1).checked_sub(self.saved_number + 1) {
+            Some(index) => {
+                self.counts[index as usize] = count;
+                if count == 0 {
+                    self.free_indexes.push(index as usize);
                 }
+                position.0 & 1 == 1
             }
-        } else if count == 0 {
-            self.tombstones.push(create_entry());
-        } else {
-            let index = (self.free_indexes.pop()).unwrap_or_else(|| self.counts.push(None));
-            *self.counts.get_mut(index) = create_entry();
-            position.0 = self.saved_position + 1 + index as u64;
+            None => {
+                let is_saved = count as i64 != change.difference;
+                if count > 0 {
+                    let number = self.saved_number + 1 + self.fill_slot(create_key(), count) as u64;
+                    position.0 = number << 1 | u64::from(is_saved);
+                }
+                is_saved
+            }
+        };
+        if count == 0 && is_saved {
+            push_key(&mut self.deleted_keys, create_key());
         }
     }
 
-    /// Hands the entries to `table`. Tombstones come first, because their counts may exist again.
+    /// Stores `key` and `count` in a free or new slot, and returns its index.
+    #[inline]
+    fn fill_slot(&mut self, key: Key, count: u64) -> usize {
+        let Some(index) = self.free_indexes.pop() else {
+            push_key(&mut self.keys, key);
+            self.counts.push(count);
+            return self.counts.len() - 1;
+        };
+        self.keys[index / CHUNK_LENGTH][index % CHUNK_LENGTH] = key;
+        self.counts[index] = count;
+        index
+    }
+
+    /// Hands the entries to `table`. Deletions come first, because their counts may exist again.
     pub fn checkpoint(&mut self, table: &mut TableDelta) {
-        self.free_indexes = Vec::new();
-        for chunk in self.tombstones.0.drain(..).chain(self.counts.0.drain(..)) {
-            self.saved_position += chunk.len() as u64;
+        let log = std::mem::take(self);
+        self.saved_number = log.saved_number + log.counts.len() as u64;
+        for keys in log.deleted_keys {
             table.defer(move |table| {
-                for Entry { key, count, .. } in chunk.iter().flatten() {
-                    table.set_encoded(key, (*count > 0).then_some(count));
+                keys.iter()
+                    .for_each(|key| table.set_encoded(key, None::<&u64>))
+            });
+        }
+        let counts = Arc::new(log.counts);
+        for (chunk_index, keys) in log.keys.into_iter().enumerate() {
+            let counts = Arc::clone(&counts);
+            table.defer(move |table| {
+                let entries = keys.iter().zip(&counts[chunk_index * CHUNK_LENGTH..]);
+                for (key, count) in entries.filter(|&(_, &count)| count > 0) {
+                    table.set_encoded(key, Some(count));
                 }
             });
         }
