@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use gyre_dataflow::{Grid, RegionLayout, WorkerLayout};
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{NodeId, Zone};
 
 /// Dedicated roles need this many nodes without workers: three replicas and one replacement.
 const MIN_STORAGE_NODE_COUNT: usize = 4;
@@ -32,6 +32,8 @@ pub struct NodeDescriptor {
     pub http_address: String,
     /// Whether the node starts without workers, in order to take over those of a failed node.
     pub is_spare: bool,
+    /// The node's failure domain.
+    pub zone: Option<Zone>,
 }
 
 /// The facts that are fixed when a cluster is created.

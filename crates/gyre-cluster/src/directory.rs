@@ -303,6 +303,7 @@ mod tests {
             peer_address: "127.0.0.1:8400".to_owned(),
             http_address: "127.0.0.1:7400".to_owned(),
             is_spare: false,
+            zone: None,
         };
         let mut cluster = ClusterConfig::generate(vec![node.clone()], 2, Vec::new());
         cluster.seed = u64::MAX;

@@ -24,6 +24,7 @@ mod service;
 mod settings;
 mod time;
 mod transport;
+mod zone;
 
 pub use address::{Address, NodeId, ServiceId};
 pub use config::{ClusterConfig, ClusterId, JobMismatch, NodeDescriptor};
@@ -39,6 +40,7 @@ pub use service::{Delivery, Envelope, Fatal, Lane, Outbox, Output, Service, Serv
 pub use settings::Settings;
 pub use time::{Clock, Instant, ThreadTimes};
 pub use transport::{Packet, Priority, resolve_address};
+pub use zone::{InvalidZone, Zone, interleave_zones};
 
 /// The number of an input epoch.
 pub type Epoch = u64;

@@ -157,6 +157,7 @@ impl Cluster {
             peer_address: machine.get_address(),
             http_address: format!("node-{id}:7400"),
             is_spare: false,
+            zone: None,
         });
         let identity = RunningSumJob { factor: 1 }.identity();
         let cluster = ClusterConfig::generate(founders.collect(), worker_count, identity);
@@ -308,6 +309,7 @@ async fn job_continues_without_a_node_and_heals_when_it_joins_wiped() {
         peer_address: cluster.machines[0].get_address(),
         http_address: "node-0:7400".to_owned(),
         is_spare: false,
+        zone: None,
     };
     let config = retry(async || cluster.get_handle(1).admit_node(request.clone()).await).await;
     assert_eq!(config.node.id, NodeId(3));

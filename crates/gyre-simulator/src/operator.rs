@@ -124,6 +124,7 @@ pub async fn replace_node(handle: &WorldHandle, machine: MachineIndex) -> Result
         peer_address: node.peer_address,
         http_address: node.http_address,
         is_spare,
+        zone: None,
     };
     let (node_id, view) = wait_until(handle, "a join", async || {
         Ok(match administer(handle, command.clone()).await {

@@ -69,6 +69,7 @@ impl NodeAddress {
             peer_address: self.peer_address(),
             http_address: self.to_string(),
             is_spare,
+            zone: None,
         }
     }
 }

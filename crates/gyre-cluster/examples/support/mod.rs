@@ -33,6 +33,7 @@ pub fn start_nodes(
             peer_address: listener.local_addr()?.to_string(),
             http_address: String::new(),
             is_spare: index >= size.active_node_count,
+            zone: None,
         });
         listeners.push(listener);
     }

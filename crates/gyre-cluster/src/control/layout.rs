@@ -1,11 +1,11 @@
 //! The initial placement, and the facts about it that later placement decisions use.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gyre_dataflow::WorkerLayout;
 
 use super::{ClusterView, NodeInfo, NodeState, PartitionPlacement, WorkerPlacement};
-use crate::{ClusterConfig, NodeId};
+use crate::{ClusterConfig, NodeId, Zone, interleave_zones};
 
 /// The number of replicas of each log partition and of the metadata group.
 pub(super) const REPLICA_COUNT: usize = 3;
@@ -19,6 +19,8 @@ pub(super) struct Layout {
     pub workers: WorkerLayout,
     /// The node on which each worker was first placed, and then that of each permanent copy.
     home_nodes: Vec<NodeId>,
+    /// The zones of the founders, by id.
+    zones: Vec<Option<Zone>>,
     /// See [`ClusterConfig::copy_count`].
     pub copy_count: usize,
     /// The most instances that any node was first given.
@@ -35,7 +37,7 @@ impl Layout {
     /// Panics if every founder is a spare.
     pub fn new(cluster: &ClusterConfig) -> Self {
         let founders = cluster.founders.iter();
-        let active_nodes: Vec<_> = founders
+        let mut active_nodes: Vec<_> = founders
             .filter(|node| !node.is_spare)
             .map(|node| node.id)
             .collect();
@@ -46,7 +48,14 @@ impl Layout {
         );
         let instance_count = cluster.worker_count() * cluster.copy_count;
         let node_count = active_nodes.len().min(instance_count);
+        let zones = Vec::from_iter(cluster.founders.iter().map(|node| node.zone.clone()));
+        active_nodes.truncate(node_count);
+        if cluster.copy_count > 1 {
+            // The copies of a worker are half of this list apart.
+            active_nodes.sort_by_key(|node| &zones[node.0 as usize]);
+        }
         Self {
+            zones,
             workers: cluster.worker_layout(),
             home_nodes: (0..instance_count)
                 .map(|instance| active_nodes[instance * node_count / instance_count])
@@ -69,6 +78,30 @@ impl Layout {
             .copied()
     }
 
+    fn get_zone(&self, founder: NodeId) -> Option<&Zone> {
+        self.zones[founder.0 as usize].as_ref()
+    }
+
+    /// Returns how many of `others` are in the zone of `founder`.
+    fn count_zone_peers(&self, founder: NodeId, others: &[NodeId]) -> usize {
+        let zone = self.get_zone(founder);
+        others
+            .iter()
+            .filter(|&&other| self.get_zone(other) == zone)
+            .count()
+    }
+
+    /// Returns up to [`REPLICA_COUNT`] of the first `candidates`, in as many zones as possible.
+    fn choose_replicas(&self, candidates: &[NodeId]) -> Vec<NodeId> {
+        let mut replicas = Vec::new();
+        for _ in 0..REPLICA_COUNT {
+            let unused_nodes = candidates.iter().filter(|node| !replicas.contains(*node));
+            replicas
+                .extend(unused_nodes.min_by_key(|&&node| self.count_zone_peers(node, &replicas)));
+        }
+        replicas
+    }
+
     /// Returns the grid neighbors of `worker`.
     pub fn list_neighbors(&self, worker: usize) -> Vec<usize> {
         self.workers.find_group(worker).list_neighbors(worker)
@@ -81,15 +114,15 @@ impl Layout {
 pub fn build_initial_view(cluster: &ClusterConfig) -> ClusterView {
     let layout = Layout::new(cluster);
     let node_ids: Vec<_> = cluster.founders.iter().map(|node| node.id).collect();
-    let (mut metadata_replicas, compute_nodes): (Vec<_>, Vec<_>) =
-        (node_ids.iter().copied()).partition(|node| layout.home_nodes.binary_search(node).is_err());
+    let (storage_nodes, compute_nodes): (Vec<_>, Vec<_>) =
+        (node_ids.iter().copied()).partition(|node| !layout.home_nodes.contains(node));
+    let storage_nodes = interleave_zones(storage_nodes, |&node| layout.get_zone(node));
     let storage = if layout.has_dedicated_roles {
-        place_on_storage_nodes(&layout, &metadata_replicas, &compute_nodes)
+        place_on_storage_nodes(&layout, &storage_nodes, &compute_nodes)
     } else {
         place_on_neighbors(&layout, &node_ids)
     };
-    metadata_replicas.extend(compute_nodes);
-    metadata_replicas.truncate(REPLICA_COUNT);
+    let metadata_replicas = layout.choose_replicas(&[storage_nodes, compute_nodes].concat());
 
     let place_worker = |(worker, storage): (usize, &WorkerStorage)| {
         let (primary, copy) = (layout.home_node(worker), layout.get_copy_node(worker));
@@ -110,7 +143,12 @@ pub fn build_initial_view(cluster: &ClusterConfig) -> ClusterView {
         .collect();
     let nodes: BTreeMap<_, _> = (cluster.founders.iter())
         .map(|node| {
-            let info = NodeInfo::new(&node.peer_address, &node.http_address, node.is_spare);
+            let info = NodeInfo::new(
+                &node.peer_address,
+                &node.http_address,
+                node.is_spare,
+                node.zone.clone(),
+            );
             (node.id, info)
         })
         .collect();
@@ -141,22 +179,31 @@ fn place_on_neighbors(layout: &Layout, node_ids: &[NodeId]) -> Vec<WorkerStorage
     for (worker, &primary) in (0..layout.workers.worker_count()).zip(&layout.home_nodes) {
         let mut replicas = vec![primary];
         let neighbors = layout.list_neighbors(worker);
-        let neighbor_nodes: Vec<_> = neighbors.iter().map(|&n| layout.home_node(n)).collect();
+        let neighbor_nodes: BTreeSet<_> = neighbors.iter().map(|&n| layout.home_node(n)).collect();
         while replicas.len() < REPLICA_COUNT.min(node_ids.len()) {
-            let choose = |candidates: &[NodeId]| {
-                let distance = |node: NodeId| (node.0 + node_count - primary.0) % node_count;
-                (candidates.iter().copied())
-                    .filter(|node| !replicas.contains(node))
-                    .min_by_key(|&node| (replica_counts[node.0 as usize], distance(node)))
-            };
-            let replica = choose(&neighbor_nodes).or_else(|| choose(node_ids));
+            let distance = |node: NodeId| (node.0 + node_count - primary.0) % node_count;
+            let replica = (node_ids.iter().copied())
+                .filter(|node| !replicas.contains(node))
+                .min_by_key(|&node| {
+                    (
+                        layout.count_zone_peers(node, &replicas),
+                        !neighbor_nodes.contains(&node),
+                        replica_counts[node.0 as usize],
+                        distance(node),
+                    )
+                });
             let replica = replica.expect("replicas are fewer than founders");
             replica_counts[replica.0 as usize] += 1;
             replicas.push(replica);
         }
         // Whichever node takes the worker over then has both its checkpoint and its input.
         let backup = (replicas[1..].iter().copied())
-            .min_by_key(|node| checkpoint_counts[node.0 as usize])
+            .min_by_key(|&node| {
+                (
+                    layout.count_zone_peers(node, &[primary]),
+                    checkpoint_counts[node.0 as usize],
+                )
+            })
             .inspect(|node| checkpoint_counts[node.0 as usize] += 1);
         storage.push(WorkerStorage { replicas, backup });
     }
@@ -168,7 +215,7 @@ fn place_on_neighbors(layout: &Layout, node_ids: &[NodeId]) -> Vec<WorkerStorage
 /// If there are enough of them, the first three hold only the metadata group, and the last ones
 /// only the checkpoints of one compute node each. A checkpoint then delays no seal, and a node that
 /// takes workers over has nothing else to give up. A partition's replicas are consecutive nodes,
-/// so each node replicates with at most four others.
+/// so each node replicates with at most four others, unless zones require otherwise.
 fn place_on_storage_nodes(
     layout: &Layout,
     storage_nodes: &[NodeId],
@@ -194,14 +241,16 @@ fn place_on_storage_nodes(
             true => data_nodes.split_at(data_nodes.len() - compute_nodes.len()),
             false => (data_nodes, data_nodes),
         };
-    let place_worker = |(worker, home_node)| {
+    let place_worker = |(worker, &home_node)| {
         let first_index = worker * log_nodes.len() / partition_count;
-        let compute_index = compute_nodes.partition_point(|node| node < home_node);
+        let compute_index = compute_nodes.partition_point(|&node| node < home_node);
+        let (earlier_nodes, later_nodes) = log_nodes.split_at(first_index % log_nodes.len());
+        let backup_index = compute_index * backup_nodes.len() / compute_nodes.len();
+        let backups = backup_nodes.iter().copied().cycle().skip(backup_index);
         WorkerStorage {
-            replicas: (first_index..first_index + REPLICA_COUNT)
-                .map(|index| log_nodes[index % log_nodes.len()])
-                .collect(),
-            backup: Some(backup_nodes[compute_index * backup_nodes.len() / compute_nodes.len()]),
+            replicas: layout.choose_replicas(&[later_nodes, earlier_nodes].concat()),
+            backup: (backups.take(backup_nodes.len()))
+                .min_by_key(|&node| layout.count_zone_peers(node, &[home_node])),
         }
     };
     ((0..layout.workers.worker_count()).zip(&layout.home_nodes))
@@ -211,12 +260,18 @@ fn place_on_storage_nodes(
 
 impl NodeInfo {
     /// Describes a node that is up.
-    pub(super) fn new(peer_address: &str, http_address: &str, is_spare: bool) -> Self {
+    pub(super) fn new(
+        peer_address: &str,
+        http_address: &str,
+        is_spare: bool,
+        zone: Option<Zone>,
+    ) -> Self {
         Self {
             peer_address: peer_address.to_owned(),
             http_address: http_address.to_owned(),
             state: NodeState::Up,
             is_spare,
+            zone,
             join_token: None,
             drained_incarnation: None,
         }

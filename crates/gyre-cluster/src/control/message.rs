@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::protocol::PeerMessage;
 use super::{ClusterStatus, InputSnapshot, LogReport, StoreReport, WorkerReport};
-use crate::{Epoch, NodeId, RequestId};
+use crate::{Epoch, NodeId, RequestId, Zone};
 
 /// The most summaries that one [`ControlRequest::GetSummaries`] returns.
 pub const MAX_SUMMARIES_PER_REPLY: usize = 256;
@@ -136,6 +136,8 @@ pub enum AdminCommand {
         http_address: String,
         /// Keeps the node free of workers until another node fails.
         is_spare: bool,
+        /// The node's failure domain.
+        zone: Option<Zone>,
     },
     /// Starts moving everything off a node.
     Drain(NodeId),

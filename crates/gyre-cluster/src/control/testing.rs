@@ -9,6 +9,7 @@ pub fn build_cluster(active_count: u32, spare_count: u32, worker_count: usize) -
         peer_address: format!("host-{id}:7500"),
         http_address: format!("host-{id}:7400"),
         is_spare: id >= active_count,
+        zone: None,
     });
     ClusterConfig {
         cluster_id: ClusterId(1),

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ClusterSettings, InputSnapshot};
 use crate::input::PartitionAssignment;
-use crate::{Epoch, NodeId};
+use crate::{Epoch, NodeId, Zone};
 
 /// Which nodes exist and what each of them runs and stores.
 ///
@@ -101,6 +101,8 @@ pub struct NodeInfo {
     pub state: NodeState,
     /// Whether the node is kept free of workers until another node fails.
     pub is_spare: bool,
+    /// The node's failure domain.
+    pub zone: Option<Zone>,
     /// The token of the request that added the node; `None` for a founder.
     pub join_token: Option<u64>,
     /// The run of the node's process that was asked to drain. A restart ends the drain.

@@ -23,7 +23,7 @@ use crate::memory::MemoryLimit;
 use crate::metrics::Registry;
 use crate::{
     Address, ClusterConfig, Envelope, Fatal, Lane, Message, NodeConfig, NodeDescriptor, NodeId,
-    Reply, RequestId, ServiceId, Settings,
+    Reply, RequestId, ServiceId, Settings, Zone,
 };
 
 /// The time that any request may take. The local services time out earlier, with a precise error.
@@ -41,6 +41,8 @@ pub struct JoinRequest {
     pub http_address: String,
     /// Whether to keep the node free of workers until another node fails.
     pub is_spare: bool,
+    /// The node's failure domain.
+    pub zone: Option<Zone>,
 }
 
 /// Sends requests to a running [`Node`](crate::Node), which routes them within the cluster.
@@ -230,12 +232,14 @@ impl NodeHandle {
             peer_address,
             http_address,
             is_spare,
+            zone,
         } = request;
         let command = AdminCommand::Join {
             join_token,
             peer_address: peer_address.clone(),
             http_address: http_address.clone(),
             is_spare,
+            zone: zone.clone(),
         };
         let (id, view) = self.apply_command(command).await?;
         let id = id.expect("a join assigns a node id");
@@ -245,6 +249,7 @@ impl NodeHandle {
                 peer_address,
                 http_address,
                 is_spare,
+                zone,
             },
             cluster: self.cluster().clone(),
             join_view: Some(view),

@@ -69,6 +69,7 @@ impl Fixture {
             peer_address: format!("{host}:{}", listeners[index].local_addr().unwrap().port()),
             http_address: String::new(),
             is_spare: false,
+            zone: None,
         };
         let founders = vec![describe_node(0, "127.0.0.1"), describe_node(1, "localhost")];
         Self {

@@ -99,6 +99,7 @@ impl Cluster {
             peer_address: String::new(),
             http_address: String::new(),
             is_spare: false,
+            zone: None,
         });
         let config = ClusterConfig {
             cluster_id: ClusterId(seed),

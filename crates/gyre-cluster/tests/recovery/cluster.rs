@@ -82,6 +82,7 @@ impl Cluster {
             peer_address: String::new(),
             http_address: String::new(),
             is_spare: id.0 as usize == worker_count,
+            zone: None,
         };
         let config = ClusterConfig {
             cluster_id: ClusterId(0),

@@ -59,6 +59,7 @@ pub(super) async fn describe_cluster(
         ("http_address" = String, Query, description = "The `host:port` of the node's API."),
         ("peer_address" = String, Query, description = "The `host:port` for other nodes."),
         ("is_spare" = bool, Query, description = "Keep the node free of workers until another fails."),
+        ("zone" = Option<String>, Query, description = "The node's failure domain."),
     ),
     responses((status = 200, description = "The new node's identity, in an internal format.", body = Object)),
 )]

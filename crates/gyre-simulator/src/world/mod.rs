@@ -95,6 +95,7 @@ pub fn describe_node(machine: MachineIndex, id: NodeId, is_spare: bool) -> NodeD
         peer_address: format!("machine-{machine}:8400"),
         http_address: format!("machine-{machine}:7400"),
         is_spare,
+        zone: None,
     }
 }
 

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use gyre_cluster::control::build_initial_view;
-use gyre_cluster::{CertificateAuthority, ClusterConfig, NodeId};
+use gyre_cluster::{CertificateAuthority, ClusterConfig, NodeDescriptor, NodeId, interleave_zones};
 use gyre_dataflow::{Grid, Job};
 use gyre_job::Application;
 use gyre_server::{AccessConfig, Scope, Tokens};
@@ -30,8 +30,8 @@ use crate::process::get_program_name;
   gyre init --hosts hosts --spares 1 --output bundle
   gyre node --bundle bundle --data-dir /var/lib/gyre     # on each host")]
 pub struct InitCommand {
-    /// A file with one HOST or HOST:PORT per line. A node serves HTTP on PORT (default 7400) and
-    /// accepts other nodes on PORT + 1000
+    /// A file with one HOST or HOST:PORT per line, optionally followed by zone=NAME. A node serves
+    /// HTTP on PORT (default 7400) and accepts other nodes on PORT + 1000
     #[arg(long, value_name = "FILE")]
     hosts: PathBuf,
     /// The directory to create
@@ -76,7 +76,7 @@ impl InitCommand {
             "{} already holds a cluster's credentials; choose another --output",
             self.output.display()
         );
-        let addresses = parse_hosts(&read_text(&self.hosts)?)
+        let (addresses, zones) = parse_hosts(&read_text(&self.hosts)?)
             .with_context(|| format!("hosts file {}", self.hosts.display()))?;
         let node_count = addresses.len();
         check_load_options(application, self.await_load)?;
@@ -110,10 +110,11 @@ impl InitCommand {
                 "warning: {worker_count} workers form a grid with many neighbors per worker; --compute-nodes {better_count} would send far fewer packets"
             ));
         }
-        let founders = addresses
-            .iter()
-            .enumerate()
-            .map(|(index, address)| address.describe_founder(index, index >= active_count));
+        let indexes = interleave_zones((0..node_count).collect(), |&index| zones[index].as_ref());
+        let founders = (0..node_count).map(|index| NodeDescriptor {
+            zone: zones[index].clone(),
+            ..addresses[index].describe_founder(index, indexes[active_count..].contains(&index))
+        });
         let tokens = Tokens::generate();
         let mut bootstrap_config = BootstrapConfig {
             job_file: job.settings().to_toml(),

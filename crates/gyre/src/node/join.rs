@@ -29,6 +29,9 @@ pub struct JoinOptions {
     /// Keep the joining node free of workers until another node fails
     #[arg(long, requires = "join")]
     spare: bool,
+    /// The failure domain of the joining node, as in the hosts file
+    #[arg(long, value_name = "NAME", requires = "join")]
+    zone: Option<gyre_cluster::Zone>,
 }
 
 impl JoinOptions {
@@ -88,8 +91,10 @@ impl JoinOptions {
             .transpose()?;
 
         let (join_token, is_spare) = (rand::random::<u64>(), self.spare);
+        let zone_parameter =
+            (self.zone.as_ref()).map_or_else(String::new, |zone| format!("&zone={zone}"));
         let request = format!(
-            "/v1/nodes?join_token={join_token}&http_address={address}&peer_address={peer_address}&is_spare={is_spare}"
+            "/v1/nodes?join_token={join_token}&http_address={address}&peer_address={peer_address}&is_spare={is_spare}{zone_parameter}"
         );
         let config: NodeConfig = client
             .request(Method::POST, &request)

@@ -20,10 +20,11 @@ impl Controller {
                 ref peer_address,
                 ref http_address,
                 is_spare,
+                ref zone,
             } => {
                 let info = NodeInfo {
                     join_token: Some(join_token),
-                    ..NodeInfo::new(peer_address, http_address, is_spare)
+                    ..NodeInfo::new(peer_address, http_address, is_spare, zone.clone())
                 };
                 Some(add_node(&mut view, state.leader, info)?)
             }

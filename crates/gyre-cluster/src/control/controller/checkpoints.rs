@@ -262,19 +262,25 @@ fn place_holders(draft: &mut Draft, worker: usize) {
 fn choose_backup(draft: &Draft, worker: usize) -> Option<NodeId> {
     let placement = &draft.view.workers[worker];
     let replicas = draft.view.get_input_replicas(worker);
+    let get_defects = |node| {
+        (
+            draft.is_compute_only(node),
+            draft.has_zone_conflict(node, &[placement.primary]),
+        )
+    };
     let current_backup = (placement.checkpoint_holders.iter().copied())
         .filter(|&node| node != placement.primary && draft.view.is_up(node))
         .min_by_key(|&node| {
             let is_stored = draft.view.committed_holders(worker).contains(&node);
             (
                 placement.copy == Some(node),
-                draft.is_compute_only(node),
+                get_defects(node),
                 !is_stored,
                 !replicas.contains(&node),
             )
         });
     if current_backup
-        .is_some_and(|node| placement.copy != Some(node) && !draft.is_compute_only(node))
+        .is_some_and(|node| placement.copy != Some(node) && get_defects(node) == (false, false))
     {
         return current_backup;
     }
@@ -286,7 +292,7 @@ fn choose_backup(draft: &Draft, worker: usize) -> Option<NodeId> {
     let neighbor_nodes = draft.list_neighbor_nodes(worker);
     draft.choose_live_node(&instances, |node| {
         (
-            draft.is_compute_only(node),
+            get_defects(node),
             !placement.checkpoint_holders.contains(&node),
             (draft.layout.has_dedicated_roles).then(|| get_backup_cost(draft, node)),
             draft.is_spare(node),

@@ -101,19 +101,29 @@ fn start_successor(draft: &mut Draft, worker: usize) {
 }
 
 /// Returns the node that should fetch the checkpoints of `worker` in order to run its next copy, if
-/// the current copy is missing or has to leave its node.
+/// the current copy is missing or has to leave its node or zone.
 pub(super) fn choose_successor(draft: &Draft, worker: usize) -> Option<NodeId> {
     let placement = &draft.view.workers[worker];
+    let is_separate =
+        |node| draft.view.is_up(node) && !draft.has_zone_conflict(node, &[placement.primary]);
     match placement.copy.filter(|&copy| draft.view.is_live(copy)) {
         None => choose_host(draft, worker),
         Some(copy) if !draft.view.is_up(copy) => {
             choose_host(draft, worker).filter(|&node| draft.view.is_up(node))
         }
+        Some(copy) if draft.has_zone_conflict(copy, &[placement.primary]) => {
+            choose_host(draft, worker).filter(|&node| {
+                let is_reserved = placement.checkpoint_holders.contains(&node);
+                let has_room =
+                    draft.get_load(node).checkpoint_count < draft.layout.nominal_worker_count;
+                is_separate(node) && (is_reserved || has_room)
+            })
+        }
         // Rebalancing has added a holder, which stays while the move still evens out the loads.
         Some(copy) => (placement.checkpoint_holders.iter().copied()).find(|&node| {
             let count_instances = |node| draft.get_load(node).instance_count();
             !placement.is_hosted_on(node)
-                && draft.view.is_up(node)
+                && is_separate(node)
                 && count_instances(copy) >= count_instances(node) + 2
         }),
     }
@@ -127,11 +137,14 @@ fn choose_host(draft: &Draft, worker: usize) -> Option<NodeId> {
     draft.choose_live_node(&Vec::from_iter(placement.instances()), |node| {
         // Each checkpoint stands for an instance that the node runs or is about to run.
         let worker_count = draft.get_load(node).checkpoint_count;
+        let is_full = worker_count >= draft.layout.nominal_worker_count;
         let holder_index = holders.iter().position(|&holder| holder == node);
         (
             get_fit(node) == MemoryFit::Impossible,
             holder_index.unwrap_or(usize::MAX),
-            (worker_count >= draft.layout.nominal_worker_count).then_some(worker_count),
+            is_full,
+            draft.has_zone_conflict(node, &[placement.primary]),
+            is_full.then_some(worker_count),
             get_fit(node),
             draft.view.metadata_replicas.contains(&node),
             draft.get_load(node).replica_count > 0,

@@ -32,6 +32,7 @@ pub(super) fn place_groups(draft: &mut Draft, liveness: &LivenessPlanner) {
     let choose_replica = |excluded: &[NodeId]| {
         draft.choose_live_node(excluded, |node| {
             (
+                get_placement_defects(draft, node, excluded),
                 (draft.layout.has_dedicated_roles).then(|| draft.get_storage_cost(node)),
                 draft.get_load(node).instance_count(),
                 draft.get_load(node).replica_count,
@@ -111,7 +112,7 @@ fn repair_group(
         return None;
     }
     if leaving.is_none() && replicas.len() >= REPLICA_COUNT {
-        return vacate_compute_node(draft, replicas, choose_replica);
+        return replace_misplaced_replica(draft, replicas, choose_replica);
     }
     // A slow node is a usable follower, because the other two replicas form a quorum.
     // A draining node takes only a replica that would otherwise be missing permanently.
@@ -131,16 +132,28 @@ fn repair_group(
     )
 }
 
-/// Returns the members of a healthy group with a storage node in place of one that has taken
-/// workers over. The log is copied only once those workers and the job have caught up.
-fn vacate_compute_node(
+/// Returns whether `node` should only compute, and how many live `replicas` share its zone.
+fn get_placement_defects(draft: &Draft, node: NodeId, replicas: &[NodeId]) -> (bool, usize) {
+    let is_staying = |replica| {
+        matches!(draft.get_state(replica), NodeState::Up | NodeState::Slow)
+            && !draft.is_compute_only(replica)
+    };
+    let conflicts = (replicas.iter())
+        .filter(|&&replica| draft.has_zone_conflict(node, &[replica]) && is_staying(replica));
+    (draft.is_compute_only(node), conflicts.count())
+}
+
+/// Returns the members of a healthy group with a better node in place of one that has taken workers
+/// over, or that shares a zone. The log is copied only once the workers and the job have caught up.
+fn replace_misplaced_replica(
     draft: &Draft,
     replicas: &[NodeId],
     choose_replica: impl FnOnce(&[NodeId]) -> Option<NodeId>,
 ) -> Option<Vec<NodeId>> {
-    let index = replicas
-        .iter()
-        .position(|&node| draft.is_compute_only(node))?;
+    let get_defects = |node| get_placement_defects(draft, node, replicas);
+    let (defects, index) = (replicas.iter().map(|&node| get_defects(node)).zip(0..))
+        .max()
+        .filter(|&(defects, _)| defects != (false, 0))?;
     if draft.is_catching_up
         || !replicas.iter().all(|&node| draft.view.is_live(node))
         || !draft.is_steady()
@@ -149,7 +162,7 @@ fn vacate_compute_node(
     }
     let mut next_replicas = replicas.to_vec();
     next_replicas[index] = choose_replica(replicas)
-        .filter(|&node| draft.view.is_up(node) && !draft.is_compute_only(node))?;
+        .filter(|&node| draft.view.is_up(node) && get_defects(node) < defects)?;
     Some(next_replicas)
 }
 
@@ -169,6 +182,7 @@ fn place_partition(
             let replica_count = draft.get_load(node).replica_count;
             let is_convenient = neighbor_nodes.contains(&node) && replica_count < replica_limit;
             (
+                get_placement_defects(draft, node, excluded),
                 (draft.layout.has_dedicated_roles).then(|| draft.get_storage_cost(node)),
                 !worker.is_hosted_on(node),
                 !is_convenient,
@@ -215,6 +229,7 @@ fn colocate_with_worker(
     let leaving = replicas.iter().copied().max_by_key(|&node| {
         let is_holder = worker.checkpoint_holders.contains(&node);
         (
+            draft.has_zone_conflict(node, &[worker.primary]),
             !draft.view.is_up(node),
             !is_holder,
             draft.is_spare(node),

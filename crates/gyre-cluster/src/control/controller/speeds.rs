@@ -50,11 +50,14 @@ fn sort_by_speed(draft: &Draft, nodes: &BTreeSet<NodeId>) -> Vec<(Duration, Node
     speeds
 }
 
-/// Swaps the workers of the slowest `hosts` with those of the fastest `candidates`.
+/// Swaps the workers of the slowest `hosts` with those of the fastest `candidates` in their zones.
 fn swap_slow_nodes(draft: &mut Draft, hosts: &BTreeSet<NodeId>, candidates: &BTreeSet<NodeId>) {
     let mut candidates = sort_by_speed(draft, candidates);
     for (slow_time, slow_node) in sort_by_speed(draft, hosts).into_iter().rev() {
-        let is_better = |&(time, _): &(Duration, NodeId)| slow_time > time.mul_f32(MIN_TIME_RATIO);
+        let is_better = |&(time, node): &(Duration, NodeId)| {
+            slow_time > time.mul_f32(MIN_TIME_RATIO)
+                && draft.count_zone_peers(node, &[slow_node]) == 1
+        };
         if let Some(index) = candidates.iter().position(is_better) {
             let (fast_time, fast_node) = candidates.remove(index);
             tracing::info!(%slow_node, ?slow_time, %fast_node, ?fast_time, "placing workers on a faster node");

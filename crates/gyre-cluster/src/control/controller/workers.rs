@@ -248,9 +248,11 @@ fn rebalance_workers(draft: &mut Draft, liveness: &LivenessPlanner) {
                 && draft.is_spare(source)
                 && !draft.is_spare(target)
                 && draft.layout.home_node(worker) == target;
+            let twin = draft.view.workers[worker].find_twin(source);
             let may_use_target = !draft.is_spare(target) || get_count(source) > nominal_count;
             (frees_spare || (may_use_target && get_count(source) >= get_count(target) + 2))
                 && !draft.view.workers[worker].is_hosted_on(target)
+                && !draft.has_zone_conflict(target, twin.as_slice())
                 && has_room_for_workers_of(draft, source, target, get_count(target) + 1)
         };
         // Workers that have never been restored are the last to be disturbed.

@@ -211,6 +211,7 @@ impl From<NodeInfo> for control::NodeInfo {
                 NodeState::Removed => control::NodeState::Removed,
             },
             is_spare: node.is_spare,
+            zone: None,
             join_token: node.join_token,
             drained_incarnation: node.drained_incarnation,
         }

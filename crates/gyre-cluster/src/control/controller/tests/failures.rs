@@ -107,6 +107,7 @@ fn every_machine_can_be_destroyed_and_replaced_in_turn() {
             peer_address,
             http_address: String::new(),
             is_spare: false,
+            zone: None,
         };
         model.administer(join).unwrap();
         model.run_until(|model| !model.view.nodes.contains_key(&failed_node));

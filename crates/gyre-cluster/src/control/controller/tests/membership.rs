@@ -9,6 +9,7 @@ fn build_join(join_token: u64, is_spare: bool) -> AdminCommand {
         peer_address: format!("new-{join_token}:7500"),
         http_address: String::new(),
         is_spare,
+        zone: None,
     }
 }
 
@@ -186,6 +187,7 @@ fn lost_disk_is_replaced_on_three_nodes_while_one_is_drained() {
             peer_address: "host-2:7500".to_owned(),
             http_address: String::new(),
             is_spare: false,
+            zone: None,
         };
         model.administer(join).unwrap();
         // The leaders may still report the replicas of node 2 as healthy.

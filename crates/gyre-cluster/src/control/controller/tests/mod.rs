@@ -8,3 +8,4 @@ mod memory;
 mod model;
 mod roles;
 mod stragglers;
+mod zones;

@@ -149,6 +149,7 @@ impl Network {
             peer_address: peer_address.to_owned(),
             http_address: String::new(),
             is_spare: false,
+            zone: None,
         };
         let result = self.call(member, ControlRequest::Administer(join));
         let Ok(ControlReply::Applied {
