@@ -68,6 +68,24 @@ pub async fn run_long_outage(handle: &WorldHandle, shutdown: Shutdown) -> Result
     Ok(())
 }
 
+/// Stops all instances of one worker at once.
+pub async fn run_worker_outage(handle: &WorldHandle, shutdown: Shutdown) {
+    let view = handle
+        .world()
+        .checker
+        .view
+        .clone()
+        .expect("the cluster is healthy");
+    let worker = handle.draw_number(0..view.workers.len() as u64) as usize;
+    let machines = shuffle_machines(handle, &Vec::from_iter(view.workers[worker].instances()));
+    for &machine in &machines {
+        record_fault(handle, "WorkerOutage".to_owned(), machine);
+        handle.world().stop_process(machine, shutdown);
+    }
+    handle.sleep_millis(0..15_000).await;
+    restart_machines(handle, machines, shutdown).await;
+}
+
 /// Restarts up to three machines in turn with an empty or an old disk and their former ids. Each
 /// restarts before it is marked down, and the next one at the first status that says `full`.
 pub async fn run_rolling_wipe(handle: &WorldHandle) -> Result<(), Violation> {
@@ -95,7 +113,7 @@ pub async fn run_rolling_wipe(handle: &WorldHandle) -> Result<(), Violation> {
         handle.world().start_process(machine);
         wait_for_first_full_status(handle).await?;
         let world = handle.world();
-        (0..world.scenario.worker_count)
+        (0..world.scenario.layout.worker_count())
             .try_for_each(|worker| world.checker.check_checkpoint_copies(worker))?;
     }
     Ok(())
@@ -111,9 +129,19 @@ fn draw_group(
     handle: &WorldHandle,
     list_groups: fn(&ClusterView) -> Vec<&[NodeId]>,
 ) -> Vec<MachineIndex> {
+    let view = handle
+        .world()
+        .checker
+        .view
+        .clone()
+        .expect("the cluster is healthy");
+    let nodes = choose(&mut handle.random(), &list_groups(&view));
+    shuffle_machines(handle, nodes)
+}
+
+/// Returns the machines of `nodes`, in random order.
+fn shuffle_machines(handle: &WorldHandle, nodes: &[NodeId]) -> Vec<MachineIndex> {
     let world = &mut *handle.world();
-    let view = world.checker.view.as_ref().expect("the cluster is healthy");
-    let nodes = choose(&mut world.scheduler.random, &list_groups(view));
     let mut machines: Vec<_> = (0..world.machines.len())
         .filter(|&index| nodes.contains(&world.machines[index].node_id))
         .collect();

@@ -67,11 +67,12 @@ fn main() -> ExitCode {
                 seed,
                 profile,
                 node_count,
-                worker_count,
+                copy_count,
                 ..
             } = scenario;
+            let widths = Vec::from_iter(scenario.layout.groups().map(|it| it.workers().len()));
             println!(
-                "seed {seed}: {profile:?}, {node_count} nodes, {worker_count} workers, {report}"
+                "seed {seed}: {profile:?}, {node_count} nodes, groups {widths:?}, {copy_count} copies, {report}"
             );
         }
         sender

@@ -1,9 +1,13 @@
 //! The cluster, job and fault mix that a seed selects.
 
+use std::num::NonZero;
 use std::time::Duration;
 
 use gyre_cluster::Settings;
+use gyre_dataflow::testing::draw_layout;
+use gyre_dataflow::{Grid, WorkerLayout};
 use gyre_model::JobSettings;
+use gyre_social::SocialJob;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -37,10 +41,12 @@ pub struct Scenario {
     pub node_count: usize,
     /// The number of founders that start without workers.
     pub spare_count: usize,
-    /// The number of logical workers.
-    pub worker_count: usize,
+    /// The worker groups.
+    pub layout: WorkerLayout,
     /// The number of permanent instances of each worker.
     pub copy_count: usize,
+    /// The size at which the job splits an epoch's work, if it is not the default.
+    pub part_bytes: Option<NonZero<usize>>,
     /// The number of distinct accounts in the workload.
     pub account_count: u64,
     /// Whether some batches are large enough to fill pages, segments and flow control windows.
@@ -107,7 +113,7 @@ impl Scenario {
             max_pending_bytes: choose(random, &[2 << 10, 64 << 20, 64 << 20]),
             ..Settings::default()
         };
-        let copy_count = 1 + usize::from(random.random_bool(0.15) && node_count - spare_count > 1);
+        let copy_count = 1 + usize::from(random.random_bool(0.4) && node_count - spare_count > 1);
         let settings = Settings {
             shared_tick: random.random_bool(0.5),
             max_resident_batch_bytes: choose(random, &[1 << 10, 64 << 10, 64 << 20]),
@@ -115,14 +121,15 @@ impl Scenario {
             archive_object_bytes: 2 << 10,
             ..settings
         };
-        Self {
+        let mut scenario = Self {
             seed,
             profile,
             fault_count: 4,
             node_count,
             spare_count,
-            worker_count: (node_count - spare_count) * workers_per_node,
+            layout: Grid::for_worker_count((node_count - spare_count) * workers_per_node).into(),
             copy_count,
+            part_bytes: None,
             account_count: match random.random_bool(0.04) {
                 true => 3000,
                 false => choose(random, &[8, 40, 200]),
@@ -137,6 +144,28 @@ impl Scenario {
             ),
             settings,
             job,
+        };
+        scenario.draw_groups(random);
+        scenario.draw_size_limits(random);
+        scenario
+    }
+
+    /// Gives about half of the scenarios worker groups.
+    fn draw_groups(&mut self, random: &mut SmallRng) {
+        if random.random_bool(0.6) {
+            let base_worker_count = random.random_range(1..=self.layout.worker_count().min(4));
+            let job = SocialJob::new(self.job.clone());
+            self.layout = draw_layout(&job, base_worker_count, random.random());
+        }
+    }
+
+    /// Lowers limits to the size of the workload's batches.
+    fn draw_size_limits(&mut self, random: &mut SmallRng) {
+        let small_bytes = self.account_count as usize;
+        self.part_bytes = NonZero::new(choose(random, &[0, small_bytes]));
+        // A worker that has discarded batches restarts with its receiver, which is not confined.
+        if self.profile == Profile::Overlapping && random.random_bool(0.5) {
+            self.settings.min_discarded_batch_bytes = 2 << 10;
         }
     }
 
@@ -151,8 +180,9 @@ impl Scenario {
             fault_count: 0,
             node_count,
             spare_count: node_count - worker_count,
-            worker_count,
+            layout: Grid::for_worker_count(worker_count).into(),
             copy_count: 1,
+            part_bytes: None,
             account_count: 200,
             has_archive: false,
             has_large_batches: false,

@@ -5,7 +5,9 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use rand::seq::SliceRandom;
 
-use crate::compound_faults::{run_long_outage, run_rolling_wipe, run_stale_quorum};
+use crate::compound_faults::{
+    run_long_outage, run_rolling_wipe, run_stale_quorum, run_worker_outage,
+};
 use crate::faults::{Fault, run_fault};
 use crate::handle::WorldHandle;
 use crate::operator::wait_for_health;
@@ -86,6 +88,12 @@ pub async fn inject_faults(handle: &WorldHandle) -> Result<(), Violation> {
             Profile::Overlapping if !is_forming && handle.draw_bool(0.1) => {
                 let shutdown = choose(&mut handle.random(), &SHUTDOWNS);
                 run_long_outage(handle, shutdown).await?;
+            }
+            Profile::Overlapping
+                if !is_forming && scenario.copy_count > 1 && handle.draw_bool(0.2) =>
+            {
+                let shutdown = choose(&mut handle.random(), &SHUTDOWNS);
+                run_worker_outage(handle, shutdown).await;
             }
             Profile::Overlapping => run_burst(handle, is_forming).await?,
         }

@@ -67,7 +67,7 @@ fn fold_input(handle: &WorldHandle, next_epoch: Epoch) -> Vec<GraphEvent> {
     let world = handle.world();
     let mut events = BTreeMap::new();
     for epoch in 0..next_epoch {
-        let partitions = 0..world.scenario.worker_count;
+        let partitions = 0..world.scenario.layout.base_worker_count();
         let batches = partitions.flat_map(|index| world.checker.input.get_epoch(index, epoch));
         for batch in batches.flatten() {
             let batch = Batch::new(&batch.payload).expect("a client encoded the payload");

@@ -33,6 +33,8 @@ pub struct Layout {
     /// The nodes that join once the founders run.
     pub joining_count: usize,
     pub job: &'static str,
+    /// Further options of `gyre init`.
+    pub init_options: &'static [&'static str],
 }
 
 impl Default for Layout {
@@ -42,6 +44,7 @@ impl Default for Layout {
             spare_count: 0,
             joining_count: 0,
             job: "",
+            init_options: &[],
         }
     }
 }
@@ -99,14 +102,19 @@ impl LocalCluster {
         )
         .unwrap();
         std::fs::write(cluster.get_path("job.toml"), layout.job).unwrap();
-        run_command(cluster.build_command(binary).args([
-            "init",
-            "--hosts=hosts",
-            "--output=bundle",
-            "--job=job.toml",
-            "--workers-per-node=1",
-            &format!("--spares={}", layout.spare_count),
-        ]));
+        run_command(
+            cluster
+                .build_command(binary)
+                .args([
+                    "init",
+                    "--hosts=hosts",
+                    "--output=bundle",
+                    "--job=job.toml",
+                    "--workers-per-node=1",
+                    &format!("--spares={}", layout.spare_count),
+                ])
+                .args(layout.init_options),
+        );
         for node in 0..node_count {
             if node >= founder_count {
                 cluster.wait_for_status(|_| true);

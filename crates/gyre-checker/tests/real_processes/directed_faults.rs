@@ -47,6 +47,32 @@ fn pruned_cluster_survives_a_long_outage_of_two_checkpoint_holders() {
     });
 }
 
+#[test]
+fn groups_with_two_copies_survive_the_loss_of_one_copy_and_of_both() {
+    let layout = Layout {
+        worker_count: 4,
+        init_options: &[
+            "--group=base=2",
+            "--group=rank=2x1",
+            "--group=communities=1",
+            "--copies=2",
+        ],
+        ..Layout::default()
+    };
+    assert_no_violation(
+        layout,
+        |_| {},
+        |cluster| {
+            for nodes in [&[0][..], &[1, 2, 3]] {
+                cluster.kill_nodes(nodes);
+                sleep(Duration::from_secs(2));
+                nodes.iter().for_each(|&node| cluster.start_node(node));
+                cluster.wait_for_redundancy();
+            }
+        },
+    );
+}
+
 /// Restarts node 1 with the lowest bit of the last digit of `cluster.seed` inverted.
 fn flip_seed_bit(cluster: &mut LocalCluster) {
     let path = cluster.get_path("node-1/node.json");

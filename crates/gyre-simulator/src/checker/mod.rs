@@ -64,7 +64,7 @@ pub struct Checker {
 impl Checker {
     pub fn new(scenario: &Scenario) -> Self {
         Self {
-            input: InputHistory::new(scenario.worker_count),
+            input: InputHistory::new(scenario.layout.base_worker_count()),
             results: ResultHistory::new(scenario),
             times: TimeHistory::new(scenario),
             announced_epoch: None,

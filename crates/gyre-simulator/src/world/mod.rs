@@ -103,14 +103,15 @@ impl World {
     /// Creates the founders' machines, with empty disks and no process.
     pub fn new(scenario: &Scenario) -> Self {
         let mut scheduler = Scheduler::new(!scenario.seed);
-        let job = Arc::new(SocialJob::new(scenario.job.clone()));
+        let job =
+            Arc::new(SocialJob::new(scenario.job.clone()).with_part_bytes(scenario.part_bytes));
         let active_count = scenario.node_count - scenario.spare_count;
         let cluster = ClusterConfig {
             cluster_id: ClusterId(scheduler.random.random()),
-            regions: Vec::new(),
+            regions: scenario.layout.regions()[1..].to_vec(),
             copy_count: scenario.copy_count,
             seed: scheduler.random.random(),
-            grid: gyre_dataflow::Grid::for_worker_count(scenario.worker_count),
+            grid: scenario.layout.regions()[0].grid.clone(),
             job_identity: job.identity(),
             founders: (0..scenario.node_count)
                 .map(|index| describe_node(index, NodeId(index as u32), index >= active_count))
