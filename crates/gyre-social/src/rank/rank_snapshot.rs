@@ -22,7 +22,13 @@ impl RankSnapshot {
     /// Writes the blocks of `accounts` that are due at the checkpoint of `epoch`.
     pub fn write(&mut self, table: &mut TableDelta, epoch: Epoch, accounts: &[RankedAccount]) {
         let mut bytes = Vec::new();
-        for (number, block) in accounts.chunks(BLOCK_LENGTH).enumerate() {
+        // After a restore, `accounts` ends at the last nonzero rank. Later blocks still expire.
+        let block_count = (accounts.len().div_ceil(BLOCK_LENGTH)).max(self.block_epochs.len());
+        for number in 0..block_count {
+            let block = accounts
+                .chunks(BLOCK_LENGTH)
+                .nth(number)
+                .unwrap_or_default();
             // The offset spreads the rewrites evenly over the checkpoints.
             let get_period = |epoch: Epoch| (epoch + 37 * number as Epoch) / REWRITE_INTERVAL;
             if self.block_epochs.get(number).copied().map(get_period) == Some(get_period(epoch)) {

@@ -8,3 +8,4 @@ mod large_epochs;
 mod long_runs;
 mod provisional;
 mod random_streams;
+mod restores;
