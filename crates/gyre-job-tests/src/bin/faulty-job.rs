@@ -26,6 +26,8 @@ enum Event {
     HangOnce,
     /// Makes the job refuse further input.
     Full,
+    /// Allocates 300 MiB at once.
+    Allocate,
 }
 
 fn build(events: Stream<Event>, job: &mut JobBuilder) {
@@ -80,6 +82,7 @@ fn trigger_faults(events: &Stream<Event>) -> Stream<((u32, u32), i64)> {
                 }
                 Event::Poison => assert!(Path::new("fixed").exists(), "the event is poison"),
                 Event::Hang => block_forever(),
+                Event::Allocate => drop(std::hint::black_box(vec![0_u8; 300 << 20])),
                 Event::Full => context.refuse_input("the job is full".to_owned()),
                 _ => {}
             }

@@ -208,3 +208,24 @@ fn stuck_worker_on_a_live_node_is_replaced() {
     api.complete_epochs(40);
     assert_clean_shutdown(&mut cluster);
 }
+
+#[test]
+fn worker_that_waits_inside_an_allocation_moves_to_a_larger_node() {
+    let mut cluster = start_cluster(&format!("--set memory_limit_bytes={}", 256 << 20));
+    let api = cluster.get_api(0);
+    let epoch = api.send_epoch([json!({"type": "allocate"}), set_value("key", 7)]);
+    wait_until("a status that names the allocation", || {
+        (api.get_with_retries("/v1/status").text).contains("needs 300 MiB more")
+    });
+
+    let _node = cluster.spawn_node(3, &format!("--join {}", cluster.ports.get_address(0)));
+    cluster.up.wait_for_output("restarting the process");
+    api.wait_for_summary(epoch);
+    api.wait_until_healthy(4);
+    assert_eq!(api.get_rows("values", epoch), [("key".to_owned(), 7)]);
+    let event = set_value("key", 8).to_string();
+    wait_until("accepted input", || {
+        api.post("/v1/events", &event).status == 200
+    });
+    assert_clean_shutdown(&mut cluster);
+}
