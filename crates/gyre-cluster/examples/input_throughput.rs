@@ -74,6 +74,7 @@ async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let root = tempfile::tempdir_in(&arguments.directory)?;
     let size = ClusterSize {
+        copy_count: 1,
         worker_count: arguments.nodes,
         active_node_count: arguments.nodes,
         spare_count: 0,

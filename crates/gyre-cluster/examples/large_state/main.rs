@@ -18,6 +18,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Parser;
+use gyre_cluster::control::Redundancy;
 use gyre_cluster::{Node, NodeHandle, Settings};
 use gyre_dataflow::{Epoch, codec};
 use gyre_storage::{FileSystem, OsFileSystem};
@@ -39,6 +40,9 @@ struct Arguments {
     /// The duration of the steady phase.
     #[arg(long, default_value_t = 30)]
     steady_seconds: u64,
+    /// The number of running copies of every worker.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=2))]
+    copies: u8,
     /// Where to create the temporary data directories.
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     directory: PathBuf,
@@ -59,12 +63,14 @@ async fn main() -> Result<()> {
         updates_per_epoch: (change_bytes / PAGE_LENGTH as f64) as u32,
     };
     let root = tempfile::tempdir_in(&arguments.directory)?;
+    let copy_count = usize::from(arguments.copies);
     let size = ClusterSize {
         worker_count: job.worker_count,
-        active_node_count: job.worker_count,
+        copy_count,
+        active_node_count: job.worker_count * copy_count,
         spare_count: 1,
     };
-    let required_bytes = 2.2 * arguments.state_gigabytes * 1e9 * job.worker_count as f64;
+    let required_bytes = 2.2 * arguments.state_gigabytes * 1e9 * size.active_node_count as f64;
     OsFileSystem::new(root.path())?
         .check_free_space(required_bytes as u64 + settings.min_free_disk_bytes)?;
     let mut nodes = start_nodes(root.path(), size, Arc::new(job), &settings)?;
@@ -92,13 +98,15 @@ async fn main() -> Result<()> {
     });
     let next_checkpoint_epoch =
         get_complete_epoch(&observer) + 2 * settings.max_epochs_in_flight as Epoch;
-    let gap = measure_longest_gap(
-        &observer,
-        wait_for_checkpoint(&observer, next_checkpoint_epoch),
-    )
+    let gap = measure_longest_gap(&observer, async {
+        wait_for_checkpoint(&observer, next_checkpoint_epoch).await;
+        while !(observer.get_status().await).is_ok_and(|it| it.redundancy == Redundancy::Full) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    })
     .await;
     println!(
-        "failure: longest gap {gap:.2?}, new checkpoint on two nodes after {:.1?}",
+        "failure: longest gap {gap:.2?}, full redundancy after {:.1?}",
         failure_time.elapsed()
     );
     removal.join().expect("the thread does not panic")?;

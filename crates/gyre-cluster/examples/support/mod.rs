@@ -14,6 +14,7 @@ use gyre_dataflow::Job;
 #[derive(Clone, Copy)]
 pub struct ClusterSize {
     pub worker_count: usize,
+    pub copy_count: usize,
     pub active_node_count: usize,
     pub spare_count: usize,
 }
@@ -37,7 +38,8 @@ pub fn start_nodes(
         });
         listeners.push(listener);
     }
-    let cluster = ClusterConfig::generate(founders.clone(), size.worker_count, job.identity());
+    let mut cluster = ClusterConfig::generate(founders.clone(), size.worker_count, job.identity());
+    cluster.copy_count = size.copy_count;
     let start_node = |(node, listener): (NodeDescriptor, TcpListener)| {
         let path = root.join(node.id.to_string());
         let config = NodeConfig {

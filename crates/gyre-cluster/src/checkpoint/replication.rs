@@ -205,6 +205,7 @@ impl Replicator {
         &mut self,
         now: Instant,
         epoch: Epoch,
+        has_twin: bool,
         view: &ClusterView,
         outbox: &mut Outbox,
     ) -> Option<Instant> {
@@ -216,7 +217,14 @@ impl Replicator {
             .filter(|&node| node != self.node && view.is_live(node))
             .collect();
         // A node that only holds the checkpoint has more capacity than one that runs the worker.
-        sources.sort_by_key(|&node| view.workers[self.sender.worker].is_hosted_on(node));
+        // But if the worker `has_twin`, the primary's later deltas apply only to the primary's runs.
+        let placement = &view.workers[self.sender.worker];
+        sources.sort_by_key(|&node| {
+            (
+                has_twin && node != placement.primary,
+                placement.is_hosted_on(node),
+            )
+        });
         if now >= self.request_time && !sources.is_empty() {
             let source = sources[self.request_count % sources.len()];
             self.sender

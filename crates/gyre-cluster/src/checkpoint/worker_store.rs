@@ -316,7 +316,9 @@ impl WorkerStore {
             // A new copy shares its runs with its twin, so it can be the second holder at little cost.
             let is_needed = self.is_following && view.committed_holders(self.worker).len() == 1;
             if self.is_assigned(view) && (!is_lagging || is_needed) {
-                request_deadline = self.replicator.request_checkpoint(now, epoch, view, outbox);
+                request_deadline =
+                    self.replicator
+                        .request_checkpoint(now, epoch, self.has_twin, view, outbox);
             }
         } else if let Some(session) = self.pending_session.take() {
             let runs = committed

@@ -27,10 +27,8 @@ fn either_paused_copy_stops_no_epoch_query_or_checkpoint() {
         load.wait_for_progress(&api);
         let epoch = get_status(&cluster)["complete_epoch"].as_u64();
         wait_until("a checkpoint", || {
-            for account in 0..20 {
-                let status = api.get(&format!("/v1/accounts/{account}")).status;
-                assert!(matches!(status, 200 | 404), "status {status}");
-            }
+            // This asks every worker.
+            api.get("/v1/epochs/latest/seeds").expect_json();
             get_status(&cluster)["checkpoint_epoch"].as_u64() > epoch
         });
         send_signal(pid, libc::SIGCONT);

@@ -129,19 +129,26 @@ pub(super) fn choose_successor(draft: &Draft, worker: usize) -> Option<NodeId> {
     }
 }
 
-/// Returns the best node for a new copy of `worker`. A node that has been chosen stays the best.
+/// Returns the best node for a new copy of `worker`. A node that has started to fetch the
+/// checkpoint stays the best for as long as it is up.
 fn choose_host(draft: &Draft, worker: usize) -> Option<NodeId> {
     let placement = &draft.view.workers[worker];
-    let holders = &placement.checkpoint_holders;
     let get_fit = estimate_memory_fit(draft, worker);
+    let current_host = placement.checkpoint_holders.iter().copied().find(|&node| {
+        !placement.is_hosted_on(node)
+            && draft.view.is_up(node)
+            && get_fit(node) != MemoryFit::Impossible
+    });
+    if current_host.is_some() {
+        return current_host;
+    }
     draft.choose_live_node(&Vec::from_iter(placement.instances()), |node| {
         // Each checkpoint stands for an instance that the node runs or is about to run.
         let worker_count = draft.get_load(node).checkpoint_count;
         let is_full = worker_count >= draft.layout.nominal_worker_count;
-        let holder_index = holders.iter().position(|&holder| holder == node);
         (
             get_fit(node) == MemoryFit::Impossible,
-            holder_index.unwrap_or(usize::MAX),
+            !placement.checkpoint_holders.contains(&node),
             is_full,
             draft.has_zone_conflict(node, &[placement.primary]),
             is_full.then_some(worker_count),
