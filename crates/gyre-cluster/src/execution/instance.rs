@@ -130,7 +130,11 @@ impl Instance {
 
     /// Answers `request` as of a retired `epoch`, or provisionally.
     pub fn answer_query(&mut self, epoch: Option<Epoch>, request: &[u8]) -> WorkerReply {
-        self.worker.answer_query(epoch, request)
+        let start_time = self.context.clock.now();
+        let reply = self.worker.answer_query(epoch, request);
+        let duration = self.context.clock.now() - start_time;
+        (self.metrics.query_microseconds).add(duration.as_micros() as u64);
+        reply
     }
 
     /// Releases the batches that `view` no longer needs, and follows its placement.

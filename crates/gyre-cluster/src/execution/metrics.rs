@@ -12,6 +12,7 @@ pub struct WorkerMetrics {
     pub restored_bytes: Metric,
     pub restore_microseconds: Metric,
     pub busy_microseconds: Metric,
+    pub query_microseconds: Metric,
     rounds: Metric,
     batches: Metric,
     progress_bytes: Metric,
@@ -44,6 +45,10 @@ impl WorkerMetrics {
             busy_microseconds: register_counter(
                 "worker_busy_microseconds",
                 "Wall-clock time spent running the dataflow.",
+            ),
+            query_microseconds: register_counter(
+                "worker_query_microseconds",
+                "Wall-clock time spent answering queries.",
             ),
             rounds: register_counter("worker_rounds", "Rounds that ended with an exchange."),
             batches: register_counter("worker_batches", "Batches that the worker produced."),

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 const METRICS_TIMEOUT: Duration = Duration::from_secs(2);
 const BUSY_METRIC: &str = "gyre_worker_busy_seconds_total";
+const QUERY_METRIC: &str = "gyre_worker_query_seconds_total";
 const SENT_METRIC: &str = "gyre_worker_data_bytes_total";
 const MEMORY_METRIC: &str = "gyre_memory_resident_bytes";
 
@@ -36,6 +37,8 @@ impl Spread {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Balance {
     busy_seconds: Spread,
+    /// The time spent answering queries, over the workers that answered any.
+    query_seconds: Option<Spread>,
     /// Relayed records included. `None` with one worker.
     sent_bytes: Option<Spread>,
     /// A node's memory at the end of the run, divided by its number of workers.
@@ -60,6 +63,7 @@ impl MetricsSample {
     /// Returns the balance of the time since `start`, if any worker was busy.
     pub fn compute_balance(&self, start: &Self) -> Option<Balance> {
         let (mut busy_seconds, mut sent_bytes, mut resident_bytes) = (vec![], vec![], vec![]);
+        let mut query_seconds = Vec::new();
         for (values, start_values) in self.0.iter().zip(&start.0) {
             // A node keeps the series of a worker that has left it, and a restart resets them.
             let list_increases = |metric| {
@@ -71,6 +75,7 @@ impl MetricsSample {
                     .filter(|&increase| increase > 0.0)
             };
             busy_seconds.extend(list_increases(BUSY_METRIC));
+            query_seconds.extend(list_increases(QUERY_METRIC));
             sent_bytes.extend(list_increases(SENT_METRIC));
             if let Some(bytes) = values.get(MEMORY_METRIC) {
                 let worker_count = list_increases(BUSY_METRIC).count();
@@ -79,6 +84,7 @@ impl MetricsSample {
         }
         Some(Balance {
             busy_seconds: Spread::from_values(&busy_seconds)?,
+            query_seconds: Spread::from_values(&query_seconds),
             sent_bytes: Spread::from_values(&sent_bytes),
             resident_bytes: Spread::from_values(&resident_bytes),
         })
@@ -104,6 +110,13 @@ impl fmt::Display for Balance {
             formatter,
             "per worker, mean and max/mean: busy {mean:.1} s, {max_over_mean:.2}"
         )?;
+        if let Some(spread) = self.query_seconds {
+            write!(
+                formatter,
+                "; queries {:.2} s, {:.2}",
+                spread.mean, spread.max_over_mean
+            )?;
+        }
         for (name, spread) in [("sent", self.sent_bytes), ("resident", self.resident_bytes)] {
             if let Some(Spread {
                 mean,

@@ -34,6 +34,10 @@ impl Failures {
         );
     }
 
+    pub fn count_failures(&self) -> u64 {
+        self.0.values().map(|failure| failure.count).sum()
+    }
+
     pub fn merge(&mut self, other: Self) {
         for (cause, failure) in other.0 {
             self.add_failure(cause, failure);

@@ -3,6 +3,7 @@
 //! All times are offsets from the start of the run on this machine's monotonic clock.
 
 mod balance;
+mod bulk_readers;
 mod closed_loop;
 mod failures;
 mod histogram;

@@ -44,6 +44,9 @@ pub(super) struct OpenLoopArgs {
     /// Subscribers over all shards, one of them provisional [default: 100 per 2 billion edges, at least 3]
     #[arg(long, value_name = "COUNT")]
     subscribers: Option<u64>,
+    /// Clients over all shards that read member pages, exports and old epochs without a pause
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    bulk_readers: u64,
     /// Time without a reply after which a producer or subscriber tries the next node
     #[arg(long, value_name = "DURATION", default_value = "2s", value_parser = parse_duration)]
     pub failover_timeout: Duration,
@@ -81,6 +84,7 @@ impl OpenLoopArgs {
             self.subscribers
                 .unwrap_or((100 * edge_count / FULL_EDGE_COUNT).max(3)),
         );
+        readers.add_bulk_readers(self.bulk_readers);
         readers.add_queries(
             self.queries
                 .unwrap_or((1000 * edge_count / FULL_EDGE_COUNT).max(20)),

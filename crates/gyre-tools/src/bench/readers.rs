@@ -9,8 +9,11 @@ use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep_until};
 
 use super::Target;
+use super::bulk_readers::BulkReader;
 use super::recorder::{OBSERVER_COUNT, Recorder};
 
+const BULK_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+const BULK_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const QUERY_RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Further queries wait, so that a stalled cluster cannot exhaust the file descriptors. Their
 /// latency includes the wait.
@@ -146,6 +149,22 @@ impl<'a> Readers<'a> {
             queries.join_all().await;
             Ok(())
         });
+    }
+
+    /// Adds this shard's part of `reader_count` bulk readers, spread evenly over the nodes.
+    pub fn add_bulk_readers(&mut self, reader_count: u64) {
+        let client =
+            (self.target.cluster.client).with_timeouts(BULK_ATTEMPT_TIMEOUT, BULK_RETRY_TIMEOUT);
+        for index in self.target.shard.select_items(reader_count) {
+            let node_index = index * client.urls().len() as u64 / reader_count;
+            let reader = BulkReader {
+                index,
+                client: client.with_first_node(node_index as usize),
+                workload: Arc::clone(&self.target.workload),
+                recorder: self.recorder.clone(),
+            };
+            self.tasks.spawn(reader.run());
+        }
     }
 
     /// Waits until a task fails, and returns its error.

@@ -43,6 +43,7 @@ pub(super) struct Measurements {
     observers: [Observer; OBSERVER_COUNT],
     histograms: Histograms,
     query_failures: Failures,
+    pub bulk_failures: Failures,
     seconds: Vec<Second>,
     /// The first epoch that received an event, and the first and last that received a measured one.
     first_epoch: Option<Epoch>,
@@ -299,6 +300,7 @@ impl Measurements {
             series: self.seconds,
             histograms: self.histograms,
             query_failures: self.query_failures,
+            bulk_failures: self.bulk_failures,
             balance: None,
             errors: self.errors,
             format_version: super::report::FORMAT_VERSION,

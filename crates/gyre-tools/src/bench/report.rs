@@ -39,6 +39,8 @@ pub(super) struct Report {
     pub balance: Option<Balance>,
     pub errors: Vec<String>,
     pub query_failures: Failures,
+    #[serde(default)]
+    pub bulk_failures: Failures,
     pub series: Vec<Second>,
     pub histograms: Histograms,
 }
@@ -66,6 +68,7 @@ pub(super) struct Histograms {
 
 /// Events and queries count at their scheduled time, the rest at their arrival.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub(super) struct Counts {
     pub acknowledged_events: u64,
     /// Events of batches that got 429, once per refusal.
@@ -76,6 +79,10 @@ pub(super) struct Counts {
     pub failed_queries: u64,
     pub provisional_results: u64,
     pub completed_epochs: u64,
+    /// The pages and batch lookups that the bulk readers received.
+    pub bulk_pages: u64,
+    pub finished_exports: u64,
+    pub exported_bytes: u64,
 }
 
 /// One second of the run.
@@ -111,6 +118,9 @@ impl Counts {
         self.failed_queries += other.failed_queries;
         self.provisional_results += other.provisional_results;
         self.completed_epochs += other.completed_epochs;
+        self.bulk_pages += other.bulk_pages;
+        self.finished_exports += other.finished_exports;
+        self.exported_bytes += other.exported_bytes;
     }
 }
 
@@ -205,6 +215,7 @@ impl Report {
         self.errors.extend(other.errors);
         self.balance = self.balance.or(other.balance);
         self.query_failures.merge(other.query_failures);
+        self.bulk_failures.merge(other.bulk_failures);
         self.measured_seconds = self.measured_seconds.max(other.measured_seconds);
         let epoch_ranges = self
             .measured_epochs
@@ -298,6 +309,20 @@ impl fmt::Display for Report {
             "events: {acknowledged} acknowledged, {refused} refused, {unfinished} unfinished; queries: {queries} sent, {failed} failed"
         )?;
         write!(formatter, "{}", self.query_failures)?;
+        let bulk_counts = [
+            counts.bulk_pages,
+            counts.finished_exports,
+            counts.exported_bytes / 1_000_000,
+            self.bulk_failures.count_failures(),
+        ];
+        if bulk_counts != [0; 4] {
+            let [pages, exports, megabytes, failed] = bulk_counts.map(HumanCount);
+            write!(
+                formatter,
+                "bulk readers: {pages} pages, {exports} exports finished, {megabytes} MB exported, {failed} reads failed\n{}",
+                self.bulk_failures
+            )?;
+        }
         if let Some(balance) = &self.balance {
             writeln!(formatter, "{balance}")?;
         }
