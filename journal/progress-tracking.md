@@ -90,7 +90,7 @@ that records are bit-packed. The share falls with more events per worker.
 
 ## How it is checked
 
-`tests/schedules.rs` generates dataflows with nested loops, eager operators, notifications and
+`tests/schedules` generates dataflows with nested loops, eager operators, notifications and
 all-reduces. Each probe operator hashes all of its input at earlier timestamps into its output. One run
 takes the epochs one at a time; another overlaps them under a random schedule with duplicates and worker
 failures. Batches, outputs and checkpoints must be byte-identical.

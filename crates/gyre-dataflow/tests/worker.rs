@@ -4,8 +4,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use gyre_dataflow::testing::{TestCluster, ThreadedCluster, job_from_fn};
 use gyre_dataflow::{
-    Batch, Context, Dataflow, EpochInput, Grid, InputBatch, Job, Stream, Worker, WorkerConfig,
-    WorkerError, WorkerEvent, codec,
+    Batch, Context, Dataflow, EpochInput, Grid, InputBatch, Job, Route, Stream, Worker,
+    WorkerConfig, WorkerError, WorkerEvent, WorkerLayout, codec,
 };
 use proptest::prelude::*;
 
@@ -202,4 +202,33 @@ proptest! {
         }
         prop_assert!(matches!(result, Ok(false) | Err(WorkerError::InvalidBatch { .. })), "{result:?}");
     }
+}
+
+#[test]
+fn round_takes_a_bounded_number_of_link_bytes() {
+    let count_rounds = |part_bytes: usize| {
+        let job = job_from_fn(move |dataflow| {
+            dataflow.set_part_bytes(part_bytes.try_into().unwrap());
+            let region = dataflow.new_region("source");
+            let mut builder = region.new_operator("send parts");
+            let input = builder.new_input(&read_bytes(dataflow).link_to(&region, Route::first()));
+            let (output, parts) = builder.new_output();
+            let mut sent_count = 0;
+            builder.build(move |context: &mut Context| {
+                input.take(context);
+                output.send(u64::MAX);
+                sent_count += 1;
+                if sent_count < 20 {
+                    context.resume_next_round();
+                }
+            });
+            parts.link_to(&dataflow.root(), Route::first()).broadcast();
+        });
+        let layout = WorkerLayout::from(Grid::new(&[2])).with_region("source", 1, 1);
+        let mut cluster = TestCluster::new(job, layout, 0);
+        cluster.push_epoch(vec![build_input(&[1])]);
+        cluster.run_until_complete();
+        cluster.count_rounds(0)
+    };
+    assert_eq!(count_rounds(1), count_rounds(1000) + 19);
 }
