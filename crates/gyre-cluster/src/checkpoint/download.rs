@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use super::directory::RunDirectory;
-use super::pacing::TransferPacer;
+use super::pacing::{TransferMode, TransferPacer};
 use super::run::{PendingFile, RunError, RunReader, RunVerifier};
 use super::{CheckpointId, PeerMessage, RunId, RunInfo, SLICE_LENGTH};
 use crate::{Instant, NodeId};
@@ -107,7 +107,7 @@ impl Download {
     }
 
     /// Passes the reads that are due to `send`, or verifies a slice of a run that has arrived.
-    /// Returns the run once it is stored durably. A transfer that `is_urgent` is not paced.
+    /// Returns the run once it is stored durably.
     ///
     /// # Errors
     ///
@@ -116,11 +116,11 @@ impl Download {
         &mut self,
         now: Instant,
         directory: &RunDirectory,
-        is_urgent: bool,
+        mode: TransferMode,
         mut send: impl FnMut(PeerMessage),
     ) -> Result<Option<RunInfo>, RunError> {
         let run = self.runs[0];
-        self.pacer.is_urgent = is_urgent;
+        self.pacer.mode = mode;
         let file = match &mut self.file {
             Some(file) => file,
             None => {

@@ -30,15 +30,12 @@ const MAX_READ_INTERVAL: Duration = Duration::from_millis(40);
 /// one-core machine, every byte sent takes processor time from the worker.
 const MIN_READ_INTERVAL: Duration = Duration::from_millis(4);
 
-/// A transfer that would take longer at that rate is spread over this time. It restores redundancy,
-/// and has to outpace the deltas that accumulate meanwhile.
-const REPAIR_DURATION: Duration = Duration::from_secs(5);
+/// That limit doubles after each such period, so that a state of gigabytes gets its second copy too.
+const RATE_DOUBLING_PERIOD: Duration = Duration::from_secs(8);
 
-/// The shortest pause in such a transfer, which limits it to 61 MB/s.
-const MIN_REPAIR_READ_INTERVAL: Duration = Duration::from_micros(800);
-
-/// The limit doubles after each such period, so that a state of many gigabytes gets its second copy too.
-const RATE_DOUBLING_PERIOD: Duration = Duration::from_secs(25);
+/// The same two values for [`TransferMode::Repair`], which runs at 61 MB/s.
+const REPAIR_READ_INTERVAL: Duration = Duration::from_micros(800);
+const REPAIR_RATE_DOUBLING_PERIOD: Duration = Duration::from_secs(25);
 
 /// The pause after a slice of a merge on a node that holds one worker's checkpoints, as a multiple
 /// of the slice's duration.
@@ -53,6 +50,18 @@ pub fn select_merge_pause(slice_duration: Duration, worker_count: usize) -> Dura
     (slice_duration * MERGE_PAUSE_RATIO).min(MAX_MERGE_PAUSE) / worker_count as u32
 }
 
+/// What a transfer is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransferMode {
+    /// It keeps a backup current.
+    Background,
+    /// It prepares a missing second copy, and has to outpace the deltas that accumulate meanwhile.
+    /// No epoch waits for that copy, but every epoch waits for the twin that it reads from.
+    Repair,
+    /// Epochs are waiting for it, so it runs at full speed.
+    Urgent,
+}
+
 /// Schedules the reads of one transfer.
 ///
 /// A background transfer is spread over half a checkpoint interval, with one read outstanding. If
@@ -62,13 +71,10 @@ pub struct TransferPacer {
     start_time: Instant,
     duration: Duration,
     read_interval: Duration,
-    /// The pause that the rate limit requires at first.
-    min_read_interval: Duration,
     next_read_time: Instant,
     /// When the rate limit allows the next read.
     rate_limit_time: Instant,
-    /// Whether a worker instance is waiting for the transfer, which then runs at full speed.
-    pub is_urgent: bool,
+    pub mode: TransferMode,
 }
 
 impl TransferPacer {
@@ -80,20 +86,18 @@ impl TransferPacer {
             start_time: now,
             duration,
             read_interval: (duration / read_count).min(MAX_READ_INTERVAL),
-            min_read_interval: (REPAIR_DURATION / read_count)
-                .clamp(MIN_REPAIR_READ_INTERVAL, MIN_READ_INTERVAL),
             next_read_time: now,
             rate_limit_time: now,
-            is_urgent: false,
+            mode: TransferMode::Background,
         }
     }
 
     /// Returns when the next read is due, or `None` if `outstanding_bytes` fill the window.
     pub fn get_read_time(&self, now: Instant, outstanding_bytes: u64) -> Option<Instant> {
-        let read_time = if self.is_urgent {
-            now
-        } else {
-            self.next_read_time.max(self.rate_limit_time)
+        let read_time = match self.mode {
+            TransferMode::Background => self.next_read_time.max(self.rate_limit_time),
+            TransferMode::Repair => self.rate_limit_time,
+            TransferMode::Urgent => now,
         };
         (outstanding_bytes < self.get_window(now)).then_some(read_time)
     }
@@ -103,22 +107,31 @@ impl TransferPacer {
         if self.get_read_time(now, outstanding_bytes)? > now {
             return None;
         }
-        if self.is_urgent {
+        if self.mode == TransferMode::Urgent {
             return Some(URGENT_CHUNK_LENGTH);
         }
         self.next_read_time += self.read_interval;
         // A late poll is made up for by a few milliseconds at most, which bounds a burst.
         let delay = (now - self.rate_limit_time).saturating_sub(MIN_READ_INTERVAL);
-        let rate_factor = 2_u32.saturating_pow(self.count_periods(now, RATE_DOUBLING_PERIOD));
-        self.rate_limit_time += delay + self.min_read_interval / rate_factor;
+        let (interval, period) = match self.mode {
+            TransferMode::Repair => (REPAIR_READ_INTERVAL, REPAIR_RATE_DOUBLING_PERIOD),
+            _ => (MIN_READ_INTERVAL, RATE_DOUBLING_PERIOD),
+        };
+        self.rate_limit_time +=
+            delay + interval / 2_u32.saturating_pow(self.count_periods(now, period));
         Some(CHUNK_LENGTH)
     }
 
     fn get_window(&self, now: Instant) -> u64 {
-        if self.is_urgent {
-            return RESTORE_WINDOW;
+        match self.mode {
+            TransferMode::Background => {
+                CHUNK_LENGTH
+                    << self
+                        .count_periods(now, self.duration)
+                        .min(MAX_WINDOW_DOUBLINGS)
+            }
+            TransferMode::Repair | TransferMode::Urgent => RESTORE_WINDOW,
         }
-        CHUNK_LENGTH << (self.count_periods(now, self.duration)).min(MAX_WINDOW_DOUBLINGS)
     }
 
     /// Returns how many whole `period`s have passed since the start.
@@ -137,11 +150,11 @@ mod tests {
     fn simulate_transfer(
         byte_count: u64,
         round_trip: Duration,
-        is_urgent: bool,
+        mode: TransferMode,
     ) -> (Duration, u64) {
         let mut now = Instant::ZERO;
         let mut pacer = TransferPacer::new(now, byte_count, Duration::from_secs(3));
-        pacer.is_urgent = is_urgent;
+        pacer.mode = mode;
         let (mut received_bytes, mut outstanding_bytes, mut max_window) = (0, 0, 0);
         let mut reads = VecDeque::new();
         while received_bytes < byte_count {
@@ -163,7 +176,8 @@ mod tests {
 
     #[test]
     fn delta_is_spread_over_half_an_interval_in_single_chunks() {
-        let (duration, window) = simulate_transfer(4 << 20, Duration::from_millis(2), false);
+        let (duration, window) =
+            simulate_transfer(4 << 20, Duration::from_millis(2), TransferMode::Background);
         assert!(
             (1400..=1500).contains(&duration.as_millis()),
             "{duration:?}"
@@ -173,19 +187,24 @@ mod tests {
 
     #[test]
     fn window_grows_on_a_slow_link() {
-        let (duration, window) = simulate_transfer(200 << 20, Duration::from_millis(20), false);
+        let (duration, window) = simulate_transfer(
+            200 << 20,
+            Duration::from_millis(20),
+            TransferMode::Background,
+        );
         assert!(duration < Duration::from_secs(20), "{duration:?}");
         assert!(window > 4 * CHUNK_LENGTH, "{window}");
     }
 
     #[test]
     fn whole_checkpoint_is_rate_limited_and_a_huge_one_accelerates() {
-        for (byte_count, expected_seconds) in [
-            (70 << 20, 4..6),
-            (1_500_000_000, 24..26),
-            (7500 << 20, 55..65),
+        for (mode, byte_count, expected_seconds) in [
+            (TransferMode::Background, 70 << 20, 5..7),
+            (TransferMode::Background, 7500 << 20, 45..60),
+            (TransferMode::Repair, 70 << 20, 1..2),
+            (TransferMode::Repair, 1_500_000_000, 24..26),
         ] {
-            let (duration, _) = simulate_transfer(byte_count, Duration::from_millis(1), false);
+            let (duration, _) = simulate_transfer(byte_count, Duration::from_millis(1), mode);
             assert!(
                 expected_seconds.contains(&duration.as_secs()),
                 "{duration:?}"
@@ -197,7 +216,7 @@ mod tests {
     fn urgent_transfer_does_not_pause() {
         let round_trip = Duration::from_millis(2);
         assert_eq!(
-            simulate_transfer(RESTORE_WINDOW, round_trip, true),
+            simulate_transfer(RESTORE_WINDOW, round_trip, TransferMode::Urgent),
             (round_trip, RESTORE_WINDOW)
         );
     }

@@ -13,6 +13,7 @@ use gyre_dataflow::Epoch;
 use super::catalog::Catalog;
 use super::directory::RunDirectory;
 use super::download::{Download, TRANSFER_TIMEOUT};
+use super::pacing::TransferMode;
 use super::run::RunError;
 use super::{CheckpointId, PeerMessage, RunInfo, StoreBody, StoreMessage};
 use crate::control::ClusterView;
@@ -239,7 +240,7 @@ impl Replicator {
     pub fn advance_download(
         &mut self,
         now: Instant,
-        is_urgent: bool,
+        mode: TransferMode,
         catalog: &Catalog,
         directory: &RunDirectory,
         outbox: &mut Outbox,
@@ -252,7 +253,7 @@ impl Replicator {
         };
         let (sender, source) = (self.sender, download.source());
         let send = |message| sender.send(source, message, outbox);
-        let stored_run = match download.advance(now, directory, is_urgent, send) {
+        let stored_run = match download.advance(now, directory, mode, send) {
             Err(RunError::Corrupt { run, source: error }) => {
                 tracing::warn!("the copy of a run from node {source} failed verification: {error}");
                 sender.send(source, PeerMessage::Verify { run }, outbox);

@@ -10,6 +10,7 @@ use super::compaction::Compaction;
 use super::directory::RunDirectory;
 use super::file_closer::FileCloser;
 use super::metrics::StoreMetrics;
+use super::pacing::TransferMode;
 use super::replication::Replicator;
 use super::run::RunError;
 use super::scrub::Scrubber;
@@ -281,13 +282,18 @@ impl WorkerStore {
             let session = session.id();
             self.send_event(StoreEvent::Saved { session }, outbox);
         }
-        // No epoch waits for a second copy, but every epoch waits for the twin that it reads from.
         let is_masked = self.has_twin && view.workers[self.worker].primary != self.node;
-        let is_urgent = self.is_restoring() && !is_masked;
+        let mode = if self.is_restoring() && !is_masked {
+            TransferMode::Urgent
+        } else if self.has_twin {
+            TransferMode::Repair
+        } else {
+            TransferMode::Background
+        };
         let (catalog, directory) = (&self.catalog, &self.directory);
         if let Some(run) = self
             .replicator
-            .advance_download(now, is_urgent, catalog, directory, outbox)?
+            .advance_download(now, mode, catalog, directory, outbox)?
         {
             self.is_following = true;
             self.metrics.downloaded_bytes.add(run.byte_count);
