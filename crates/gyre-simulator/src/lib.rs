@@ -13,6 +13,7 @@
 
 mod checker;
 mod compound_faults;
+mod failovers;
 mod faults;
 #[cfg(test)]
 mod full_disks;
@@ -39,6 +40,7 @@ use futures::future::{Either, select, select_all};
 use futures::task::LocalSpawnExt;
 use gyre_dataflow::Epoch;
 
+pub use crate::failovers::{Outage, Role, run_failovers};
 use crate::handle::WorldHandle;
 use crate::operator::wait_until;
 pub use crate::rehearsal::{Phase, run_rehearsal};

@@ -6,8 +6,10 @@ use std::process::ExitCode;
 use std::sync::mpsc;
 use std::thread::available_parallelism;
 
-use clap::Parser;
-use gyre_simulator::{Profile, Report, Scenario, run_rehearsal, run_simulations};
+use clap::{Parser, ValueEnum};
+use gyre_simulator::{
+    Outage, Profile, Report, Role, Scenario, run_failovers, run_rehearsal, run_simulations,
+};
 
 use tracing_subscriber::EnvFilter;
 
@@ -41,6 +43,9 @@ struct Arguments {
     /// The nodes of the rehearsal that run a worker.
     #[arg(long, requires = "rehearse")]
     workers: Option<NonZero<usize>>,
+    /// Rehearses every kind of outage of the node with this role instead, and prints the gaps.
+    #[arg(long, value_name = "ROLE", requires = "rehearse")]
+    fail: Option<Role>,
 }
 
 fn main() -> ExitCode {
@@ -52,7 +57,12 @@ fn main() -> ExitCode {
         .with_ansi(false)
         .init();
     if let (Some(node_count), Some(worker_count)) = (arguments.rehearse, arguments.workers) {
-        return rehearse_cluster(arguments.seed, node_count.into(), worker_count.get());
+        return rehearse_cluster(
+            arguments.seed,
+            node_count.into(),
+            worker_count.get(),
+            arguments.fail,
+        );
     }
     let seeds = arguments.seed..arguments.seed.saturating_add(arguments.count);
     let scenarios = seeds.map(|seed| Scenario::generate(seed, arguments.profile));
@@ -109,12 +119,30 @@ fn main() -> ExitCode {
     }
 }
 
-fn rehearse_cluster(seed: u64, node_count: usize, worker_count: usize) -> ExitCode {
+fn rehearse_cluster(
+    seed: u64,
+    node_count: usize,
+    worker_count: usize,
+    failed_role: Option<Role>,
+) -> ExitCode {
     if worker_count > node_count {
         eprintln!("--workers must be at most the {node_count} nodes, got {worker_count}");
         return ExitCode::FAILURE;
     }
-    let (report, phases) = run_rehearsal(&Scenario::for_rehearsal(seed, node_count, worker_count));
+    let scenario = Scenario::for_rehearsal(seed, node_count, worker_count);
+    let report = match failed_role {
+        Some(role) => print_failovers(&scenario, role),
+        None => print_rehearsal(&scenario),
+    };
+    println!("{report}");
+    match report.violation {
+        None => ExitCode::SUCCESS,
+        Some(_) => ExitCode::FAILURE,
+    }
+}
+
+fn print_rehearsal(scenario: &Scenario) -> Report {
+    let (report, phases) = run_rehearsal(scenario);
     for phase in phases {
         print!("{phase}");
     }
@@ -124,11 +152,17 @@ fn rehearse_cluster(seed: u64, node_count: usize, worker_count: usize) -> ExitCo
             fault.machine, fault.longest_gap
         );
     }
-    println!("{report}");
-    match report.violation {
-        None => ExitCode::SUCCESS,
-        Some(_) => ExitCode::FAILURE,
+    report
+}
+
+fn print_failovers(scenario: &Scenario, role: Role) -> Report {
+    let outages = Outage::value_variants();
+    let failures = outages.iter().map(|&outage| (role, outage)).collect();
+    let (report, gaps) = run_failovers(scenario, failures);
+    for (outage, gap) in outages.iter().zip(gaps) {
+        println!("{role:?}, {outage:?}: {:.2} s", gap.as_secs_f64());
     }
+    report
 }
 
 /// Prints the gaps of the runs in which a timer seals epochs and one failure is tolerated.

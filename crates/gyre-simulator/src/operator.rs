@@ -207,7 +207,7 @@ pub async fn administer(handle: &WorldHandle, command: AdminCommand) -> ControlR
         .await
 }
 
-async fn get_status(handle: &WorldHandle) -> Option<ClusterStatus> {
+pub async fn get_status(handle: &WorldHandle) -> Option<ClusterStatus> {
     match handle
         .request_control(draw_running_machine(handle), ControlRequest::GetStatus)
         .await

@@ -115,12 +115,7 @@ async fn run_phases(handle: &WorldHandle, phases: &RefCell<Vec<Phase>>) -> Resul
     finish_phase("start")?;
     writers::load_initial_graph(handle).await?;
 
-    let clients = [
-        writers::run_producer(handle, "first").boxed_local(),
-        writers::run_anonymous_producer(handle).boxed_local(),
-        readers::run_latest_reader(handle).boxed_local(),
-    ];
-    run_alongside(select_all(clients).map(|(result, ..)| result), async {
+    run_with_clients(handle, async {
         wait_for_health(handle).await?;
         // The holders of the first checkpoint open the connections that a failover needs.
         let get_checkpoint = async || {
@@ -152,6 +147,19 @@ async fn run_phases(handle: &WorldHandle, phases: &RefCell<Vec<Phase>>) -> Resul
     .await
 }
 
+/// Runs `steps` while two producers write and a reader asks for `latest`.
+pub(crate) async fn run_with_clients(
+    handle: &WorldHandle,
+    steps: impl Future<Output = Result<(), Violation>>,
+) -> Result<(), Violation> {
+    let clients = [
+        writers::run_producer(handle, "first").boxed_local(),
+        writers::run_anonymous_producer(handle).boxed_local(),
+        readers::run_latest_reader(handle).boxed_local(),
+    ];
+    run_alongside(select_all(clients).map(|(result, ..)| result), steps).await
+}
+
 /// Stops `node` for good, and waits until the cluster has healed.
 async fn cut_power(handle: &WorldHandle, node: NodeId) -> Result<(), Violation> {
     let machine = node.0 as usize;
@@ -162,7 +170,8 @@ async fn cut_power(handle: &WorldHandle, node: NodeId) -> Result<(), Violation> 
     wait_for_health(handle).await
 }
 
-fn check_verdicts(handle: &WorldHandle) -> Result<(), Violation> {
+/// Fails if a node without a fault has been marked down or slow.
+pub(crate) fn check_verdicts(handle: &WorldHandle) -> Result<(), Violation> {
     let checker = &handle.world().checker;
     let mut nodes = checker.demoted_nodes.difference(&checker.faulty_nodes);
     nodes.next().map_or(Ok(()), |node| {

@@ -28,5 +28,6 @@ pub use message::{
     ReadRequest,
 };
 pub use peer::PeerMessage;
+pub use sealer::list_seal_relays;
 pub use service::LogService;
 pub use snapshot_part::{SnapshotPartDecoder, encode_snapshot_part};

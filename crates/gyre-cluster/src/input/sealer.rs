@@ -220,26 +220,37 @@ impl Sealer {
     /// Tells every live node with a replica of a partition or of the metadata group. A node that
     /// misses it hears the epoch in the next message from any other Log service.
     fn announce(&self, view: &ClusterView, peers: &mut PeerQueue) {
-        let replicas = view
-            .partitions
-            .iter()
-            .flat_map(|placement| &placement.replicas)
-            .chain(&view.metadata_replicas);
-        let mut nodes: Vec<NodeId> = replicas.copied().collect();
-        nodes.sort_unstable();
-        nodes.dedup();
-        nodes.retain(|&node| node != self.node && view.is_live(node));
-        let branch_length = if nodes.len() <= MAX_DIRECT_NODES {
-            1
-        } else {
-            nodes.len().isqrt()
-        };
-        for branch in nodes.chunks_mut(branch_length) {
-            // A repeat uses another relay, in case the usual one is the cause of the delay.
-            branch.rotate_left(self.repeat_count % branch.len());
-            branch.sort_by_key(|node| view.nodes[node].state != NodeState::Up);
-            let forward_to = branch[1..].to_vec();
+        for mut branch in list_branches(view, self.node, self.repeat_count) {
+            let forward_to = branch.split_off(1);
             peers.push((branch[0], PeerBody::Announce { forward_to }));
         }
     }
+}
+
+/// Returns the nodes to which `sender` would announce a new seal directly.
+pub fn list_seal_relays(view: &ClusterView, sender: NodeId) -> Vec<NodeId> {
+    let branches = list_branches(view, sender, 0);
+    branches.iter().map(|branch| branch[0]).collect()
+}
+
+/// Divides the receivers of a seal into branches, each of which starts with its relay.
+fn list_branches(view: &ClusterView, sender: NodeId, repeat_count: usize) -> Vec<Vec<NodeId>> {
+    let replicas = view.partitions.iter().flat_map(|it| &it.replicas);
+    let mut nodes: Vec<NodeId> = replicas.chain(&view.metadata_replicas).copied().collect();
+    nodes.sort_unstable();
+    nodes.dedup();
+    nodes.retain(|&node| node != sender && view.is_live(node));
+    let branch_length = if nodes.len() <= MAX_DIRECT_NODES {
+        1
+    } else {
+        nodes.len().isqrt()
+    };
+    nodes
+        .chunks_mut(branch_length)
+        .map(|branch| {
+            branch.rotate_left(repeat_count % branch.len());
+            branch.sort_by_key(|node| view.nodes[node].state != NodeState::Up);
+            branch.to_vec()
+        })
+        .collect()
 }

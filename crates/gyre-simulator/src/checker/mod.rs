@@ -39,6 +39,9 @@ pub struct Checker {
     pub announced_epoch: Option<Epoch>,
     /// When `announced_epoch` last advanced.
     announcement_time: Duration,
+    node_announcement_times: BTreeMap<NodeId, Duration>,
+    /// The longest time between two announcements of each node.
+    pub longest_node_gaps: BTreeMap<NodeId, Duration>,
     /// The faults injected so far.
     pub faults: Vec<FaultRecord>,
     /// The newest view that any node has adopted.
@@ -69,6 +72,8 @@ impl Checker {
             times: TimeHistory::new(scenario),
             announced_epoch: None,
             announcement_time: Duration::ZERO,
+            node_announcement_times: BTreeMap::new(),
+            longest_node_gaps: BTreeMap::new(),
             faults: Vec::new(),
             view: None,
             faulty_nodes: BTreeSet::new(),
@@ -167,6 +172,10 @@ impl Checker {
             return Err(Violation::WrongAnnouncement(format!(
                 "node {node} announced epoch {epoch} after {previous_epoch:?}"
             )));
+        }
+        if let Some(previous_time) = self.node_announcement_times.insert(node, now) {
+            let longest_gap = self.longest_node_gaps.entry(node).or_default();
+            *longest_gap = (now - previous_time).max(*longest_gap);
         }
         if Some(epoch) > self.announced_epoch {
             self.announced_epoch = Some(epoch);

@@ -1,0 +1,133 @@
+//! Measures the gap in announcements when a storage node with a given role fails.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use gyre_cluster::NodeId;
+use gyre_cluster::input::list_seal_relays;
+
+use crate::faults::{list_pairs, mark_faulty, record_fault, set_blocked};
+use crate::handle::WorldHandle;
+use crate::operator::{get_status, wait_for_health, wait_until};
+use crate::rehearsal::{check_verdicts, run_with_clients};
+use crate::world::Shutdown;
+use crate::{Report, Scenario, Violation, run_world, writers};
+
+/// It outlasts the replacement of the failed node's replicas.
+const OUTAGE_DURATION: Duration = Duration::from_secs(9);
+
+/// The time for the nodes to open the connections that the next failover needs.
+const SETTLING_DURATION: Duration = Duration::from_secs(8);
+
+/// The role of the node that fails, in a cluster with dedicated roles.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Role {
+    /// The leader of the metadata group.
+    MetadataLeader,
+    /// The metadata follower that relays reads.
+    ReadRelay,
+    /// The leader of partition 0, which has the seal timer.
+    SealTimer,
+    /// The leader of another partition.
+    LogLeader,
+    /// A node that passes seals on.
+    SealRelay,
+    /// A log follower at the first level of the tree.
+    InnerNode,
+}
+
+/// How the node fails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Outage {
+    /// Its process is killed, which closes its connections.
+    Kill,
+    /// Its process is frozen.
+    Freeze,
+    /// It receives nothing.
+    InboundPartition,
+    /// Nothing that it sends arrives.
+    OutboundPartition,
+}
+
+/// Applies `failures` in turn. Returns for each the longest gap in the announcements of any other
+/// node, from the failure until the failed node has rejoined.
+///
+/// Besides the usual promises, no other node may be marked down or slow.
+pub fn run_failovers(
+    scenario: &Scenario,
+    failures: Vec<(Role, Outage)>,
+) -> (Report, Vec<Duration>) {
+    let gaps = Rc::new(RefCell::new(Vec::new()));
+    let shared_gaps = Rc::clone(&gaps);
+    let report = run_world(scenario, async move |handle| {
+        let machine_count = handle.world().machines.len();
+        (0..machine_count).for_each(|machine| handle.world().start_process(machine));
+        writers::load_initial_graph(&handle).await?;
+        run_with_clients(&handle, async {
+            wait_for_health(&handle).await?;
+            for (role, outage) in failures {
+                let gap = measure_failover(&handle, role, outage).await?;
+                shared_gaps.borrow_mut().push(gap);
+            }
+            Ok(())
+        })
+        .await
+    });
+    (report, gaps.take())
+}
+
+async fn measure_failover(
+    handle: &WorldHandle,
+    role: Role,
+    outage: Outage,
+) -> Result<Duration, Violation> {
+    handle.sleep(SETTLING_DURATION).await;
+    let node = find_node(handle, role).await?;
+    let machine = node.0 as usize;
+    handle.world().checker.longest_node_gaps.clear();
+    mark_faulty(handle, machine);
+    record_fault(handle, format!("{outage:?} of {role:?}"), machine);
+    let blocked_pairs = list_pairs(
+        handle,
+        machine,
+        outage == Outage::InboundPartition,
+        outage == Outage::OutboundPartition,
+    );
+    set_blocked(handle, &blocked_pairs, true);
+    handle.world().set_paused(machine, outage == Outage::Freeze);
+    if outage == Outage::Kill {
+        handle.world().stop_process(machine, Shutdown::Crash);
+    }
+    handle.sleep(OUTAGE_DURATION).await;
+
+    set_blocked(handle, &blocked_pairs, false);
+    handle.world().set_paused(machine, false);
+    handle.world().start_process(machine);
+    wait_for_health(handle).await?;
+    check_verdicts(handle)?;
+    let mut gaps = std::mem::take(&mut handle.world().checker.longest_node_gaps);
+    gaps.remove(&node);
+    Ok(gaps.into_values().max().unwrap_or_default())
+}
+
+async fn find_node(handle: &WorldHandle, role: Role) -> Result<NodeId, Violation> {
+    let get_leader = async || Ok((get_status(handle).await).and_then(|it| it.metadata_leader));
+    let leader = wait_until(handle, "a metadata leader", get_leader).await?;
+    let view = handle.world().checker.view.clone();
+    let view = view.expect("the cluster is healthy");
+    let timer_node = view.partitions[0].preferred_leader;
+    let find_other = |nodes: &[NodeId], node| nodes.iter().copied().find(|&other| other != node);
+    let node = match role {
+        Role::MetadataLeader => Some(leader),
+        Role::ReadRelay => find_other(&view.metadata_replicas, leader),
+        Role::SealTimer => Some(timer_node),
+        Role::LogLeader => Some(view.partitions[view.partitions.len() / 2].preferred_leader),
+        Role::SealRelay => {
+            let relays = list_seal_relays(&view, timer_node);
+            relays.get(relays.len() / 2).copied()
+        }
+        Role::InnerNode => find_other(&view.partitions[0].replicas, timer_node),
+    };
+    Ok(node.expect("the cluster has at least three nodes"))
+}
