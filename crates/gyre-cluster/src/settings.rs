@@ -79,6 +79,13 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// Returns the election timeout of a Raft group that has had no election for a few seconds.
+    ///
+    /// It applies once epoch 0 is complete, because the initial load saturates the nodes.
+    pub(crate) fn get_stable_election_timeout(&self) -> Duration {
+        self.failure_timeout * 2 / 5
+    }
+
     /// Returns the free disk space that checkpoints leave for the logs.
     pub fn get_reserved_disk_bytes(&self) -> u64 {
         self.min_free_disk_bytes / 4

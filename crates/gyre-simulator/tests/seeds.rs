@@ -1,6 +1,8 @@
 //! A fixed set of seeds that is quick enough for every commit.
 
-use gyre_simulator::{Scenario, run_rehearsal, run_simulation, run_simulations};
+use gyre_simulator::{
+    Outage, Role, Scenario, run_failovers, run_rehearsal, run_simulation, run_simulations,
+};
 
 #[test]
 fn fixed_seeds_keep_every_promise() {
@@ -32,4 +34,19 @@ fn staggered_start_and_slow_first_contacts_cause_no_failover() {
     assert_eq!((phases.len(), report.faults.len()), (5, 2));
     let message_rate = phases[2].get_max_message_rate("control");
     assert!((100.0..400.0).contains(&message_rate), "{}", phases[2]);
+}
+
+#[test]
+fn silent_failure_of_a_leader_or_relay_interrupts_announcements_only_briefly() {
+    let failures = [
+        (Role::InnerNode, Outage::Freeze),
+        (Role::MetadataLeader, Outage::Freeze),
+        (Role::SealTimer, Outage::InboundPartition),
+    ];
+    let (report, gaps) = run_failovers(&Scenario::for_rehearsal(1, 32, 2), failures.into());
+    assert!(report.violation.is_none(), "{report}");
+    assert!(
+        gaps.len() == 3 && gaps.iter().all(|gap| gap.as_millis() <= 600),
+        "{gaps:?}"
+    );
 }

@@ -16,13 +16,20 @@ use crate::{Instant, NodeId, Outbox, Settings};
 /// some networks the first packet between two machines takes seconds.
 const FIRST_CONTACT_GRACE_IN_TIMEOUTS: u32 = 5;
 
+/// Connections that fail in closer succession were refused. The transport needs longer to time out.
+const MAX_REFUSAL_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A probe is conclusive once it has lasted this many times as long as that of another node.
+const CONCLUSIVE_DURATION_FACTOR: u32 = 4;
+
 struct Probe {
     /// Whether the probe began without a connection, and is still waiting for one.
     is_first_contact: bool,
     started_at: Instant,
     next_ping_at: Instant,
-    /// The connections that have closed or failed since the first ping.
-    disconnect_count: u32,
+    /// When a connection last closed or failed, since the first ping and the last new connection.
+    disconnected_at: Option<Instant>,
+    is_refusing: bool,
 }
 
 pub(super) struct PeerMonitor {
@@ -33,6 +40,8 @@ pub(super) struct PeerMonitor {
     connected_nodes: BTreeSet<NodeId>,
     /// When each node last answered, kept only while that suppresses a new probe.
     answered_at: BTreeMap<NodeId, Instant>,
+    /// The start and the duration of the latest probe that has been answered.
+    reference_probe: (Instant, Duration),
 }
 
 impl PeerMonitor {
@@ -44,6 +53,7 @@ impl PeerMonitor {
             probes: BTreeMap::new(),
             connected_nodes: BTreeSet::new(),
             answered_at: BTreeMap::new(),
+            reference_probe: Default::default(),
         }
     }
 
@@ -55,7 +65,8 @@ impl PeerMonitor {
                 is_first_contact: !self.is_connected(node),
                 started_at: now,
                 next_ping_at: now,
-                disconnect_count: 0,
+                disconnected_at: None,
+                is_refusing: false,
             };
             self.probes.entry(node).or_insert(probe);
         }
@@ -69,7 +80,11 @@ impl PeerMonitor {
     }
 
     pub fn record_pong(&mut self, now: Instant, node: NodeId) {
-        self.probes.remove(&node);
+        if let Some(probe) = self.probes.remove(&node)
+            && probe.started_at > self.reference_probe.0
+        {
+            self.reference_probe = (probe.started_at, now - probe.started_at);
+        }
         self.answered_at.insert(node, now);
     }
 
@@ -79,7 +94,7 @@ impl PeerMonitor {
             if std::mem::take(&mut probe.is_first_contact) {
                 probe.started_at = now;
             }
-            probe.disconnect_count = 0;
+            (probe.disconnected_at, probe.is_refusing) = (None, false);
             probe.next_ping_at = probe.next_ping_at.min(now + self.ping_interval);
         }
     }
@@ -87,7 +102,10 @@ impl PeerMonitor {
     pub fn record_disconnect(&mut self, now: Instant, node: NodeId) {
         self.answered_at.remove(&node);
         match self.probes.get_mut(&node) {
-            Some(probe) => probe.disconnect_count += 1,
+            Some(probe) => {
+                let previous = probe.disconnected_at.replace(now);
+                probe.is_refusing |= previous.is_some_and(|at| now - at < MAX_REFUSAL_INTERVAL);
+            }
             None => self.suspect_node(now, node),
         }
         self.connected_nodes.remove(&node);
@@ -118,16 +136,17 @@ impl PeerMonitor {
             .map_or(Duration::ZERO, |probe| now - probe.started_at)
     }
 
-    /// Returns whether repeated connections to `node` have failed, as they do when its process is dead.
+    /// Returns whether connections to `node` fail at once, as they do when its process is dead.
     pub fn is_refusing_connections(&self, node: NodeId) -> bool {
         self.probes
             .get(&node)
-            .is_some_and(|probe| probe.disconnect_count >= 2)
+            .is_some_and(|probe| probe.is_refusing)
     }
 
     /// Returns whether the probe of `node` has failed for long enough to prefer other nodes.
     pub fn is_unreachable(&self, now: Instant, node: NodeId) -> bool {
-        self.get_unanswered_time(now, node) >= self.failure_timeout / 5
+        self.get_unanswered_time(now, node)
+            >= (self.failure_timeout / 5).min(self.ping_interval * 2)
             || self.is_refusing_connections(node)
     }
 
@@ -138,6 +157,16 @@ impl PeerMonitor {
         let is_connecting = (self.probes.get(&node))
             .is_some_and(|probe| probe.is_first_contact && now - probe.started_at < grace);
         self.is_refusing_connections(node) || (self.is_unreachable(now, node) && !is_connecting)
+    }
+
+    /// Returns whether another node has answered a later probe much sooner than `node`. Otherwise this
+    /// node may just be too busy to send pings or to receive pongs.
+    pub fn is_probe_conclusive(&self, now: Instant, node: NodeId) -> bool {
+        let (started_at, duration) = self.reference_probe;
+        self.probes.get(&node).is_some_and(|probe| {
+            started_at >= probe.started_at
+                && now - probe.started_at >= duration * CONCLUSIVE_DURATION_FACTOR
+        })
     }
 
     /// Returns the nodes for which [`Self::is_link_broken`] holds.

@@ -30,6 +30,8 @@ pub enum PeerMessage {
         /// As in a ping.
         history_id: Option<u64>,
     },
+    /// A new leader tells the nodes that attach to it, which may not miss the old one yet.
+    NewLeader(Root),
     /// Child to parent. It starts or renews the child's subscription.
     Heartbeat {
         /// What the child has received.

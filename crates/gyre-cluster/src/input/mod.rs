@@ -14,6 +14,7 @@ mod peer;
 mod reservations;
 mod router;
 mod sealer;
+mod searches;
 mod service;
 mod snapshot_part;
 

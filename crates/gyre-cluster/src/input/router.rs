@@ -21,6 +21,10 @@ const MIN_LOCATE_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_LOCATE_INTERVAL: Duration = Duration::from_millis(80);
 /// The silence of a remote leader after which the router looks for a successor.
 const LEADER_SILENCE: Duration = Duration::from_millis(300);
+/// A search can open three connections, and a seal needs the leader of every partition. After a burst
+/// of this many, searches therefore start only once per [`SEARCH_INTERVAL`].
+const MAX_SEARCH_BURST: u32 = 32;
+const SEARCH_INTERVAL: Duration = Duration::from_millis(6);
 
 pub(super) type PartitionResult = Result<PartitionResponse, LogError>;
 
@@ -30,6 +34,8 @@ pub(super) struct Router<Owner> {
     session: u64,
     next_request_number: u64,
     next_route_id: u64,
+    /// When the searches so far would have ended at one per [`SEARCH_INTERVAL`].
+    searches_end_at: Instant,
     /// The last known leader of each partition.
     routes: BTreeMap<usize, Route>,
     /// The partitions with pending requests.
@@ -66,6 +72,7 @@ impl<Owner> Router<Owner> {
             session,
             next_request_number: 0,
             next_route_id: session >> 24,
+            searches_end_at: Instant::ZERO,
             routes: BTreeMap::new(),
             queues: BTreeMap::new(),
         }
@@ -211,11 +218,14 @@ impl<Owner> Router<Owner> {
 
     /// Searches for the leaders that are unknown or silent.
     pub fn locate_leaders(&mut self, now: Instant, view: &ClusterView, peers: &mut PeerQueue) {
-        for (&partition, queue) in self
-            .queues
-            .iter_mut()
-            .filter(|(_, queue)| now >= queue.locate_at)
-        {
+        let burst_end = now + SEARCH_INTERVAL * MAX_SEARCH_BURST;
+        let queues = self.queues.iter_mut();
+        let mut due_queues: Vec<_> = queues.filter(|(_, queue)| now >= queue.locate_at).collect();
+        due_queues.sort_by_key(|(_, queue)| queue.locate_at);
+        for (&partition, queue) in due_queues {
+            if self.searches_end_at > burst_end {
+                break;
+            }
             let route = self.routes.get(&partition);
             if route.is_some_and(|route| route.is_valid) {
                 queue.locate_at = now + LEADER_SILENCE / 2;
@@ -237,6 +247,9 @@ impl<Owner> Router<Owner> {
             targets.sort_unstable();
             targets.dedup();
             let origin = self.node;
+            if targets != [origin] {
+                self.searches_end_at = self.searches_end_at.max(now) + SEARCH_INTERVAL;
+            }
             peers.extend(
                 targets
                     .into_iter()
@@ -270,6 +283,41 @@ impl<Owner> Router<Owner> {
 
     /// Returns when [`Self::locate_leaders`] has work next.
     pub fn get_deadline(&self) -> Option<Instant> {
-        self.queues.values().map(|queue| queue.locate_at).min()
+        let locate_at = self.queues.values().map(|queue| queue.locate_at).min()?;
+        let searches_end = self.searches_end_at.since_origin();
+        let next_search = searches_end.saturating_sub(SEARCH_INTERVAL * MAX_SEARCH_BURST);
+        Some(locate_at.max(Instant::from_origin(next_search)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::control::build_initial_view;
+    use crate::control::testing::build_cluster;
+    use crate::input::REQUEST_TIMEOUT;
+
+    #[test]
+    fn searches_for_all_partitions_are_paced_and_precede_their_retries() {
+        let view = build_initial_view(&build_cluster(648, 352, 648));
+        let (mut router, mut peers) = (Router::new(NodeId(700), 0), PeerQueue::new());
+        let (mut now, deadline) = (Instant::ZERO, Instant::ZERO + REQUEST_TIMEOUT);
+        for partition in 0..648 {
+            let request = (partition, PartitionRequest::GetOpenEpoch);
+            router.submit(now, deadline, (), request, &mut peers);
+        }
+        while !matches!(
+            peers.last(),
+            Some((_, PeerBody::Locate { partition: 647, .. }))
+        ) {
+            now = router.get_deadline().unwrap();
+            assert!(now < deadline, "partition 647 was not searched for");
+            router.locate_leaders(now, &view, &mut peers);
+        }
+        assert_eq!(
+            now.since_origin(),
+            SEARCH_INTERVAL * (647 - MAX_SEARCH_BURST)
+        );
+        assert!(peers.len() <= 4 * 648);
     }
 }

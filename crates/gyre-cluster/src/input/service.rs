@@ -18,6 +18,7 @@ use super::peer::{Attempt, PeerBody, PeerMessage, PeerQueue};
 use super::reservations::{Reservations, create_rejection};
 use super::router::{PartitionResult, Router};
 use super::sealer::Sealer;
+use super::searches::PendingSearches;
 use super::{LogError, LogMessage, LogRequest, REQUEST_TIMEOUT};
 use crate::control::{
     ClusterSettings, ClusterView, ControlMessage, PartitionPlacement, build_initial_view,
@@ -50,6 +51,7 @@ pub struct LogService {
     /// A ticket names the node that sent a request, and its attempt.
     partitions: Partitions<(NodeId, Attempt)>,
     router: Router<Owner>,
+    searches: PendingSearches,
     clients: Clients,
     reservations: Reservations,
     feeds: BTreeMap<FeedKey, Feed>,
@@ -88,6 +90,7 @@ impl LogService {
         Ok(Self {
             partitions: Partitions::new(groups, partitions_config),
             router: Router::new(node, context.incarnation),
+            searches: PendingSearches::default(),
             clients: Clients::new(node, &view, Arc::clone(&context.cluster)),
             reservations: Reservations::default(),
             view: Arc::new(view),
@@ -196,11 +199,8 @@ impl LogService {
                     .extend(forward_to.into_iter().map(|node| (node, create_body())));
             }
             PeerBody::Locate { partition, origin } => {
-                let leader = self.partitions.groups().get_leader(partition).map(NodeId);
-                if let Some(term) = self.partitions.get_leader_term(partition) {
-                    self.peers
-                        .push((origin, PeerBody::Leader { partition, term }));
-                } else if let Some(leader) = leader
+                self.searches.record_search(now, partition, origin);
+                if let Some(leader) = self.partitions.groups().get_leader(partition).map(NodeId)
                     && from == origin
                     && leader != self.context.node_id
                 {
@@ -470,6 +470,8 @@ impl Service for LogService {
             Notice::View(view) => self.adopt_view(view),
             Notice::Complete(epoch) => {
                 self.partitions.environment_mut().first_incomplete_epoch = epoch + 1;
+                let timeout = self.context.settings.get_stable_election_timeout();
+                (self.partitions.groups_mut()).set_stable_election_timeout(timeout);
             }
             Notice::PeerDisconnected(node) => {
                 self.partitions.groups_mut().handle_disconnect(node.0);
@@ -502,6 +504,7 @@ impl Service for LogService {
         self.flush_peers(now, outbox);
         self.partitions.poll()?;
         // The poll may have committed a seal or elected a leader.
+        (self.searches).answer_searches(now, &self.partitions, &mut self.peers);
         self.sealer
             .poll(now, &mut self.partitions, &self.view, &mut self.peers);
         self.flush_peers(now, outbox);

@@ -9,7 +9,7 @@ use raft::eraftpb::MessageType;
 
 use super::directories::Directories;
 use super::message::{Body, ProbeReply};
-use super::replica::Replica;
+use super::replica::{COPY_BYTES_PER_SECOND, Replica};
 use super::{GroupEvent, GroupMessage, GroupsConfig, HEARTBEAT_TICKS, Placement, StateMachine};
 use crate::storage::{DiskActivity, Record, Wal};
 use crate::{GroupId, NodeId};
@@ -45,6 +45,9 @@ pub(super) struct Shared<Output> {
     pub node: NodeId,
     pub incarnation: u64,
     pub election_ticks: usize,
+    /// See [`Groups::set_stable_election_timeout`].
+    pub stable_election_ticks: usize,
+    pub copy_bytes_per_tick: u64,
     pub wal: Wal,
     pub directories: Directories,
     /// The desired placement of each group, once known.
@@ -107,13 +110,17 @@ impl<S: StateMachine> Groups<S> {
             Wal::open(&*config.file_system, &config.directory, config.random_seed)?;
         let tick_interval = config.heartbeat_interval / HEARTBEAT_TICKS as u32;
         let election_ticks = config.election_timeout.div_duration_f64(tick_interval) as usize;
+        let election_ticks = election_ticks.max(2 * HEARTBEAT_TICKS);
         let placements = &config.initial_placements;
         let mut groups = Self {
             replicas: BTreeMap::new(),
             shared: Shared {
                 node: config.node,
                 incarnation: config.incarnation,
-                election_ticks: election_ticks.max(2 * HEARTBEAT_TICKS),
+                election_ticks,
+                stable_election_ticks: election_ticks,
+                copy_bytes_per_tick: (COPY_BYTES_PER_SECOND as f64 * tick_interval.as_secs_f64())
+                    .ceil() as u64,
                 wal,
                 directories,
                 placements: vec![None; placements.len()],
@@ -181,6 +188,17 @@ impl<S: StateMachine> Groups<S> {
     /// another leader even though they still hear them.
     pub fn set_down_nodes(&mut self, nodes: Vec<NodeId>) {
         self.shared.down_nodes = nodes;
+    }
+
+    /// Shortens the election timeout to `timeout` in every term that has lasted for a few election
+    /// timeouts.
+    ///
+    /// A single failure is then over sooner, while a group whose members are too slow for `timeout`
+    /// falls back to the full one after each needless election.
+    pub fn set_stable_election_timeout(&mut self, timeout: Duration) {
+        let tick_count = timeout.div_duration_f64(self.tick_interval) as usize;
+        self.shared.stable_election_ticks =
+            tick_count.clamp(2 * HEARTBEAT_TICKS, self.shared.election_ticks);
     }
 
     /// Handles a message that the node `from` drained.

@@ -75,7 +75,7 @@ pub struct GroupsConfig {
     /// The first voters and leader of every group, by [`GroupId`]. It must be the same on all nodes
     /// and in every run.
     pub initial_placements: Vec<Placement>,
-    /// The time between heartbeats of an idle leader.
+    /// A leader sends each follower a message at least this often.
     pub heartbeat_interval: Duration,
     /// The silence after which followers elect a new leader.
     pub election_timeout: Duration,

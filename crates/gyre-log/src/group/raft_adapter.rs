@@ -115,7 +115,8 @@ pub(super) fn create_raw_node(
     let config = raft::Config {
         id: to_raft_id(node),
         applied: applied_index,
-        heartbeat_tick: super::HEARTBEAT_TICKS,
+        // The replica drops the heartbeats that are not due.
+        heartbeat_tick: 1,
         election_tick: election_ticks,
         min_election_tick: usize::MAX - 1,
         max_election_tick: usize::MAX,

@@ -2,7 +2,7 @@
 
 use gyre_log::Placement;
 
-use crate::network::{BLOCK_BYTES, GROUP, Network};
+use crate::network::{BLOCK_BYTES, GROUP, Network, TICK};
 
 #[test]
 fn restarted_group_does_not_wait_for_a_replaced_member() {
@@ -143,4 +143,59 @@ fn delayed_acknowledgement_does_not_stall_a_replica_with_an_empty_disk() {
     }
     network.packets.extend(acknowledgements);
     network.wait_until_converged();
+}
+
+/// Returns a group whose first term is stable, with half the election timeout in such terms.
+fn start_stable_group() -> Network {
+    let mut network = Network::start(&[0, 1, 2]);
+    for groups in network.nodes.values_mut() {
+        groups.set_stable_election_timeout(8 * TICK);
+    }
+    network.run_ticks(100);
+    network
+}
+
+#[test]
+fn only_a_stable_term_has_the_short_election_timeout() {
+    let mut network = start_stable_group();
+    for expected_ticks in [5..=10, 13..=18] {
+        let failed_at = network.now;
+        network.isolated_node = Some(0);
+        network.wait_until(|network| network.get_status(1).leader.is_some_and(|node| node != 0));
+        let tick_count = (network.now - failed_at).div_duration_f64(TICK) as u32;
+        assert!(
+            expected_ticks.contains(&tick_count),
+            "tick_count is {tick_count}"
+        );
+        network.isolated_node = None;
+        network.run_ticks(10);
+        network.wait_until_converged();
+    }
+}
+
+#[test]
+fn stalls_of_200_milliseconds_cause_no_election() {
+    let mut network = start_stable_group();
+    let term = network.get_status(0).term;
+    for round in 0..60 {
+        let node = round % 3;
+        let groups = network.nodes.remove(&node).unwrap();
+        let packets = network.run_ticks(4);
+        network.nodes.insert(node, groups);
+        (network.packets).extend(packets.into_iter().filter(|packet| packet.to == node));
+        network.commit_commands(round as usize % 2, 8);
+        network.run_ticks(2 + round % 5);
+    }
+    assert_eq!(network.nodes[&0].get_leader_term(GROUP), Some(term));
+}
+
+#[test]
+fn log_is_copied_to_a_learner_at_one_mebibyte_per_tick() {
+    let mut network = Network::start(&[0, 1, 2]);
+    network.commit_commands(40, BLOCK_BYTES);
+    let started_at = network.now;
+    network.set_placement(&[0, 1, 3]);
+    network.wait_until(|network| network.get_status(0).membership.voters.contains(&3));
+    let tick_count = (network.now - started_at).div_duration_f64(TICK) as u32;
+    assert!((20..40).contains(&tick_count), "tick_count is {tick_count}");
 }

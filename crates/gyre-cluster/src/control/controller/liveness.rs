@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::draft::Draft;
 use crate::control::NodeState;
+use crate::control::tree::get_max_silence;
 use crate::{Instant, NodeId};
 
 /// During startup, the leader waits for missing nodes until none has arrived for one failure
@@ -17,7 +18,8 @@ const MAX_STARTUP_GRACE_IN_TIMEOUTS: u32 = 45;
 
 /// The factor on all timeouts while epoch 0 is loading, which saturates links and processors,
 /// while over a third of the nodes seem to have failed at once, during a series of failures, for
-/// a link that nothing waits on, and for a verdict that rests on a lossy leader's probes alone.
+/// a link that nothing waits on, for a verdict that rests on a lossy leader's probes alone, and
+/// while the leader's probes of other nodes are slow too.
 pub(super) const CAUTION_FACTOR: u32 = 8;
 
 /// This many verdicts within this many failure timeouts suggest an overload, which every further
@@ -292,7 +294,7 @@ fn list_reference_nodes(draft: &Draft, suspects: &[NodeId]) -> Vec<NodeId> {
         return Vec::new();
     }
     (draft.view.nodes.keys().copied())
-        .filter(|&node| monitor.is_connected(node) && draft.view.is_up(node))
+        .filter(|&node| monitor.is_connected(node) && draft.view.is_live(node))
         .filter(|node| suspects.binary_search(node).is_err())
         .take(REFERENCE_NODE_COUNT)
         .collect()
@@ -327,11 +329,19 @@ fn evict_unresponsive_nodes(
     let is_cautious = is_mass_failure || draft.state.complete_epoch.is_none();
     let timeout = get_effective_timeout(draft, is_cautious || is_series);
     let max_silence = (timeout * 2).max(get_effective_timeout(draft, is_leader_lossy));
+    // A probe starts only after some silence, which counts toward the timeout.
+    let probe_delay =
+        get_max_silence(draft.settings).div_duration_f64(draft.settings.failure_timeout);
+    let probe_timeout = timeout.mul_f64(1.0 - probe_delay.min(0.5));
     for node in unresponsive_nodes {
         let has_witness = links
             .iter()
             .any(|&(source, target)| target == node && source != leader);
-        let has_timed_out = monitor.get_unanswered_time(now, node) >= timeout / 2;
+        let has_timed_out = monitor.get_unanswered_time(now, node)
+            >= match monitor.is_probe_conclusive(now, node) {
+                true => probe_timeout,
+                false => get_effective_timeout(draft, true),
+            };
         let is_refusing = !is_cautious && monitor.is_refusing_connections(node);
         // Without a witness, only the link to the leader may be broken; reports then keep arriving.
         let silence = draft.observations.get_silence(now, node);

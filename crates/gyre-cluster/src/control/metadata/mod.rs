@@ -5,6 +5,7 @@ mod state;
 mod summary_reader;
 
 use std::ops::Range;
+use std::time::Duration;
 
 use gyre_log::{GroupEvent, GroupId, GroupMessage, Groups, GroupsConfig, NotLeader, Placement};
 
@@ -24,6 +25,7 @@ const DIRECTORY: &str = "metadata";
 pub(super) struct MetadataReplica {
     node: NodeId,
     groups: Groups<MetadataState>,
+    stable_election_timeout: Duration,
     /// The view's version and the preferred leader that the group was last given.
     placement_source: Option<(u64, NodeId)>,
     /// The members that an operator has declared lost.
@@ -52,6 +54,7 @@ impl MetadataReplica {
         Ok(Self {
             node: context.node_id,
             groups: Groups::open(config, context.clock.now().since_origin())?,
+            stable_election_timeout: context.settings.get_stable_election_timeout(),
             placement_source: None,
             lost_nodes: Vec::new(),
             removals_version: None,
@@ -182,6 +185,9 @@ impl MetadataReplica {
         feed: &mut Feed,
         outbox: &mut Outbox,
     ) -> Result<Vec<u64>, Fatal> {
+        if feed.complete_epoch().is_some() {
+            (self.groups).set_stable_election_timeout(self.stable_election_timeout);
+        }
         self.groups.poll(now.since_origin())?;
         for (node, message) in self.groups.drain_messages() {
             let (address, is_bulk) = (Address::control(NodeId(node)), message.is_bulk());

@@ -12,7 +12,9 @@ use crate::control::metadata::Command;
 use crate::control::metadata::SummaryTail;
 use crate::control::node_report::NodeReport;
 use crate::control::peer_monitor::PeerMonitor;
+use crate::control::protocol::{PeerMessage, send_to_peer};
 use crate::control::settings_vote::SettingsVote;
+use crate::control::tree::Tree;
 use crate::control::view_delta::ViewDelta;
 use crate::control::{AdminCommand, ClusterStatus, ClusterView, ControlReply, SettingsProposal};
 use crate::{Fatal, Instant, NodeId, Outbox};
@@ -113,6 +115,7 @@ impl ControlService {
             .take_if(|leadership| Some(leadership.term) != term);
         if let (Some(term), None) = (term, &self.leadership) {
             self.leadership = self.start_leadership(now, term);
+            self.announce_leadership(now, outbox);
         }
         self.is_leader_metric.set(self.leadership.is_some().into());
 
@@ -136,6 +139,15 @@ impl ControlService {
             .into_iter()
             .chain(self.replica.get_deadline())
             .min())
+    }
+
+    fn announce_leadership(&self, now: Instant, outbox: &mut Outbox) {
+        if let Some(root) = self.leadership.as_ref().and(self.get_root(now)) {
+            let tree = Tree::new(self.feed.view());
+            for node in tree.list_top_nodes().filter(|&node| node != root.leader) {
+                send_to_peer(outbox, node, PeerMessage::NewLeader(root));
+            }
+        }
     }
 
     /// Returns the cluster's status if this node leads.

@@ -199,6 +199,11 @@ impl ControlService {
                     self.feed.record_view(&view);
                 }
             }
+            PeerMessage::NewLeader(root) => {
+                if self.history_guard.history_id() == Some(root.history_id) {
+                    self.uplink.record_root(now, peer, Some(root));
+                }
+            }
             PeerMessage::Heartbeat { position, reports } => {
                 self.children.record_heartbeat(now, peer, position);
                 for report in reports {

@@ -4,17 +4,25 @@
 //! in completions or to the query's latency. TCP keepalives maintain the idle connections.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::ControlService;
 use crate::control::QueryRoutes;
 use crate::control::protocol::send_to_peer;
-use crate::control::tree::list_ancestors;
+use crate::control::tree::Tree;
+use crate::input::list_seal_relays;
 use crate::{Instant, NodeId, Outbox};
+
+/// Up to 156 nodes connect to each metadata replica. They take this many turns, by id, so that their
+/// handshakes do not saturate it.
+const TURN_COUNT: u32 = 160;
+const TURN_DURATION: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(super) struct PreconnectQueue {
     /// The version of the view that `peers` are derived from.
     view_version: Option<u64>,
+    metadata_replicas: Vec<NodeId>,
     peers: std::vec::IntoIter<NodeId>,
     next_connect_at: Instant,
 }
@@ -29,7 +37,12 @@ impl ControlService {
         {
             return;
         }
-        let view = self.feed.view();
+        let (view, queue) = (self.feed.view(), &mut self.preconnect_queue);
+        if queue.metadata_replicas != view.metadata_replicas {
+            queue.metadata_replicas.clone_from(&view.metadata_replicas);
+            queue.next_connect_at = now + TURN_DURATION * (self.context.node_id.0 % TURN_COUNT);
+            return;
+        }
         if self.preconnect_queue.view_version.replace(view.version) != Some(view.version) {
             self.preconnect_queue.peers = self.list_future_peers().into_iter();
         }
@@ -46,10 +59,11 @@ impl ControlService {
     }
 
     /// Returns the nodes that this one needs if its parent in the tree fails, if a worker fails whose
-    /// second checkpoint copy it holds, or for queries, in that order and without duplicates.
+    /// second checkpoint copy it holds, if it comes to lead partition 0, or for queries, in that order
+    /// and without duplicates.
     fn list_future_peers(&self) -> Vec<NodeId> {
         let (node, view) = (self.context.node_id, self.feed.view());
-        let mut peers = match list_ancestors(view, node).get(1) {
+        let mut peers = match Tree::new(view).list_ancestors(node).get(1) {
             Some(&grandparent) => vec![grandparent],
             None => view.metadata_replicas.clone(),
         };
@@ -59,6 +73,9 @@ impl ControlService {
                 peers.extend(neighbors.flat_map(|neighbor| view.workers[neighbor].instances()));
                 peers.extend(view.get_input_replicas(worker));
             }
+        }
+        if view.partitions[0].replicas.contains(&node) {
+            peers.extend(list_seal_relays(view, node));
         }
         // Clients do not use the compute nodes.
         if !self.layout.has_dedicated_roles || view.hosted_workers(node).next().is_none() {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::SILENCE_IN_HALF_HEARTBEATS;
+use super::get_max_silence;
 use crate::control::feed::Feed;
 use crate::control::peer_monitor::PeerMonitor;
 use crate::control::protocol::{PeerMessage, Position, Root, Update, send_to_peer};
@@ -31,7 +31,7 @@ impl Children {
     pub fn new(settings: &Settings) -> Self {
         Self {
             heartbeat_interval: settings.heartbeat_interval,
-            max_silence: settings.heartbeat_interval * SILENCE_IN_HALF_HEARTBEATS / 2,
+            max_silence: get_max_silence(settings),
             failure_timeout: settings.failure_timeout,
             children: BTreeMap::new(),
         }
@@ -49,7 +49,7 @@ impl Children {
         });
         child.heard_at = now;
         // Announcements double as heartbeats, so a busy cluster needs no reply.
-        child.needs_update |= now - child.sent_at >= self.heartbeat_interval * 3 / 4;
+        child.needs_update |= now - child.sent_at >= self.heartbeat_interval * 5 / 8;
         let (previous, since) = child.stuck_at;
         let sent = child.sent_position;
         let is_stuck = (position.view_version < sent.view_version

@@ -11,45 +11,87 @@ mod children;
 mod read_relay;
 mod uplink;
 
+use std::time::Duration;
+
 pub(super) use self::children::Children;
 pub(super) use self::read_relay::{ReadRelay, get_min_read_interval};
 pub(super) use self::uplink::Uplink;
 use super::ClusterView;
-use crate::NodeId;
+use super::layout::REPLICA_COUNT;
+use crate::{NodeId, Settings};
 
 /// Three levels reach 1,884 nodes, and a level adds at most twelve socket writes of latency.
 const FAN_OUT: usize = 12;
 
-/// A tree neighbor is probed after this many halves of `heartbeat_interval` without a message.
-const SILENCE_IN_HALF_HEARTBEATS: u32 = 5;
+/// Returns the time without a message after which a tree neighbor is probed.
+pub(super) fn get_max_silence(settings: &Settings) -> Duration {
+    settings.heartbeat_interval * 5 / 2
+}
 
-/// Returns the ancestors of `node` that can relay, nearest first, without the root.
+/// The preferred parents in one view.
 ///
-/// Metadata replicas block on their disks, so they are leaves that attach to the leader. The other
-/// members form a complete tree in order of id, spares first, so that workers are leaves if there
-/// are enough spares. A member that is down, or a spare that has taken a worker over, keeps its
-/// index, so a failure moves only its children. Worker 0, which offers the summaries, also attaches
-/// to the leader.
-pub(super) fn list_ancestors(view: &ClusterView, node: NodeId) -> Vec<NodeId> {
-    let mut ancestors = Vec::new();
-    if view.metadata_replicas.contains(&node) || view.workers[0].is_hosted_on(node) {
-        return ancestors;
+/// The members form a complete tree in order of id, spares first, so that workers are leaves if there
+/// are enough spares. The first ones are left out, because they start as the metadata replicas. A
+/// member keeps its index whatever happens to it, so a failure moves only its children.
+pub(super) struct Tree<'a> {
+    view: &'a ClusterView,
+    /// Each member with whether it started with workers, ascending.
+    members: Vec<(bool, NodeId)>,
+}
+
+impl<'a> Tree<'a> {
+    pub fn new(view: &'a ClusterView) -> Self {
+        let nodes = view.nodes.iter();
+        let mut members: Vec<_> = nodes.map(|(&node, info)| (!info.is_spare, node)).collect();
+        members.sort_unstable();
+        members.drain(..REPLICA_COUNT.min(members.len()));
+        Self { view, members }
     }
-    let mut members: Vec<_> = (view.nodes.iter())
-        .filter(|(member, _)| !view.metadata_replicas.contains(member))
-        .collect();
-    members.sort_by_key(|(_, info)| !info.is_spare);
-    let position = members.iter().position(|&(&member, _)| member == node);
-    let mut index = position.unwrap_or(members.len());
-    while index >= FAN_OUT {
-        index = index / FAN_OUT - 1;
-        let (&ancestor, info) = members[index];
-        let is_promoted = info.is_spare
-            && view
-                .workers
-                .iter()
-                .any(|worker| worker.is_hosted_on(ancestor));
-        ancestors.extend((view.is_up(ancestor) && !is_promoted).then_some(ancestor));
+
+    /// Returns the ancestors of `node` that can relay, nearest first, without the root.
+    ///
+    /// Metadata replicas block on their disks, so they are leaves that attach to the leader. Worker
+    /// 0, which offers the summaries, also attaches to the leader.
+    pub fn list_ancestors(&self, node: NodeId) -> Vec<NodeId> {
+        let (view, mut ancestors) = (self.view, Vec::new());
+        if view.metadata_replicas.contains(&node) || view.workers[0].is_hosted_on(node) {
+            return ancestors;
+        }
+        let mut index = view.nodes.get(&node).map_or(self.members.len(), |info| {
+            (self.members).partition_point(|&member| member < (!info.is_spare, node))
+        });
+        while index >= FAN_OUT {
+            index = index / FAN_OUT - 1;
+            let (had_workers, ancestor) = self.members[index];
+            let is_promoted = !had_workers && view.hosted_workers(ancestor).next().is_some();
+            if view.is_up(ancestor) && !is_promoted && !view.metadata_replicas.contains(&ancestor) {
+                ancestors.push(ancestor);
+            }
+        }
+        ancestors
     }
-    ancestors
+
+    /// Returns the live nodes that attach to the leader.
+    pub fn list_top_nodes(&self) -> impl Iterator<Item = NodeId> {
+        (self.view.nodes.keys().copied())
+            .filter(|&node| self.view.is_live(node) && self.list_ancestors(node).is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::control::build_initial_view;
+    use crate::control::testing::build_cluster;
+
+    #[test]
+    fn replacing_a_metadata_replica_moves_no_other_node() {
+        let view = build_initial_view(&build_cluster(200, 200, 200));
+        let mut next_view = view.clone();
+        next_view.metadata_replicas[0] = NodeId(399);
+        let (tree, next_tree) = (Tree::new(&view), Tree::new(&next_view));
+        for node in (0..399).map(NodeId) {
+            assert_eq!(tree.list_ancestors(node), next_tree.list_ancestors(node));
+        }
+    }
 }

@@ -40,6 +40,7 @@ pub(in crate::control) struct ReadRelay {
     /// The relay with an unanswered read, and when it counts as overdue.
     awaited_relay: Option<(NodeId, Instant)>,
     bypassed_until: BTreeMap<NodeId, Instant>,
+    leader: Option<NodeId>,
 }
 
 impl ReadRelay {
@@ -53,6 +54,11 @@ impl ReadRelay {
     ) -> NodeId {
         if !are_reads_relayed(view) || view.metadata_replicas.contains(&node) {
             return leader;
+        }
+        // The followers were probably late because the previous leader had failed.
+        if let Some(previous_leader) = self.leader.replace(leader).filter(|&node| node != leader) {
+            self.bypassed_until.clear();
+            self.bypass_node(now, previous_leader);
         }
         self.bypassed_until.retain(|_, until| now < *until);
         let Some(&relay) = view.metadata_replicas.iter().find(|&replica| {
@@ -76,8 +82,7 @@ impl ReadRelay {
         }
     }
 
-    /// Stops using `node` as a relay for a while.
-    pub fn bypass_node(&mut self, now: Instant, node: NodeId) {
+    fn bypass_node(&mut self, now: Instant, node: NodeId) {
         self.bypassed_until.insert(node, now + BYPASS_DURATION);
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{SILENCE_IN_HALF_HEARTBEATS, list_ancestors};
+use super::{Tree, get_max_silence};
 use crate::control::ClusterView;
 use crate::control::peer_monitor::PeerMonitor;
 use crate::control::protocol::Root;
@@ -19,6 +19,9 @@ const SEARCHES_PER_TIMEOUT: u32 = 50;
 /// No node searches before it has been without a path for this many failure timeouts.
 const MIN_SEARCH_DELAY_IN_TIMEOUTS: u32 = 2;
 
+/// An ancestor is bypassed after this many quarters of `heartbeat_interval` without a message.
+const LATENESS_IN_QUARTER_HEARTBEATS: u32 = 7;
+
 struct Parent {
     node: NodeId,
     /// `None` once the connection has closed.
@@ -33,6 +36,7 @@ struct Parent {
 pub(in crate::control) struct Uplink {
     node: NodeId,
     max_silence: Duration,
+    max_ancestor_silence: Duration,
     failure_timeout: Duration,
     parent: Option<Parent>,
     view_version: Option<u64>,
@@ -53,7 +57,8 @@ impl Uplink {
     pub fn new(node: NodeId, settings: &Settings) -> Self {
         Self {
             node,
-            max_silence: settings.heartbeat_interval * SILENCE_IN_HALF_HEARTBEATS / 2,
+            max_silence: get_max_silence(settings),
+            max_ancestor_silence: settings.heartbeat_interval * LATENESS_IN_QUARTER_HEARTBEATS / 4,
             failure_timeout: settings.failure_timeout,
             parent: None,
             view_version: None,
@@ -91,7 +96,7 @@ impl Uplink {
 
     pub fn record_view(&mut self, view: &ClusterView) {
         if self.view_version.replace(view.version) != Some(view.version) {
-            self.ancestors = list_ancestors(view, self.node);
+            self.ancestors = Tree::new(view).list_ancestors(self.node);
             self.metadata_replicas.clone_from(&view.metadata_replicas);
         }
     }
@@ -145,10 +150,7 @@ impl Uplink {
             self.connected_at = now;
         }
         // While the leader is being replaced, only the top level looks for the new one.
-        let is_parent_searching = self.is_parent_responsive(now)
-            && self
-                .parent()
-                .is_some_and(|parent| self.ancestors.contains(&parent));
+        let is_parent_searching = self.is_parent_responsive(now) && self.is_parent_an_ancestor();
         let search_rate = match is_parent_searching {
             true => SEARCHES_PER_TIMEOUT / 5,
             false => SEARCHES_PER_TIMEOUT,
@@ -180,7 +182,13 @@ impl Uplink {
             index.map_or(candidates.len(), |index| index + 1)
         };
         let silent_parent = self.parent().filter(|_| !self.is_parent_responsive(now));
-        for node in candidates.into_iter().take(count).chain(silent_parent) {
+        let late_ancestor = self.parent().filter(|_| self.is_ancestor_late(now));
+        let bypass =
+            late_ancestor.and_then(|node| candidates.get(self.get_rank(node) + 1).copied());
+        for node in (candidates.into_iter().take(count))
+            .chain(silent_parent)
+            .chain(bypass)
+        {
             monitor.suspect_node(now, node);
         }
 
@@ -199,14 +207,30 @@ impl Uplink {
         }
     }
 
-    /// Returns when the parent counts as silent, which is in the past if there is none.
+    /// Returns when to look for another parent, which is in the past if there is none.
     pub fn get_silence_deadline(&self) -> Instant {
+        self.add_to_last_contact(match self.is_parent_an_ancestor() {
+            true => self.max_ancestor_silence,
+            false => self.max_silence,
+        })
+    }
+
+    fn add_to_last_contact(&self, silence: Duration) -> Instant {
         let heard_at = self.parent.as_ref().and_then(|parent| parent.heard_at);
-        heard_at.map_or(Instant::ZERO, |heard_at| heard_at + self.max_silence)
+        heard_at.map_or(Instant::ZERO, |heard_at| heard_at + silence)
     }
 
     fn is_parent_responsive(&self, now: Instant) -> bool {
-        now < self.get_silence_deadline()
+        now < self.add_to_last_contact(self.max_silence)
+    }
+
+    fn is_parent_an_ancestor(&self) -> bool {
+        (self.parent()).is_some_and(|parent| self.ancestors.contains(&parent))
+    }
+
+    /// Returns whether the parent is an inner node that should be bypassed.
+    fn is_ancestor_late(&self, now: Instant) -> bool {
+        self.is_parent_an_ancestor() && now >= self.get_silence_deadline()
     }
 
     /// Returns the possible parents, best first.
@@ -238,9 +262,10 @@ impl Uplink {
         if self.raft_leader == Some(self.node) || rank == usize::MAX {
             return false;
         }
-        let is_preferred = self
-            .parent()
-            .is_none_or(|parent| rank < self.get_rank(parent));
+        let is_preferred = self.is_ancestor_late(now)
+            || self
+                .parent()
+                .is_none_or(|parent| rank < self.get_rank(parent));
         match (root, self.get_root(now)) {
             (Some(root), _) if root.leader == self.node || root.depth >= MAX_DEPTH => false,
             (Some(root), Some(current)) => {

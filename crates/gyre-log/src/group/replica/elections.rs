@@ -18,8 +18,32 @@ const STAGGER_TICKS: usize = 2;
 const RETRY_TICKS: usize = 2;
 /// The pre-votes after which the preferred leader is presumed cut off from the current one.
 const MAX_PREFERRED_PRE_VOTES: usize = 5;
+/// A term is stable once it has lasted for this many election timeouts.
+const STABLE_TERM_TIMEOUTS: usize = 4;
+/// The ticks by which the timers of two followers of a failed leader can differ.
+const TIMER_SKEW_TICKS: usize = 2;
 
 impl<S: StateMachine> Replica<S> {
+    /// Returns the election timeout of the current term, in ticks.
+    pub(super) fn get_election_ticks(&self, shared: &Shared<S::Output>) -> usize {
+        let (term, first_tick) = self.term_start;
+        let is_stable = term == self.raw_node.raft.term
+            && self.tick_count - first_tick >= STABLE_TERM_TIMEOUTS * shared.election_ticks;
+        match is_stable {
+            true => shared.stable_election_ticks,
+            false => shared.election_ticks,
+        }
+    }
+
+    /// Expires Raft's timer, which has the full timeout, `early_ticks` before that of the term.
+    fn suspect_silent_leader(&mut self, early_ticks: usize, shared: &Shared<S::Output>) {
+        if let Some(leader) = self.get_raft_leader()
+            && self.raw_node.raft.election_elapsed + early_ticks >= self.get_election_ticks(shared)
+        {
+            self.suspect_leader(leader, shared);
+        }
+    }
+
     /// Stops waiting for heartbeats from `node`, if it is the leader.
     pub(super) fn suspect_leader(&mut self, node: NodeId, shared: &Shared<S::Output>) {
         if !self.is_leader() && self.get_raft_leader() == Some(node) {
@@ -37,6 +61,7 @@ impl<S: StateMachine> Replica<S> {
             self.previous_leader = Some(leader);
             self.campaign_term = None;
         }
+        self.suspect_silent_leader(0, shared);
         let elapsed = self.raw_node.raft.election_elapsed;
         if self.is_leader() || elapsed < shared.election_ticks + self.count_delay_ticks(shared) {
             return;
@@ -58,6 +83,9 @@ impl<S: StateMachine> Replica<S> {
         let is_pre_vote = message.msg_type == MessageType::MsgRequestPreVote;
         if is_pre_vote && message.from == to_raft_id(shared.get_preferred_leader(self.group)) {
             self.preferred_pre_vote_count += 1;
+        }
+        if is_pre_vote {
+            self.suspect_silent_leader(TIMER_SKEW_TICKS, shared);
         }
         // Raft ignores candidates for as long as it hears from its leader.
         if (is_pre_vote || message.msg_type == MessageType::MsgRequestVote)

@@ -7,6 +7,7 @@ use raft::ProgressState;
 use raft::eraftpb::{self, MessageType};
 
 use super::Replica;
+use super::pacing::PacedAppends;
 use super::reads::PendingReads;
 use crate::NodeId;
 use crate::codec::encode;
@@ -22,6 +23,9 @@ const TRANSFER_TIMEOUT_TICKS: usize = 6;
 /// The election timeouts between two attempts to transfer the leadership.
 const TRANSFER_BACKOFF_TIMEOUTS: usize = 4;
 
+/// The idle ticks after which a follower gets a heartbeat. They outlast the default epoch interval.
+const MAX_IDLE_TICKS: usize = HEARTBEAT_TICKS - 1;
+
 /// The volatile state of one term as leader.
 #[derive(Default)]
 pub(super) struct Leadership {
@@ -33,6 +37,9 @@ pub(super) struct Leadership {
     previous_commit_index: u64,
     transfer_started_tick: Option<usize>,
     queued_proposals: Vec<Entry>,
+    /// The tick of the last heartbeat to each follower.
+    heartbeat_ticks: BTreeMap<NodeId, usize>,
+    pub paced_appends: BTreeMap<NodeId, PacedAppends>,
     pub reads: PendingReads,
 }
 
@@ -170,20 +177,43 @@ impl<S: StateMachine> Replica<S> {
         }
     }
 
-    /// Returns whether appends to `node` already do the work of the periodic `heartbeat`.
-    pub(super) fn is_heartbeat_redundant(
-        &self,
-        node: NodeId,
-        heartbeat: &eraftpb::Message,
-    ) -> bool {
-        let progress = self.raw_node.raft.prs().get(heartbeat.to);
-        let is_recent = |leadership: &Leadership| {
-            let tick = leadership.followers.get(&node)?.last_append_response_tick?;
-            Some(leadership.tick_count - tick < HEARTBEAT_TICKS)
+    /// Returns whether to send `heartbeat`. A recent append or heartbeat to `node` makes it redundant.
+    pub(super) fn admit_heartbeat(&mut self, node: NodeId, heartbeat: &eraftpb::Message) -> bool {
+        let Some(leadership) = &mut self.leadership else {
+            return false;
         };
-        heartbeat.context.is_empty()
-            && progress.is_some_and(|progress| progress.state == ProgressState::Replicate)
-            && self.leadership.as_ref().and_then(is_recent) == Some(true)
+        let progress = self.raw_node.raft.prs().get(heartbeat.to);
+        let append_tick = (leadership.followers.get(&node))
+            .filter(|_| progress.is_some_and(|progress| progress.state == ProgressState::Replicate))
+            .and_then(|follower| follower.last_append_response_tick);
+        let last_tick = append_tick.max(leadership.heartbeat_ticks.get(&node).copied());
+        let is_due = !heartbeat.context.is_empty()
+            || last_tick.is_none_or(|tick| leadership.tick_count - tick >= MAX_IDLE_TICKS);
+        if is_due {
+            leadership
+                .heartbeat_ticks
+                .insert(node, leadership.tick_count);
+        }
+        is_due
+    }
+
+    /// Sends the appends to learners that are within their rate.
+    pub(super) fn release_paced_appends(&mut self, shared: &mut Shared<S::Output>) {
+        let Some(leadership) = &mut self.leadership else {
+            return;
+        };
+        leadership.paced_appends.retain(|&node, appends| {
+            let is_learner = self.membership.learners.contains(&node);
+            let bytes_per_tick = if is_learner {
+                shared.copy_bytes_per_tick
+            } else {
+                u64::MAX
+            };
+            while let Some(append) = appends.pop_append(bytes_per_tick) {
+                shared.messages.push((node, append));
+            }
+            is_learner
+        });
     }
 
     pub(super) fn list_healthy_voters(&self, shared: &Shared<S::Output>) -> BTreeMap<NodeId, u64> {
@@ -203,9 +233,13 @@ impl<S: StateMachine> Replica<S> {
     }
 
     pub(super) fn tick_leadership(&mut self, shared: &mut Shared<S::Output>) {
+        let election_ticks = self.get_election_ticks(shared);
         let Some(leadership) = &mut self.leadership else {
             return;
         };
+        for appends in leadership.paced_appends.values_mut() {
+            appends.advance_tick(shared.copy_bytes_per_tick);
+        }
         let raft = &mut self.raw_node.raft;
         leadership.tick_count += 1;
         let now = leadership.tick_count;
@@ -232,12 +266,20 @@ impl<S: StateMachine> Replica<S> {
             raft.abort_leader_transfer();
         }
 
-        let responsive_voters = self.membership.voters.iter().filter(|&node| {
-            let follower = leadership.followers.get(node);
-            let last_response_tick = follower.map_or(0, |follower| follower.last_response_tick);
-            *node == self.node || now - last_response_tick <= shared.election_ticks
-        });
-        if responsive_voters.count() < self.membership.quorum_size() {
+        let count_responsive_voters = |max_silent_ticks| {
+            let voters = self.membership.voters.iter().filter(|&node| {
+                let follower = leadership.followers.get(node);
+                let last_response_tick = follower.map_or(0, |follower| follower.last_response_tick);
+                *node == self.node || now - last_response_tick <= max_silent_ticks
+            });
+            voters.count()
+        };
+        let quorum_size = self.membership.quorum_size();
+        let responsive_count = count_responsive_voters(shared.election_ticks);
+        // An early resignation helps only if the followers can form a quorum without this node.
+        let is_cut_off =
+            responsive_count > quorum_size && count_responsive_voters(election_ticks) == 1;
+        if responsive_count < quorum_size || is_cut_off {
             self.resign(shared);
         } else {
             self.reconfigure(shared);

@@ -3,6 +3,7 @@
 mod elections;
 mod leadership;
 mod lost_voter;
+mod pacing;
 mod probing;
 mod reads;
 mod ready;
@@ -28,6 +29,7 @@ use crate::storage::{
 };
 use crate::{GroupId, NodeId};
 use leadership::Leadership;
+pub(super) use pacing::COPY_BYTES_PER_SECOND;
 
 pub(super) struct Replica<S> {
     group: GroupId,
@@ -69,6 +71,8 @@ pub(super) struct Replica<S> {
     preferred_pre_vote_count: usize,
     /// The tick in which this replica last challenged its leader.
     challenge_tick: Option<usize>,
+    /// The current term, and the first tick in it.
+    term_start: (u64, usize),
     /// The ticks since the start.
     tick_count: usize,
 }
@@ -158,6 +162,7 @@ impl<S: StateMachine> Replica<S> {
             campaign_term: None,
             preferred_pre_vote_count: 0,
             challenge_tick: None,
+            term_start: (0, 0),
             tick_count: 0,
         };
         replica.start_rejoin(shared);
@@ -285,6 +290,9 @@ impl<S: StateMachine> Replica<S> {
 
     pub fn tick(&mut self, shared: &mut Shared<S::Output>) -> io::Result<()> {
         self.tick_count += 1;
+        if self.term_start.0 != self.raw_node.raft.term {
+            self.term_start = (self.raw_node.raft.term, self.tick_count);
+        }
         self.tick_probing(shared);
         if self.floor.is_some() {
             self.submit_proposals();

@@ -6,6 +6,7 @@ use raft::eraftpb::{self, MessageType};
 use raft::{Ready, SnapshotStatus};
 
 use super::Replica;
+use super::pacing::estimate_cost;
 use crate::NodeId;
 use crate::codec::decode;
 use crate::group::driver::{Shared, tolerate_full_disk};
@@ -54,6 +55,7 @@ impl<S: StateMachine> Replica<S> {
                 self.apply_entry(&entry, shared)?;
             }
         }
+        self.release_paced_appends(shared);
         self.finish_rejoin_if_caught_up();
         self.announce_leader(shared);
         self.release_reads(shared);
@@ -200,9 +202,9 @@ impl<S: StateMachine> Replica<S> {
         shared: &mut Shared<S::Output>,
     ) {
         let to: NodeId = to_node_id(message.to).expect("Raft addressed a message to id 0");
-        let message_type = message.msg_type;
+        let (message_type, cost_bytes) = (message.msg_type, estimate_cost(&message));
         let body = match message_type {
-            MessageType::MsgHeartbeat if self.is_heartbeat_redundant(to, &message) => return,
+            MessageType::MsgHeartbeat if !self.admit_heartbeat(to, &message) => return,
             MessageType::MsgSnapshot => {
                 // If the snapshot is lost, the follower rejects the next append and gets another.
                 self.raw_node
@@ -227,6 +229,9 @@ impl<S: StateMachine> Replica<S> {
         };
         if must_wait {
             self.held_messages.push((to, message));
+        } else if let Some(leadership) = self.leadership.as_mut().filter(|_| message.is_bulk) {
+            let appends = leadership.paced_appends.entry(to).or_default();
+            appends.push_append(message, cost_bytes);
         } else {
             shared.messages.push((to, message));
         }

@@ -1,8 +1,8 @@
 use std::time::Duration;
 
 use super::model::Model;
-use crate::NodeId;
 use crate::control::{AdminCommand, BlockReason, NodeState, Redundancy};
+use crate::{NodeId, Settings};
 
 #[test]
 fn healthy_cluster_changes_only_its_checkpoint() {
@@ -418,4 +418,41 @@ fn fourth_failure_in_a_row_gets_a_longer_timeout() {
         "{durations:?}"
     );
     assert_eq!(durations[3].as_secs(), 4);
+}
+
+#[test]
+fn silent_node_is_down_after_failure_timeout_although_its_connections_time_out() {
+    let settings = Settings {
+        failure_timeout: Duration::from_secs(120),
+        ..Settings::default()
+    };
+    let mut model = Model::new(8, 0, 8, settings);
+    model.run_for_seconds(7);
+    model.stopped_nodes.insert(NodeId(5));
+    for _ in 0..39 {
+        model.run_for_seconds(3);
+        model.monitor.record_disconnect(model.now, NodeId(5));
+    }
+    assert!(model.view.is_live(NodeId(5)));
+    model.run_for_seconds(4);
+    assert!(!model.view.is_live(NodeId(5)));
+}
+
+#[test]
+fn leader_whose_probes_are_all_slow_marks_no_node_down() {
+    let mut model = Model::start(16, 0, 16);
+    model.pong_delay = Duration::from_millis(1500);
+    model.stopped_nodes.insert(NodeId(5));
+    model.run_for_seconds(2);
+    assert!(model.view.is_live(NodeId(5)));
+    model.run_until(|model| !model.view.is_live(NodeId(5)));
+    assert_eq!(
+        model
+            .view
+            .nodes
+            .values()
+            .filter(|info| !info.state.is_live())
+            .count(),
+        1
+    );
 }

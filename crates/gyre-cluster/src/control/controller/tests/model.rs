@@ -83,7 +83,9 @@ pub struct Model {
     layout: Arc<Layout>,
     settings: Arc<Settings>,
     controller: Controller,
-    monitor: PeerMonitor,
+    pub monitor: PeerMonitor,
+    /// The time that the leader needs to notice the answer to a probe.
+    pub pong_delay: Duration,
     sequence: u64,
 }
 
@@ -157,6 +159,7 @@ impl Model {
                 None,
             ),
             monitor: PeerMonitor::new(leader, &settings),
+            pong_delay: Duration::ZERO,
             layout,
             settings,
             sequence: 0,
@@ -262,8 +265,11 @@ impl Model {
             .filter(|&node| self.is_node_running(node))
             .collect::<Vec<_>>()
         {
-            if !self.is_link_broken(node, self.leader) {
-                self.monitor.record_pong(self.now, node);
+            if node != self.leader && !self.is_link_broken(node, self.leader) {
+                self.monitor.record_connect(self.now, node);
+                if self.monitor.get_unanswered_time(self.now, node) > self.pong_delay {
+                    self.monitor.record_pong(self.now, node);
+                }
             }
             if self.silent_node != Some(node) {
                 let report = self.build_report(node);
