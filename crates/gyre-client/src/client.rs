@@ -1,9 +1,11 @@
 //! Connections, retries and failover.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use gyre_model::api::{ErrorCode, ErrorReply, RebuildProgress};
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue, RETRY_AFTER};
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
@@ -11,6 +13,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ClientError;
+use crate::liveness::NodeMonitor;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
@@ -26,7 +29,8 @@ pub struct ClientConfig {
     pub token: Option<String>,
     /// The PEM certificate of the cluster's authority. Without it, the system's roots are trusted.
     pub ca_certificate: Option<Vec<u8>>,
-    /// How long to wait for one node's reply before trying the next node.
+    /// How long to wait for the reply of a healthy node. A node that hangs or is cut off is left
+    /// after half a second.
     pub attempt_timeout: Duration,
     /// How long to retry a request after transient errors.
     pub retry_timeout: Duration,
@@ -56,6 +60,7 @@ impl ClientConfig {
 pub struct Client {
     http: reqwest::Client,
     urls: Arc<[String]>,
+    monitor: Arc<NodeMonitor>,
     node_index: Arc<AtomicUsize>,
     retries_unreachable: Arc<AtomicBool>,
     attempt_timeout: Duration,
@@ -93,6 +98,7 @@ impl Client {
         }
         Ok(Self {
             http: build_http_client(&config, &urls).map_err(ClientError::InvalidConfig)?,
+            monitor: Arc::new(NodeMonitor::new(urls.len())),
             urls,
             node_index: Arc::default(),
             retries_unreachable: Arc::new(config.waits_for_startup.into()),
@@ -122,6 +128,7 @@ impl Client {
             .collect();
         assert!(!urls.is_empty(), "addresses must not be empty");
         Self {
+            monitor: Arc::new(NodeMonitor::new(urls.len())),
             urls,
             ..self.with_first_node(0)
         }
@@ -184,8 +191,46 @@ impl Client {
         self.node_index.fetch_add(1, Relaxed);
     }
 
+    /// Returns the index of the node that sent `response`.
+    pub(crate) fn find_node_index(&self, response: &Response) -> usize {
+        let is_sender =
+            |url: &String| Url::parse(url).is_ok_and(|url| url.origin() == response.url().origin());
+        self.urls.iter().position(is_sender).unwrap_or(0)
+    }
+
+    /// Moves on to the next node, unless a concurrent request has already left `node_index`.
+    pub(crate) fn leave_node(&self, node_index: usize) {
+        let current_index = self.node_index.load(Relaxed);
+        if current_index % self.urls.len() == node_index {
+            _ = (self.node_index).compare_exchange(
+                current_index,
+                current_index + 1,
+                Relaxed,
+                Relaxed,
+            );
+        }
+    }
+
     pub(crate) fn attempt_timeout(&self) -> Duration {
         self.attempt_timeout
+    }
+
+    /// Waits for the `reply` of `node_index` to a request with `body_bytes`, or returns why it gave up.
+    pub(crate) async fn wait_for_reply<T>(
+        &self,
+        node_index: usize,
+        body_bytes: usize,
+        max_duration: Duration,
+        reply: impl Future<Output = T>,
+    ) -> Result<T, String> {
+        let failure =
+            (self.monitor).wait_for_failure(&self.http, &self.urls, node_index, body_bytes);
+        match select(pin!(timeout(max_duration, reply)), Box::pin(failure)).await {
+            Either::Left((result, _)) => {
+                result.map_err(|_| format!("no reply within {max_duration:?}"))
+            }
+            Either::Right(_) => Err("the node hangs or is cut off from the cluster".to_owned()),
+        }
     }
 
     /// Repeats a request until it succeeds. The outer error of `read_reply` is a transport error.
@@ -204,13 +249,16 @@ impl Client {
         let (mut failure_count, mut timeout_count) = (0, 0);
         let mut is_outcome_unknown = false;
         loop {
-            let node_index = self.node_index.load(Relaxed);
-            let url = &self.urls[node_index % self.urls.len()];
+            let node_index = self.node_index.load(Relaxed) % self.urls.len();
+            let url = &self.urls[node_index];
             let request =
                 complete_request(self.http.request(method.clone(), format!("{url}{path}")));
+            let request = request.build();
+            let body = request.as_ref().ok().and_then(|it| it.body()?.as_bytes());
+            let body_bytes = body.map_or(0, <[u8]>::len);
             let mut retry_after = None;
             let attempt = async {
-                let response = request.send().await?;
+                let response = self.http.execute(request?).await?;
                 self.retries_unreachable.store(true, Relaxed);
                 retry_after = parse_retry_after(&response);
                 match response.status() {
@@ -226,7 +274,8 @@ impl Client {
                 }
             };
             let attempt_timeout = self.attempt_timeout * (1 << timeout_count);
-            let error = match timeout(attempt_timeout, attempt).await {
+            let attempt = self.wait_for_reply(node_index, body_bytes, attempt_timeout, attempt);
+            let error = match attempt.await {
                 Ok(Ok(Ok(Some(reply)))) => return Ok(reply),
                 Ok(Ok(Ok(None))) => {
                     sleep(retry_after.unwrap_or_default().max(MIN_BACKOFF)).await;
@@ -236,9 +285,8 @@ impl Client {
                 }
                 Ok(Ok(Err(error))) => error,
                 Ok(Err(error)) => ClientError::from_transport(url, &error),
-                Err(_) => {
+                Err(reason) => {
                     timeout_count = MAX_TIMEOUT_DOUBLINGS.min(timeout_count + 1);
-                    let reason = format!("no reply within {attempt_timeout:?}");
                     ClientError::Interrupted {
                         url: url.clone(),
                         reason,
@@ -250,10 +298,7 @@ impl Client {
             is_outcome_unknown |= error.is_outcome_unknown();
             let is_overloaded = error.code() == Some(ErrorCode::Overloaded);
             if !is_overloaded {
-                // Concurrent requests that fail on one node advance the index once.
-                _ = self
-                    .node_index
-                    .compare_exchange(node_index, node_index + 1, Relaxed, Relaxed);
+                self.leave_node(node_index);
             }
             if !error.is_transient()
                 || started_at.elapsed() >= self.retry_timeout

@@ -21,6 +21,7 @@
 
 mod client;
 mod error;
+mod liveness;
 mod producer;
 mod queries;
 mod results;

@@ -10,7 +10,7 @@ use gyre_model::api::{CompleteEvent, EpochLabel, ErrorReply, Provisional, Provis
 use gyre_model::{AccountId, Epoch};
 use reqwest::Response;
 use serde::de::DeserializeOwned;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::client::{encode_path, parse_json};
 use crate::{Client, ClientError};
@@ -49,6 +49,8 @@ pub struct Subscription {
     client: Client,
     /// `from_epoch` advances with each complete event.
     options: SubscriptionOptions,
+    /// The node that sends `events`.
+    node_index: usize,
     events: Option<BoxStream<'static, Option<Event>>>,
 }
 
@@ -58,6 +60,7 @@ impl Client {
         Subscription {
             client: self.clone(),
             options,
+            node_index: 0,
             events: None,
         }
     }
@@ -82,12 +85,17 @@ impl Subscription {
         loop {
             let Some(events) = &mut self.events else {
                 let response = self.client.open_stream(&self.format_path()).await?;
-                self.events = Some(stream_events(response, self.client.attempt_timeout()));
+                self.node_index = self.client.find_node_index(&response);
+                self.events = Some(stream_events(
+                    self.client.clone(),
+                    self.node_index,
+                    response,
+                ));
                 continue;
             };
             let Some(Some(event)) = events.next().await else {
                 self.events = None;
-                self.client.fail_over();
+                self.client.leave_node(self.node_index);
                 sleep(RECONNECT_DELAY).await;
                 continue;
             };
@@ -148,19 +156,22 @@ impl Subscription {
     }
 }
 
-/// Parses the body of `response` until it ends, fails, or is silent for `silence_timeout`.
+/// Parses the body of `response` until it ends or fails, or the client gives up on `node_index`.
 ///
 /// The timeout applies to bytes, because heartbeats are comments, which the parser discards.
 fn stream_events(
+    client: Client,
+    node_index: usize,
     response: Response,
-    silence_timeout: Duration,
 ) -> BoxStream<'static, Option<Event>> {
-    let chunks = stream::unfold(response, move |mut response| async move {
-        let chunk = timeout(silence_timeout, response.chunk())
-            .await
-            .ok()?
-            .ok()??;
-        Some((Ok::<_, Infallible>(chunk), response))
-    });
+    let chunks = stream::unfold(
+        (client, response),
+        move |(client, mut response)| async move {
+            let chunk =
+                client.wait_for_reply(node_index, 0, client.attempt_timeout(), response.chunk());
+            let chunk = chunk.await.ok()?.ok()??;
+            Some((Ok::<_, Infallible>(chunk), (client, response)))
+        },
+    );
     chunks.eventsource().map(Result::ok).boxed()
 }

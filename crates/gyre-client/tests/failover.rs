@@ -64,7 +64,8 @@ async fn start_nodes(script: impl Into<VecDeque<Reply>>) -> (Client, RequestLog)
         };
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         urls.push(listener.local_addr().unwrap().to_string());
-        tokio::spawn(axum::serve(listener, Router::new().fallback(handle_request)).into_future());
+        let router = Router::new().route("/healthz", axum::routing::get("ok"));
+        tokio::spawn(axum::serve(listener, router.fallback(handle_request)).into_future());
     }
     let config = ClientConfig {
         attempt_timeout: Duration::from_secs(3),
@@ -121,6 +122,36 @@ async fn producer_repeats_its_sequence_on_the_next_node() {
             "0 /v1/events?producer=a%2Fb+c&sequence=0",
             "0 /v1/events?producer=a%2Fb+c&cursor=line%3D7&sequence=1",
         ],
+    );
+}
+
+#[tokio::test]
+async fn requests_and_subscriptions_leave_a_frozen_node_without_a_timeout() {
+    // The node accepts a subscription, and answers nothing else.
+    let silence = async || Body::from_stream(stream::pending::<std::io::Result<String>>());
+    let router = Router::new().route("/v1/subscribe", axum::routing::get(silence));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let frozen_url = listener.local_addr().unwrap().to_string();
+    tokio::spawn(axum::serve(listener, router.fallback(std::future::pending::<()>)).into_future());
+
+    let script = [succeed(NEW_PRODUCER), succeed(format_announcements(&[0]))];
+    let (healthy_nodes, _) = start_nodes(script).await;
+    let config = ClientConfig {
+        attempt_timeout: Duration::from_secs(3600),
+        ..ClientConfig::new([&frozen_url, &healthy_nodes.urls()[0]])
+    };
+    let client = Client::new(config).unwrap();
+    let requests = async {
+        client.with_first_node(0).open_producer("name").await?;
+        client
+            .subscribe(SubscriptionOptions::default())
+            .read_next()
+            .await
+    };
+    let result = tokio::time::timeout(Duration::from_secs(60), requests).await;
+    assert!(
+        matches!(result, Ok(Ok(SubscriptionEvent::Complete(_)))),
+        "{result:?}"
     );
 }
 

@@ -14,12 +14,15 @@ from urllib.parse import quote
 import httpx
 import msgspec
 
+from gyre._liveness import NodeMonitor
 from gyre.errors import ApiError, GyreError, UnavailableError
 
 T = TypeVar("T")
 Parameters = Mapping[str, str | int | None]
 
-CONNECT_TIMEOUT = 3.0
+# The timeout of a connection attempt doubles with each failure, within these bounds.
+MIN_CONNECT_TIMEOUT = 0.5
+MAX_CONNECT_TIMEOUT = 3.0
 MAX_ROWS_PER_REQUEST = 10_000
 MIN_BACKOFF = 0.02
 MAX_BACKOFF = 1.0
@@ -119,12 +122,25 @@ class Transport:
         self.node_index = 0
         self.request_timeout = request_timeout
         self.retry_timeout = retry_timeout
+        tls_context = (
+            _create_tls_context(ca_file) if ca_file else httpx.create_ssl_context(trust_env=False)
+        )
         self.http = httpx.Client(
             headers={"Authorization": f"Bearer {token.strip()}"} if token else {},
-            verify=_create_tls_context(ca_file) if ca_file else True,
+            verify=tls_context,
             limits=httpx.Limits(max_connections=None),
             trust_env=False,
         )
+        # A request must not reuse the connection of a probe, which no monitor can interrupt.
+        self._probe_http = httpx.Client(verify=tls_context, trust_env=False)
+        self.monitors = [
+            NodeMonitor(self._probe_http, url, self.urls[(index + 1) % len(urls)])
+            for index, url in enumerate(self.urls)
+        ]
+
+    def close(self) -> None:
+        self.http.close()
+        self._probe_http.close()
 
     def request(
         self,
@@ -181,6 +197,12 @@ class Attempts:
     def record_progress(self) -> None:
         """Restarts `retry_timeout` at the next failure."""
         self._failure_count = 0
+        self._transport.monitors[self._node_index].record_progress(self)
+
+    def _get_connect_timeout(self) -> float:
+        if len(self._transport.urls) == 1:
+            return MAX_CONNECT_TIMEOUT
+        return min(MIN_CONNECT_TIMEOUT * 2.0 ** min(self._failure_count, 10), MAX_CONNECT_TIMEOUT)
 
     @contextmanager
     def open(
@@ -193,19 +215,25 @@ class Attempts:
         timeout: float | None = None,
     ) -> Iterator[httpx.Response]:
         """Yields the current node's successful reply, after any rebuild of an old epoch."""
+        monitor = self._transport.monitors[self._node_index]
         while True:
-            with self._transport.http.stream(
-                "GET" if body is None else "POST",
-                f"{self._transport.urls[self._node_index]}/v1/{path}",
-                params={
-                    key: value for key, value in (parameters or {}).items() if value is not None
-                },
-                content=body,
-                headers={} if body is None else {"Content-Type": content_type},
-                timeout=httpx.Timeout(
-                    timeout or self._transport.request_timeout, connect=CONNECT_TIMEOUT
-                ),
-            ) as response:
+            with (
+                monitor.watch_request(self),
+                self._transport.http.stream(
+                    "GET" if body is None else "POST",
+                    f"{self._transport.urls[self._node_index]}/v1/{path}",
+                    params={
+                        key: value for key, value in (parameters or {}).items() if value is not None
+                    },
+                    content=body,
+                    headers={} if body is None else {"Content-Type": content_type},
+                    timeout=httpx.Timeout(
+                        timeout or self._transport.request_timeout,
+                        connect=self._get_connect_timeout(),
+                    ),
+                    extensions={"trace": monitor.record_trace_event},
+                ) as response,
+            ):
                 if response.status_code == httpx.codes.OK:
                     yield response
                     return

@@ -68,7 +68,7 @@ class Client:
 
     def close(self) -> None:
         """Closes the connections. Close every producer first."""
-        self._transport.http.close()
+        self._transport.close()
 
     def __enter__(self) -> Self:
         return self

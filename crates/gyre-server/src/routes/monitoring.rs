@@ -9,28 +9,42 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use gyre_cluster::control::{self, NodeState};
 use gyre_model::api::{BlockedOn, ErrorCode, ErrorReply, NodeStatus, Redundancy, Status};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
+use utoipa::IntoParams;
 
 use super::Server;
 use crate::ApiError;
+use crate::extract::Query;
 use crate::metrics::Exposition;
 
 /// How long a scrape waits for each value that needs a request to another service.
 const SCRAPE_STEP_TIMEOUT: Duration = Duration::from_secs(3);
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct HealthParameters {
+    /// Also check that the node reaches a quorum of the metadata group.
+    #[serde(default)]
+    quorum: bool,
+}
+
 /// Check that the process serves requests, and that none of its threads is stuck.
 #[utoipa::path(
-    get, path = "/healthz", tag = "operations", security(()),
+    get, path = "/healthz", tag = "operations", security(()), params(HealthParameters),
     responses(
         (status = 200, description = "The process is alive.", body = String),
-        (status = 503, description = "A thread is stuck, and the node should be restarted.", body = ErrorReply),
+        (status = 503, description = "A thread is stuck, or the requested quorum is unreachable.", body = ErrorReply),
     ),
 )]
 pub(super) async fn check_health(
     State(server): State<Arc<Server>>,
+    Query(parameters): Query<HealthParameters>,
 ) -> Result<&'static str, ApiError> {
     let Some(service) = server.node.list_stuck_services().pop() else {
+        if parameters.quorum {
+            server.node.get_latest(false).await?;
+        }
         return Ok("ok\n");
     };
     let message = format!("the thread of {service} is stuck; check the disk, and restart the node");

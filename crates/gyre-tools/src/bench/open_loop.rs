@@ -47,7 +47,7 @@ pub(super) struct OpenLoopArgs {
     /// Clients over all shards that read member pages, exports and old epochs without a pause
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     bulk_readers: u64,
-    /// Time without a reply after which a producer or subscriber tries the next node
+    /// Time without a reply after which a producer or subscriber leaves even a healthy node
     #[arg(long, value_name = "DURATION", default_value = "2s", value_parser = parse_duration)]
     pub failover_timeout: Duration,
     /// Time to wait for outstanding events after the load
