@@ -31,7 +31,7 @@ pub struct Settings {
     pub stop_on_job_failure: bool,
     /// The time between heartbeats on an otherwise idle link.
     pub heartbeat_interval: Duration,
-    /// The silence after which a node is suspected to have failed.
+    /// The silence after which a node is marked down.
     pub failure_timeout: Duration,
     /// The bytes of accepted but incomplete input per partition above which input is refused.
     pub max_pending_bytes: u64,

@@ -57,10 +57,15 @@ impl PeerMonitor {
         }
     }
 
-    /// Starts probing `node`, unless that is in progress or it has just answered.
+    /// Starts probing `node`, unless that is in progress or it has just answered and no failing probe
+    /// needs a later one for comparison.
     pub fn suspect_node(&mut self, now: Instant, node: NodeId) {
-        let answered_at = self.answered_at.get(&node);
-        if node != self.node && answered_at.is_none_or(|&at| now - at >= self.failure_timeout / 2) {
+        let has_just_answered =
+            (self.answered_at.get(&node)).is_some_and(|&at| now - at < self.failure_timeout / 2);
+        let lacks_reference = |(&suspect, probe): (&NodeId, &Probe)| {
+            probe.started_at > self.reference_probe.0 && self.is_unreachable(now, suspect)
+        };
+        if node != self.node && (!has_just_answered || self.probes.iter().any(lacks_reference)) {
             let probe = Probe {
                 is_first_contact: !self.is_connected(node),
                 started_at: now,

@@ -333,10 +333,17 @@ fn evict_unresponsive_nodes(
     let probe_delay =
         get_max_silence(draft.settings).div_duration_f64(draft.settings.failure_timeout);
     let probe_timeout = timeout.mul_f64(1.0 - probe_delay.min(0.5));
+    // A node that has failed itself finds every peer unreachable.
+    let witnessed_nodes: BTreeSet<_> = (links.iter())
+        .filter(|&&(source, _)| {
+            source != leader
+                && draft.view.is_live(source)
+                && unresponsive_nodes.binary_search(&source).is_err()
+        })
+        .map(|&(_, target)| target)
+        .collect();
     for node in unresponsive_nodes {
-        let has_witness = links
-            .iter()
-            .any(|&(source, target)| target == node && source != leader);
+        let has_witness = witnessed_nodes.contains(&node);
         let has_timed_out = monitor.get_unanswered_time(now, node)
             >= match monitor.is_probe_conclusive(now, node) {
                 true => probe_timeout,

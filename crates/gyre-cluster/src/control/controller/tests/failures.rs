@@ -456,3 +456,19 @@ fn leader_whose_probes_are_all_slow_marks_no_node_down() {
         1
     );
 }
+
+#[test]
+fn node_that_is_down_is_no_witness() {
+    let mut model = Model::start(16, 0, 16);
+    let (accuser, healthy_node) = (NodeId(9), NodeId(14));
+    model.broken_links.extend(
+        (0..16)
+            .map(NodeId)
+            .filter(|&node| node != accuser)
+            .map(|node| (accuser, node)),
+    );
+    model.run_until(|model| !model.view.is_live(accuser));
+    model.broken_links.extend([(model.leader, healthy_node)]);
+    model.run_for_seconds(1);
+    assert!(model.view.is_live(healthy_node));
+}

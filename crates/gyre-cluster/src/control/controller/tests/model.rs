@@ -257,6 +257,11 @@ impl Model {
             self.elect_leader(leader.expect("a metadata replica is running"), true);
         }
         self.advance_nodes();
+        for &node in &self.stopped_nodes {
+            if self.monitor.is_connected(node) {
+                self.monitor.record_disconnect(self.now, node);
+            }
+        }
         for node in self
             .view
             .nodes
