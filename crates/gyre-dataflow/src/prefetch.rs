@@ -46,3 +46,12 @@ pub fn prefetch<T>(array: &[T], index: usize) {
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;
 }
+
+/// Like [`prefetch`], for elements whose size is no power of two, so that some span two cache lines.
+///
+/// Even one such element in 32 costs more than the second prefetch, because its miss overlaps no other.
+#[inline]
+pub fn prefetch_packed<T>(array: &[T], index: usize) {
+    prefetch(array, index);
+    prefetch(array, index + 1);
+}

@@ -14,6 +14,19 @@ fn keep_low_bits(word: u64, bit_count: u32) -> u64 {
     word & ((1 << bit_count) - 1)
 }
 
+/// Returns the bits and the length of a code. The bits are valid if the length is at most [`WORD_BITS`].
+#[inline(always)]
+fn compute_code(value: u64, order: u32) -> (u64, u32) {
+    let sum = value.saturating_add(1 << order);
+    let suffix_length = sum.ilog2();
+    let zero_count = suffix_length - order;
+    let suffix = sum ^ 1 << suffix_length;
+    (
+        (suffix << 1 | 1) << zero_count,
+        zero_count + 1 + suffix_length,
+    )
+}
+
 /// Appends codes to a byte vector. Dropping it pads the last byte with zeros.
 pub struct BitWriter<'a> {
     /// Extends at least a word beyond `length` while a word is written.
@@ -40,13 +53,9 @@ impl<'a> BitWriter<'a> {
     /// Appends the code of `value` at `order`, which must be less than 56.
     #[inline(always)]
     pub fn write_code(&mut self, value: u64, order: u32) {
-        let sum = value.saturating_add(1 << order);
-        let suffix_length = sum.ilog2();
-        let zero_count = suffix_length - order;
-        let bit_count = zero_count + 1 + suffix_length;
+        let (bits, bit_count) = compute_code(value, order);
         if bit_count <= WORD_BITS {
-            let suffix = sum ^ 1 << suffix_length;
-            self.write_bits((suffix << 1 | 1) << zero_count, bit_count);
+            self.write_bits(bits, bit_count);
         } else {
             std::hint::cold_path();
             let sum = u128::from(value) + (1 << order);
@@ -56,6 +65,57 @@ impl<'a> BitWriter<'a> {
                 self.write_bits(bit, 1);
             }
         }
+    }
+
+    /// Appends the codes of two pairs of a value and an order, usually with one store.
+    #[inline(always)]
+    pub fn write_code_pair(&mut self, pairs: [(u64, u32); 2]) {
+        let [first, second] = pairs;
+        if !self.try_write_word([
+            compute_code(first.0, first.1),
+            compute_code(second.0, second.1),
+        ]) {
+            for (value, order) in pairs {
+                self.write_code(value, order);
+            }
+        }
+    }
+
+    /// Appends the code of each of `values` at `order`. It is fastest for thousands of small values.
+    #[inline]
+    pub fn write_codes(&mut self, values: &[u16], order: u32) {
+        const TABLE_LIMIT: usize = 255;
+        let table: [_; TABLE_LIMIT + 1] = std::array::from_fn(|value| match value {
+            TABLE_LIMIT => (0, WORD_BITS + 1),
+            _ => compute_code(value as u64, order),
+        });
+        let (groups, remainder) = values.as_chunks::<4>();
+        for group in groups {
+            if !self.try_write_word(group.map(|it| table[usize::from(it).min(TABLE_LIMIT)])) {
+                for &value in group {
+                    self.write_code(value.into(), order);
+                }
+            }
+        }
+        for &value in remainder {
+            self.write_code(value.into(), order);
+        }
+    }
+
+    /// Appends the results of [`compute_code`] if they fit in one word, and returns whether they did.
+    #[inline(always)]
+    fn try_write_word<const COUNT: usize>(&mut self, codes: [(u64, u32); COUNT]) -> bool {
+        let (mut word, mut total_count) = (0, 0);
+        for (bits, bit_count) in codes {
+            word |= bits.wrapping_shl(total_count);
+            total_count += bit_count;
+        }
+        if total_count > WORD_BITS {
+            std::hint::cold_path();
+            return false;
+        }
+        self.write_bits(word, total_count);
+        true
     }
 
     #[inline(always)]
@@ -101,6 +161,12 @@ impl<'a> BitReader<'a> {
     #[inline(always)]
     pub fn is_empty(&self) -> bool {
         self.bit_position + 8 > 8 * self.bytes.len() && self.peek_word() == 0
+    }
+
+    /// Skips the padding of a stream, so that the reader continues with the stream appended to it.
+    #[inline]
+    pub fn skip_padding(&mut self) {
+        self.bit_position = self.bit_position.next_multiple_of(8);
     }
 
     /// Reads a code that was written at `order`.
@@ -172,6 +238,24 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn joined_codes_equal_single_codes(
+            pair in [generate_code(), generate_code()],
+            values in prop::collection::vec((any::<u16>(), 0..16).prop_map(|(bits, shift)| bits >> shift), 0..80),
+            order in 0..WORD_BITS,
+        ) {
+            let (mut actual, mut expected) = (Vec::new(), Vec::new());
+            let mut writer = BitWriter::new(&mut actual);
+            writer.write_code_pair(pair);
+            writer.write_codes(&values, order);
+            drop(writer);
+            let mut writer = BitWriter::new(&mut expected);
+            pair.iter().for_each(|&(value, order)| writer.write_code(value, order));
+            values.iter().for_each(|&value| writer.write_code(value.into(), order));
+            drop(writer);
+            prop_assert_eq!(actual, expected);
+        }
+
         #[test]
         fn codes_round_trip_and_truncation_is_detected(
             codes in prop::collection::vec(generate_code(), 1..80),

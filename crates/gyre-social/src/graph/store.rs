@@ -164,6 +164,12 @@ impl Graph {
         self.adjacency[direction as usize].prefetch_header(index);
     }
 
+    /// Prefetches the first neighbors. It reads what [`Self::prefetch_degree`] prefetches.
+    #[inline]
+    pub fn prefetch_neighbors(&self, direction: Direction, index: u32) {
+        self.adjacency[direction as usize].prefetch_neighbors(index);
+    }
+
     /// Returns the epoch in `epoch + 1..=newest_epoch` whose low 32 bits are `low_bits`, if any.
     #[inline]
     fn widen_epoch_after(&self, low_bits: u32, epoch: Epoch) -> Option<Epoch> {

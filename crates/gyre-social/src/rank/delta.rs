@@ -1,14 +1,17 @@
 //! The changes of the graph, as the base group passes them to the rank groups.
 
 use bytes::Bytes;
-use gyre_dataflow::{Context, DecodeError, Epoch, Stream};
+use gyre_dataflow::{Context, DecodeError, Epoch, Stream, codec};
 use gyre_model::AccountId;
 use serde::{Deserialize, Serialize};
 
-use super::placement::Placement;
+use super::placement::{Placement, WorkerSet};
 use super::units::Units;
 use crate::graph::{Direction, Graph, ListChange, SharedGraph, Vertex};
-use crate::state::{Decoder, append_list, write_list, write_varint};
+use crate::state::{Decoder, PREFETCH_DISTANCE, append_list, write_list, write_varint};
+
+/// An account that follows more accounts is taken to have targets on every rank worker.
+const MAX_SCANNED_DEGREE: u32 = 32;
 
 /// A part of one base worker's changes in one epoch. Accounts are named by their rank index.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -21,10 +24,19 @@ pub(super) struct GraphDelta {
     pub seed_masses: Vec<(u32, u64)>,
 }
 
+/// What a rank worker knows of the out-edges of one of its accounts.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(C, packed(2))]
+pub(super) struct FanOut {
+    pub degree: u32,
+    /// At least the rank workers of the targets.
+    pub workers: WorkerSet,
+}
+
 /// The change of the accounts that the account at `index` follows.
 pub(super) struct SourceChange<'a> {
     pub index: u32,
-    pub degree: u32,
+    pub fan_out: FanOut,
     /// Present if the account followed none before. It had no share then, and the lists are empty.
     pub id: Option<AccountId>,
     pub added: &'a [Vertex],
@@ -37,10 +49,14 @@ pub(super) fn build(
     units: &Stream<Units>,
     placement: Placement,
 ) -> Stream<GraphDelta> {
+    let base_width = units.scope().partitioner().worker_count();
     let mut builder = units.scope().new_operator("rank.delta");
     let units = builder.new_input(units);
     let (output, deltas) = builder.new_output();
     let (graph, part_bytes) = (graph.clone(), deltas.scope().part_bytes());
+    let rank_workers: Vec<_> = (0..base_width)
+        .map(|base_worker| WorkerSet::from_worker(placement.get_rank_worker(base_worker)))
+        .collect();
     // By direction, the number of changed lists that earlier rounds of the epoch have sent.
     let mut sent_counts = [0; 2];
     builder.build(move |context: &mut Context| {
@@ -50,6 +66,7 @@ pub(super) fn build(
             epoch,
             placement,
             part_bytes,
+            rank_workers: &rank_workers,
         };
         let mut delta = GraphDelta::default();
         for units in units.take(context) {
@@ -79,6 +96,8 @@ struct Encoder<'a> {
     placement: Placement,
     /// A delta takes no further list of a direction once it has this many bytes of them.
     part_bytes: usize,
+    /// The rank worker of each base worker.
+    rank_workers: &'a [WorkerSet],
 }
 
 impl Encoder<'_> {
@@ -113,14 +132,41 @@ impl Encoder<'_> {
 
     /// Encodes the changed lists of `direction` from `position` on, and advances `position`.
     fn encode_part(&self, direction: Direction, position: &mut usize) -> Bytes {
-        let (mut bytes, changes) = (Vec::new(), self.graph.changes(self.epoch));
+        let Some(changes) = self.graph.changes(self.epoch) else {
+            return Bytes::new();
+        };
+        let lists = changes.edges(direction);
+        let mut bytes = Vec::with_capacity(self.part_bytes.min(16 * (lists.len() - *position)));
         while bytes.len() < self.part_bytes
-            && let Some(change) = changes.and_then(|it| it.edges(direction).get(*position))
+            && let Some(change) = lists.get(*position)
         {
+            if direction == Direction::Out {
+                if let Some(later) = lists.get(*position + PREFETCH_DISTANCE) {
+                    self.graph.prefetch_degree(direction, later.index);
+                }
+                if let Some(later) = lists.get(*position + PREFETCH_DISTANCE / 2)
+                    && later.degree() <= MAX_SCANNED_DEGREE
+                {
+                    self.graph.prefetch_neighbors(direction, later.index);
+                }
+            }
             *position += 1;
             self.encode_change(direction, change, &mut bytes);
         }
         bytes.into()
+    }
+
+    /// Returns [`FanOut::workers`] after `change` to an account's out-edges.
+    fn find_target_workers(&self, change: ListChange) -> WorkerSet {
+        if change.degree() > MAX_SCANNED_DEGREE {
+            return WorkerSet(u16::MAX);
+        }
+        let targets = self
+            .graph
+            .neighbors(Direction::Out, change.index, self.epoch);
+        (targets.iter())
+            .map(|&target| self.rank_workers[self.graph.space().worker(target)])
+            .fold(WorkerSet::default(), WorkerSet::union)
     }
 
     fn encode_change(&self, direction: Direction, change: ListChange, bytes: &mut Vec<u8>) {
@@ -128,6 +174,7 @@ impl Encoder<'_> {
         if direction == Direction::Out {
             let is_new = change.previous_degree == 0;
             write_varint(bytes, u64::from(change.degree()) << 1 | u64::from(is_new));
+            bytes.extend_from_slice(&self.find_target_workers(change).0.to_le_bytes());
             if is_new {
                 return write_varint(bytes, self.graph.account_id(change.index));
             }
@@ -145,6 +192,7 @@ pub(super) fn read_source_changes(
     let (mut decoder, mut targets) = (Decoder::new(bytes), Vec::new());
     while !decoder.is_empty() {
         let (index, head) = (decoder.read_u32()?, decoder.read_varint()?);
+        let workers = codec::take_array(&mut decoder.read_bytes(size_of::<WorkerSet>())?)?;
         let (mut id, mut added_count) = (None, 0);
         targets.clear();
         if head & 1 == 1 {
@@ -156,7 +204,10 @@ pub(super) fn read_source_changes(
         let (added, removed) = targets.split_at(added_count);
         visit(SourceChange {
             index,
-            degree: (head >> 1) as u32,
+            fan_out: FanOut {
+                degree: (head >> 1) as u32,
+                workers: WorkerSet(u16::from_le_bytes(workers)),
+            },
             id,
             added,
             removed,

@@ -40,6 +40,7 @@ pub(super) struct ChangePacker {
 impl ChangePacker {
     /// Appends `changes`, whose indexes must be ascending and above those appended before.
     pub fn extend(&mut self, changes: &[Change]) {
+        self.bytes.reserve(3 * changes.len());
         for segment in changes.chunks(SEGMENT_LENGTH) {
             let offset =
                 u32::try_from(self.bytes.len()).expect("one epoch's rank changes exceed 4 GiB");

@@ -25,19 +25,15 @@ pub(super) struct MassBlock {
 }
 
 impl MassBlock {
-    /// Returns the codes of the length, the order and each mass.
+    /// Returns the codes of the length, the order, `masses` and `large_masses`.
     pub fn encode(&self) -> Vec<u8> {
         let order = select_order(self.masses.iter().step_by(16).map(|&mass| mass.into()));
-        let mut large_masses = self.large_masses.iter();
         let mut bytes = Vec::with_capacity(self.masses.len());
         let mut writer = BitWriter::new(&mut bytes);
         writer.write_code(self.masses.len() as u64, 0);
         writer.write_code(order.into(), 0);
-        for &mass in &self.masses {
-            let mass = match mass {
-                LARGE => *large_masses.next().expect("each LARGE mass has a value"),
-                mass => mass.into(),
-            };
+        writer.write_codes(&self.masses, order);
+        for &mass in &self.large_masses {
             writer.write_code(mass, order);
         }
         drop(writer);
@@ -48,13 +44,13 @@ impl MassBlock {
         let mut reader = BitReader::new(bytes);
         let mut masses = vec![0; read_bounded(&mut reader, u16::MAX.into())? as usize];
         let order = read_bounded(&mut reader, MAX_ORDER)?;
-        let mut large_masses = Vec::new();
-        for element in &mut masses {
-            let mass = reader.read_code(order)?;
-            *element = mass.min(LARGE.into()) as u16;
-            if *element == LARGE {
-                large_masses.push(mass);
-            }
+        for mass in &mut masses {
+            *mass = u16::try_from(reader.read_code(order)?).map_err(DecodeError::new)?;
+        }
+        let large_count = masses.iter().filter(|&&mass| mass == LARGE).count();
+        let mut large_masses = vec![0; large_count];
+        for mass in &mut large_masses {
+            *mass = reader.read_code(order)?;
         }
         Ok(Self {
             masses,

@@ -4,13 +4,14 @@ use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use gyre_dataflow::growth::reserve_array;
+use gyre_dataflow::prefetch::prefetch_packed;
 use gyre_dataflow::{DecodeError, TableDelta};
 use hashbrown::HashMap;
 
 use super::changes::{ChangeList, SmallChange, decode_changes, encode_lists};
 use super::mass_block::{LARGE, MassBlock};
 use super::share::Slack;
-use crate::state::{PREFETCH_DISTANCE, RollingSnapshot, SnapshotRecord, grow_to, prefetch};
+use crate::state::{PREFETCH_DISTANCE, RollingSnapshot, SnapshotRecord, grow_to};
 
 const MAX_SLACK: u8 = 15;
 const BLOCK_LENGTH: usize = 4096;
@@ -148,7 +149,7 @@ impl MassColumn {
             // Whether a message fits is unpredictable, so this has no branch on it.
             for (position, &message) in chunk.iter().enumerate() {
                 if let Some(later) = later_messages.next() {
-                    prefetch(cells, later.index as usize);
+                    prefetch_packed(cells, later.index as usize);
                 }
                 let cell = &mut cells[message.index as usize];
                 let down =
@@ -214,7 +215,7 @@ impl MassColumn {
 
     #[inline]
     pub fn prefetch(&self, index: u32) {
-        prefetch(&self.cells.cells, index as usize);
+        prefetch_packed(&self.cells.cells, index as usize);
     }
 
     /// Hands the log and copies of the due blocks to `table`, which encodes them later.

@@ -6,18 +6,40 @@ use gyre_dataflow::{DecodeError, Message, codec};
 use serde::{Deserialize, Serialize};
 
 use super::changes::{ChangeList, decode_changes, encode_lists};
+use crate::graph::Vertex;
+use crate::state::Decoder;
 
-/// One worker's changed shares for all workers of the next iteration, as encoded changes whose index
-/// is the account's vertex.
-pub(super) type ShareChanges = bytes::Bytes;
+/// What one worker's iteration passes to one worker of the next iteration.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ShareBatch {
+    pub worker: usize,
+    /// Where the corrections end in `bytes`, and the changed shares start.
+    pub share_offset: usize,
+    pub bytes: bytes::Bytes,
+}
 
-/// The previous share of an account, for a target that it began (positive) or ceased to follow.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct EdgeCorrection {
-    pub worker: u32,
-    #[serde(with = "postcard::fixint::le")]
-    pub index: u32,
-    pub difference: i64,
+impl ShareBatch {
+    /// Passes each correction to `visit`: the rank index of an account, and the previous share of an
+    /// account that began (positive) or ceased to follow it.
+    #[inline]
+    pub fn read_corrections(&self, mut visit: impl FnMut(u32, i64)) -> Result<(), DecodeError> {
+        let mut bytes = &self.bytes[..self.share_offset];
+        while !bytes.is_empty() {
+            let index = u32::from_le_bytes(codec::take_array(&mut bytes)?);
+            let mut decoder = Decoder::new(bytes);
+            visit(index, decoder.read_signed()?);
+            bytes = decoder.remainder();
+        }
+        Ok(())
+    }
+
+    /// Passes each account whose share changed, and the difference, to `visit`.
+    #[inline]
+    pub fn read_shares(&self, mut visit: impl FnMut(Vertex, i64)) -> Result<(), DecodeError> {
+        decode_changes(&self.bytes[self.share_offset..], |source, difference| {
+            visit(Vertex(source), difference)
+        })
+    }
 }
 
 /// The changes that some iterations made to the masses of one base worker's accounts.
@@ -40,7 +62,7 @@ impl Message for MassReport {
 
     fn decode(bytes: &mut &[u8]) -> Result<Self, DecodeError> {
         let (base_worker, iteration, encoded_changes): (_, _, &[u8]) = codec::decode_next(bytes)?;
-        let mut changes = ChangeList::default();
+        let mut changes = ChangeList::with_capacity(encoded_changes.len());
         decode_changes(encoded_changes, |index, difference| {
             changes.push(index, difference)
         })?;

@@ -4,6 +4,29 @@ use gyre_dataflow::{Dataflow, Scope};
 
 use crate::graph::{Vertex, VertexSpace};
 
+/// A set of rank workers. It has one bit per *class* of workers, which are congruent modulo
+/// [`Self::CLASS_COUNT`], so in a wider group it holds more workers than were added.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct WorkerSet(pub u16);
+
+impl WorkerSet {
+    pub const CLASS_COUNT: usize = u16::BITS as usize;
+
+    pub fn from_worker(worker: usize) -> Self {
+        Self(1 << (worker % Self::CLASS_COUNT))
+    }
+
+    #[inline]
+    pub fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    #[inline]
+    pub fn contains(self, worker: usize) -> bool {
+        self.0 & Self::from_worker(worker).0 != 0
+    }
+}
+
 /// Gives the accounts of base worker b to worker b mod `width` of each rank group, so that each base
 /// worker has one peer per group. A *rank index* interleaves the local indexes of those base workers.
 #[derive(Clone, Copy, Debug)]

@@ -9,11 +9,12 @@ use gyre_dataflow::{
 };
 use gyre_model::RankSettings;
 
-use super::changes::{ChangeList, encode_lists};
+use super::changes::{ChangeList, consolidate_lists};
 use super::edit::SharedRankGraph;
 use super::masses::MassColumn;
-use super::messages::{EdgeCorrection, MassReport, ShareChanges};
+use super::messages::{MassReport, ShareBatch};
 use super::placement::Placement;
+use super::share_writer::ShareWriter;
 use super::sources::EpochEdits;
 use super::step::{Step, StepBuffers};
 
@@ -37,10 +38,8 @@ pub(super) fn build(
     settings: RankSettings,
 ) -> Stream<MassReport> {
     let (share_feedback, received_shares) = rank_loop.feedback();
-    let (correction_feedback, received_corrections) = rank_loop.feedback();
     let mut builder = rank_loop.new_operator("rank.propagate");
     let (share_output, shares) = builder.new_output();
-    let (correction_output, corrections) = builder.new_output();
     let (report_output, reports) = builder.new_output();
 
     let report_interval = if region.is_on_base_group() {
@@ -67,26 +66,21 @@ pub(super) fn build(
         worker,
         seed_masses: builder.new_input(&rank_loop.enter(&seed_masses)),
         shares: builder.new_input(&received_shares),
-        corrections: builder.new_input(&received_corrections),
         share_output,
-        correction_output,
         report_output,
         stages: rank_loop
             .iterations()
             .zip(next_iterations)
             .map(create_stage)
             .collect(),
-        min_reported_share_bytes: region.part_bytes() / 2,
+        min_reported_share_bytes: region.part_bytes() / 4,
         unreported_lists: BTreeMap::new(),
         buffers: StepBuffers::default(),
+        share_writer: ShareWriter::new(region.partitioner().worker_count()),
     };
     builder.build(operator);
 
-    share_feedback.connect(&shares, Route::broadcast());
-    correction_feedback.connect(
-        &corrections,
-        Route::to(|it: &EdgeCorrection| it.worker as usize),
-    );
+    share_feedback.connect(&shares, Route::to(|batch: &ShareBatch| batch.worker));
     (reports.leave()).flat_map(move |report| split_report(report, placement, worker))
 }
 
@@ -102,14 +96,16 @@ fn split_report(
     } = report;
     let base_workers = placement.list_base_workers(rank_worker);
     if lists.len() > 1 || !placement.has_equal_widths() {
-        let mut parts = vec![ChangeList::default(); base_workers.len()];
-        lists
-            .iter()
-            .flat_map(|list| list.iter())
-            .for_each(|change| {
+        let capacity = lists.iter().map(|list| list.len()).sum::<usize>() / base_workers.len();
+        let create_part = |_| ChangeList::with_capacity(capacity);
+        let mut parts = Vec::from_iter((0..base_workers.len()).map(create_part));
+        // The parts are then sorted, which their encoding detects.
+        consolidate_lists(&Vec::from_iter(lists.iter().map(Arc::as_ref)), |changes| {
+            for change in changes {
                 let (position, index) = placement.split_index(change.index);
                 parts[position].push(index, change.difference);
-            });
+            }
+        });
         lists = parts.into_iter().map(Arc::new).collect();
     }
     (base_workers.zip(lists))
@@ -134,10 +130,8 @@ struct Propagate {
     placement: Placement,
     worker: usize,
     seed_masses: Input<(u32, u64)>,
-    shares: Input<ShareChanges>,
-    corrections: Input<EdgeCorrection>,
-    share_output: Output<ShareChanges>,
-    correction_output: Output<EdgeCorrection>,
+    shares: Input<ShareBatch>,
+    share_output: Output<ShareBatch>,
     report_output: Output<UnsplitReport>,
     /// The iterations of this worker's group.
     stages: BTreeMap<u32, Stage>,
@@ -145,6 +139,7 @@ struct Propagate {
     min_reported_share_bytes: usize,
     unreported_lists: BTreeMap<Epoch, Vec<Arc<ChangeList>>>,
     buffers: StepBuffers,
+    share_writer: ShareWriter,
 }
 
 impl Operator for Propagate {
@@ -171,33 +166,24 @@ impl Operator for Propagate {
             },
             masses: &mut stage.masses,
             buffers: &mut self.buffers,
+            share_writer: &mut self.share_writer,
         };
         step.touch_edited_accounts();
         for (index, mass) in self.seed_masses.take(context) {
             step.assign_mass(index, mass);
         }
         let shares = self.shares.take(context);
-        step.receive_corrections(&self.corrections.take(context));
-        step.receive_shares(shares.iter().map(|bytes| &bytes[..]));
-        step.compare_shares(&mut self.correction_output.buffer());
+        step.receive_batches(&shares);
+        step.compare_shares();
+        self.share_output.send_all(self.share_writer.take_batches());
 
-        let StepBuffers {
-            mass_changes,
-            share_changes,
-            ..
-        } = &mut self.buffers;
-        if share_changes.len() > 0 {
-            let mut bytes = Vec::new();
-            encode_lists(&[share_changes], &mut bytes);
-            self.share_output.send(bytes.into());
-            share_changes.clear();
-        }
+        let mass_changes = &mut self.buffers.mass_changes;
         let changes = Arc::new(mass_changes.clone());
         mass_changes.clear();
         stage.masses.log_changes(&changes);
         let mut lists = self.unreported_lists.remove(&epoch).unwrap_or_default();
         lists.push(changes);
-        let share_byte_count: usize = shares.iter().map(ShareChanges::len).sum();
+        let share_byte_count: usize = shares.iter().map(|batch| batch.bytes.len()).sum();
         if stage.is_reported || share_byte_count >= self.min_reported_share_bytes {
             self.report_output.send(UnsplitReport { iteration, lists });
         } else {

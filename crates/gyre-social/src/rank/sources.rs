@@ -1,13 +1,15 @@
-//! What the shares of one rank worker's accounts depend on: their ids and out-degrees.
+//! What the shares of one rank worker's accounts depend on: their ids and fan-outs.
 
 use std::collections::VecDeque;
 
-use gyre_dataflow::{DecodeError, Epoch, MAX_EPOCHS_IN_FLIGHT, TableDelta};
+use gyre_dataflow::{DecodeError, Epoch, TableDelta, codec};
 use gyre_model::AccountId;
 
-use super::delta::{SourceChange, read_source_changes};
-use super::placement::Placement;
-use crate::state::{Decoder, RollingSnapshot, SnapshotRecord, grow_to, prefetch, write_varint};
+use super::delta::{FanOut, SourceChange, read_source_changes};
+use super::placement::{Placement, WorkerSet};
+use crate::state::{
+    Decoder, Lookahead, RollingSnapshot, SnapshotRecord, grow_to, prefetch, write_varint,
+};
 
 const BLOCK_LENGTH: usize = 4096;
 
@@ -15,9 +17,9 @@ const BLOCK_LENGTH: usize = 4096;
 struct Source {
     /// Valid in every epoch in which the degree is not 0.
     id: AccountId,
-    degree: u32,
-    /// The low bits of the newest epoch that changed the degree.
-    edit_epoch: u32,
+    fan_out: FanOut,
+    /// The low bits of the newest epoch that changed the out-edges.
+    edit_epoch: u16,
 }
 
 /// An account whose out-edges an epoch changed.
@@ -25,8 +27,8 @@ struct Source {
 pub(super) struct SourceEdit {
     pub id: AccountId,
     pub index: u32,
-    pub previous_degree: u32,
-    pub degree: u32,
+    pub previous_fan_out: FanOut,
+    pub fan_out: FanOut,
     /// Where its added targets start in [`EpochEdits::targets`], where its removed ones do, and
     /// where they end.
     pub target_offsets: [u32; 3],
@@ -46,6 +48,7 @@ pub(super) struct Sources {
     sources: Vec<Source>,
     /// Oldest first.
     recent_edits: VecDeque<(Epoch, EpochEdits)>,
+    newest_epoch: Epoch,
     snapshot: RollingSnapshot,
 }
 
@@ -54,6 +57,7 @@ impl Default for Sources {
         Self {
             sources: Vec::new(),
             recent_edits: VecDeque::new(),
+            newest_epoch: 0,
             snapshot: RollingSnapshot::new(2),
         }
     }
@@ -69,26 +73,29 @@ impl Sources {
         prefetch(&self.sources, index as usize);
     }
 
-    /// Returns the id and the out-degree of the account at `index` at the end of `epoch`.
+    /// Returns the id and the fan-out of the account at `index` at the end of `epoch`.
     #[inline]
-    pub fn get(&self, index: u32, epoch: Epoch) -> (AccountId, u32) {
+    pub fn get(&self, index: u32, epoch: Epoch) -> (AccountId, FanOut) {
         let source = self
             .sources
             .get(index as usize)
             .copied()
             .unwrap_or_default();
-        let distance = source.edit_epoch.wrapping_sub((epoch + 1) as u32);
-        let earlier_degree = (distance < MAX_EPOCHS_IN_FLIGHT as u32)
-            .then(|| self.find_degree_before_later_edits(index, epoch));
-        (source.id, earlier_degree.flatten().unwrap_or(source.degree))
+        let age = (self.newest_epoch as u16).wrapping_sub(source.edit_epoch);
+        let earlier_fan_out = (epoch + Epoch::from(age) < self.newest_epoch)
+            .then(|| self.find_fan_out_before_later_edits(index, epoch));
+        (
+            source.id,
+            earlier_fan_out.flatten().unwrap_or(source.fan_out),
+        )
     }
 
     #[inline(never)]
-    fn find_degree_before_later_edits(&self, index: u32, epoch: Epoch) -> Option<u32> {
+    fn find_fan_out_before_later_edits(&self, index: u32, epoch: Epoch) -> Option<FanOut> {
         let mut later_edits = self.recent_edits.iter().filter(|entry| entry.0 > epoch);
         later_edits.find_map(|(_, EpochEdits { sources, .. })| {
             let position = sources.binary_search_by_key(&index, |edit| edit.index);
-            Some(sources[position.ok()?].previous_degree)
+            Some(sources[position.ok()?].previous_fan_out)
         })
     }
 
@@ -108,37 +115,60 @@ impl Sources {
         let (mut edits, mut change_count) = (EpochEdits::default(), 0);
         let apply_change = |change: SourceChange| {
             change_count += 1;
-            let (previous_degree, source) = self.update_source(&change);
-            source.edit_epoch = epoch as u32;
             let Some(placement) = placement else {
-                return;
+                return self.assign_source(&change);
             };
             let target_offsets = [&[], change.added, change.removed].map(|targets| {
                 (edits.targets).extend(targets.iter().map(|&it| placement.locate_vertex(it)));
                 edits.targets.len() as u32
             });
             edits.sources.push(SourceEdit {
-                id: source.id,
+                id: change.id.unwrap_or_default(),
                 index: change.index,
-                previous_degree,
-                degree: change.degree,
+                previous_fan_out: FanOut::default(),
+                fan_out: change.fan_out,
                 target_offsets,
             });
         };
         read_source_changes(source_changes, apply_change).expect("rank.delta writes valid deltas");
+        edits.sources.sort_by_key(|edit| edit.index);
+        self.apply_edits(epoch, &mut edits.sources);
         (self.snapshot).record_changes(change_count, self.sources.len(), |log| {
             log.extend_from_slice(source_changes)
         });
-        edits.sources.sort_by_key(|edit| edit.index);
         self.recent_edits.push_back((epoch, edits));
+        self.newest_epoch = epoch;
     }
 
-    /// Returns the previous degree and the updated account.
-    fn update_source(&mut self, change: &SourceChange) -> (u32, &mut Source) {
+    /// Stores the new fan-outs of the sorted `edits`, and fills in their ids and previous fan-outs.
+    fn apply_edits(&mut self, epoch: Epoch, edits: &mut [SourceEdit]) {
+        let indexes = Vec::from_iter(edits.iter().map(|edit| edit.index));
+        grow_to(
+            &mut self.sources,
+            indexes.last().map_or(0, |&it| it as usize + 1),
+        );
+        let mut lookahead = Lookahead::new(indexes);
+        for edit in edits {
+            lookahead.advance(|later| self.prefetch(later));
+            let source = &mut self.sources[edit.index as usize];
+            edit.previous_fan_out = source.fan_out;
+            if source.fan_out.degree > 0 {
+                edit.id = source.id;
+            }
+            *source = Source {
+                id: edit.id,
+                fan_out: edit.fan_out,
+                edit_epoch: epoch as u16,
+            };
+        }
+    }
+
+    /// Applies a `change` that no epoch in flight must undo.
+    fn assign_source(&mut self, change: &SourceChange) {
         grow_to(&mut self.sources, change.index as usize + 1);
         let source = &mut self.sources[change.index as usize];
         source.id = change.id.unwrap_or(source.id);
-        (std::mem::replace(&mut source.degree, change.degree), source)
+        source.fan_out = change.fan_out;
     }
 
     pub fn retire_epoch(&mut self, epoch: Epoch) {
@@ -156,8 +186,9 @@ impl Sources {
                 .iter()
                 .take(BLOCK_LENGTH)
             {
-                write_varint(bytes, source.degree.into());
-                if source.degree > 0 {
+                write_varint(bytes, source.fan_out.degree.into());
+                if source.fan_out.degree > 0 {
+                    bytes.extend_from_slice(&source.fan_out.workers.0.to_le_bytes());
                     bytes.extend_from_slice(&source.id.to_le_bytes());
                 }
             }
@@ -172,18 +203,19 @@ impl Sources {
                 while !decoder.is_empty() {
                     grow_to(&mut self.sources, index + 1);
                     let source = &mut self.sources[index];
-                    source.degree = decoder.read_u32()?;
-                    if source.degree > 0 {
-                        let bytes = decoder.read_bytes(size_of::<AccountId>())?;
-                        source.id =
-                            AccountId::from_le_bytes(bytes.try_into().map_err(DecodeError::new)?);
+                    source.fan_out.degree = decoder.read_u32()?;
+                    if source.fan_out.degree > 0 {
+                        let bytes = &mut decoder
+                            .read_bytes(size_of::<WorkerSet>() + size_of::<AccountId>())?;
+                        source.fan_out.workers.0 = u16::from_le_bytes(codec::take_array(bytes)?);
+                        source.id = AccountId::from_le_bytes(codec::take_array(bytes)?);
                     }
                     index += 1;
                 }
             }
             SnapshotRecord::Log(scope) => read_source_changes(value, |change| {
                 if scope.contains(change.index as usize / BLOCK_LENGTH) {
-                    self.update_source(&change);
+                    self.assign_source(&change);
                 }
             })?,
         }

@@ -7,12 +7,15 @@ use std::borrow::Cow;
 use gyre_dataflow::Epoch;
 use gyre_model::AccountId;
 
-use super::changes::{ChangeList, SmallChange, decode_changes};
+use super::changes::{ChangeList, SmallChange};
+use super::delta::FanOut;
 use super::edit::RankGraph;
 use super::masses::{MAX_CHUNK_LENGTH, MassColumn};
-use super::messages::EdgeCorrection;
+use super::messages::ShareBatch;
 use super::placement::Placement;
+use super::radix_sort::sort_by_radix;
 use super::share::{ShareFunction, Slack};
+use super::share_writer::ShareWriter;
 use super::sources::EpochEdits;
 use crate::graph::Vertex;
 use crate::state::{Bitmap, Lookahead, prefetch};
@@ -35,15 +38,16 @@ struct TouchedAccount {
 /// The working memory of all iterations. Reusing it keeps it in the cache.
 #[derive(Debug, Default)]
 pub(super) struct StepBuffers {
-    /// The accounts whose out-edges changed, in that order, and then the accounts that received
-    /// more than their slack. None of them has any slack until the masses are final.
+    /// The previous masses of the accounts whose out-edges changed, in the order of the edits.
+    edited_masses: Vec<u64>,
+    /// The other accounts that received more than their slack.
     touched_accounts: Vec<TouchedAccount>,
+    /// The accounts of both kinds. None of them has any slack until the masses are final.
     touched_indexes: Bitmap,
     /// The messages that have not been added to the masses.
     messages: Vec<SmallChange>,
-    /// The result of a step: the changes of the masses by rank index, and of the shares by vertex.
+    /// The changes that a step made to the masses, by rank index.
     pub mass_changes: ChangeList,
-    pub share_changes: ChangeList,
 }
 
 /// The state that one iteration of one epoch reads and writes.
@@ -58,6 +62,7 @@ pub(super) struct Step<'a> {
     pub damping_percent: u32,
     pub masses: &'a mut MassColumn,
     pub buffers: &'a mut StepBuffers,
+    pub share_writer: &'a mut ShareWriter,
 }
 
 impl<'a> Step<'a> {
@@ -66,7 +71,8 @@ impl<'a> Step<'a> {
         let mut lookahead = Lookahead::new(&self.edits.sources);
         for edit in &self.edits.sources {
             lookahead.advance(|later| self.masses.prefetch(later.index));
-            self.touch_account(edit.index, self.masses.get(edit.index));
+            self.buffers.touched_indexes.insert(edit.index);
+            self.buffers.edited_masses.push(self.masses.get(edit.index));
             self.masses.set_slack(edit.index, Slack::NONE);
         }
     }
@@ -76,26 +82,24 @@ impl<'a> Step<'a> {
         self.add_large_message(index, mass.wrapping_sub(self.masses.get(index)) as i64);
     }
 
-    pub fn receive_corrections(&mut self, corrections: &[EdgeCorrection]) {
-        for correction in corrections {
-            self.push_messages(&[correction.index], correction.difference);
-        }
-    }
-
-    /// Adds each of the encoded `share_changes` to the masses of the local accounts that its
-    /// source follows.
-    pub fn receive_shares<'b>(&mut self, share_changes: impl Iterator<Item = &'b [u8]>) {
+    /// Adds the corrections of `batches` to the masses, and each changed share to the masses of the
+    /// local accounts that its source follows.
+    pub fn receive_batches(&mut self, batches: &[ShareBatch]) {
         let mut shares = Vec::with_capacity(SHARE_CHUNK_LENGTH);
         let mut lists = Vec::with_capacity(SHARE_CHUNK_LENGTH);
-        for bytes in share_changes {
+        for batch in batches {
+            (batch.read_corrections(|index, difference| self.push_messages(&[index], difference)))
+                .expect("rank.propagate writes valid corrections");
             let push_share = |source, difference| {
-                self.graph.edges.prefetch_source(Vertex(source));
-                shares.push((Vertex(source), difference));
+                self.graph.edges.prefetch_source(source);
+                shares.push((source, difference));
                 if shares.len() == SHARE_CHUNK_LENGTH {
                     self.advance_shares(&mut shares, &mut lists);
                 }
             };
-            decode_changes(bytes, push_share).expect("rank.propagate writes valid changes");
+            batch
+                .read_shares(push_share)
+                .expect("rank.propagate writes valid changes");
         }
         self.advance_shares(&mut shares, &mut lists);
         self.advance_shares(&mut shares, &mut lists);
@@ -163,11 +167,6 @@ impl<'a> Step<'a> {
     #[cold]
     fn add_large_message(&mut self, index: u32, difference: i64) {
         let previous_mass = self.masses.add_beyond_slack(index, difference);
-        self.touch_account(index, previous_mass);
-    }
-
-    #[inline]
-    fn touch_account(&mut self, index: u32, previous_mass: u64) {
         if self.buffers.touched_indexes.insert(index) {
             (self.buffers.touched_accounts).push(TouchedAccount {
                 index,
@@ -178,52 +177,68 @@ impl<'a> Step<'a> {
 
     /// Finds the shares that changed, once all input has been received.
     ///
-    /// An added edge gets the previous share by one of `corrections`, and a removed edge loses it.
+    /// An added edge gets the previous share by a correction, and a removed edge loses it.
     /// After that, every edge of the account's current list needs the same difference.
-    pub fn compare_shares(&mut self, corrections: &mut Vec<EdgeCorrection>) {
+    pub fn compare_shares(&mut self) {
         self.add_messages();
-        let mut touched_accounts = std::mem::take(&mut self.buffers.touched_accounts);
-        let (edited_accounts, other_accounts) = touched_accounts.split_at(self.edits.sources.len());
+        self.finish_edited_accounts();
+        self.share_writer.encode_shares();
 
-        corrections.reserve(self.edits.targets.len());
-        for (edit, &account) in self.edits.sources.iter().zip(edited_accounts) {
-            let previous_function = self.create_share_function(edit.id, edit.previous_degree);
-            let (previous_share, _) = previous_function.evaluate(account.previous_mass);
-            if previous_share != 0 {
-                let [start, removed_start, end] = edit.target_offsets;
-                corrections.extend((start..end).map(|position| {
-                    let (worker, index) = self.edits.targets[position as usize];
-                    let sign = if position < removed_start { 1 } else { -1 };
-                    EdgeCorrection {
-                        worker,
-                        index,
-                        difference: (previous_share as i64).wrapping_mul(sign),
-                    }
-                }));
-            }
-            let function = self.create_share_function(edit.id, edit.degree);
-            self.finish_account(account, previous_share, function);
-        }
-
-        let mut lookahead = Lookahead::new(other_accounts);
-        for &account in other_accounts {
+        let mut accounts = std::mem::take(&mut self.buffers.touched_accounts);
+        // The order in which they were touched depends on the slack, which a restore forgets.
+        sort_by_radix(&mut accounts, |account| account.index);
+        let mut lookahead = Lookahead::new(&accounts);
+        for &account in &accounts {
             lookahead.advance(|later| {
                 self.graph.sources.prefetch(later.index);
                 self.masses.prefetch(later.index);
             });
-            let (id, out_degree) = self.graph.sources.get(account.index, self.epoch);
-            let function = self.create_share_function(id, out_degree);
+            let (id, fan_out) = self.graph.sources.get(account.index, self.epoch);
+            let function = self.create_share_function(id, fan_out);
             let (previous_share, _) = function.evaluate(account.previous_mass);
-            self.finish_account(account, previous_share, function);
+            self.finish_account(account, previous_share, function, fan_out);
         }
-        touched_accounts.clear();
-        touched_accounts.shrink_to(MAX_RETAINED_ACCOUNT_COUNT);
-        self.buffers.touched_accounts = touched_accounts;
+        accounts.clear();
+        accounts.shrink_to(MAX_RETAINED_ACCOUNT_COUNT);
+        self.buffers.touched_accounts = accounts;
+    }
+
+    #[inline(never)]
+    fn finish_edited_accounts(&mut self) {
+        let mut previous_masses = std::mem::take(&mut self.buffers.edited_masses);
+        let mut lookahead = Lookahead::new(&self.edits.sources);
+        for (edit, previous_mass) in self.edits.sources.iter().zip(previous_masses.drain(..)) {
+            lookahead.advance(|later| self.masses.prefetch(later.index));
+            let previous_function = self.create_share_function(edit.id, edit.previous_fan_out);
+            let function = self.create_share_function(edit.id, edit.fan_out);
+            let (previous_share, _) = previous_function.evaluate(previous_mass);
+            if previous_share != 0 {
+                let [start, removed_start, end] = edit.target_offsets;
+                for position in start..end {
+                    let (worker, index) = self.edits.targets[position as usize];
+                    let sign = if position < removed_start { 1 } else { -1 };
+                    let difference = (previous_share as i64).wrapping_mul(sign);
+                    self.share_writer.push_correction(worker, index, difference);
+                }
+            }
+            let account = TouchedAccount {
+                index: edit.index,
+                previous_mass,
+            };
+            self.finish_account(account, previous_share, function, edit.fan_out);
+        }
+        previous_masses.shrink_to(MAX_RETAINED_ACCOUNT_COUNT);
+        self.buffers.edited_masses = previous_masses;
     }
 
     #[inline]
-    fn create_share_function(&self, account: AccountId, out_degree: u32) -> ShareFunction {
-        ShareFunction::new(self.damping_percent, account, self.iteration, out_degree)
+    fn create_share_function(&self, account: AccountId, fan_out: FanOut) -> ShareFunction {
+        ShareFunction::new(
+            self.damping_percent,
+            account,
+            self.iteration,
+            fan_out.degree,
+        )
     }
 
     #[inline(always)]
@@ -235,6 +250,7 @@ impl<'a> Step<'a> {
         }: TouchedAccount,
         previous_share: u64,
         function: ShareFunction,
+        fan_out: FanOut,
     ) {
         self.buffers.touched_indexes.remove(index);
         let mass = self.masses.get(index);
@@ -245,7 +261,9 @@ impl<'a> Step<'a> {
         }
         if share != previous_share {
             let vertex = self.placement.get_vertex(self.worker, index);
-            (self.buffers.share_changes).push(vertex.0, share.wrapping_sub(previous_share) as i64);
+            let difference = share.wrapping_sub(previous_share) as i64;
+            self.share_writer
+                .push_share(vertex, difference, fan_out.workers);
         }
     }
 }
