@@ -18,6 +18,7 @@
 //! with the rest.
 
 mod election;
+mod members;
 mod output;
 mod rule;
 mod slots;

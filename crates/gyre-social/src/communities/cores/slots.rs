@@ -1,11 +1,10 @@
 //! The state of each account at one stage, in an array by local index.
 
+use gyre_dataflow::prefetch::prefetch_packed;
 use gyre_dataflow::{DecodeError, TableDelta};
 
 use crate::communities::labels::CoreSet;
-use crate::state::{
-    Bitmap, Decoder, RollingSnapshot, SnapshotRecord, grow_to, prefetch, write_varint,
-};
+use crate::state::{Bitmap, Decoder, RollingSnapshot, SnapshotRecord, grow_to, write_varint};
 
 /// What a stage does with an account.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -71,7 +70,7 @@ impl Slots {
 
     #[inline]
     pub fn prefetch(&self, index: u32) {
-        prefetch(&self.slots, index as usize);
+        prefetch_packed(&self.slots, index as usize);
     }
 
     #[inline]
@@ -95,6 +94,11 @@ impl Slots {
         (0..)
             .zip(self.slots.iter().copied())
             .filter(|(_, slot)| slot.role != Role::Ineligible)
+    }
+
+    /// Iterates over the indexes of the accounts with the eligible `role`.
+    pub fn list_indexes(&self, role: Role) -> impl Iterator<Item = u32> {
+        (self.iter_eligible()).filter_map(move |(index, slot)| (slot.role == role).then_some(index))
     }
 
     pub fn checkpoint(&mut self, table: &mut TableDelta) {

@@ -1,12 +1,10 @@
 //! One iteration of the core loop.
 
-use std::collections::BTreeSet;
-
 use gyre_dataflow::codec::decode;
 use gyre_dataflow::{DecodeError, Epoch, StateWriter};
-use gyre_model::AccountId;
 
 use super::election::Candidates;
+use super::members::Members;
 use super::output::{Environment, StageOutput, Transition};
 use super::rule::{
     CoreKind, Rule, compute_join_divisor, compute_root_neighbor_limit, draw_promotion_divisor,
@@ -14,7 +12,6 @@ use super::rule::{
 use super::slots::{Role, Slot, Slots};
 use super::totals::{Coverage, StageTotals, Volume};
 use super::update::{AccountUpdate, get_degree};
-use crate::communities::aggregate::Aggregate;
 use crate::communities::parameters::Parameters;
 use crate::communities::reject_table;
 use crate::graph::{Graph, Vertex};
@@ -50,8 +47,7 @@ pub(super) struct Stage {
     rule: Rule,
     slots: Slots,
     /// The accounts with [`Role::Member`].
-    members: BTreeSet<AccountId>,
-    member_aggregate: Aggregate,
+    members: Members,
     /// The accounts with [`Role::Outside`].
     outside: Volume,
     /// Empty except at an election stage.
@@ -68,8 +64,7 @@ impl Stage {
             core,
             rule,
             slots: Slots::default(),
-            members: BTreeSet::new(),
-            member_aggregate: Aggregate::default(),
+            members: Members::default(),
             outside: Volume::default(),
             candidates: Candidates::default(),
             is_finished_core_present: false,
@@ -110,12 +105,13 @@ impl Stage {
         }
 
         let mut output = StageOutput::default();
+        output.updates.reserve(visits.len());
         let join_divisor = compute_join_divisor(&coverage);
         let is_after_root = coverage.members.size == 1;
         for visit in visits {
             self.visited.remove(visit.update.index);
-            let is_full = is_after_root
-                && self.members.len() as u64 >= compute_root_neighbor_limit(self.outside);
+            let is_full =
+                is_after_root && self.members.count() >= compute_root_neighbor_limit(self.outside);
             let join_divisor = if is_full {
                 0
             } else if visit.old_slot.role == Role::Outside && !coverage.has_new_rule {
@@ -135,7 +131,9 @@ impl Stage {
             }
             output.add_transition(&transition, self.core, self.rule, environment);
         }
-        self.member_aggregate.smallest_account = self.members.first().copied();
+        let graph = environment.graph;
+        let all_members = (self.slots.list_indexes(Role::Member)).map(|it| graph.account_id(it));
+        let members = self.members.get_aggregate(all_members, graph.index_count());
 
         if let Some(core) = self.get_finished_core() {
             let was_present = std::mem::replace(
@@ -154,7 +152,7 @@ impl Stage {
             let totals = StageTotals {
                 candidate,
                 outside: self.outside,
-                members: self.member_aggregate,
+                members,
             };
             output.totals = Some((totals, coverage));
         }
@@ -266,12 +264,7 @@ impl Stage {
         }
         if let Some(difference) = transition.get_role_difference(Role::Member) {
             let account = environment.graph.account_id(update.index);
-            self.member_aggregate.count_account(account, difference);
-            if difference > 0 {
-                self.members.insert(account);
-            } else {
-                self.members.remove(&account);
-            }
+            self.members.count_account(account, difference);
         }
     }
 
@@ -308,15 +301,9 @@ impl Stage {
 
     /// Derives the state that is not checkpointed from the slots and from `graph` as of `epoch`.
     pub fn finish_restore(&mut self, graph: &Graph, epoch: Epoch, parameters: &Parameters) {
-        let list_indexes = |role| {
-            let slots = self.slots.iter_eligible();
-            slots.filter_map(move |(index, slot)| (slot.role == role).then_some(index))
-        };
-        self.members = list_indexes(Role::Member)
-            .map(|index| graph.account_id(index))
-            .collect();
-        self.member_aggregate = self.members.iter().copied().collect();
-        for index in list_indexes(Role::Outside) {
+        let member_indexes = self.slots.list_indexes(Role::Member);
+        self.members = Members::from_accounts(member_indexes.map(|index| graph.account_id(index)));
+        for index in self.slots.list_indexes(Role::Outside) {
             self.outside
                 .add_account(get_degree(graph, index, epoch), parameters);
         }
