@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::rc::Rc;
 
 use super::{Message, OperatorBuilder, Output, Route, Scope, Stream};
-use crate::progress::{Edge, Location, PathSummary};
+use crate::progress::{Edge, Location, LoopLimit, PathSummary};
 use crate::{Context, Iteration};
 
 /// The iterations at which a vertex runs without input, once the vertex `trigger` has run.
@@ -225,6 +225,10 @@ impl<T: Message> BoundedFeedback<T> {
         let mut limiter = scope.new_operator("limit iterations");
         let input = limiter.new_input(stream);
         let (limited_output, limited) = limiter.new_output();
+        scope.graph().loop_limits.push(LoopLimit {
+            location: limiter.location(),
+            last_counter: end.saturating_sub(1),
+        });
         limiter.build_stateless(move |context: &mut Context| {
             let records = input.take(context);
             if context.iteration().counter() + 1 < end {

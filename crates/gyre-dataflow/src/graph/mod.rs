@@ -32,7 +32,7 @@ use validation::DeclaredLink;
 pub use validation::GraphError;
 pub(crate) use validation::Validator;
 
-use crate::progress::{Edge, Location};
+use crate::progress::{Edge, Location, LoopLimit};
 use crate::{
     Context, Grid, InputBatch, Iteration, Operator, Partitioner, WorkerGroup, WorkerLayout,
 };
@@ -94,6 +94,7 @@ pub(crate) struct Graph {
     /// `None` from the creation of an operator's builder until it is built.
     pub(crate) vertices: Vec<Option<Vertex>>,
     pub(crate) edges: Vec<Edge>,
+    pub(crate) loop_limits: Vec<LoopLimit>,
     pub(crate) channels: Vec<Rc<dyn Channel>>,
     /// The links between different groups.
     pub(crate) links: Vec<Link>,

@@ -4,7 +4,7 @@ mod reachability;
 mod summary;
 
 pub use reachability::insert_minimal;
-pub(crate) use reachability::{Edge, Reachability};
+pub(crate) use reachability::{Edge, LoopLimit, Reachability};
 use serde::{Deserialize, Serialize};
 pub(crate) use summary::PathSummary;
 

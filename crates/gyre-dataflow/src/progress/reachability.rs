@@ -4,7 +4,7 @@
 //! pointstamps can send along it. A *remote* path crosses at least one, so any worker's can.
 
 use super::{Location, PathSummary, Pointstamp};
-use crate::MAX_LOOP_DEPTH;
+use crate::{Iteration, MAX_LOOP_DEPTH};
 
 /// An edge of the dataflow graph.
 pub(crate) struct Edge {
@@ -12,6 +12,12 @@ pub(crate) struct Edge {
     pub(crate) target: Location,
     pub(crate) summary: PathSummary,
     pub(crate) is_remote: bool,
+}
+
+/// A vertex in an outermost loop that sends nothing from the iteration `last_counter` on.
+pub(crate) struct LoopLimit {
+    pub(crate) location: Location,
+    pub(crate) last_counter: u32,
 }
 
 /// The minimal summaries of the paths between two vertices.
@@ -22,32 +28,44 @@ struct Paths {
 }
 
 /// The minimal path summaries between all pairs of vertices.
+///
+/// The paths from one source form a *row*. Row `location` has all paths from that vertex.
 pub(crate) struct Reachability {
     vertex_count: usize,
     /// The distinct lists of summaries. They are few, so they stay in the cache.
     summary_lists: Vec<Vec<PathSummary>>,
-    /// An index into `summary_lists` by source, then target, then local before remote. A vertex
+    /// An index into `summary_lists` by row, then target, then local before remote. A vertex
     /// reaches itself locally by the empty path.
     list_indexes: Vec<u32>,
-    /// By source: whether it has any remote path.
+    /// By row: whether it has any remote path.
     has_remote_path: Vec<bool>,
+    /// By source: the counter from which every limit of its loop drops its records, and the row
+    /// without the paths through them. It saves the round that would find the loop empty.
+    final_rows: Vec<(u32, u32)>,
 }
 
 impl Reachability {
     /// Summarizes the graph whose vertex at index `location` lies inside `depths[location]` loops.
     ///
     /// Returns a vertex on a cycle that advances no loop counter as the error.
-    pub(crate) fn new(depths: &[u8], edges: &[Edge]) -> Result<Self, Location> {
+    pub(crate) fn new(
+        depths: &[u8],
+        edges: &[Edge],
+        limits: &[LoopLimit],
+    ) -> Result<Self, Location> {
         let mut outgoing_edges = vec![Vec::new(); depths.len()];
         for edge in edges {
             outgoing_edges[edge.source].push(edge);
         }
-        let summarize_from = |source: Location| {
+        let summarize_from = |source: Location, closed_locations: &[Location]| {
             let identity = PathSummary::between(depths[source], depths[source]);
             let mut paths = vec![Paths::default(); depths.len()];
             paths[source].local.push(identity);
             let mut worklist = vec![(source, identity, false)];
             while let Some((location, summary, was_remote)) = worklist.pop() {
+                if closed_locations.contains(&location) {
+                    continue;
+                }
                 for edge in &outgoing_edges[location] {
                     let extended = summary.followed_by(&edge.summary);
                     if edge.target == source && !extended.advances() {
@@ -63,38 +81,68 @@ impl Reachability {
             }
             Ok(paths)
         };
-        let (mut summary_lists, mut list_indexes) = (Vec::new(), Vec::new());
-        let mut has_remote_path = Vec::new();
+        let mut result = Self {
+            vertex_count: depths.len(),
+            summary_lists: Vec::new(),
+            list_indexes: Vec::new(),
+            has_remote_path: Vec::new(),
+            final_rows: (0..depths.len() as u32).map(|row| (0, row)).collect(),
+        };
         for source in 0..depths.len() {
-            let paths = summarize_from(source)?;
-            has_remote_path.push(paths.iter().any(|paths| !paths.remote.is_empty()));
-            for list in paths
-                .into_iter()
-                .flat_map(|paths| [paths.local, paths.remote])
-            {
-                let index = summary_lists.iter().position(|other| *other == list);
-                list_indexes.push(index.unwrap_or(summary_lists.len()) as u32);
-                summary_lists.extend(index.is_none().then_some(list));
+            result.push_row(summarize_from(source, &[])?);
+        }
+        for (source, &depth) in depths.iter().enumerate().filter(|it| *it.1 > 0) {
+            let find_final_counter = |limit: &LoopLimit| {
+                let distance = result.find_loop_distance(source, depth, limit.location)?;
+                Some((limit.location, limit.last_counter.saturating_sub(distance)))
+            };
+            let (locations, counters): (Vec<_>, Vec<_>) =
+                limits.iter().filter_map(find_final_counter).unzip();
+            if let Some(counter) = counters.into_iter().max() {
+                result.final_rows[source] = (counter, result.has_remote_path.len() as u32);
+                result.push_row(summarize_from(source, &locations)?);
             }
         }
-        Ok(Self {
-            vertex_count: depths.len(),
-            summary_lists,
-            list_indexes,
-            has_remote_path,
-        })
+        Ok(result)
+    }
+
+    fn push_row(&mut self, row: Vec<Paths>) {
+        (self.has_remote_path).push(row.iter().any(|paths| !paths.remote.is_empty()));
+        for list in row.into_iter().flat_map(|it| [it.local, it.remote]) {
+            let index = self.summary_lists.iter().position(|other| *other == list);
+            (self.list_indexes).push(index.unwrap_or(self.summary_lists.len()) as u32);
+            self.summary_lists.extend(index.is_none().then_some(list));
+        }
+    }
+
+    /// Returns the least increase of the outermost counter from `location`, which lies inside `depth`
+    /// loops, to `target`. Returns `None` unless there are paths and all stay in that loop.
+    fn find_loop_distance(&self, location: Location, depth: u8, target: Location) -> Option<u32> {
+        let summaries = [false, true].map(|it| self.get_summaries(location, target, it));
+        let get_distance = |summary: &PathSummary| {
+            (summary.stays_in_loop()).then(|| summary.apply(&Iteration::zero(depth)).counters[0])
+        };
+        summaries.into_iter().flatten().map(get_distance).min()?
+    }
+
+    #[inline]
+    fn select_row(&self, source: &Pointstamp) -> usize {
+        match self.final_rows[source.location] {
+            (counter, row) if source.iteration.counters[0] >= counter => row as usize,
+            _ => source.location,
+        }
     }
 
     /// Returns the summaries of the remote paths if `is_remote`, and of the local ones otherwise.
     #[inline]
-    fn get_summaries(&self, source: Location, target: Location, is_remote: bool) -> &[PathSummary] {
-        let index = 2 * (source * self.vertex_count + target) + usize::from(is_remote);
+    fn get_summaries(&self, row: usize, target: Location, is_remote: bool) -> &[PathSummary] {
+        let index = 2 * (row * self.vertex_count + target) + usize::from(is_remote);
         &self.summary_lists[self.list_indexes[index] as usize]
     }
 
     #[inline]
     fn has_path(&self, source: &Pointstamp, target: &Pointstamp, is_remote: bool) -> bool {
-        let summaries = self.get_summaries(source.location, target.location, is_remote);
+        let summaries = self.get_summaries(self.select_row(source), target.location, is_remote);
         (summaries.iter()).any(|summary| {
             summary
                 .apply(&source.iteration)
@@ -123,7 +171,7 @@ impl Reachability {
         is_remote: bool,
     ) -> Option<[u32; MAX_LOOP_DEPTH]> {
         (self
-            .get_summaries(source.location, target, is_remote)
+            .get_summaries(self.select_row(source), target, is_remote)
             .iter())
         .map(|summary| summary.apply(&source.iteration).counters)
         .min()
@@ -138,7 +186,7 @@ impl Reachability {
 
     /// Returns whether any exchange lies downstream of `source`.
     pub(crate) fn reaches_exchange(&self, source: &Pointstamp) -> bool {
-        self.has_remote_path[source.location]
+        self.has_remote_path[self.select_row(source)]
     }
 
     /// Adds `pointstamp` to `frontier`, a sorted antichain under could-result-in.

@@ -1,5 +1,6 @@
 //! One worker's progress in one epoch, and the deterministic choice of what runs next.
 
+use std::cell::Cell;
 use std::ops::RangeBounds;
 
 use bytes::Bytes;
@@ -35,6 +36,8 @@ struct Pending {
     has_input: bool,
     /// The operator asked to resume in the next round.
     is_deferred: bool,
+    /// The frontier is known to reach the pointstamp in this round. It only saves repeating the check.
+    is_reached_remotely: Cell<bool>,
 }
 
 pub(super) struct EpochState {
@@ -178,7 +181,11 @@ impl EpochState {
                 // A link batch tells its receiver whether the epoch is checkpointed.
                 Schedule::LinkSender(_) if !self.is_checkpoint_known => continue,
                 Schedule::Serial => self.is_next_in_series(&pointstamp, vertex, paths),
-                _ => self.has_frontier_passed(&pointstamp, paths),
+                _ => {
+                    let is_reached = &pending.is_reached_remotely;
+                    is_reached.update(|it| it || self.is_reached_remotely(&pointstamp, paths));
+                    !is_reached.get() && !self.is_reached_locally(&pointstamp, paths)
+                }
             };
             if is_complete {
                 return Some(Task {
@@ -222,6 +229,7 @@ impl EpochState {
                 Pending {
                     has_input: resumes,
                     is_deferred: resumes,
+                    ..Pending::default()
                 },
             );
         }
@@ -234,9 +242,10 @@ impl EpochState {
         self.link_byte_count = 0;
         std::mem::swap(&mut self.frontier, &mut self.next_frontier);
         self.next_frontier.clear();
-        self.pending
-            .values_mut()
-            .for_each(|pending| pending.is_deferred = false);
+        for pending in self.pending.values_mut() {
+            pending.is_deferred = false;
+            pending.is_reached_remotely.set(false);
+        }
         let is_finished = self.pending.is_empty() && !self.needs_exchange(paths);
         self.phase = if is_finished {
             Phase::Finished
@@ -263,7 +272,9 @@ impl EpochState {
         paths: &Reachability,
     ) -> bool {
         if vertex.schedule != Schedule::Serial {
-            return self.pending.contains_key(target) || !self.has_frontier_passed(target, paths);
+            return self.pending.contains_key(target)
+                || self.is_reached_remotely(target, paths)
+                || self.is_reached_locally(target, paths);
         }
         let readers = vertex.state_readers.0.borrow();
         (readers.iter().chain([&target.location]))
@@ -304,13 +315,14 @@ impl EpochState {
             })
     }
 
-    /// Returns whether no pointstamp other than `target` itself could result in `target`.
-    fn has_frontier_passed(&self, target: &Pointstamp, paths: &Reachability) -> bool {
-        !self
-            .frontier
-            .iter()
-            .any(|source| paths.reaches_remotely(source, target))
-            && !(self.pending.keys())
-                .any(|source| source != target && paths.reaches_locally(source, target))
+    /// Returns whether the work of any worker could result in `target` through an exchange.
+    fn is_reached_remotely(&self, target: &Pointstamp, paths: &Reachability) -> bool {
+        (self.frontier.iter()).any(|source| paths.reaches_remotely(source, target))
+    }
+
+    /// Returns whether another pointstamp of this worker could result in `target` without an exchange.
+    fn is_reached_locally(&self, target: &Pointstamp, paths: &Reachability) -> bool {
+        (self.pending.keys())
+            .any(|source| source != target && paths.reaches_locally(source, target))
     }
 }

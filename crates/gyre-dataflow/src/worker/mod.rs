@@ -150,12 +150,13 @@ impl Worker {
             })
             .collect();
         let depths: Vec<u8> = vertices.iter().map(|vertex| vertex.scope.depth).collect();
-        let reachability = Reachability::new(&depths, &graph.edges).map_err(|location| {
-            let name = &vertices[location].name;
-            GraphError(format!(
-                "operator {name} is on a cycle that advances no counter"
-            ))
-        })?;
+        let reachability =
+            Reachability::new(&depths, &graph.edges, &graph.loop_limits).map_err(|location| {
+                let name = &vertices[location].name;
+                GraphError(format!(
+                    "operator {name} is on a cycle that advances no counter"
+                ))
+            })?;
         let validator = Validator {
             vertices: &vertices,
             edges: &graph.edges,

@@ -68,7 +68,7 @@ fn round_count_follows_what_an_epoch_changes() {
     let idle_epoch = fixture.push_epoch(&[]);
     fixture.complete_and_assert_summaries();
     let count_rounds = |epoch| fixture.cluster.count_rounds(epoch);
-    assert_eq!(count_rounds(busy_epoch), 35);
+    assert_eq!(count_rounds(busy_epoch), 34);
     assert!(
         count_rounds(redundant_epoch) <= 8,
         "{}",
