@@ -1,5 +1,6 @@
 //! An ordered map for the bookkeeping of rounds.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::ops::{Bound, Range, RangeBounds};
 
@@ -21,6 +22,19 @@ impl<K, V> Default for SortedMap<K, V> {
 }
 
 impl<K: Ord, V> SortedMap<K, V> {
+    /// Creates a map with room for `capacity` entries.
+    pub fn with_capacity(capacity: usize) -> Self {
+        Self {
+            entries: VecDeque::with_capacity(capacity),
+        }
+    }
+
+    /// Returns the number of entries.
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
     /// Returns whether the map has no entry.
     #[inline]
     pub fn is_empty(&self) -> bool {
@@ -111,12 +125,17 @@ impl<K: Ord, V> SortedMap<K, V> {
 
     #[inline]
     fn find_index(&self, key: &K) -> Result<usize, usize> {
-        let length = self.entries.len();
-        match self.entries.back().map(|(last, _)| last.cmp(key)) {
-            None | Some(std::cmp::Ordering::Less) => Err(length),
-            Some(std::cmp::Ordering::Equal) => Ok(length - 1),
-            _ => self.entries.binary_search_by(|(other, _)| other.cmp(key)),
+        // Most keys are near the end, so the search doubles its distance from there.
+        let (mut start, mut end, mut step) = (0, self.entries.len(), 1_usize);
+        while start < end {
+            let index = end.saturating_sub(step).max(start.midpoint(end));
+            match self.entries[index].0.cmp(key) {
+                Ordering::Less => start = index + 1,
+                Ordering::Equal => return Ok(index),
+                Ordering::Greater => (end, step) = (index, 2 * step),
+            }
         }
+        Err(end)
     }
 
     #[inline]

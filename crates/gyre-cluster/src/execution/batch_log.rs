@@ -10,6 +10,9 @@ use gyre_storage::File;
 use super::Position;
 use super::spill::{SpillFiles, SpillLocation};
 
+/// Bounds the memory that an epoch wastes if it has fewer rounds than expected.
+const MAX_RESERVED_ROUNDS: usize = 48;
+
 enum Payload {
     Resident(Bytes),
     Spilled(SpillLocation),
@@ -37,7 +40,10 @@ impl Batches {
         epoch: Epoch,
     ) -> &mut SortedMap<u32, RetainedBatch> {
         let epochs = self.0.get_or_insert_with(receiver, SortedMap::default);
-        epochs.get_or_insert_with(epoch, SortedMap::default)
+        // Most epochs have as many rounds as the oldest, and growing a map copies it.
+        let oldest_length = epochs.range(..).next().map_or(0, |entry| entry.1.len());
+        let capacity = oldest_length.min(MAX_RESERVED_ROUNDS);
+        epochs.get_or_insert_with(epoch, || SortedMap::with_capacity(capacity))
     }
 }
 

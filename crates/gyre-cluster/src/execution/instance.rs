@@ -1,5 +1,6 @@
 //! A restored worker, connected to its input, its neighbors and its store.
 
+use gyre_dataflow::prefetch::prefetch;
 use gyre_dataflow::{Batch, Epoch, Worker, WorkerError, WorkerEvent, WorkerStatistics};
 
 use super::activity::Activity;
@@ -226,6 +227,8 @@ impl Instance {
                 if needs_credit {
                     self.subscriber.handle_credit_request(from);
                 }
+                // Another core wrote the payloads.
+                fragments.iter().for_each(|it| prefetch(&it.data, 0));
                 for fragment in fragments {
                     let (position, hop) = (fragment.position, usize::from(fragment.hop));
                     let Some(payload) = self.subscriber.assemble_batch(from, fragment) else {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use gyre_dataflow::{BatchDigest, DecodeError, Epoch, Worker, WorkerError};
+use gyre_dataflow::{BatchDigest, DecodeError, Epoch, SortedMap, Worker, WorkerError};
 
 use super::Position;
 use super::batch_log::BatchLog;
@@ -17,8 +17,8 @@ use crate::Fatal;
 /// The digests of the batches that an instance has received since the released checkpoint.
 #[derive(Default)]
 pub struct ReceivedDigests {
-    /// By sender and epoch.
-    digests: BTreeMap<(usize, Epoch), BatchDigest>,
+    /// By epoch and sender.
+    digests: SortedMap<(Epoch, usize), BatchDigest>,
     /// Batches that overtook an earlier round's, as a small one can on a separate connection.
     early_batches: BTreeMap<(usize, Position), Bytes>,
 }
@@ -32,7 +32,9 @@ impl ReceivedDigests {
         payload: &Bytes,
     ) -> Result<(), DecodeError> {
         let Position { epoch, round } = position;
-        let digest = self.digests.entry((sender, epoch)).or_default();
+        let digest = self
+            .digests
+            .get_or_insert_with((epoch, sender), BatchDigest::default);
         if round > digest.round_count() {
             self.early_batches
                 .insert((sender, position), payload.clone());
@@ -51,15 +53,15 @@ impl ReceivedDigests {
 
     /// Returns the digest of each epoch of `sender`.
     pub fn list_digests(&self, sender: usize) -> Vec<(Epoch, BatchDigest)> {
-        (self.digests.range((sender, 0)..(sender + 1, 0)))
-            .filter(|(_, digest)| digest.round_count() > 0)
-            .map(|(&(_, epoch), digest)| (epoch, digest.clone()))
+        (self.digests.range(..))
+            .filter(|(key, digest)| key.1 == sender && digest.round_count() > 0)
+            .map(|(key, digest)| (key.0, digest.clone()))
             .collect()
     }
 
     /// Forgets the epochs up to and including `epoch`, which no instance will replay.
     pub fn release_through(&mut self, epoch: Epoch) {
-        self.digests.retain(|key, _| key.1 > epoch);
+        self.digests.drain(..(epoch + 1, 0)).for_each(drop);
         self.early_batches.retain(|key, _| key.1.epoch > epoch);
     }
 }

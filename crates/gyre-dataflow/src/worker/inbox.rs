@@ -110,6 +110,8 @@ pub(super) struct Inbox {
     /// The hop and the sender of each batch of a round, in the order of consumption.
     senders: Vec<(usize, usize)>,
     epochs: SortedMap<Epoch, BatchSequence>,
+    /// The empty buffers of a retired epoch, for the next one.
+    spare_sequence: BatchSequence,
 }
 
 impl Inbox {
@@ -120,6 +122,7 @@ impl Inbox {
         Self {
             senders: senders.filter(|&(_, sender)| sender != own_index).collect(),
             epochs: SortedMap::default(),
+            spare_sequence: BatchSequence::default(),
         }
     }
 
@@ -131,7 +134,7 @@ impl Inbox {
     /// Returns the batches of `epoch`, ordered by round, hop and sender.
     pub(super) fn get_batches(&mut self, epoch: Epoch) -> &mut BatchSequence {
         self.epochs
-            .get_or_insert_with(epoch, BatchSequence::default)
+            .get_or_insert_with(epoch, || std::mem::take(&mut self.spare_sequence))
     }
 
     /// Stores `batch`, unless it is a duplicate.
@@ -157,6 +160,10 @@ impl Inbox {
     }
 
     pub(super) fn remove_through(&mut self, epoch: Epoch) {
-        self.epochs.drain(..=epoch).for_each(drop);
+        for (_, mut sequence) in self.epochs.drain(..=epoch) {
+            sequence.fingerprints.clear();
+            sequence.payloads.clear();
+            self.spare_sequence = sequence;
+        }
     }
 }

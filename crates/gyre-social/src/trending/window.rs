@@ -112,7 +112,9 @@ impl<L: Copy> Window<L> {
         }
         let mut new_labels = list_labels(&new_accounts).into_iter();
         let mut bytes = Vec::with_capacity(32 * mentions.len());
+        let mut lookahead = Lookahead::new(mentions);
         for (&Mention { author, ref topic }, is_new) in mentions.iter().zip(is_new) {
+            lookahead.advance(|later| self.authors.prefetch(later.author));
             let new_label = if is_new { new_labels.next() } else { None };
             let position = self.end.saturating_add(bytes.len() as u64);
             let get_label = || new_label.expect("each new account has a label");
