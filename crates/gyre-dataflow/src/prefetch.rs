@@ -3,11 +3,19 @@
 /// How many elements ahead a loop prefetches: about as many cache misses as a core can overlap.
 pub const PREFETCH_DISTANCE: usize = 24;
 
-/// A second iterator over the elements of a loop, which stays [`PREFETCH_DISTANCE`] ahead of it.
+/// How many elements a loop prefetches in a row.
+///
+/// A prefetch that misses the TLB retires only after its page walk, so walks overlap only if their
+/// instructions are close together. See `journal/rank-groups-kernel.md`.
+const BURST_LENGTH: usize = 12;
+
+/// A second iterator over the elements of a loop, which stays at least [`PREFETCH_DISTANCE`] ahead.
 pub struct Lookahead<I> {
     elements: I,
     /// Most lists of an epoch are short, so the first elements need prefetching too.
-    is_started: bool,
+    burst_length: usize,
+    /// The number of calls before the next burst.
+    remaining_count: usize,
 }
 
 impl<I: Iterator> Lookahead<I> {
@@ -15,22 +23,20 @@ impl<I: Iterator> Lookahead<I> {
     pub fn new(elements: impl IntoIterator<IntoIter = I>) -> Self {
         Self {
             elements: elements.into_iter(),
-            is_started: false,
+            burst_length: PREFETCH_DISTANCE + BURST_LENGTH,
+            remaining_count: 0,
         }
     }
 
     /// Passes the elements that come within range to `prefetch`. Call it once per element.
     #[inline]
-    pub fn advance(&mut self, mut prefetch: impl FnMut(I::Item)) {
-        if !std::mem::replace(&mut self.is_started, true) {
-            self.elements
-                .by_ref()
-                .take(PREFETCH_DISTANCE)
-                .for_each(&mut prefetch);
+    pub fn advance(&mut self, prefetch: impl FnMut(I::Item)) {
+        if self.remaining_count == 0 {
+            let length = std::mem::replace(&mut self.burst_length, BURST_LENGTH);
+            self.elements.by_ref().take(length).for_each(prefetch);
+            self.remaining_count = BURST_LENGTH;
         }
-        if let Some(element) = self.elements.next() {
-            prefetch(element);
-        }
+        self.remaining_count -= 1;
     }
 }
 

@@ -14,7 +14,7 @@ use super::event_sorter::EventSorter;
 use super::packet::Packet;
 use super::resolve::{ResolvedEndpoint, ResolvedStreams};
 use super::{Direction, EdgeChanges, Graph, GraphChanges, SharedGraph, Vertex};
-use crate::state::Decoder;
+use crate::state::{Decoder, Lookahead};
 
 const OUT_LISTS_TABLE: u8 = Direction::Out as u8;
 const IN_LISTS_TABLE: u8 = Direction::In as u8;
@@ -144,7 +144,9 @@ impl Edit {
         });
 
         graph.newest_epoch = epoch;
-        for index in referenced_indexes {
+        let mut lookahead = Lookahead::new(&referenced_indexes);
+        for &index in &referenced_indexes {
+            lookahead.advance(|&later| graph.prefetch_degree(Direction::Out, later));
             if graph.has_edges(index, epoch) || graph.seeds.get(&index).is_some() {
                 self.idle_epochs.remove(&index);
             } else if self.idle_epochs.insert(index, epoch) != Some(epoch) {

@@ -12,7 +12,9 @@ use super::capacity::check_capacity;
 use super::decode::{Endpoint, read_endpoints};
 use super::packet::Packet;
 use super::{Graph, SharedGraph};
-use crate::state::{Decoder, RollingSnapshot, SnapshotRecord, grow_to, write_varint};
+use crate::state::{
+    Decoder, Lookahead, RollingSnapshot, SnapshotRecord, grow_to, prefetch, write_varint,
+};
 
 /// The number of epochs without an edge or an event after which an account loses its index.
 ///
@@ -169,7 +171,9 @@ impl Operator for Resolve {
         }
         // A loop that only looks up overlaps its cache misses.
         let indexes: Vec<_> = accounts.iter().map(|&it| graph.find_index(it)).collect();
-        for ((resolved, account), index) in endpoints.iter_mut().zip(accounts).zip(indexes) {
+        let mut lookahead = Lookahead::new(&indexes);
+        for ((resolved, account), index) in endpoints.iter_mut().zip(accounts).zip(&indexes) {
+            lookahead.advance(|it| prefetch(&self.referenced_epochs, it.unwrap_or(0) as usize));
             let index = index.or_else(|| graph.find_index(account));
             resolved.index = index.unwrap_or_else(|| self.assign_index(graph, account));
             self.referenced_epochs[resolved.index as usize] = context.epoch();

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::placement::{Placement, WorkerSet};
 use super::units::Units;
 use crate::graph::{Direction, Graph, ListChange, SharedGraph, Vertex};
-use crate::state::{Decoder, PREFETCH_DISTANCE, append_list, write_list, write_varint};
+use crate::state::{Decoder, Lookahead, append_list, write_list, write_varint};
 
 /// An account that follows more accounts is taken to have targets on every rank worker.
 const MAX_SCANNED_DEGREE: u32 = 32;
@@ -137,18 +137,15 @@ impl Encoder<'_> {
         };
         let lists = changes.edges(direction);
         let mut bytes = Vec::with_capacity(self.part_bytes.min(16 * (lists.len() - *position)));
+        let indexes = (*position..).map_while(|position| Some(lists.get(position)?.index));
+        let mut header_lookahead = Lookahead::new(indexes.clone());
+        let mut list_lookahead = Lookahead::new(indexes);
         while bytes.len() < self.part_bytes
             && let Some(change) = lists.get(*position)
         {
             if direction == Direction::Out {
-                if let Some(later) = lists.get(*position + PREFETCH_DISTANCE) {
-                    self.graph.prefetch_degree(direction, later.index);
-                }
-                if let Some(later) = lists.get(*position + PREFETCH_DISTANCE / 2)
-                    && later.degree() <= MAX_SCANNED_DEGREE
-                {
-                    self.graph.prefetch_neighbors(direction, later.index);
-                }
+                header_lookahead.advance(|later| self.graph.prefetch_degree(direction, later));
+                list_lookahead.advance(|later| self.graph.prefetch_neighbors(direction, later));
             }
             *position += 1;
             self.encode_change(direction, change, &mut bytes);

@@ -10,6 +10,9 @@ pub(super) const SOURCES_PER_BLOCK: usize = 40;
 /// The length that stands for a list that is stored outside its block.
 const LONG: u8 = u8::MAX;
 
+/// The size of the reference counts of an [`Arc`], in targets.
+const HEADER_LENGTH: usize = 2 * size_of::<usize>() / size_of::<u32>();
+
 const EPOCH_MASK: u64 = u64::MAX >> SOURCES_PER_BLOCK;
 
 /// One cache line from which the position of a source's list follows.
@@ -72,9 +75,16 @@ impl EdgeBlock {
     #[inline]
     pub fn prefetch_edit(&self, slot: usize) {
         let offset = self.get_offset(slot);
-        for position in [0, offset, offset + 16, offset + 32] {
+        self.prefetch_reference_count();
+        for position in [offset, offset + 16, offset + 32] {
             prefetch(self.get_targets(), position);
         }
+    }
+
+    /// Prefetches the reference count of `targets`, which precedes them.
+    #[inline]
+    pub fn prefetch_reference_count(&self) {
+        prefetch(self.get_targets(), HEADER_LENGTH.wrapping_neg());
     }
 
     /// Returns whether one of the `epoch_count` epochs after `epoch` may have edited `slot`.
@@ -183,7 +193,6 @@ impl<'a> BlockEditor<'a> {
 /// Rounds `length` up so that the allocation, with its reference counts, fills one of four size
 /// classes per power of two. The allocator would round it up that far anyway.
 fn get_capacity(length: usize) -> usize {
-    const HEADER_LENGTH: usize = 2 * size_of::<usize>() / size_of::<u32>();
     let total_length = length + HEADER_LENGTH;
     total_length.next_multiple_of((total_length.next_power_of_two() / 8).max(4)) - HEADER_LENGTH
 }

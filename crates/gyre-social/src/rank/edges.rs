@@ -11,8 +11,8 @@ use super::delta::read_toggled_edges;
 use super::edge_block::{BlockEditor, EdgeBlock, SOURCES_PER_BLOCK};
 use crate::graph::Vertex;
 use crate::state::{
-    Decoder, RollingSnapshot, SnapshotRecord, append_list, apply_toggles, grow_to, prefetch,
-    write_list, write_varint,
+    Decoder, Lookahead, PREFETCH_DISTANCE, RollingSnapshot, SnapshotRecord, append_list,
+    apply_toggles, grow_to, prefetch, write_list, write_varint,
 };
 
 /// The number of blocks in one checkpoint record.
@@ -70,29 +70,34 @@ impl Default for EdgeIndex {
 }
 
 impl EdgeIndex {
-    /// Prefetches what [`Self::get_targets`] reads.
+    /// Prefetches what [`Self::get_newest_targets`] reads.
     #[inline]
     pub fn prefetch_source(&self, source: Vertex) {
         prefetch(&self.blocks, locate_source(source.0).0);
     }
 
-    /// Returns the rank indexes of the local accounts that `source` follows at the end of `epoch`.
+    /// Returns the rank indexes of the local accounts that `source` follows in the newest epoch, and
+    /// whether an epoch after `epoch` may have changed them.
     #[inline]
-    pub fn get_targets(&self, source: Vertex, epoch: Epoch) -> Cow<'_, [u32]> {
+    pub fn get_newest_targets(&self, source: Vertex, epoch: Epoch) -> (&[u32], bool) {
         let (block, slot) = locate_source(source.0);
         let Some(block) = self.blocks.get(block) else {
-            return Cow::Borrowed(&[]);
+            return (&[], false);
         };
-        let list = (block.get_list(slot)).unwrap_or_else(|| &self.long_lists[&source.0]);
-        if block.may_be_edited_after(slot, epoch, MAX_EPOCHS_IN_FLIGHT as u64) {
-            self.undo_later_toggles(source.0, list, epoch)
-        } else {
-            Cow::Borrowed(list)
-        }
+        (
+            (block.get_list(slot)).unwrap_or_else(|| &self.long_lists[&source.0]),
+            block.may_be_edited_after(slot, epoch, MAX_EPOCHS_IN_FLIGHT as u64),
+        )
     }
 
+    /// Turns the newest `list` of `source` into that at the end of `epoch`.
     #[inline(never)]
-    fn undo_later_toggles<'a>(&self, source: u32, list: &'a [u32], epoch: Epoch) -> Cow<'a, [u32]> {
+    pub fn undo_later_toggles<'a>(
+        &self,
+        Vertex(source): Vertex,
+        list: &'a [u32],
+        epoch: Epoch,
+    ) -> Cow<'a, [u32]> {
         let mut toggled = Vec::new();
         for (_, toggles) in (self.recent_toggles.iter().rev()).take_while(|entry| entry.0 > epoch) {
             let toggles = &toggles[toggles.partition_point(|&it| get_source(it) < source)..];
@@ -144,14 +149,16 @@ impl EdgeIndex {
             &mut self.blocks,
             toggles.last().map_or(0, |it| locate(it).0 + 1),
         );
-        let (mut buffer, mut toggled, mut position) = (Vec::new(), Vec::new(), 0);
-        for block_toggles in toggles.chunk_by(|left, right| locate(left).0 == locate(right).0) {
-            position += block_toggles.len();
-            if let Some(later) = toggles[position..].get(..17) {
-                prefetch(&self.blocks, locate(&later[16]).0);
-                let (block, slot) = locate(&later[8]);
+        let (mut buffer, mut toggled) = (Vec::new(), Vec::new());
+        let split_blocks = || toggles.chunk_by(|left, right| locate(left).0 == locate(right).0);
+        let mut block_lookahead = Lookahead::new(split_blocks().skip(PREFETCH_DISTANCE));
+        let mut target_lookahead = Lookahead::new(split_blocks());
+        for block_toggles in split_blocks() {
+            block_lookahead.advance(|later| prefetch(&self.blocks, locate(&later[0]).0));
+            target_lookahead.advance(|later| {
+                let (block, slot) = locate(&later[0]);
                 self.blocks[block].prefetch_edit(slot);
-            }
+            });
             let lists =
                 block_toggles.chunk_by(|&left, &right| get_source(left) == get_source(right));
             let (block, first_slot) = locate(&block_toggles[0]);
@@ -189,7 +196,10 @@ impl EdgeIndex {
     pub fn write(&mut self, table: &mut TableDelta) {
         let put_record = |table: &mut TableDelta, key: [u8; 9], number: usize| {
             let blocks = self.blocks.chunks(BLOCKS_PER_RECORD).nth(number);
-            let blocks = blocks.unwrap_or_default().to_vec();
+            let blocks = blocks.unwrap_or_default();
+            // A clone is an atomic operation, whose cache miss would overlap no other.
+            blocks.iter().for_each(EdgeBlock::prefetch_reference_count);
+            let blocks = blocks.to_vec();
             let (mut long_lists, mut byte_count) = (Vec::new(), 0);
             let sources = (number * SOURCES_PER_RECORD) as u32..=u32::MAX;
             for (source, list) in sources.zip(blocks.iter().flat_map(EdgeBlock::iterate_lists)) {

@@ -11,7 +11,7 @@ use hashbrown::HashMap;
 use super::changes::{ChangeList, SmallChange, decode_changes, encode_lists};
 use super::mass_block::{LARGE, MassBlock};
 use super::share::Slack;
-use crate::state::{PREFETCH_DISTANCE, RollingSnapshot, SnapshotRecord, grow_to};
+use crate::state::{Lookahead, RollingSnapshot, SnapshotRecord, grow_to};
 
 const MAX_SLACK: u8 = 15;
 const BLOCK_LENGTH: usize = 4096;
@@ -139,18 +139,13 @@ impl MassColumn {
     ) {
         let max_index = messages.iter().fold(0, |max, it| it.index.max(max));
         grow_to(&mut self.cells.cells, max_index as usize + 1);
-        let (first_messages, later_messages) =
-            messages.split_at(messages.len().min(2 * PREFETCH_DISTANCE));
-        first_messages.iter().for_each(|it| self.prefetch(it.index));
-        let mut later_messages = later_messages.iter();
+        let mut lookahead = Lookahead::new(messages);
         let [mut fitting, mut exceeding] = [[SmallChange::default(); MAX_CHUNK_LENGTH]; 2];
         for chunk in messages.chunks(MAX_CHUNK_LENGTH) {
             let (cells, mut exceeding_count) = (&mut self.cells.cells[..], 0);
             // Whether a message fits is unpredictable, so this has no branch on it.
             for (position, &message) in chunk.iter().enumerate() {
-                if let Some(later) = later_messages.next() {
-                    prefetch_packed(cells, later.index as usize);
-                }
+                lookahead.advance(|later| prefetch_packed(cells, later.index as usize));
                 let cell = &mut cells[message.index as usize];
                 let down =
                     i32::from(cell.slack & MAX_SLACK).wrapping_add(message.difference) as u32;

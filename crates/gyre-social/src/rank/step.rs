@@ -2,8 +2,6 @@
 //!
 //! The work is split into passes over short lists, so that each pass can prefetch what the next reads.
 
-use std::borrow::Cow;
-
 use gyre_dataflow::Epoch;
 use gyre_model::AccountId;
 
@@ -21,7 +19,7 @@ use crate::graph::Vertex;
 use crate::state::{Bitmap, Lookahead, prefetch};
 
 /// The number of changed shares whose lists are fetched together.
-const SHARE_CHUNK_LENGTH: usize = 64;
+const SHARE_CHUNK_LENGTH: usize = 16;
 
 /// Working memory for more touched accounts than this is freed after the iteration.
 const MAX_RETAINED_ACCOUNT_COUNT: usize = 1 << 17;
@@ -33,6 +31,15 @@ struct TouchedAccount {
     index: u32,
     /// A mass that gives the previous epoch's share, and that the mass changes already include.
     previous_mass: u64,
+}
+
+/// A changed share whose targets are being prefetched.
+struct LocatedShare<'a> {
+    source: Vertex,
+    difference: i64,
+    newest_targets: &'a [u32],
+    /// Whether a later epoch may have changed the targets.
+    needs_undo: bool,
 }
 
 /// The working memory of all iterations. Reusing it keeps it in the cache.
@@ -85,42 +92,60 @@ impl<'a> Step<'a> {
     /// Adds the corrections of `batches` to the masses, and each changed share to the masses of the
     /// local accounts that its source follows.
     pub fn receive_batches(&mut self, batches: &[ShareBatch]) {
-        let mut shares = Vec::with_capacity(SHARE_CHUNK_LENGTH);
+        let mut shares = Vec::with_capacity(2 * SHARE_CHUNK_LENGTH);
         let mut lists = Vec::with_capacity(SHARE_CHUNK_LENGTH);
         for batch in batches {
             (batch.read_corrections(|index, difference| self.push_messages(&[index], difference)))
                 .expect("rank.propagate writes valid corrections");
             let push_share = |source, difference| {
-                self.graph.edges.prefetch_source(source);
                 shares.push((source, difference));
-                if shares.len() == SHARE_CHUNK_LENGTH {
-                    self.advance_shares(&mut shares, &mut lists);
+                if shares.len() % SHARE_CHUNK_LENGTH == 0 {
+                    let ready_count = shares.len() - SHARE_CHUNK_LENGTH;
+                    self.advance_shares(&mut shares, ready_count, &mut lists);
                 }
             };
             batch
                 .read_shares(push_share)
                 .expect("rank.propagate writes valid changes");
         }
-        self.advance_shares(&mut shares, &mut lists);
-        self.advance_shares(&mut shares, &mut lists);
+        let ready_count = shares.len();
+        self.advance_shares(&mut shares, ready_count, &mut lists);
+        self.advance_shares(&mut shares, 0, &mut lists);
     }
 
-    /// Turns the prefetched `lists` into messages, and replaces them by those of `shares`.
+    /// Advances a pipeline: it turns `lists` into messages, and replaces them by those of the first
+    /// `ready_count` of `shares`. Each prefetch has a loop of its own, so that page walks overlap.
     #[inline(never)]
     fn advance_shares(
         &mut self,
         shares: &mut Vec<(Vertex, i64)>,
-        lists: &mut Vec<(Cow<'a, [u32]>, i64)>,
+        ready_count: usize,
+        lists: &mut Vec<LocatedShare<'a>>,
     ) {
-        for (targets, difference) in lists.drain(..) {
-            self.push_messages(&targets, difference);
+        let edges = &self.graph.edges;
+        (shares.iter().rev().take(SHARE_CHUNK_LENGTH)).for_each(|it| edges.prefetch_source(it.0));
+        for list in lists.drain(..) {
+            if list.needs_undo {
+                let targets =
+                    edges.undo_later_toggles(list.source, list.newest_targets, self.epoch);
+                self.push_messages(&targets, list.difference);
+            } else {
+                self.push_messages(list.newest_targets, list.difference);
+            }
         }
-        lists.extend(shares.drain(..).map(|(source, difference)| {
-            let targets = self.graph.edges.get_targets(source, self.epoch);
-            prefetch(&targets, 0);
-            prefetch(&targets, targets.len().saturating_sub(1).min(31));
-            (targets, difference)
-        }));
+        for (source, difference) in shares.drain(..ready_count) {
+            let (newest_targets, needs_undo) = edges.get_newest_targets(source, self.epoch);
+            lists.push(LocatedShare {
+                source,
+                difference,
+                newest_targets,
+                needs_undo,
+            });
+        }
+        for targets in lists.iter().map(|list| list.newest_targets) {
+            prefetch(targets, 0);
+            prefetch(targets, targets.len().saturating_sub(1).min(31));
+        }
     }
 
     #[inline]

@@ -4,7 +4,7 @@ use gyre_dataflow::Epoch;
 
 use crate::communities::labels::CoreSet;
 use crate::graph::{Direction, Graph, GraphChanges};
-use crate::state::PREFETCH_DISTANCE;
+use crate::state::Lookahead;
 
 /// Tells a stage about an account that the previous stage passes or passed on, and that may have
 /// changed. Degrees count edges in both directions.
@@ -51,6 +51,7 @@ pub(super) fn list_updates(
     epoch: Epoch,
 ) -> Vec<AccountUpdate> {
     let lists = Direction::BOTH.map(|direction| changes.edges(direction));
+    let mut lookaheads = lists.map(|list| Lookahead::new(list.indexes()));
     let mut positions = [0; 2];
     let mut updates = Vec::with_capacity(lists[0].len() + lists[1].len());
     loop {
@@ -66,9 +67,7 @@ pub(super) fn list_updates(
         let (mut previous_degree, mut degree, mut change_positions) = (0, 0, [None; 2]);
         for (side, direction) in Direction::BOTH.into_iter().enumerate() {
             if let Some(change) = next_changes[side].filter(|change| change.index == index) {
-                if let Some(later) = lists[side].get(positions[side] + PREFETCH_DISTANCE) {
-                    graph.prefetch_degree(direction.reverse(), later.index);
-                }
+                lookaheads[side].advance(|later| graph.prefetch_degree(direction.reverse(), later));
                 previous_degree += change.previous_degree;
                 degree += change.degree();
                 change_positions[side] = Some(positions[side] as u32);
