@@ -100,6 +100,30 @@ fn nondeterministic_operator_is_named_when_its_worker_is_restored() {
 }
 
 #[test]
+fn new_copy_is_compared_with_its_twin() {
+    let cluster = start_cluster("--copies 2 --set checkpoint_interval=1h");
+    let api = cluster.get_api(0);
+    api.wait_until_healthy(3);
+    // Worker 2 has its second copy on node 2, so at first only one copy runs the event.
+    wait_for("a batch in partition 2", || {
+        let path = format!("/v1/events?producer={}&sequence=", rand::random::<u64>());
+        let receipt = api
+            .post(&format!("{path}0"), &set_value("key", 1).to_string())
+            .expect_json();
+        (receipt["partition"] == 2).then(|| {
+            api.post(&format!("{path}1"), r#"{"type":"process_id"}"#)
+                .expect_json()
+        })
+    });
+    cluster.kill_node(2);
+    api.post("/v1/epochs/seal", "");
+    assert_eq!(
+        wait_for_block(&api, "nondeterministic")["operator"],
+        "faults"
+    );
+}
+
+#[test]
 fn nondeterminism_is_reported_when_the_whole_cluster_restarts() {
     let mut cluster = start_cluster("--set checkpoint_interval=1h");
     let api = cluster.get_api(0);
