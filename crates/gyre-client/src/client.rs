@@ -173,6 +173,22 @@ impl Client {
         .await
     }
 
+    /// Like [`Self::request`], with the JSON of `body`.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Self::request`] does.
+    pub async fn request_with_body<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &serde_json::Value,
+    ) -> Result<T, ClientError> {
+        let add_body = |request: RequestBuilder| request.body(body.to_string());
+        self.execute(method, path, OverloadPolicy::Wait, add_body, read_json)
+            .await
+    }
+
     /// Sends a GET request and returns the response as soon as its headers have arrived.
     pub(crate) async fn open_stream(&self, path: &str) -> Result<Response, ClientError> {
         let accept_response = |response| std::future::ready(Ok(Ok(response)));

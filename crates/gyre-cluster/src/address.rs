@@ -16,6 +16,17 @@ impl fmt::Display for NodeId {
     }
 }
 
+/// Identifies a logical worker. Two generations run side by side during a deployment.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct WorkerId {
+    /// The worker's [`generation`](crate::control::ClusterView::generation).
+    pub generation: u64,
+    /// The worker's index in the layout of that generation.
+    pub index: usize,
+}
+
 /// Identifies a service within a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum ServiceId {
@@ -27,8 +38,15 @@ pub enum ServiceId {
     Store,
     /// The origin of client requests and the destination of their replies.
     Gateway,
-    /// This node's instance of the logical worker with the given index.
-    Worker(usize),
+    /// This node's instance of the logical worker.
+    Worker(WorkerId),
+}
+
+impl ServiceId {
+    /// Returns the service of the worker `index` in `generation`.
+    pub const fn worker(generation: u64, index: usize) -> Self {
+        Self::Worker(WorkerId { generation, index })
+    }
 }
 
 impl fmt::Display for ServiceId {
@@ -38,7 +56,7 @@ impl fmt::Display for ServiceId {
             Self::Control => formatter.write_str("control"),
             Self::Store => formatter.write_str("store"),
             Self::Gateway => formatter.write_str("gateway"),
-            Self::Worker(index) => write!(formatter, "worker-{index}"),
+            Self::Worker(id) => write!(formatter, "worker-{}", id.index),
         }
     }
 }
@@ -78,9 +96,9 @@ impl Address {
         Self::new(node, ServiceId::Gateway)
     }
 
-    /// Returns the address of the instance of worker `worker_index` on `node`.
-    pub const fn worker(node: NodeId, worker_index: usize) -> Self {
-        Self::new(node, ServiceId::Worker(worker_index))
+    /// Returns the address of the instance on `node` of the worker `index` in `generation`.
+    pub const fn worker(node: NodeId, generation: u64, index: usize) -> Self {
+        Self::new(node, ServiceId::worker(generation, index))
     }
 }
 

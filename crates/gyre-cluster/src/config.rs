@@ -37,6 +37,9 @@ pub struct NodeDescriptor {
 }
 
 /// The facts that are fixed when a cluster is created.
+///
+/// The workers and the job are those of the first deployment. The current ones are in the
+/// [view](crate::control::ClusterView::get_worker_layout).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterConfig {
     /// The cluster's id.
@@ -182,8 +185,8 @@ pub(crate) fn is_format_key(key: &str) -> bool {
 /// A setting that determines results and differs from the stored one.
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "{key} is {actual}, but the cluster was created with {expected}; restore the job or its setting, or \
-     create a new cluster in another data directory"
+    "{key} is {actual}, but the cluster was created with {expected}; restore the job or its setting. `gyre deploy \
+     --job` changes a setting, and another job needs a new cluster in another data directory"
 )]
 pub struct JobMismatch {
     /// The setting.

@@ -26,6 +26,7 @@ use crate::config_file::{
     CHECKSUM_MISMATCH, compute_checksum, decode_json, encode_json, write_private_file,
 };
 use crate::control::{ClusterView, save_view};
+use crate::control::{Deployments, load_view};
 use crate::{ClusterConfig, Credentials, NodeDescriptor};
 
 const CONFIG_FILE: &str = "node.json";
@@ -107,6 +108,12 @@ fn read_config_file(directory: &Path) -> Result<ConfigFile, DirectoryError> {
 }
 
 impl DataDirectory {
+    /// Returns the deployments that the node in the directory at `path` has last stored.
+    pub fn read_deployments(path: &Path) -> std::io::Result<Arc<Deployments>> {
+        let view = load_view(&OsFileSystem::new(path)?)?;
+        Ok(view.unwrap_or_default().deployments)
+    }
+
     /// Returns whether [`DataDirectory::create`] has finished at `path`.
     pub fn is_initialized(path: &Path) -> bool {
         path.join(CONFIG_FILE).exists()

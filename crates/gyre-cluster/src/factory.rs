@@ -6,7 +6,7 @@ use gyre_dataflow::Job;
 
 use crate::checkpoint::StoreService;
 use crate::control::ControlService;
-use crate::execution::WorkerService;
+use crate::execution::{WorkerService, remove_spill_files};
 use crate::input::LogService;
 use crate::{Fatal, Service, ServiceContext, ServiceId};
 
@@ -26,9 +26,13 @@ pub fn create_service(
 ) -> Result<Box<dyn Service>, Fatal> {
     Ok(match id {
         ServiceId::Log => Box::new(LogService::new(context)?),
-        ServiceId::Control => Box::new(ControlService::new(context)?),
+        ServiceId::Control => {
+            // No worker runs before this service has published a view.
+            remove_spill_files(&*context.file_system)?;
+            Box::new(ControlService::new(context)?)
+        }
         ServiceId::Store => Box::new(StoreService::new(context)?),
-        ServiceId::Worker(index) => Box::new(WorkerService::new(context, index, Arc::clone(job))?),
+        ServiceId::Worker(id) => Box::new(WorkerService::new(context, id, Arc::clone(job))?),
         ServiceId::Gateway => panic!("the gateway is not a service"),
     })
 }

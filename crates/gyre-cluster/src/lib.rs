@@ -26,7 +26,7 @@ mod time;
 mod transport;
 mod zone;
 
-pub use address::{Address, NodeId, ServiceId};
+pub use address::{Address, NodeId, ServiceId, WorkerId};
 pub use config::{ClusterConfig, ClusterId, JobMismatch, NodeDescriptor};
 pub use credentials::{CertificateAuthority, Credentials, CredentialsError};
 pub use descriptors::DescriptorShares;
@@ -35,7 +35,7 @@ pub use factory::{PERMANENT_SERVICES, create_service};
 pub use memory::{GuardedAllocator, MemoryReading, set_release_hook};
 pub use message::{Message, Notice, Reply, RequestId};
 pub use priority::lower_thread_priority;
-pub use runtime::{IncomingCall, JoinRequest, Node, NodeHandle, StartError};
+pub use runtime::{IncomingCall, JoinRequest, Node, NodeHandle, StartError, Workers};
 pub use service::{Delivery, Envelope, Fatal, Lane, Outbox, Output, Service, ServiceContext};
 pub use settings::Settings;
 pub use time::{Clock, Instant, ThreadTimes};

@@ -48,8 +48,7 @@ pub enum Message {
         request_id: RequestId,
         /// The worker instance.
         target: Address,
-        /// The query's generation.
-        generation: u64,
+
         /// The query's epoch.
         epoch: Option<Epoch>,
         /// The query's request.

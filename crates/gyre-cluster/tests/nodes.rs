@@ -248,8 +248,9 @@ async fn every_node_serves_appends_summaries_and_queries_over_tls() {
     for index in 0..3 {
         let receipt = cluster.append_and_check(index, (index + 1) % 3).await;
         let handle = cluster.get_handle(index);
+        let workers = handle.get_workers().await.unwrap();
         for worker in 0..6 {
-            let reply = handle.query(worker, Some(receipt.epoch), Vec::new()).await;
+            let reply = workers.query(worker, Some(receipt.epoch), Vec::new()).await;
             assert_eq!(reply, Ok(vec![worker as u8]));
         }
         let Receipt {

@@ -45,6 +45,22 @@ pub trait Job: Send + Sync + 'static {
     fn is_output_expected(&self, stored_output: &[u8], output: &[u8]) -> bool {
         stored_output == output
     }
+
+    /// Returns this job with the settings in `job_file`, for a deployment that changes them.
+    ///
+    /// # Errors
+    ///
+    /// Returns a message if `job_file` is invalid, and by default.
+    fn reconfigure(&self, job_file: &str) -> Result<Arc<dyn Job>, String> {
+        _ = job_file;
+        Err("this job has no settings".to_owned())
+    }
+
+    /// Returns whether `output` agrees with `stored_output` in all that no setting affects.
+    fn is_from_same_input(&self, stored_output: &[u8], output: &[u8]) -> bool {
+        _ = (stored_output, output);
+        true
+    }
 }
 
 /// Answers queries from one worker's operator state.

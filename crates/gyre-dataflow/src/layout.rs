@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Grid;
+use crate::{Dataflow, Grid, Job, Worker};
 
 /// The groups that run one [region](crate::Dataflow::new_region) of a dataflow.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,7 +22,7 @@ pub struct RegionLayout {
 ///
 /// The base group has the first worker indexes. It takes the input, answers queries, and runs every
 /// region that has no groups of its own.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerLayout {
     /// The first is the base.
     regions: Vec<RegionLayout>,
@@ -52,6 +52,9 @@ impl WorkerLayout {
     /// The name of the first region.
     pub const BASE_NAME: &str = "base";
 
+    /// Handles and event headers have room for this many workers.
+    pub const MAX_WORKER_COUNT: usize = 1 << 15;
+
     /// Creates the layout with a base group of `base_grid`, followed by the groups of `regions`.
     pub fn new(base_grid: Grid, regions: impl IntoIterator<Item = RegionLayout>) -> Self {
         let base = RegionLayout {
@@ -73,6 +76,32 @@ impl WorkerLayout {
             grid: Grid::for_worker_count(width),
         });
         self
+    }
+
+    /// Checks that the groups can run `job`.
+    ///
+    /// # Errors
+    ///
+    /// Returns a message whose subject, "group", the caller adds.
+    pub fn check_regions(&self, job: &dyn Job) -> Result<(), String> {
+        let dataflow = Dataflow::new_detached();
+        job.build(&dataflow);
+        let (region_names, base_width) = (dataflow.list_region_names(), self.base_worker_count());
+        for (index, RegionLayout { name, grid, .. }) in self.regions.iter().enumerate().skip(1) {
+            let width = grid.worker_count();
+            if self.regions[..index].iter().any(|it| it.name == *name) {
+                return Err(format!("{name} is given twice"));
+            } else if !region_names.contains(name) {
+                return Err(format!(
+                    "{name}: besides base, the job has only the regions {region_names:?}"
+                ));
+            } else if width > base_width {
+                return Err(format!(
+                    "{name}: width {width} exceeds the {base_width} workers of the base group"
+                ));
+            }
+        }
+        Worker::check_layout(job, self).map_err(|error| format!("is invalid: {error}"))
     }
 
     /// Returns the base, and then each region with groups of its own.

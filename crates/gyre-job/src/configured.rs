@@ -145,6 +145,16 @@ impl ConfiguredJob {
         &self.settings
     }
 
+    /// Returns the same application with the settings in `job_file`.
+    ///
+    /// # Errors
+    ///
+    /// Returns a message that names the invalid key.
+    pub fn with_job_file(&self, job_file: &str) -> Result<Arc<Self>, String> {
+        let settings = JobSettings::from_toml(job_file).map_err(|error| error.to_string())?;
+        (self.application.configure(settings)).map_err(|error| error.to_string())
+    }
+
     /// Returns the named results, in the order they were published.
     pub fn results(&self) -> &[ResultReader] {
         &self.results
@@ -197,6 +207,15 @@ impl Job for ConfiguredJob {
             ));
         }
         SocialJob::new(self.settings.clone()).resume_from_snapshot(epoch, stored_output)
+    }
+
+    fn reconfigure(&self, job_file: &str) -> Result<Arc<dyn Job>, String> {
+        Ok(self.with_job_file(job_file)?)
+    }
+
+    fn is_from_same_input(&self, stored_output: &[u8], output: &[u8]) -> bool {
+        !self.application.is_built_in()
+            || SocialJob::new(self.settings.clone()).is_from_same_input(stored_output, output)
     }
 
     fn is_output_expected(&self, stored_output: &[u8], output: &[u8]) -> bool {

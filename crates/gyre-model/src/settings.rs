@@ -129,6 +129,10 @@ pub enum SettingsError {
 }
 
 impl JobSettings {
+    /// A summary lists `top_k` topics for each of `top_k` communities. With the longest topics, this
+    /// value gives 2.7 MB, which every epoch sends through the metadata log to every node.
+    pub const MAX_CLUSTER_TOP_K: usize = 100;
+
     /// Parses and validates the text of a job file.
     ///
     /// # Errors
@@ -146,7 +150,17 @@ impl JobSettings {
     ///
     /// Panics if the settings do not pass [`validate`](Self::validate).
     pub fn to_toml(&self) -> String {
-        toml::to_string(self).expect("valid settings must be representable in TOML")
+        self.try_to_toml()
+            .expect("valid settings must be representable in TOML")
+    }
+
+    /// Like [`Self::to_toml`], for settings that were not read from a job file.
+    ///
+    /// # Errors
+    ///
+    /// Fails if a parameter has a value that TOML lacks, such as null.
+    pub fn try_to_toml(&self) -> Result<String, toml::ser::Error> {
+        toml::to_string(self)
     }
 
     /// Checks the range of every value.
@@ -182,6 +196,23 @@ impl JobSettings {
         Ok(())
     }
 
+    /// Checks the limits that apply to the new settings of a cluster. Existing ones may exceed them.
+    ///
+    /// # Errors
+    ///
+    /// Returns a message that names the key.
+    pub fn check_cluster_limits(&self) -> Result<(), String> {
+        let (top_k, max_top_k) = (self.trending.top_k, Self::MAX_CLUSTER_TOP_K);
+        if top_k > max_top_k {
+            return Err(format!(
+                "trending.top_k must be at most {max_top_k} in a cluster, got {top_k}: the summary \
+                 of every epoch could list {} topics; lower it, and read longer rankings from the export",
+                top_k * top_k
+            ));
+        }
+        Ok(())
+    }
+
     /// Returns whether a setting that only the social job reads differs from its default.
     pub fn has_social_settings(&self) -> bool {
         (self.rank, self.trending) != Default::default()
@@ -189,7 +220,7 @@ impl JobSettings {
 
     /// Returns the dotted key and the value of each setting that determines results.
     ///
-    /// These settings are fixed when a cluster is created.
+    /// Only a deployment changes these settings in a cluster.
     pub fn list_result_settings(&self) -> Vec<(String, String)> {
         let Self { rank, trending, .. } = self;
         let units_per_seed = rank

@@ -38,6 +38,8 @@ pub struct JobContext {
     pub epochs: EpochTracker,
     /// What answers the queries of each complete epoch.
     pub history: Arc<History>,
+    /// The job with the settings that the cluster was created with.
+    pub(crate) first_job: Arc<gyre_job::ConfiguredJob>,
     pub(crate) calls: CallRouter,
     pub(crate) body_budget: BodyBudget,
 }
@@ -126,7 +128,8 @@ pub(crate) fn convert_seal_time(summary: &Summary) -> Timestamp {
 }
 
 /// Sleeps between two provisional samples, the first of which began at `started_at`.
-pub(crate) async fn pause_after_sample(started_at: Instant, worker_count: usize) {
+pub(crate) async fn pause_after_sample(started_at: Instant, node: &NodeHandle) {
+    let worker_count = node.get_view().map_or(1, |view| view.count_base_workers());
     let pause = started_at.elapsed() * SAMPLE_PAUSE_FACTOR;
     let min_pause = MIN_PAUSE_PER_WORKER * worker_count as u32;
     sleep(pause.max(min_pause).min(MAX_SAMPLE_PAUSE)).await;

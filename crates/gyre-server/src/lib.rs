@@ -32,7 +32,9 @@ pub use epochs::EpochTracker;
 pub use error::ApiError;
 pub use history::{EpochSource, History, InputCompactor, InputFolding, RebuildMethod, Replica};
 pub use job::{EncodedBatch, JobApi, JobContext, Subscription};
-pub use routes::{ClusterDescription, ServerConfig, create_router};
+pub use routes::{
+    ClusterDescription, ServerConfig, convert_regions, create_router, describe_regions,
+};
 pub use settings::{list_job_values, parse_setting};
 pub use social::SocialApi;
 pub use tokens::{

@@ -1,14 +1,22 @@
 //! The values that the cluster's settings can have, and their relation to the job file.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
 
 use axum::http::uri::Authority;
 use gyre_archive::Archive;
 use gyre_cluster::NodeHandle;
-use gyre_cluster::control::{ClusterSettings, SettingValues};
-use gyre_model::JobSettings;
+use gyre_cluster::control::{ClusterSettings, ClusterView, SettingValues};
+use gyre_job::ConfiguredJob;
+use gyre_model::api::ErrorCode;
+use gyre_model::{Epoch, JobSettings};
+use serde::Deserialize;
+use utoipa::IntoParams;
 
-use crate::ApiError;
+use crate::{ApiError, JobContext};
+
+const VIEW_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The keys that an operator can set.
 pub(crate) const CHANGEABLE_KEYS: [&str; 4] = [
@@ -37,16 +45,65 @@ pub fn list_job_values(job: &JobSettings) -> SettingValues {
     values.map(|(key, value)| (key.to_owned(), value)).into()
 }
 
-/// Returns the job file `job` with the values that the metadata group holds.
-pub(crate) async fn get_current_job_settings(
+/// Returns the node's view once that has at least `version`.
+pub(crate) async fn wait_for_view(
     node: &NodeHandle,
-    job: &JobSettings,
+    version: u64,
+) -> Result<Arc<ClusterView>, ApiError> {
+    let is_current = |view: &Arc<ClusterView>| view.version >= version;
+    let mut views = node.watch_view();
+    _ = tokio::time::timeout(
+        VIEW_TIMEOUT,
+        views.wait_for(|it| it.as_ref().is_some_and(is_current)),
+    )
+    .await;
+    node.get_view().filter(is_current).ok_or_else(|| {
+        ApiError::new(
+            ErrorCode::Unavailable,
+            "this node has not reached the metadata group yet",
+        )
+    })
+}
+
+/// Returns `first_job` with the settings that `view` has for `epoch`.
+pub(crate) fn configure_job_at(
+    first_job: &Arc<ConfiguredJob>,
+    view: &ClusterView,
+    epoch: Epoch,
+) -> Result<Arc<ConfiguredJob>, ApiError> {
+    let Some(version) = view.find_job(epoch) else {
+        return Ok(Arc::clone(first_job));
+    };
+    (first_job.with_job_file(&version.job_file))
+        .map_err(|error| ApiError::new(ErrorCode::Internal, error))
+}
+
+/// The query parameters of `GET /v1/job`.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct JobParameters {
+    /// Return the settings that determine the results of this epoch. The default is the active ones.
+    epoch: Option<Epoch>,
+}
+
+/// Returns the job file that `parameters` select, with the values that the metadata group holds.
+pub(crate) async fn find_job_settings(
+    JobContext {
+        node, first_job, ..
+    }: &JobContext,
+    parameters: JobParameters,
 ) -> Result<JobSettings, ApiError> {
     let settings = match node.get_cluster_settings() {
         Some(settings) => settings,
         None => node.read_cluster_settings().await?,
     };
-    let mut job = job.clone();
+    let (view, epoch) = (
+        wait_for_view(node, 0).await?,
+        parameters.epoch.unwrap_or(Epoch::MAX),
+    );
+    let mut job = configure_job_at(first_job, &view, epoch)?
+        .settings()
+        .clone();
     job.epochs.interval_ms = settings.get_epoch_interval().as_millis() as u64;
     job.retention.max_age = settings.get_max_age();
     Ok(job)

@@ -113,7 +113,7 @@ pub async fn run_rolling_wipe(handle: &WorldHandle) -> Result<(), Violation> {
         handle.world().start_process(machine);
         wait_for_first_full_status(handle).await?;
         let world = handle.world();
-        (0..world.scenario.layout.worker_count())
+        (0..world.checker.view.as_ref().map_or(0, |it| it.workers.len()))
             .try_for_each(|worker| world.checker.check_checkpoint_copies(worker))?;
     }
     Ok(())

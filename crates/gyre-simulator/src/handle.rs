@@ -5,12 +5,15 @@ use std::future::Future;
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::{mpsc, oneshot};
 use futures::future::{Either, select};
 use futures::{FutureExt, StreamExt};
-use gyre_cluster::control::{ControlError, ControlMessage, ControlRequest, ControlResult};
+use gyre_cluster::control::{
+    ClusterView, ControlError, ControlMessage, ControlRequest, ControlResult,
+};
 use gyre_cluster::execution::WorkerMessage;
 use gyre_cluster::input::{LogError, LogMessage, LogReply, LogRequest};
 use gyre_cluster::{Address, Message, Reply, RequestId};
@@ -117,19 +120,36 @@ impl WorldHandle {
         }
     }
 
-    /// Runs `read` with a reader whose queries go through `machine`.
+    /// Runs `read` with a reader of `epoch` whose queries go through `machine`.
     pub async fn read_results<T>(
         &self,
         machine: MachineIndex,
+        epoch: Option<Epoch>,
         read: impl AsyncFnOnce(Reader<QuerySender>) -> T,
     ) -> T {
         let (sender, receiver) = mpsc::unbounded::<Query>();
         let cluster = self.world().cluster.clone();
-        let partitioner = Partitioner::new(cluster.seed, cluster.base_worker_count());
+        let view = self.get_view(machine).and_then(|view| match epoch {
+            Some(epoch) => view.project_for_query(epoch),
+            None => Some(view),
+        });
+        // A server queries an epoch only once it has the view that names the epoch's job version.
+        let expected_version = epoch.map(|epoch| self.world().checker.find_job_version(epoch));
+        let view = view
+            .filter(|view| expected_version.is_none_or(|it| it == view.get_current_job_version()));
+        let generation = view.as_ref().map(|view| view.generation);
+        let partitioner =
+            Partitioner::new(cluster.seed, view.map_or(1, |it| it.count_base_workers()));
         let serve = receiver.for_each_concurrent(None, async |query| {
             _ = query.reply.send(
-                self.query_worker(machine, query.worker, query.epoch, query.request)
-                    .await,
+                self.query_worker(
+                    machine,
+                    generation,
+                    query.worker,
+                    query.epoch,
+                    query.request,
+                )
+                .await,
             );
         });
         futures::join!(
@@ -142,23 +162,31 @@ impl WorldHandle {
         .0
     }
 
+    fn get_view(&self, machine: MachineIndex) -> Option<Arc<ClusterView>> {
+        self.world().machines[machine]
+            .process
+            .as_ref()?
+            .view
+            .clone()
+    }
+
     async fn query_worker(
         &self,
         machine: MachineIndex,
+        generation: Option<u64>,
         worker: usize,
         epoch: Option<Epoch>,
         request: Vec<u8>,
     ) -> Result<Vec<u8>, QueryError> {
-        let view = self.world().machines[machine]
-            .process
-            .as_ref()
-            .and_then(|process| process.view.clone());
-        if let Some(view) = view {
-            let target = Address::worker(view.workers[worker].primary, worker);
+        if let Some(view) = self
+            .get_view(machine)
+            .and_then(|view| view.project(generation?))
+        {
+            let target = Address::worker(view.workers[worker].primary, view.generation, worker);
             let create_message = |request_id| {
                 WorkerMessage::Query {
                     request_id,
-                    generation: view.generation,
+
                     epoch,
                     request,
                 }

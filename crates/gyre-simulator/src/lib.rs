@@ -13,6 +13,7 @@
 
 mod checker;
 mod compound_faults;
+mod deployments;
 mod failovers;
 mod faults;
 #[cfg(test)]
@@ -230,7 +231,13 @@ async fn run_clients(handle: WorldHandle) -> Result<(), Violation> {
         select_all(clients).await.0
     };
     let faults = async {
-        schedule::inject_faults(handle).await?;
+        let faults = schedule::inject_faults(handle);
+        if handle.world().scenario.has_deployments {
+            run_alongside(deployments::run_deployer(handle), faults).await?;
+            deployments::finish_deployments(handle).await?;
+        } else {
+            faults.await?;
+        }
         audit_history(handle).await
     };
     run_alongside(workload, faults).await
@@ -280,7 +287,13 @@ async fn audit_history(handle: &WorldHandle) -> Result<(), Violation> {
     let machine_count = handle.world().machines.len();
     for machine in 0..machine_count {
         let is_answered = async || {
-            let epoch = last_epoch.max(handle.world().checker.get_oldest_epoch());
+            let view = handle.world().checker.view.clone().unwrap_or_default();
+            let first_epoch = view
+                .get_job_epochs()
+                .start
+                .max(view.get_first_exact_epoch());
+            let epoch =
+                (last_epoch.max(first_epoch)).max(handle.world().checker.get_oldest_epoch());
             Ok(readers::read_account(handle, machine, epoch)
                 .await?
                 .then_some(()))

@@ -31,6 +31,9 @@ struct Arguments {
     /// How faults are combined. By default the seed decides.
     #[arg(long)]
     profile: Option<Profile>,
+    /// Replaces the layout and the job's settings throughout each run.
+    #[arg(long)]
+    deploy: bool,
     /// The number of seeds to run at once. By default, one per core.
     #[arg(long)]
     threads: Option<NonZero<usize>>,
@@ -65,7 +68,10 @@ fn main() -> ExitCode {
         );
     }
     let seeds = arguments.seed..arguments.seed.saturating_add(arguments.count);
-    let scenarios = seeds.map(|seed| Scenario::generate(seed, arguments.profile));
+    let scenarios = seeds.map(|seed| Scenario {
+        has_deployments: arguments.deploy,
+        ..Scenario::generate(seed, arguments.profile)
+    });
     let thread_count = arguments
         .threads
         .or(available_parallelism().ok())

@@ -89,7 +89,7 @@ pub async fn read_account(
 ) -> Result<bool, Violation> {
     let account_count = handle.world().scenario.account_count;
     let account = get_account_id(handle.draw_number(0..account_count + 1));
-    let result = handle.read_results(machine, async |reader| {
+    let result = handle.read_results(machine, Some(epoch), async |reader| {
         let rows = reader.get_accounts(epoch, &[account], 1).await?;
         Ok((rows, reader.get_community(epoch, account).await?))
     });
@@ -166,7 +166,7 @@ async fn read_provisional_results(
     machine: MachineIndex,
 ) -> Result<(), Violation> {
     let reply = match handle
-        .read_results(machine, async |reader| reader.get_provisional().await)
+        .read_results(machine, None, async |reader| reader.get_provisional().await)
         .await
     {
         Ok(reply) => reply,

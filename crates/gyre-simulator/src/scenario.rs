@@ -51,6 +51,8 @@ pub struct Scenario {
     pub account_count: u64,
     /// Whether some batches are large enough to fill pages, segments and flow control windows.
     pub has_large_batches: bool,
+    /// Whether the layout and the job's settings are replaced again and again.
+    pub has_deployments: bool,
     /// Whether old input moves to an archive.
     pub has_archive: bool,
     /// The typical one-way network delay.
@@ -134,6 +136,7 @@ impl Scenario {
                 true => 3000,
                 false => choose(random, &[8, 40, 200]),
             },
+            has_deployments: false,
             has_archive: seed % 3 == 1,
             has_large_batches: random.random_bool(0.1),
             network_delay: Duration::from_micros(choose(random, &[50, 300, 1000])),
@@ -184,6 +187,7 @@ impl Scenario {
             copy_count: 1,
             part_bytes: None,
             account_count: 200,
+            has_deployments: false,
             has_archive: false,
             has_large_batches: false,
             network_delay: Duration::from_micros(300),

@@ -31,7 +31,8 @@ pub async fn run_snapshot_writer(handle: &WorldHandle) -> Result<Infallible, Vio
     }
 }
 
-async fn write_parts(handle: &WorldHandle, next_epoch: Epoch) -> InputSnapshot {
+/// Appends a snapshot of the epochs before `next_epoch` to the log.
+pub async fn write_parts(handle: &WorldHandle, next_epoch: Epoch) -> InputSnapshot {
     let id = handle.draw_number(0..u64::MAX);
     let events = fold_input(handle, next_epoch);
     let mut part_epochs = Vec::new();

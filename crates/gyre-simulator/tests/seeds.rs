@@ -6,7 +6,10 @@ use gyre_simulator::{
 
 #[test]
 fn fixed_seeds_keep_every_promise() {
-    let scenarios = (0..16).map(|seed| Scenario::generate(seed, None));
+    let scenarios = (0..22).map(|seed| Scenario {
+        has_deployments: seed >= 16,
+        ..Scenario::generate(seed, None)
+    });
     run_simulations(scenarios, 4, |Scenario { seed, .. }, report| {
         assert!(report.violation.is_none(), "seed {seed}: {report}");
         assert!(

@@ -120,6 +120,22 @@ impl Job for SocialJob {
         let summaries = [stored_output, output].map(SummaryContent::decode);
         matches!(summaries, [Ok(expected), Ok(actual)] if expected == actual)
     }
+
+    fn reconfigure(&self, job_file: &str) -> Result<Arc<dyn Job>, String> {
+        let settings = JobSettings::from_toml(job_file).map_err(|error| error.to_string())?;
+        Ok(Arc::new(Self {
+            settings,
+            ..self.clone()
+        }))
+    }
+
+    fn is_from_same_input(&self, stored_output: &[u8], output: &[u8]) -> bool {
+        let facts = [stored_output, output].map(|payload| {
+            SummaryContent::decode(payload)
+                .map(|it| (it.event_count, it.edge_count, it.digests.communities))
+        });
+        matches!(facts, [Ok(expected), Ok(actual)] if expected == actual)
+    }
 }
 
 /// A part of the job that has its own query handler. It is the last byte of a request.

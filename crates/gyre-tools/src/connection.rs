@@ -55,6 +55,11 @@ impl ConnectionArgs {
         })?)
     }
 
+    /// Returns a client that fails over to the nodes that the cluster lists.
+    pub async fn connect_to_cluster(&self) -> Result<Client> {
+        Ok(self.discover_cluster().await?.client)
+    }
+
     pub(crate) async fn discover_cluster(&self) -> Result<Cluster> {
         Cluster::discover(self.connect()?, !self.no_discovery).await
     }

@@ -11,7 +11,7 @@ use gyre_job::Application;
 use gyre_model::EventFormat;
 use gyre_tools::{JobCommand, SocialCommand, print_outcome};
 
-use crate::{init, logging, membership, node, process, prune, settings, up};
+use crate::{deploy, init, logging, membership, node, process, prune, settings, up};
 
 /// The options of `up` and `init` that load the social job's graph.
 const SOCIAL_OPTIONS: [&str; 9] = [
@@ -59,6 +59,7 @@ enum Command<Tool: Subcommand> {
     Up(up::UpCommand),
     Init(init::InitCommand),
     Node(node::NodeCommand),
+    Deploy(deploy::DeployCommand),
     Drain(membership::DrainCommand),
     Remove(membership::RemoveCommand),
     Prune(prune::PruneCommand),
@@ -108,6 +109,7 @@ fn run_command<Tool: Subcommand, F: Future<Output = Result<()>>>(
         Command::Node(command) => {
             process::run_async(Some(node::MAX_SERVER_THREADS), command.run(application))
         }
+        Command::Deploy(command) => process::run_async(Some(1), command.run()),
         Command::Drain(command) => process::run_async(Some(1), command.run()),
         Command::Remove(command) => process::run_async(Some(1), command.run()),
         Command::Prune(command) => process::run_async(Some(1), command.run()),

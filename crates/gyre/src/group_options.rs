@@ -1,14 +1,11 @@
-//! The options of `up` and `init` that override the worker groups.
+//! The options of `up`, `init` and `deploy` that override the worker groups.
 
 use std::num::NonZero;
 use std::str::FromStr;
 
-use anyhow::{Context, Error, Result, bail, ensure};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use gyre_cluster::ClusterConfig;
-use gyre_dataflow::{Dataflow, Grid, Job, Worker, WorkerLayout};
-
-/// Handles and event headers have room for this many workers.
-const MAX_WORKER_COUNT: usize = 1 << 15;
+use gyre_dataflow::{Grid, Job, WorkerLayout};
 
 /// One `--group NAME=SHAPE`.
 #[derive(Clone, Debug)]
@@ -33,8 +30,9 @@ impl FromStr for GroupShape {
             .iter()
             .fold(1, |product, it| it.saturating_mul(product));
         ensure!(
-            product <= MAX_WORKER_COUNT,
-            "{shape} exceeds {MAX_WORKER_COUNT} workers"
+            product <= WorkerLayout::MAX_WORKER_COUNT,
+            "{shape} exceeds {} workers",
+            WorkerLayout::MAX_WORKER_COUNT
         );
         Ok(Self {
             name: name.trim().to_owned(),
@@ -82,42 +80,49 @@ impl GroupOptions {
     /// Returns the layout of `job` that `--group` describes. Unless it sets the base group, that gets
     /// what the others leave of `worker_count`.
     pub fn build_layout(&self, job: &dyn Job, worker_count: usize) -> Result<WorkerLayout> {
-        let dataflow = Dataflow::new_detached();
-        job.build(&dataflow);
-        let region_names = dataflow.list_region_names();
-        let (mut base_grid, mut layout) = (None, WorkerLayout::from(Grid::new(&[1])));
+        let layout = self.change_layout(Grid::new(&[1]).into(), Some(worker_count))?;
+        layout
+            .check_regions(job)
+            .map_err(|error| anyhow!("--group {error}"))?;
+        Ok(layout)
+    }
+
+    /// Returns `layout` with the groups that `--group` describes. Unless it sets the base group, that
+    /// gets what the others leave of `worker_count`, if there is one.
+    pub fn change_layout(
+        &self,
+        layout: WorkerLayout,
+        worker_count: Option<usize>,
+    ) -> Result<WorkerLayout> {
+        let (base, regions) = (layout.regions()[0].clone(), layout.regions()[1..].iter());
+        let kept_regions =
+            regions.filter(|region| self.groups.iter().all(|it| it.name != region.name));
+        let (mut base_grid, mut layout) = (
+            None,
+            WorkerLayout::new(base.grid.clone(), kept_regions.cloned()),
+        );
         for (index, GroupShape { name, lengths }) in self.groups.iter().enumerate() {
             let is_repeated = self.groups[..index].iter().any(|it| it.name == *name);
             ensure!(!is_repeated, "--group {name} is given twice");
             match lengths[..] {
                 _ if name == WorkerLayout::BASE_NAME => base_grid = Some(Grid::new(lengths)),
-                _ if !region_names.contains(name) => bail!(
-                    "--group {name}: besides base, the job has only the regions {region_names:?}"
-                ),
                 [width] => layout = layout.with_region(name, 1, width),
                 [group_count, width] => layout = layout.with_region(name, group_count, width),
                 _ => bail!("--group {name}: SHAPE must be GROUPSxWIDTH, such as 2x8"),
             }
         }
-        let regions = &layout.regions()[1..];
-        let other_count = layout.worker_count() - 1;
-        ensure!(
-            base_grid.is_some() || other_count < worker_count,
-            "--group takes {other_count} of the {worker_count} workers, and leaves none for the base group"
-        );
-        let base_grid =
-            base_grid.unwrap_or_else(|| Grid::for_worker_count(worker_count - other_count));
-        for region in regions {
-            let [width, base_width] = [&region.grid, &base_grid].map(Grid::worker_count);
+        let other_count = layout.worker_count() - layout.base_worker_count();
+        if let (None, Some(worker_count)) = (&base_grid, worker_count) {
             ensure!(
-                width <= base_width,
-                "--group {}: width {width} exceeds the {base_width} workers of the base group",
-                region.name
+                other_count < worker_count,
+                "--group takes {other_count} of the {worker_count} workers, and leaves none for the base group"
             );
+            base_grid = Some(Grid::for_worker_count(worker_count - other_count));
         }
-        let layout = WorkerLayout::new(base_grid, regions.to_vec());
-        Worker::check_layout(job, &layout).context("--group is invalid")?;
-        Ok(layout)
+        Ok(WorkerLayout::new(
+            base_grid.unwrap_or(base.grid),
+            layout.regions()[1..].to_vec(),
+        ))
     }
 
     /// Returns how `cluster` was created, if one of the given options differs from that.

@@ -10,20 +10,11 @@ use gyre_job::{Application, ConfiguredJob};
 use gyre_model::JobSettings;
 use gyre_tools::read_job_settings;
 
-/// A summary lists `top_k` topics for each of `top_k` communities. With the longest topics, this
-/// value gives 2.7 MB, which every epoch sends through the metadata log to every node.
-const MAX_CLUSTER_TOP_K: usize = 100;
-
 /// Checks the limits of `job` that apply only to new clusters, so that existing ones still open.
 pub fn check_new_job(job: &ConfiguredJob) -> Result<()> {
-    let top_k = job.settings().trending.top_k;
-    ensure!(
-        top_k <= MAX_CLUSTER_TOP_K,
-        "trending.top_k must be at most {MAX_CLUSTER_TOP_K} in a cluster, got {top_k}: the summary \
-         of every epoch could list {} topics; lower it, and read longer rankings from the export",
-        top_k * top_k
-    );
-    Ok(())
+    job.settings()
+        .check_cluster_limits()
+        .map_err(anyhow::Error::msg)
 }
 
 /// Configures `application` with the job file at `path`, or with the default settings.

@@ -55,6 +55,7 @@ mod address;
 mod allocator;
 mod bundle;
 mod command_line;
+mod deploy;
 mod files;
 mod group_options;
 mod hosts;

@@ -1,4 +1,4 @@
-//! The directories of the generations, and the checkpoints of those that are not the current one.
+//! The directories of the generations, and the checkpoints of those that do not run.
 //!
 //! A directory is named after its generation and the job's format versions. A build with other
 //! versions therefore finds no checkpoint, and the controller has the state recomputed.
@@ -45,9 +45,7 @@ fn list_workers(context: &ServiceContext, path: &Path) -> io::Result<Vec<usize>>
 pub fn open_generation(context: &ServiceContext, generation: u64) -> io::Result<Vec<usize>> {
     let path = build_generation_path(context, generation);
     context.file_system.create_directory(&path)?;
-    let mut workers = list_workers(context, &path)?;
-    workers.retain(|&worker| worker < context.cluster.worker_count());
-    Ok(workers)
+    list_workers(context, &path)
 }
 
 struct FormerGeneration {
@@ -64,8 +62,8 @@ struct FormerGeneration {
 pub struct FormerGenerations(Vec<FormerGeneration>);
 
 impl FormerGenerations {
-    /// Lists the checkpoints on the disk that are not of `current_generation`.
-    pub fn open(context: &ServiceContext, current_generation: u64) -> io::Result<Self> {
+    /// Lists the checkpoints on the disk that are not of `running_generations`.
+    pub fn open(context: &ServiceContext, running_generations: &[u64]) -> io::Result<Self> {
         let (root, suffix) = (Path::new(ROOT_DIRECTORY), format_suffix(context));
         let mut generations = Vec::new();
         for name in context.file_system.list_directory(root)? {
@@ -73,7 +71,7 @@ impl FormerGenerations {
             let (Ok(generation), is_readable) = (number.parse(), name_suffix == suffix) else {
                 continue;
             };
-            if is_readable && generation == current_generation {
+            if is_readable && running_generations.contains(&generation) {
                 continue;
             }
             let path = root.join(&name);
@@ -86,7 +84,7 @@ impl FormerGenerations {
                 checkpoints.extend(catalog.build_report(worker, generation, None));
             }
             let last_epoch = checkpoints.iter().flat_map(|it| &it.epochs).max().copied();
-            checkpoints.retain(|it| is_readable && it.worker < context.cluster.worker_count());
+            checkpoints.retain(|_| is_readable);
             generations.push(FormerGeneration {
                 path,
                 last_epoch,

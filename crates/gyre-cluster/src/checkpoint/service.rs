@@ -13,14 +13,18 @@ use super::pacing::select_merge_pause;
 use super::worker_store::WorkerStore;
 use crate::control::{ClusterView, ControlMessage, StoreReport};
 use crate::execution::WorkerMessage;
-use crate::{Address, Epoch, Fatal, Instant, Message, Notice, Outbox, Service, ServiceContext};
+use crate::{
+    Address, Epoch, Fatal, Instant, Message, Notice, Outbox, Service, ServiceContext, ServiceId,
+    WorkerId,
+};
 
 /// Stores the checkpoints of all workers for which this node is a holder.
 pub struct StoreService {
     context: ServiceContext,
-    /// Until the first view arrives the generation is unknown, so messages are dropped.
-    view: Option<Arc<ClusterView>>,
-    stores: BTreeMap<usize, WorkerStore>,
+    /// The projection for each running generation, the active one first. Messages about any other
+    /// are dropped.
+    views: Vec<Arc<ClusterView>>,
+    stores: BTreeMap<WorkerId, WorkerStore>,
     former_generations: FormerGenerations,
     disk_pressure: DiskPressure,
     last_report: Option<StoreReport>,
@@ -29,13 +33,17 @@ pub struct StoreService {
     metrics: StoreMetrics,
 }
 
+fn find_view(views: &[Arc<ClusterView>], generation: u64) -> Option<&Arc<ClusterView>> {
+    views.iter().find(|view| view.generation == generation)
+}
+
 impl StoreService {
     /// Creates the service. It reads the disk when the first view arrives.
     pub fn new(context: ServiceContext) -> Result<Self, Fatal> {
         let metrics = StoreMetrics::new(&context.metrics);
         Ok(Self {
             context,
-            view: None,
+            views: Vec::new(),
             stores: BTreeMap::new(),
             former_generations: FormerGenerations::default(),
             disk_pressure: DiskPressure::default(),
@@ -45,60 +53,65 @@ impl StoreService {
         })
     }
 
-    fn open_store(&mut self, generation: u64, worker: usize) -> io::Result<&mut WorkerStore> {
-        Ok(match self.stores.entry(worker) {
+    fn open_store(&mut self, view: &ClusterView, index: usize) -> io::Result<&mut WorkerStore> {
+        let generation = view.generation;
+        Ok(match self.stores.entry(WorkerId { generation, index }) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 let metrics = self.metrics.clone();
-                entry.insert(WorkerStore::open(
-                    &self.context,
-                    generation,
-                    worker,
-                    metrics,
-                )?)
+                entry.insert(WorkerStore::open(&self.context, view, index, metrics)?)
             }
         })
     }
 
+    /// Iterates over the stores, each with the view of its generation.
+    fn iterate_stores(&mut self) -> impl Iterator<Item = (&mut WorkerStore, &ClusterView)> {
+        (self.stores.iter_mut())
+            .filter_map(|(id, store)| Some((store, &**find_view(&self.views, id.generation)?)))
+    }
+
     fn adopt_view(&mut self, view: Arc<ClusterView>) -> io::Result<()> {
-        let mut workers = Vec::new();
-        if self
-            .view
-            .as_ref()
-            .is_none_or(|previous| previous.generation != view.generation)
-        {
-            self.stores.clear();
+        let generations = Vec::from_iter(view.iterate_generations().map(|(it, _)| it));
+        let has_changed = !(self.views.iter().map(|it| &it.generation)).eq(&generations);
+        self.views = generations
+            .iter()
+            .filter_map(|&it| view.project(it))
+            .collect();
+        if has_changed {
+            self.stores
+                .retain(|id, _| generations.contains(&id.generation));
             self.last_report = None;
-            workers = open_generation(&self.context, view.generation)?;
-            self.former_generations = FormerGenerations::open(&self.context, view.generation)?;
         }
-        let is_holder = |&worker: &usize| {
-            view.workers[worker]
-                .checkpoint_holders
-                .contains(&self.context.node_id)
-        };
-        workers.extend((0..view.workers.len()).filter(is_holder));
-        for worker in workers {
-            self.open_store(view.generation, worker)?;
+        for view in self.views.clone() {
+            let stored_workers = match has_changed {
+                true => open_generation(&self.context, view.generation)?,
+                false => Vec::new(),
+            };
+            for (worker, placement) in view.workers.iter().enumerate() {
+                if stored_workers.contains(&worker)
+                    || placement.checkpoint_holders.contains(&self.context.node_id)
+                {
+                    self.open_store(&view, worker)?;
+                }
+            }
+        }
+        if has_changed {
+            self.former_generations = FormerGenerations::open(&self.context, &generations)?;
         }
         for &node in view.nodes.keys().filter(|&&node| !view.is_live(node)) {
             self.stores
                 .values_mut()
                 .for_each(|store| store.handle_unreachable_node(node));
         }
-        self.view = Some(view);
+
         Ok(())
     }
 
     /// Merges a slice unless the pause after the previous one lasts, and returns when to continue.
-    fn advance_compaction(
-        &mut self,
-        now: Instant,
-        view: &ClusterView,
-    ) -> io::Result<Option<Instant>> {
+    fn advance_compaction(&mut self, now: Instant) -> io::Result<Option<Instant>> {
         if now >= self.merge_time {
             let start_time = self.context.clock.now();
-            if !self.compact_slice(now, view)? {
+            if !self.compact_slice(now)? {
                 return Ok(None);
             }
             let end_time = self.context.clock.now();
@@ -115,16 +128,14 @@ impl StoreService {
     ///
     /// One compaction runs at a time, which bounds the extra disk space, and none runs while a
     /// worker waits for its checkpoint.
-    fn compact_slice(&mut self, now: Instant, view: &ClusterView) -> io::Result<bool> {
-        let Some(committed_epoch) = view.checkpoint_epoch() else {
-            return Ok(false);
-        };
+    fn compact_slice(&mut self, now: Instant) -> io::Result<bool> {
         if self.stores.values().any(WorkerStore::is_restoring) {
             return Ok(false);
         }
         let is_compacting = self.stores.values().any(WorkerStore::is_compacting);
-        for store in self.stores.values_mut() {
-            if store.is_compacting() == is_compacting
+        for (store, view) in self.iterate_stores() {
+            if let Some(committed_epoch) = view.checkpoint_epoch()
+                && store.is_compacting() == is_compacting
                 && (is_compacting || store.has_merge_backlog() || !store.has_lagging_holder(view))
                 && store.compact_slice(now, committed_epoch)?
             {
@@ -135,22 +146,24 @@ impl StoreService {
     }
 
     /// Sends a report if the checkpoints from the committed one on have changed.
-    fn send_report(&mut self, view: &ClusterView, outbox: &mut Outbox) {
-        let checkpoints = self
-            .stores
-            .values()
-            .filter_map(|store| store.build_report(view))
-            .chain(self.former_generations.iterate_checkpoints());
+    fn send_report(&mut self, outbox: &mut Outbox) {
+        let mut checkpoints = Vec::from_iter(
+            self.iterate_stores()
+                .filter_map(|(store, view)| store.build_report(view)),
+        );
+        checkpoints.extend(self.former_generations.iterate_checkpoints());
         let report = StoreReport {
-            checkpoints: checkpoints.collect(),
+            checkpoints,
             is_disk_full: self.disk_pressure.is_full(),
         };
         let list_current_epochs = |report: &StoreReport| -> Vec<_> {
-            let entries = report.checkpoints.iter();
-            let epochs = entries.flat_map(|entry| entry.epochs.iter().map(|&e| (entry.worker, e)));
-            epochs
-                .filter(|&(_, epoch)| Some(epoch) >= view.checkpoint_epoch())
-                .collect()
+            let epochs = report.checkpoints.iter().flat_map(|entry| {
+                let view = find_view(&self.views, entry.generation).unwrap_or(&self.views[0]);
+                (entry.epochs.iter())
+                    .filter(|&&epoch| Some(epoch) >= view.checkpoint_epoch())
+                    .map(|&epoch| (entry.generation, entry.worker, epoch))
+            });
+            epochs.collect()
         };
         if self.last_report.as_ref().map(list_current_epochs) != Some(list_current_epochs(&report))
             || (self.last_report.as_ref())
@@ -172,11 +185,10 @@ impl Service for StoreService {
         outbox: &mut Outbox,
     ) -> Result<(), Fatal> {
         if let Message::Store(message) = message
-            && let Some(view) = &self.view
-            && message.generation == view.generation
+            && let Some(view) = find_view(&self.views, message.generation).cloned()
             && message.worker < view.workers.len()
         {
-            let store = self.open_store(message.generation, message.worker)?;
+            let store = self.open_store(&view, message.worker)?;
             store.handle_message(now, from.node, message.body, outbox)?;
         }
         Ok(())
@@ -196,13 +208,13 @@ impl Service for StoreService {
     }
 
     fn poll(&mut self, now: Instant, outbox: &mut Outbox) -> Result<Option<Instant>, Fatal> {
-        let Some(view) = self.view.clone() else {
+        let Some(view) = self.views.first().cloned() else {
             return Ok(None);
         };
         let start_time = self.context.clock.now();
         let mut deadlines = Vec::new();
-        for store in self.stores.values_mut() {
-            deadlines.push(store.poll(now, &view, outbox)?);
+        for (store, view) in self.iterate_stores() {
+            deadlines.push(store.poll(now, view, outbox)?);
         }
         let is_disk_full = (self.stores.values()).any(|store| store.is_waiting_for_space(now));
         if let Some(committed_epoch) = view.checkpoint_epoch() {
@@ -217,15 +229,15 @@ impl Service for StoreService {
         deadlines.extend((self.disk_pressure).update_state(now, is_disk_full, &self.context)?);
         if is_disk_full {
             let node = self.context.node_id;
-            for worker in view.hosted_workers(node) {
+            for worker in view.list_worker_services(node) {
                 outbox.send(
-                    Address::worker(node, worker),
+                    Address::new(node, ServiceId::Worker(worker)),
                     WorkerMessage::Store(StoreEvent::DiskFull),
                 );
             }
         }
-        deadlines.extend(self.advance_compaction(now, &view)?);
-        self.send_report(&view, outbox);
+        deadlines.extend(self.advance_compaction(now)?);
+        self.send_report(outbox);
         self.metrics.stored_bytes.set(
             self.stores
                 .values()

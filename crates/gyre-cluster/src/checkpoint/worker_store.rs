@@ -26,6 +26,7 @@ const FULL_DISK_BACKOFF: Duration = Duration::from_secs(1);
 /// The runs of one worker on this node, and the tasks that read and write them.
 pub struct WorkerStore {
     node: NodeId,
+    generation: u64,
     worker: usize,
     /// Whether the worker has two permanent copies.
     has_twin: bool,
@@ -48,19 +49,21 @@ pub struct WorkerStore {
 }
 
 impl WorkerStore {
-    /// Opens or creates the directory of `worker` in `generation`.
+    /// Opens or creates the directory of `worker` in the generation of `view`.
     pub fn open(
         context: &ServiceContext,
-        generation: u64,
+        view: &ClusterView,
         worker: usize,
         metrics: StoreMetrics,
     ) -> io::Result<Self> {
+        let generation = view.generation;
         let directory = RunDirectory::for_worker(context, generation, worker);
         let catalog = Catalog::from_iter(directory.recover_runs()?);
         Ok(Self {
             node: context.node_id,
+            generation,
             worker,
-            has_twin: context.cluster.copy_count > 1,
+            has_twin: view.get_copy_count(&context.cluster) > 1,
             directory,
             catalog,
             pending_session: None,
@@ -434,7 +437,7 @@ impl WorkerStore {
 
     fn send_event(&self, event: StoreEvent, outbox: &mut Outbox) {
         outbox.send(
-            Address::worker(self.node, self.worker),
+            Address::worker(self.node, self.generation, self.worker),
             WorkerMessage::Store(event),
         );
     }

@@ -111,6 +111,10 @@ impl Feed {
         for delta in update.view_deltas {
             self.record_delta(delta);
         }
+        // An earlier update was lost. A summary must not overtake the view that names its job version.
+        if self.view.version < update.view_version {
+            return;
+        }
         for summary in update.summaries {
             self.record_summary(summary);
         }
@@ -118,7 +122,10 @@ impl Feed {
 
     /// Returns an update, without a root, that brings a node at `position` to this node's position.
     pub fn build_update(&self, position: Position) -> Update {
-        let mut update = Update::default();
+        let mut update = Update {
+            view_version: self.view.version,
+            ..Update::default()
+        };
         let missing_delta_count = self.view.version.saturating_sub(position.view_version) as usize;
         match self.deltas.len().checked_sub(missing_delta_count) {
             Some(first_index) => update

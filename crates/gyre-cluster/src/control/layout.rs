@@ -13,7 +13,7 @@ pub(super) const REPLICA_COUNT: usize = 3;
 /// The number of nodes that store each worker's checkpoint.
 pub(super) const CHECKPOINT_COPY_COUNT: usize = 2;
 
-/// The part of the placement that is fixed when the cluster is created.
+/// The part of the placement that is fixed when a deployment is created.
 #[derive(Clone, Debug)]
 pub(super) struct Layout {
     pub workers: WorkerLayout,
@@ -57,13 +57,33 @@ impl Layout {
         Self {
             zones,
             workers: cluster.worker_layout(),
-            home_nodes: (0..instance_count)
-                .map(|instance| active_nodes[instance * node_count / instance_count])
-                .collect(),
+            home_nodes: spread_instances(&active_nodes[..node_count], instance_count),
             copy_count: cluster.copy_count,
             nominal_worker_count: instance_count.div_ceil(node_count),
             has_dedicated_roles: cluster.has_dedicated_roles(),
         }
+    }
+
+    /// Returns the layout of the deployment that `view` describes.
+    pub fn for_view(cluster: &ClusterConfig, view: &ClusterView) -> Self {
+        Self::new(cluster).with_deployment(view)
+    }
+
+    /// Like [`Self::for_view`], given the layout of that deployment or of an earlier one.
+    pub fn with_deployment(&self, view: &ClusterView) -> Self {
+        let mut layout = self.clone();
+        if let Some(deployment) = &view.deployments.current {
+            layout.workers = deployment.layout.clone();
+            layout.home_nodes.clone_from(&deployment.home_nodes);
+            layout.copy_count = deployment.copy_count;
+            layout.nominal_worker_count =
+                layout.home_nodes.len().div_ceil(layout.count_home_nodes());
+        }
+        layout
+    }
+
+    pub fn count_home_nodes(&self) -> usize {
+        self.home_nodes.chunk_by(PartialEq::eq).count()
     }
 
     /// Returns the node on which `worker` was first placed.
@@ -106,6 +126,13 @@ impl Layout {
     pub fn list_neighbors(&self, worker: usize) -> Vec<usize> {
         self.workers.find_group(worker).list_neighbors(worker)
     }
+}
+
+/// Returns the node of each of `instance_count` instances. Each of `nodes` gets consecutive ones.
+pub(super) fn spread_instances(nodes: &[NodeId], instance_count: usize) -> Vec<NodeId> {
+    (0..instance_count)
+        .map(|instance| nodes[instance * nodes.len() / instance_count])
+        .collect()
 }
 
 /// Returns version 0 of the view, which every founder computes on its own.

@@ -36,6 +36,11 @@ impl MemoryUsage {
         self.resident_bytes >= self.limit_bytes / 100 * PAUSE_PERCENT
     }
 
+    /// Returns whether a second deployment must leave the node, because it would soon stop the input.
+    pub fn is_too_full_to_share(self) -> bool {
+        self.resident_bytes + self.awaited_bytes >= self.threshold_bytes() / 10 * 9
+    }
+
     /// Returns whether some worker of the node is paused or blocked for lack of memory.
     pub fn is_exhausted(self) -> bool {
         self.awaited_bytes > 0 || self.is_at_pause_level()

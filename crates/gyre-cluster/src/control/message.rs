@@ -6,7 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::protocol::PeerMessage;
-use super::{ClusterStatus, InputSnapshot, LogReport, StoreReport, WorkerReport};
+use super::{
+    ClusterStatus, DeploymentRequest, InputSnapshot, LogReport, StoreReport, WorkerReport,
+};
 use crate::{Epoch, NodeId, RequestId, Zone};
 
 /// The most summaries that one [`ControlRequest::GetSummaries`] returns.
@@ -68,6 +70,8 @@ pub enum ControlMessage {
 pub struct SummaryOffer {
     /// The epoch.
     pub epoch: Epoch,
+    /// The version of the job that has computed it.
+    pub job_version: usize,
     /// The job's output for the epoch.
     pub payload: Bytes,
 }
@@ -162,6 +166,17 @@ pub enum AdminCommand {
     Unpin(Epoch),
     /// Lets the input log delete the epochs that a stored snapshot covers.
     CommitSnapshot(InputSnapshot),
+    /// Starts to replace the active deployment.
+    Deploy(DeploymentRequest),
+    /// Ends the wait of a rollout for its snapshot.
+    StartCandidate {
+        /// The number of the rollout's request.
+        number: u64,
+        /// The snapshot, or `None` to replay the whole retained log.
+        snapshot: Option<InputSnapshot>,
+    },
+    /// Aborts the rollout of the request with this number.
+    CancelDeployment(u64),
 }
 
 /// The outcome of a [`ControlRequest`].

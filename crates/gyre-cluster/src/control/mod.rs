@@ -10,6 +10,7 @@
 //! | `view`, `report`, `status`, `message` | The types that other services use |
 //! | `cluster_settings`, `settings_vote` | The settings in the view, and how nodes agree on them |
 //! | `layout` | The initial placement |
+//! | `deployment`, `rollout` | The running layouts and job versions, and how one replaces another |
 //! | `query_routes` | The nodes that relay queries in a large cluster |
 //! | `metadata` | The Raft group, its commands and the summaries in its log |
 //! | `controller` | The planner: liveness, stragglers, speeds, workers, checkpoints, replicas |
@@ -21,6 +22,7 @@
 mod cluster_clock;
 mod cluster_settings;
 mod controller;
+mod deployment;
 mod feed;
 mod layout;
 mod memory_usage;
@@ -34,6 +36,7 @@ mod query_routes;
 mod reads;
 mod report;
 mod retention;
+mod rollout;
 mod seal_times;
 mod service;
 mod settings_vote;
@@ -46,6 +49,7 @@ mod view_delta;
 mod view_file;
 
 pub use cluster_settings::{ClusterSettings, SettingValues, SettingsProposal, SettingsSource};
+pub use deployment::{Deployment, Deployments, JobVersion, Role};
 pub use layout::build_initial_view;
 pub use memory_usage::MemoryUsage;
 pub use message::{
@@ -59,6 +63,7 @@ pub use report::{
     WorkerReport, WorkerWait,
 };
 pub use retention::{InputSnapshot, MAX_PIN_COUNT, SnapshotStart};
+pub use rollout::{DeploymentRequest, Rollout, RolloutPhase};
 pub use service::ControlService;
 pub use status::{
     BlockReason, BlockedOn, ClusterStatus, NodeRole, NodeStatus, Redundancy, WorkerStatus,
@@ -67,4 +72,5 @@ pub use view::{
     ClusterView, CommittedCheckpoint, HostFailures, MemoryShortage, NodeInfo, NodeState,
     PartitionPlacement, WorkerPlacement,
 };
+pub(crate) use view_file::load_view;
 pub use view_file::save_view;

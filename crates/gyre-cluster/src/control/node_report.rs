@@ -9,7 +9,7 @@ use super::{
     ClusterView, LogReport, MemoryUsage, PartitionReport, StoreReport, StoredCheckpoints,
     WaitCause, WorkerReport, WorkerWait,
 };
-use crate::{Epoch, Instant, NodeId};
+use crate::{Epoch, Instant, NodeId, WorkerId};
 
 /// An instance within this many epochs of the last complete one counts as caught up.
 const MAX_CAUGHT_UP_LAG: u64 = 2;
@@ -39,8 +39,8 @@ pub struct NodeReport {
     pub sequence: u64,
     pub process_id: u32,
     pub software_version: String,
-    /// The committed checkpoint in the node's view.
-    pub checkpoint_epoch: Option<Epoch>,
+    /// The generation and the epoch of each committed checkpoint in the node's view.
+    pub committed_checkpoints: Vec<(u64, Epoch)>,
     pub open_epoch: Option<Epoch>,
     /// The number of sealed epochs that the node does not know to be complete.
     pub backlog_epoch_count: u64,
@@ -61,13 +61,15 @@ pub struct NodeReport {
     pub unreachable_nodes: Vec<NodeId>,
 }
 
-/// The state of one worker instance of the current generation.
+/// The state of one worker instance.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct InstanceReport {
     pub worker: usize,
     pub generation: u64,
     pub is_restoring: bool,
     pub is_caught_up: bool,
+    /// The number of complete epochs that the instance has not retired.
+    pub lag: u64,
     /// Whether the instance had caught up, has exceeded [`MAX_COPY_LAG`] and has not caught up again.
     pub has_fallen_behind: bool,
     pub has_discarded_batches: bool,
@@ -137,7 +139,7 @@ pub(super) struct Reporter {
     incarnation: u64,
     process_id: u32,
     next_sequence: u64,
-    instances: BTreeMap<usize, Instance>,
+    instances: BTreeMap<WorkerId, Instance>,
     stuck_workers: Vec<usize>,
     is_disk_full: bool,
     checkpoints: Option<Vec<StoredCheckpoints>>,
@@ -176,7 +178,11 @@ impl Reporter {
         report: WorkerReport,
         complete_epoch: Option<Epoch>,
     ) {
-        let instance = self.instances.entry(report.worker).or_insert_with(|| {
+        let id = WorkerId {
+            generation: report.generation,
+            index: report.worker,
+        };
+        let instance = self.instances.entry(id).or_insert_with(|| {
             self.has_significant_change = true;
             Instance {
                 report: InstanceReport::default(),
@@ -209,7 +215,9 @@ impl Reporter {
             .filter(|wait| wait.duration >= MIN_REPORTED_WAIT);
 
         let mut stored_epochs = (self.checkpoints.iter().flatten())
-            .filter(|stored| stored.worker == report.worker)
+            .filter(|stored| {
+                stored.worker == report.worker && stored.generation == report.generation
+            })
             .flat_map(|stored| stored.epochs.iter().map(|&epoch| Some(epoch)));
         self.has_significant_change |= previous.is_restoring != report.is_restoring
             || previous.is_caught_up != is_caught_up
@@ -223,6 +231,7 @@ impl Reporter {
             generation: report.generation,
             is_restoring: report.is_restoring,
             is_caught_up,
+            lag,
             has_fallen_behind: is_same_run
                 && !is_caught_up
                 && (previous.is_caught_up || previous.has_fallen_behind),
@@ -274,10 +283,8 @@ impl Reporter {
         complete_epoch: Option<Epoch>,
         unreachable_nodes: Vec<NodeId>,
     ) -> NodeReport {
-        self.instances.retain(|&worker, instance| {
-            view.workers[worker].is_hosted_on(self.node)
-                && instance.report.generation == view.generation
-        });
+        let workers = view.list_worker_services(self.node);
+        self.instances.retain(|id, _| workers.contains(id));
         self.has_significant_change = false;
         self.next_sequence += 1;
         self.describe_node(view, complete_epoch, unreachable_nodes)
@@ -296,7 +303,7 @@ impl Reporter {
             sequence: self.next_sequence,
             process_id: self.process_id,
             software_version: env!("CARGO_PKG_VERSION").to_owned(),
-            checkpoint_epoch: view.checkpoint_epoch(),
+            committed_checkpoints: view.list_committed_checkpoints(),
             open_epoch: self.log.open_epoch,
             backlog_epoch_count: self
                 .log

@@ -39,8 +39,15 @@ impl Offers {
         summary: SummaryOffer,
     ) -> Result<(), Fatal> {
         let epoch = summary.epoch;
+        let known_version = feed.view().find_job_version(epoch);
+        let offer = self.get_summary(epoch);
+        // The workers of a replaced job version may not have learned of the takeover yet.
+        if summary.job_version < known_version.max(offer.map_or(0, |it| it.job_version)) {
+            return Ok(());
+        }
+        let offer = offer.filter(|it| it.job_version == summary.job_version);
         let announced_payload = feed.get_summary(epoch).map(|earlier| &earlier.payload);
-        match announced_payload.or(self.get_summary(epoch).map(|earlier| &earlier.payload)) {
+        match announced_payload.or(offer.map(|earlier| &earlier.payload)) {
             Some(payload) if *payload != summary.payload => {
                 return Err(Fatal::new(format_args!(
                     "the job is nondeterministic: two runs produced different summaries for epoch \

@@ -125,6 +125,8 @@ pub struct Update {
     /// The whole view, if the child is too far behind for `view_deltas`.
     pub view: Option<Arc<ClusterView>>,
     pub view_deltas: Vec<Arc<ViewDelta>>,
+    /// The version of the sender's view.
+    pub view_version: u64,
     /// Consecutive summaries that end with the latest.
     pub summaries: Vec<Summary>,
 }

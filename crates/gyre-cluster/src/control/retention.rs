@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use super::node_report::count_epochs;
-use super::{ClusterView, ControlError};
+use super::{ClusterView, ControlError, Role};
 use crate::Epoch;
 
 /// The most epochs that can be pinned at once.
@@ -44,22 +44,35 @@ impl InputSnapshot {
 /// Where the workers of a pruned cluster start if they have no checkpoint.
 ///
 /// It determines their batches, so it does not change until a checkpoint is committed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotStart {
     /// The input of their first epoch.
     pub snapshot: InputSnapshot,
     /// The epoch from which their results are exact, and that of their first checkpoint. The
-    /// earlier epochs have been pruned.
+    /// workers refuse queries of earlier epochs.
     pub first_exact_epoch: Epoch,
 }
 
 impl ClusterView {
     /// Returns where a worker starts, unless that is the committed checkpoint or epoch 0.
     pub fn get_snapshot_start(&self) -> Option<SnapshotStart> {
+        if self.committed_checkpoint.is_some() {
+            return None;
+        }
+        if self.get_role() == Role::Candidate {
+            return self.deployments.current.as_ref()?.start;
+        }
         Some(SnapshotStart {
-            snapshot: (self.input_snapshot).filter(|_| self.committed_checkpoint.is_none())?,
-            first_exact_epoch: self.get_first_stored_epoch(),
+            snapshot: self.input_snapshot?,
+            first_exact_epoch: self.get_first_exact_epoch(),
         })
+    }
+
+    /// Returns the first epoch that the workers must compute exactly. It is complete unless it is 0.
+    /// The earlier ones are pruned, or are left to rebuilds.
+    pub fn get_first_exact_epoch(&self) -> Epoch {
+        let first_epoch = (self.deployments.current.as_ref()).map_or(0, |it| it.first_exact_epoch);
+        first_epoch.max(self.get_first_stored_epoch())
     }
 
     /// Fails if a command has changed this view into `next` in a way that moves the start of workers
@@ -70,13 +83,36 @@ impl ClusterView {
                            nothing was pruned; retry once the status has a checkpoint_epoch";
             return Err(ControlError::Postponed(message.to_owned()));
         }
+        if let Some(rollout) = self.get_pending_rollout()
+            && (rollout.other.as_ref()).is_none_or(|it| it.committed_checkpoint.is_none())
+            && (next.input_snapshot != self.input_snapshot
+                || next.get_first_stored_epoch() > rollout.first_exact_epoch)
+        {
+            let message = "a deployment is loading the retained history, so nothing was pruned; \
+                           retry once it is active";
+            return Err(ControlError::Postponed(message.to_owned()));
+        }
         Ok(())
     }
 
     /// Returns the first epoch whose input a rebuild or a restored worker may read. Without a
     /// committed checkpoint, nothing further may be deleted.
     pub fn get_first_required_input_epoch(&self) -> Epoch {
-        (self.get_first_log_epoch()).min(count_epochs(self.get_released_epoch()))
+        let other_epoch = self.get_other_computation().map_or(Epoch::MAX, |other| {
+            let checkpoint_epoch = other.committed_checkpoint.as_ref().map(|it| it.epoch);
+            other.replay_epoch.unwrap_or(count_epochs(checkpoint_epoch))
+        });
+        (self.get_first_log_epoch().min(other_epoch)).min(count_epochs(self.get_released_epoch()))
+    }
+
+    /// Returns the first epoch that lies in the window of a stored epoch of a deployed job version.
+    /// No snapshot may cover it.
+    pub fn get_first_window_epoch(&self) -> Epoch {
+        let epoch = self.get_first_stored_epoch();
+        let versions =
+            &self.deployments.job_versions[self.find_job_version(epoch).saturating_sub(1)..];
+        let window_epochs = versions.iter().map(|it| it.window_epochs).max();
+        (epoch + 1).saturating_sub(window_epochs.unwrap_or(1))
     }
 
     /// Returns the first epoch whose summary is stored: `oldest_epoch`, or an earlier pin.
@@ -122,6 +158,10 @@ impl ClusterView {
             )));
         }
         if next_epoch > self.get_first_log_epoch() {
+            if next_epoch > self.get_first_window_epoch() {
+                let message = "a deployment has extended the job's window beyond the snapshot";
+                return Err(ControlError::Postponed(message.to_owned()));
+            }
             self.input_snapshot = Some(snapshot);
         }
         Ok(())

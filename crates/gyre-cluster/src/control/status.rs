@@ -21,6 +21,8 @@ pub struct ClusterStatus {
     pub oldest_epoch: Epoch,
     /// The epoch of the committed checkpoint.
     pub checkpoint_epoch: Option<Epoch>,
+    /// The last epoch that a deployment has finished while it catches up.
+    pub candidate_epoch: Option<Epoch>,
     /// Whether the next machine failure is survivable.
     pub redundancy: Redundancy,
     /// Why `redundancy` is not full; a bounded sample in a large cluster.

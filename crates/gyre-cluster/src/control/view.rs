@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterSettings, InputSnapshot};
+use super::{ClusterSettings, Deployments, InputSnapshot};
 use crate::input::PartitionAssignment;
 use crate::{Epoch, NodeId, Zone};
 
@@ -21,9 +21,11 @@ pub struct ClusterView {
     /// Increases with every change. The initial view has version 0.
     pub version: u64,
     /// Identifies one computation of the workers' state from the input. Batches and checkpoints
-    /// of different generations do not fit together. A new one starts when some worker's checkpoint
-    /// is lost on all of its holders, and is numbered with the `version` of that view.
+    /// of different generations do not fit together. A new one starts with a deployment, or when some
+    /// worker's checkpoint is lost on all of its holders. It is numbered with the `version` of that view.
     pub generation: u64,
+    /// The layout and the job version, if they have changed, and the attempt to replace them.
+    pub deployments: Arc<Deployments>,
     /// The oldest epoch that has not been pruned.
     pub oldest_epoch: Epoch,
     /// The epochs that stay answerable even if they are before `oldest_epoch`.
@@ -197,7 +199,7 @@ impl ClusterView {
     pub fn get_partition_assignment(&self) -> PartitionAssignment {
         PartitionAssignment {
             partition_count: self.partitions.len(),
-            base_worker_count: self.partitions.len(),
+            base_worker_count: self.count_base_workers(),
         }
     }
 
@@ -240,9 +242,7 @@ impl ClusterView {
     pub fn has_placement_on(&self, node: NodeId) -> bool {
         self.metadata_replicas.contains(&node)
             || self.hosted_partitions(node).next().is_some()
-            || self
-                .workers
-                .iter()
+            || (self.iterate_generations().flat_map(|(_, workers)| workers))
                 .any(|worker| worker.checkpoint_holders.contains(&node))
     }
 }

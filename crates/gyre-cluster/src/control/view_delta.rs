@@ -6,8 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ClusterSettings, ClusterView, CommittedCheckpoint, HostFailures, InputSnapshot, MemoryShortage,
-    NodeInfo, PartitionPlacement, WorkerPlacement,
+    ClusterSettings, ClusterView, CommittedCheckpoint, Deployments, HostFailures, InputSnapshot,
+    MemoryShortage, NodeInfo, PartitionPlacement, WorkerPlacement,
 };
 use crate::{Epoch, NodeId};
 
@@ -19,6 +19,10 @@ use crate::{Epoch, NodeId};
 pub struct ViewDelta {
     pub(super) base_version: u64,
     pub(super) generation: u64,
+    /// `None` if the deployments are unchanged.
+    pub(super) deployments: Option<Arc<Deployments>>,
+    /// `None` if the number of workers is unchanged.
+    pub(super) worker_count: Option<usize>,
     pub(super) oldest_epoch: Epoch,
     pub(super) pins: BTreeSet<Epoch>,
     pub(super) input_snapshot: Option<InputSnapshot>,
@@ -60,6 +64,8 @@ impl ViewDelta {
         Self {
             base_version: base.version,
             generation: next.generation,
+            deployments: (next.deployments != base.deployments).then(|| next.deployments.clone()),
+            worker_count: Some(next.workers.len()).filter(|&it| it != base.workers.len()),
             oldest_epoch: next.oldest_epoch,
             pins: next.pins.clone(),
             input_snapshot: next.input_snapshot,
@@ -97,6 +103,9 @@ impl ViewDelta {
         );
         view.version += 1;
         view.generation = self.generation;
+        if let Some(deployments) = &self.deployments {
+            view.deployments = Arc::clone(deployments);
+        }
         view.oldest_epoch = self.oldest_epoch;
         view.pins.clone_from(&self.pins);
         view.input_snapshot = self.input_snapshot;
@@ -107,6 +116,8 @@ impl ViewDelta {
             view.nodes.remove(node);
         }
         view.nodes.extend(self.nodes.iter().cloned());
+        view.workers
+            .truncate(self.worker_count.unwrap_or(usize::MAX));
         replace_elements(&mut view.workers, &self.workers);
         replace_elements(&mut view.partitions, &self.partitions);
         view.memory_shortage = self.memory_shortage;
@@ -116,10 +127,8 @@ impl ViewDelta {
         view.replay_epoch = self.replay_epoch;
         let previous_checkpoint = view.committed_checkpoint.take();
         view.committed_checkpoint = self.checkpoint_epoch.map(|epoch| {
-            let mut holders = previous_checkpoint.map_or_else(
-                || vec![Vec::new(); view.workers.len()],
-                |previous| previous.holders,
-            );
+            let mut holders = previous_checkpoint.map_or_else(Vec::new, |it| it.holders);
+            holders.resize(view.workers.len(), Vec::new());
             replace_elements(&mut holders, &self.committed_holders);
             CommittedCheckpoint { epoch, holders }
         });
@@ -127,14 +136,17 @@ impl ViewDelta {
 }
 
 fn list_changed_elements<T: Clone + PartialEq>(base: &[T], next: &[T]) -> Vec<(usize, T)> {
-    let changed_indexes = (0..next.len()).filter(|&index| base[index] != next[index]);
+    let changed_indexes = (0..next.len()).filter(|&index| base.get(index) != next.get(index));
     changed_indexes
         .map(|index| (index, next[index].clone()))
         .collect()
 }
 
-fn replace_elements<T: Clone>(elements: &mut [T], changes: &[(usize, T)]) {
+fn replace_elements<T: Clone>(elements: &mut Vec<T>, changes: &[(usize, T)]) {
     for (index, element) in changes {
-        elements[*index].clone_from(element);
+        match elements.get_mut(*index) {
+            Some(previous) => previous.clone_from(element),
+            None => elements.push(element.clone()),
+        }
     }
 }

@@ -21,7 +21,7 @@ pub fn save_view(file_system: &dyn FileSystem, view: &ClusterView) -> io::Result
 }
 
 /// Returns the stored view. A corrupt file counts as none, since any member can supply a view.
-pub(super) fn load_view(file_system: &dyn FileSystem) -> io::Result<Option<ClusterView>> {
+pub(crate) fn load_view(file_system: &dyn FileSystem) -> io::Result<Option<ClusterView>> {
     match read_atomic_file(file_system, Path::new(FILE_NAME), FORMAT) {
         Ok(bytes) => bytes
             .map(|bytes| postcard::from_bytes(&bytes).map_err(io::Error::other))

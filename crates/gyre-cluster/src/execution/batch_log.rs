@@ -191,7 +191,7 @@ mod tests {
     }
 
     fn create_log(disk: &SimulatedFileSystem, epoch_count: Epoch) -> BatchLog {
-        let spill_files = SpillFiles::open(Arc::new(disk.clone()), 0, 0).unwrap();
+        let spill_files = SpillFiles::open(Arc::new(disk.clone()), 0, Default::default()).unwrap();
         let mut log = BatchLog::new(spill_files, MAX_RESIDENT_BYTES);
         for epoch in 0..epoch_count {
             log.insert(1, Position::start_of(epoch), 0, create_payload(epoch));

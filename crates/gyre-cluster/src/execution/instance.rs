@@ -16,12 +16,12 @@ use super::retention::Retention;
 use super::spill::SpillFiles;
 use super::subscriber::Subscriber;
 use super::tick::TickPolicy;
-use super::{ExchangeMessage, Position, WorkerReply};
+use super::{ExchangeMessage, Position, WorkerMessage, WorkerReply};
 use crate::checkpoint::StoreClient;
-use crate::control::{ClusterView, ControlMessage, SummaryOffer, WorkerReport, WorkerWait};
+use crate::control::{ClusterView, WorkerReport, WorkerWait};
 use crate::input::InputDelivery;
 use crate::memory::MemoryLimit;
-use crate::{Address, Fatal, Instant, NodeId, Outbox, ServiceContext};
+use crate::{Address, Fatal, Instant, NodeId, Outbox, ServiceContext, WorkerId};
 
 /// The limit of a poll in steps, for a simulated clock that stands still during a poll.
 const MAX_STEP_COUNT: usize = 4096;
@@ -83,14 +83,18 @@ impl Instance {
                 .instances()
                 .filter(|&node| view.is_live(node))
             {
-                let message = ExchangeMessage::Started.with_generation(view.generation);
-                outbox.send(Address::worker(node, neighbor), message);
+                let message = WorkerMessage::Exchange(ExchangeMessage::Started);
+                outbox.send(Address::worker(node, view.generation, neighbor), message);
             }
         }
         let first_epoch = worker.oldest_unretired_epoch();
         // Spilling stops well before it would cause input to be refused.
         let reserved_bytes = 2 * context.settings.min_free_disk_bytes;
-        let spill_files = SpillFiles::open(context.file_system.clone(), reserved_bytes, index)?;
+        let id = WorkerId {
+            generation: view.generation,
+            index,
+        };
+        let spill_files = SpillFiles::open(context.file_system.clone(), reserved_bytes, id)?;
         let max_resident_bytes = MemoryLimit::new(context, view)
             .limit_buffer_bytes(context.settings.max_resident_batch_bytes);
         let log = BatchLog::new(spill_files, max_resident_bytes);
@@ -120,7 +124,7 @@ impl Instance {
             restored_byte_count,
             activity: Activity::default(),
             reported_statistics: WorkerStatistics::default(),
-            metrics: WorkerMetrics::new(context, index),
+            metrics: WorkerMetrics::new(context, view, index),
         })
     }
 
@@ -148,7 +152,7 @@ impl Instance {
             self.received_digests.release_through(epoch);
         }
         let is_permanent = view.workers[self.index].primary == self.context.node_id
-            || self.context.cluster.copy_count > 1;
+            || view.get_copy_count(&self.context.cluster) > 1;
         let list_instances = |&neighbor: &usize| {
             let nodes = view.workers[neighbor]
                 .instances()
@@ -304,17 +308,16 @@ impl Instance {
             return Ok(false);
         }
         for event in deferred_events {
-            if let WorkerEvent::Output { epoch, payload } = &event {
-                match recomputation.check_output(*epoch, payload) {
-                    Ok(true) => {}
-                    Ok(false) => continue,
-                    Err(failure) => {
-                        self.failure = Some(failure);
-                        return Ok(false);
-                    }
+            if let WorkerEvent::Output { epoch, payload } = event {
+                if let Err(failure) =
+                    recomputation.handle_output(epoch, payload.into(), view, outbox)
+                {
+                    self.failure = Some(failure);
+                    return Ok(false);
                 }
+            } else {
+                self.handle_event(event, outbox);
             }
-            self.handle_event(event, outbox);
         }
         self.metrics
             .busy_microseconds
@@ -452,18 +455,7 @@ impl Instance {
                 self.publisher
                     .publish(receiver, position, hop as u8, payload);
             }
-            WorkerEvent::Output { epoch, payload } => {
-                if let Some(failure) = JobFailure::check_summary_length(epoch, payload.len()) {
-                    self.failure.get_or_insert(failure);
-                    return;
-                }
-                let summary = SummaryOffer {
-                    epoch,
-                    payload: payload.into(),
-                };
-                let control = Address::control(self.context.node_id);
-                outbox.send(control, ControlMessage::OfferSummary(summary));
-            }
+            WorkerEvent::Output { .. } => unreachable!("an output goes to the recomputation"),
             WorkerEvent::Retired(epoch) => {
                 self.progress.retire_epoch(epoch);
                 self.metrics.retired_epochs.add(1);

@@ -15,9 +15,6 @@ pub enum WorkerMessage {
     Query {
         /// Identifies the reply.
         request_id: RequestId,
-        /// The generation that must answer. A request may hold values from earlier replies, which
-        /// mean something else in another generation.
-        generation: u64,
         /// The epoch to read, or `None` for provisional values. The reply waits until the worker
         /// has retired the epoch.
         epoch: Option<Epoch>,
@@ -27,13 +24,7 @@ pub enum WorkerMessage {
     /// Sealed epochs of the worker's log partition.
     Input(InputDelivery),
     /// A message from an instance of a grid neighbor.
-    Exchange {
-        /// The sender's [`generation`](crate::control::ClusterView::generation). An instance of
-        /// another generation drops the message.
-        generation: u64,
-        /// The message.
-        message: ExchangeMessage,
-    },
+    Exchange(ExchangeMessage),
     /// A message from the local checkpoint store.
     Store(StoreEvent),
 }
@@ -99,14 +90,4 @@ pub enum ExchangeMessage {
     },
     /// The sender has just been restored, and accepts subscriptions.
     Started,
-}
-
-impl ExchangeMessage {
-    /// Wraps the message of an instance of `generation`.
-    pub fn with_generation(self, generation: u64) -> WorkerMessage {
-        WorkerMessage::Exchange {
-            generation,
-            message: self,
-        }
-    }
 }

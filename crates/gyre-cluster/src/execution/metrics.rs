@@ -3,6 +3,7 @@
 use gyre_dataflow::WorkerStatistics;
 
 use crate::ServiceContext;
+use crate::control::ClusterView;
 use crate::metrics::Metric;
 
 /// Handles to one worker's time series on this node.
@@ -25,8 +26,8 @@ pub struct WorkerMetrics {
 
 impl WorkerMetrics {
     /// Registers the series of `worker` in the registry of `context`.
-    pub fn new(context: &ServiceContext, worker: usize) -> Self {
-        let (registry, layout) = (&context.metrics, context.cluster.worker_layout());
+    pub fn new(context: &ServiceContext, view: &ClusterView, worker: usize) -> Self {
+        let (registry, layout) = (&context.metrics, view.get_worker_layout(&context.cluster));
         let group = layout.format_group_name(&layout.find_group(worker));
         let worker = worker.to_string();
         let labels = [("group", group.as_str()), ("worker", worker.as_str())];

@@ -26,3 +26,4 @@ mod tick;
 
 pub use message::{ExchangeMessage, Fragment, Position, WorkerMessage, WorkerReply};
 pub use service::WorkerService;
+pub(crate) use spill::remove_spill_files;

@@ -205,13 +205,12 @@ impl Publisher {
                 && subscription.outstanding_byte_count >= WINDOW_BYTES / 2;
             subscription.has_requested_credit |= needs_credit;
 
-            let to = Address::worker(node, worker);
-            let create_message = |fragments| WorkerMessage::Exchange {
-                generation: self.generation,
-                message: ExchangeMessage::Batches {
+            let to = Address::worker(node, self.generation, worker);
+            let create_message = |fragments| {
+                WorkerMessage::Exchange(ExchangeMessage::Batches {
                     fragments,
                     needs_credit,
-                },
+                })
             };
             let length: usize = fragments.iter().map(|fragment| fragment.data.len()).sum();
             if is_remote && length > MESSAGE_LENGTH {
@@ -265,7 +264,8 @@ mod tests {
     const SUBSCRIBER: InstanceId = (1, NodeId(1));
 
     fn create_publisher() -> Publisher {
-        let spill_files = SpillFiles::open(Arc::new(SimulatedFileSystem::new(0)), 0, 0).unwrap();
+        let spill_files =
+            SpillFiles::open(Arc::new(SimulatedFileSystem::new(0)), 0, Default::default()).unwrap();
         let mut publisher = Publisher::new(
             NodeId(0),
             0,
@@ -292,7 +292,7 @@ mod tests {
         let (mut sent, mut has_requested_credit) = (Vec::new(), false);
         for output in outbox.drain() {
             if let Output::Send(envelope) = output
-                && let Message::Worker(WorkerMessage::Exchange { message, .. }) = envelope.message
+                && let Message::Worker(WorkerMessage::Exchange(message)) = envelope.message
                 && let ExchangeMessage::Batches {
                     fragments,
                     needs_credit,

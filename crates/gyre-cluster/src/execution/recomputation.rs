@@ -1,8 +1,9 @@
-//! What an instance needs from the stored summaries once a checkpoint has been lost.
+//! What an instance needs from the stored summaries, after a lost checkpoint or in a new deployment.
 //!
-//! An instance that starts from the input snapshot needs the summary from which its job
+//! An instance that starts from an input snapshot needs the summary from which its job
 //! [resumes](Job::resume_from_snapshot). Worker 0 compares every epoch that it computes again with
-//! the stored summary, before any checkpoint of that epoch can be committed.
+//! the stored summary, before any checkpoint of that epoch can be committed. It offers the later
+//! ones, unless it belongs to a candidate: those wait for their summary or for the takeover.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -12,10 +13,11 @@ use gyre_dataflow::{Epoch, Job, Worker, WorkerConfig};
 
 use super::failure::JobFailure;
 use crate::control::{
-    ClusterView, ControlMessage, ControlReply, ControlRequest, ControlResult, SnapshotStart,
+    ClusterView, ControlMessage, ControlReply, ControlRequest, ControlResult, Role, SnapshotStart,
+    SummaryOffer,
 };
 use crate::input::InputDelivery;
-use crate::{Address, NodeId, Outbox, RequestId};
+use crate::{Address, NodeId, Outbox, RequestId, WorkerId};
 
 /// The number of summaries in one request to the Control service.
 const SUMMARIES_PER_REQUEST: Epoch = 32;
@@ -30,25 +32,25 @@ pub struct Recomputation {
     is_verifying: bool,
     stored_outputs: BTreeMap<Epoch, Bytes>,
     deliveries: VecDeque<InputDelivery>,
-    /// The outputs of earlier epochs are dropped, because those epochs have been pruned.
-    first_stored_epoch: Epoch,
+    /// The outputs that have been neither compared nor offered.
+    unsettled_outputs: VecDeque<(Epoch, Bytes)>,
     /// Set if the instance has started from the snapshot.
     first_exact_epoch: Option<Epoch>,
 }
 
 impl Recomputation {
-    /// Creates the state of the instance `session` on `node`, which compares its outputs with the
-    /// stored summaries if `is_verifying`.
-    pub fn new(job: &Arc<dyn Job>, node: NodeId, session: u64, is_verifying: bool) -> Self {
+    /// Creates the state of the instance `session` of `worker` on `node`.
+    pub fn new(job: &Arc<dyn Job>, node: NodeId, session: u64, worker: WorkerId) -> Self {
         Self {
             job: Arc::clone(job),
             control: Address::control(node),
             request_id: RequestId(session),
             is_request_pending: false,
-            is_verifying,
+            // In generation 0, the Control service compares replayed epochs with its cached summaries.
+            is_verifying: worker.index == 0 && worker.generation > 0,
             stored_outputs: BTreeMap::new(),
             deliveries: VecDeque::new(),
-            first_stored_epoch: 0,
+            unsettled_outputs: VecDeque::new(),
             first_exact_epoch: None,
         }
     }
@@ -57,7 +59,7 @@ impl Recomputation {
     pub fn fetch_summary(&mut self, epoch: Epoch, outbox: &mut Outbox) -> bool {
         let is_present = self.stored_outputs.contains_key(&epoch);
         if !is_present && !std::mem::replace(&mut self.is_request_pending, true) {
-            let count = if self.is_verifying {
+            let count = if self.is_verifying || !self.unsettled_outputs.is_empty() {
                 SUMMARIES_PER_REQUEST
             } else {
                 1
@@ -129,30 +131,73 @@ impl Recomputation {
     /// Returns the next sealed epoch, unless its stored summary has yet to arrive.
     pub fn pop_input(&mut self, view: &ClusterView, outbox: &mut Outbox) -> Option<InputDelivery> {
         let epoch = self.deliveries.front()?.epoch;
-        self.first_stored_epoch = view.get_first_stored_epoch();
-        let needs_summary = self.is_verifying && epoch >= self.first_stored_epoch;
+        let needs_summary = self.is_verifying && epoch >= view.get_first_exact_epoch();
         if needs_summary && !self.fetch_summary(epoch, outbox) {
             return None;
         }
         self.deliveries.pop_front()
     }
 
-    /// Returns whether the `output` of `epoch` may be new to the metadata group.
+    /// Compares, offers or keeps the `output` of `epoch`.
     ///
     /// # Errors
     ///
-    /// Fails if `output` differs from the stored summary.
-    pub fn check_output(&mut self, epoch: Epoch, output: &[u8]) -> Result<bool, JobFailure> {
-        match self.stored_outputs.remove(&epoch) {
-            None => Ok(epoch >= self.first_stored_epoch),
-            Some(stored_output) if self.job.is_output_expected(&stored_output, output) => Ok(false),
-            Some(_) => {
-                let message = format!(
-                    "the recomputed summary of epoch {epoch} differs from the stored one, so the job \
-                     is nondeterministic or has changed; restart with the build that stored it"
-                );
-                Err(JobFailure::from_divergence(epoch, message))
+    /// Fails if `output` is too long, or differs from the stored summary.
+    pub fn handle_output(
+        &mut self,
+        epoch: Epoch,
+        output: Bytes,
+        view: &ClusterView,
+        outbox: &mut Outbox,
+    ) -> Result<(), JobFailure> {
+        JobFailure::check_summary_length(epoch, output.len()).map_or(Ok(()), Err)?;
+        self.unsettled_outputs.push_back((epoch, output));
+        self.settle_outputs(view, false, outbox)
+    }
+
+    /// Compares or offers the kept outputs. With `may_fetch`, it requests the missing summaries.
+    ///
+    /// # Errors
+    ///
+    /// Fails if an output differs from the stored summary.
+    pub fn settle_outputs(
+        &mut self,
+        view: &ClusterView,
+        may_fetch: bool,
+        outbox: &mut Outbox,
+    ) -> Result<(), JobFailure> {
+        while let Some((epoch, payload)) = self.unsettled_outputs.pop_front() {
+            let is_own_epoch = view.get_job_epochs().contains(&epoch);
+            if let Some(stored_output) = self.stored_outputs.remove(&epoch) {
+                let is_expected = match is_own_epoch {
+                    true => self.job.is_output_expected(&stored_output, &payload),
+                    false => self.job.is_from_same_input(&stored_output, &payload),
+                };
+                if !is_expected {
+                    let message = format!(
+                        "the recomputed summary of epoch {epoch} differs from the stored one, so the job \
+                         is nondeterministic or has changed; restart with the build that stored it"
+                    );
+                    return Err(JobFailure::from_divergence(epoch, message));
+                }
+            } else if epoch < view.get_first_exact_epoch() {
+                continue;
+            } else if view.get_role() == Role::Candidate {
+                self.unsettled_outputs.push_front((epoch, payload));
+                if may_fetch {
+                    self.fetch_summary(epoch, outbox);
+                }
+                break;
+            } else if is_own_epoch {
+                let job_version = view.get_current_job_version();
+                let offer = SummaryOffer {
+                    epoch,
+                    job_version,
+                    payload,
+                };
+                outbox.send(self.control, ControlMessage::OfferSummary(offer));
             }
         }
+        Ok(())
     }
 }

@@ -12,11 +12,12 @@ use super::queries::{Query, QueryQueue};
 use super::recomputation::Recomputation;
 use super::{WorkerMessage, WorkerReply};
 use crate::checkpoint::{RunInfo, StoreClient, StoreEvent};
-use crate::control::{ClusterView, ControlMessage, WorkerReport};
+use crate::control::{ClusterView, ControlMessage, Role, WorkerReport};
 use crate::input::LogMessage;
 use crate::memory::{self, MemoryGuard, MemoryLimit};
 use crate::{
     Address, Fatal, Instant, Message, Notice, Outbox, Reply, Service, ServiceContext, ServiceId,
+    WorkerId,
 };
 
 /// The time between reports to the Control service, and between retries.
@@ -24,14 +25,15 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Why a query is refused.
 const MOVED_WORKER_REASON: &str = "the worker has moved to another node";
-const OTHER_GENERATION_REASON: &str = "the workers' state was replaced during the request";
 
 /// Hosts this node's instance of one logical worker.
 pub struct WorkerService {
     context: ServiceContext,
+    generation: u64,
     index: usize,
+    /// The version of the job that `generation` runs, from the first view on.
     job: Arc<dyn Job>,
-    /// The runtime delivers a view before anything else.
+    /// The projection for `generation`. The runtime delivers a view before anything else.
     view: Arc<ClusterView>,
     store: StoreClient,
     /// `None` while the service waits for its checkpoint.
@@ -45,14 +47,16 @@ pub struct WorkerService {
 }
 
 impl WorkerService {
-    /// Creates the service for the worker `index` of `job`.
-    pub fn new(context: ServiceContext, index: usize, job: Arc<dyn Job>) -> Result<Self, Fatal> {
+    /// Creates the service for the worker `id` of `job`.
+    pub fn new(context: ServiceContext, id: WorkerId, job: Arc<dyn Job>) -> Result<Self, Fatal> {
+        let WorkerId { generation, index } = id;
         Ok(Self {
-            store: StoreClient::new(context.node_id, index, 0, context.random_seed),
-            recomputation: Recomputation::new(&job, context.node_id, context.random_seed, false),
+            store: StoreClient::new(context.node_id, index, generation, context.random_seed),
+            recomputation: Recomputation::new(&job, context.node_id, context.random_seed, id),
             memory_limit: MemoryLimit::new(&context, &ClusterView::default()),
             memory_guard: MemoryGuard::default(),
             context,
+            generation,
             index,
             job,
             view: Arc::default(),
@@ -75,16 +79,12 @@ impl WorkerService {
             outbox.send(Address::log(self.context.node_id), LogMessage::Unsubscribe);
         }
         let session = self.store.session().wrapping_add(1);
-        self.store = StoreClient::new(
-            self.context.node_id,
-            self.index,
-            self.view.generation,
-            session,
-        );
-        // In generation 0, the Control service compares replayed epochs with its cached summaries.
-        let is_verifying = self.index == 0 && self.view.generation > 0;
-        self.recomputation =
-            Recomputation::new(&self.job, self.context.node_id, session, is_verifying);
+        self.store = StoreClient::new(self.context.node_id, self.index, self.generation, session);
+        let id = WorkerId {
+            generation: self.generation,
+            index: self.index,
+        };
+        self.recomputation = Recomputation::new(&self.job, self.context.node_id, session, id);
         self.report_time = Instant::ZERO;
     }
 
@@ -112,7 +112,7 @@ impl WorkerService {
         failure: JobFailure,
         outbox: &mut Outbox,
     ) -> Result<(), Fatal> {
-        if self.context.settings.stop_on_job_failure {
+        if self.context.settings.stop_on_job_failure && self.view.get_role() == Role::Active {
             return Err(Fatal::new(failure.message));
         }
         tracing::error!(worker = self.index, "{}", failure.message);
@@ -122,28 +122,35 @@ impl WorkerService {
         Ok(())
     }
 
+    /// Returns the first epoch that an instance may not run.
+    fn get_end_epoch(&self) -> Epoch {
+        (self.failures.get_end_epoch()).min(self.view.get_job_epochs().end)
+    }
+
     fn adopt_view(&mut self, view: Arc<ClusterView>, outbox: &mut Outbox) -> Result<(), Fatal> {
         let was_hosted = self.is_hosted();
-        let previous = std::mem::replace(&mut self.view, view);
+        self.view = view.project(self.generation).unwrap_or_default();
         self.memory_limit = MemoryLimit::new(&self.context, &self.view);
         if was_hosted && !self.is_hosted() {
             self.end_session(outbox);
             self.failures = FailureState::default();
         }
-        if previous.generation != self.view.generation {
-            self.discard_instance(outbox);
-            self.queries.refuse_all(OTHER_GENERATION_REASON, outbox);
-            self.failures = FailureState::default();
-        }
         if !was_hosted {
-            self.report_time = Instant::ZERO;
+            if let Some(version) = self.view.get_current_job() {
+                self.job = (self.job.reconfigure(&version.job_file)).map_err(Fatal::new)?;
+            }
+            self.discard_instance(outbox);
         }
+        let end_epoch = self.get_end_epoch();
         match &mut self.instance {
             // The neighbors have released the batches that the instance still needs.
             Some(instance) if instance.get_retired_epoch() < self.view.get_released_epoch() => {
                 self.discard_instance(outbox);
             }
-            Some(instance) => instance.adopt_view(&self.view)?,
+            Some(instance) => {
+                instance.limit_epochs(end_epoch);
+                instance.adopt_view(&self.view)?;
+            }
             None => {}
         }
         Ok(())
@@ -174,7 +181,7 @@ impl WorkerService {
     fn create_worker_config(&self) -> WorkerConfig {
         WorkerConfig {
             index: self.index,
-            layout: self.context.cluster.worker_layout(),
+            layout: self.view.get_worker_layout(&self.context.cluster),
             seed: self.context.cluster.seed,
             max_epochs_in_flight: self.context.settings.max_epochs_in_flight,
         }
@@ -222,6 +229,7 @@ impl WorkerService {
         let Some(worker) = worker else {
             return Ok(None);
         };
+        let end_epoch = self.get_end_epoch();
         let Self {
             context,
             index,
@@ -232,7 +240,7 @@ impl WorkerService {
         store.report_restored(outbox);
 
         let byte_count = runs.iter().map(|run| run.byte_count).sum();
-        let metrics = WorkerMetrics::new(context, *index);
+        let metrics = WorkerMetrics::new(context, view, *index);
         if let Some(epoch) = epoch {
             let duration = context.clock.now() - start_time;
             tracing::info!(
@@ -245,17 +253,17 @@ impl WorkerService {
                 .add(duration.as_micros() as u64);
         }
         let mut instance = Instance::start(context, *store, worker, byte_count, view, outbox)?;
-        instance.limit_epochs(self.failures.get_end_epoch());
+        instance.limit_epochs(end_epoch);
         instance.adopt_view(view)?;
         Ok(Some(Box::new(instance)))
     }
 
     /// Answers `request` now, or returns `None` if the query has to wait for its `epoch`.
     fn answer_query(&mut self, epoch: Option<Epoch>, request: &[u8]) -> Option<WorkerReply> {
-        let oldest_epoch = self.view.get_first_stored_epoch();
+        let oldest_epoch = self.view.get_first_exact_epoch();
         match &mut self.instance {
             // A node with a stale view may ask for a pruned epoch that was recomputed inexactly.
-            _ if self.view.generation > 0 && epoch.is_some_and(|epoch| epoch < oldest_epoch) => {
+            _ if self.generation > 0 && epoch.is_some_and(|epoch| epoch < oldest_epoch) => {
                 Some(Err(QueryError::EpochNotRetained { oldest_epoch }))
             }
             Some(instance) if epoch <= instance.get_retired_epoch() => {
@@ -273,7 +281,7 @@ impl WorkerService {
     }
 
     fn send_report(&mut self, now: Instant, outbox: &mut Outbox) {
-        let generation = self.view.generation;
+        let generation = self.generation;
         let mut report = match &mut self.instance {
             Some(instance) => instance.build_report(now, generation),
             None => WorkerReport {
@@ -314,15 +322,8 @@ impl Service for WorkerService {
             _ => return Ok(()),
         };
         match (message, &mut self.instance, from.service) {
-            (
-                WorkerMessage::Exchange {
-                    generation,
-                    message,
-                },
-                Some(instance),
-                ServiceId::Worker(neighbor),
-            ) if generation == self.view.generation => {
-                if !instance.handle_exchange((neighbor, from.node), message)? {
+            (WorkerMessage::Exchange(message), Some(instance), ServiceId::Worker(neighbor)) => {
+                if !instance.handle_exchange((neighbor.index, from.node), message)? {
                     tracing::warn!(
                         "worker {} restarts to regenerate the discarded batches that {from} needs",
                         self.index
@@ -339,21 +340,8 @@ impl Service for WorkerService {
             (
                 WorkerMessage::Query {
                     request_id,
-                    generation,
-                    ..
-                },
-                ..,
-            ) if generation != self.view.generation => {
-                let reply: WorkerReply =
-                    Err(QueryError::Unavailable(OTHER_GENERATION_REASON.to_owned()));
-                outbox.reply(from, request_id, reply);
-            }
-            (
-                WorkerMessage::Query {
-                    request_id,
                     epoch,
                     request,
-                    ..
                 },
                 ..,
             ) => {
@@ -372,7 +360,7 @@ impl Service for WorkerService {
                     );
                 }
             }
-            (WorkerMessage::Exchange { .. } | WorkerMessage::Input(_), ..) => {}
+            (WorkerMessage::Exchange(_) | WorkerMessage::Input(_), ..) => {}
         }
         Ok(())
     }
@@ -390,8 +378,9 @@ impl Service for WorkerService {
                 instance.handle_message_loss(|(_, subscriber_node)| subscriber_node == node);
             }
             (Notice::Undeliverable(address), Some(instance)) => {
-                instance
-                    .handle_message_loss(|(worker, node)| Address::worker(node, worker) == address);
+                instance.handle_message_loss(|(worker, node)| {
+                    Address::worker(node, self.generation, worker) == address
+                });
             }
             _ => {}
         }
@@ -404,6 +393,10 @@ impl Service for WorkerService {
         if !self.is_hosted() {
             self.queries.refuse_all(MOVED_WORKER_REASON, outbox);
             return Ok(None);
+        }
+        if let Err(failure) = (self.recomputation).settle_outputs(&self.view, is_report_due, outbox)
+        {
+            self.record_failure(now, failure, outbox)?;
         }
         let (mut run_time, mut previous_epoch) = (None, None);
         if let Some(instance) = &mut self.instance {

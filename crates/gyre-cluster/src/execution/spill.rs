@@ -13,6 +13,9 @@ use gyre_storage::frame::{append_frame, split_frame};
 use gyre_storage::{File, FileSystem, corruption_error};
 
 use super::Position;
+use crate::WorkerId;
+
+const ROOT_DIRECTORY: &str = "batches";
 
 /// The length at which a segment is closed. Space is reclaimed a segment at a time.
 const SEGMENT_LENGTH: u64 = 32 << 20;
@@ -26,6 +29,11 @@ const CACHED_SEGMENT_COUNT: usize = 8;
 
 /// The bytes between two evictions of a later segment's pages.
 const EVICTION_LENGTH: u64 = 4 << 20;
+
+/// Removes the spill files that an earlier process has left.
+pub fn remove_spill_files(file_system: &dyn FileSystem) -> io::Result<()> {
+    file_system.remove_directory(Path::new(ROOT_DIRECTORY))
+}
 
 /// The checksummed frame that holds one spilled payload.
 #[derive(Clone, Copy, Debug)]
@@ -54,15 +62,16 @@ pub struct SpillFiles {
 }
 
 impl SpillFiles {
-    /// Refers to the spill directory of `worker`, and removes what an earlier process left in it.
+    /// Refers to the spill directory of `worker`, and removes what an earlier instance left in it.
     ///
     /// Writing fails once less than `reserved_bytes` of the disk are free.
     pub fn open(
         file_system: Arc<dyn FileSystem>,
         reserved_bytes: u64,
-        worker: usize,
+        worker: WorkerId,
     ) -> io::Result<Self> {
-        let directory = Path::new("batches").join(worker.to_string());
+        let directory =
+            Path::new(ROOT_DIRECTORY).join(format!("{}-{}", worker.generation, worker.index));
         file_system.remove_directory(&directory)?;
         Ok(Self {
             file_system,

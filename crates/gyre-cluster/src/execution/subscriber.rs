@@ -112,8 +112,8 @@ impl Subscriber {
                         .then(|| received.list_digests(worker)),
                 };
                 outbox.send(
-                    Address::worker(node, worker),
-                    message.with_generation(self.generation),
+                    Address::worker(node, self.generation, worker),
+                    super::WorkerMessage::Exchange(message),
                 );
                 source.subscribed_position = Some(position);
                 source.needs_credit = false;

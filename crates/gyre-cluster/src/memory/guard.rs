@@ -132,8 +132,10 @@ fn charge_bytes(byte_count: usize) {
 extern "C" fn wait_for_memory(byte_count: u64) {
     BUDGET_BYTES.set(usize::MAX);
     let mut retry_count = 0;
-    while let Some(usage) = LIMIT.get().and_then(measure_after_release) {
-        IS_NEAR_LIMIT.set(usage.is_at_pause_level());
+    while let Some(limit) = LIMIT.get()
+        && let Some(usage) = measure_after_release(limit)
+    {
+        IS_NEAR_LIMIT.set(limit.requires_pause(usage));
         let needed_bytes = usage.resident_bytes.saturating_add(byte_count);
         if let Some(headroom) = (usage.limit_bytes / 100 * BLOCK_PERCENT).checked_sub(needed_bytes)
         {
@@ -166,7 +168,7 @@ impl MemoryGuard {
     pub fn must_pause(&mut self, limit: MemoryLimit) -> bool {
         if self.is_near_limit {
             self.is_near_limit =
-                measure_after_release(limit).is_some_and(|usage| usage.is_at_pause_level());
+                measure_after_release(limit).is_some_and(|usage| limit.requires_pause(usage));
         }
         self.is_near_limit
     }
@@ -202,6 +204,7 @@ mod tests {
     const LIMIT: MemoryLimit = MemoryLimit {
         configured_bytes: 1000 << 20,
         sharing_node_count: 1,
+        is_shared_candidate: false,
         measure_memory: || {
             Some(MemoryReading {
                 resident_bytes: RESIDENT_MEBIBYTES.load(Ordering::Relaxed) << 20,

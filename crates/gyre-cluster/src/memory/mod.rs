@@ -9,7 +9,7 @@ pub(crate) use guard::{MemoryGuard, RETRY_INTERVAL, is_any_thread_blocked, set_b
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::ServiceContext;
-use crate::control::{ClusterView, MemoryUsage};
+use crate::control::{ClusterView, MemoryUsage, Role};
 
 /// One reading of the node's memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +29,8 @@ pub(crate) struct MemoryLimit {
     configured_bytes: u64,
     /// Nodes on one host divide its available memory, so that together they do not exceed it.
     sharing_node_count: u64,
+    /// Whether the view describes a candidate that shares the node with the active deployment.
+    is_shared_candidate: bool,
     measure_memory: fn() -> Option<MemoryReading>,
 }
 
@@ -42,8 +44,15 @@ impl MemoryLimit {
         Self {
             configured_bytes: context.settings.memory_limit_bytes,
             sharing_node_count: sharing_nodes.count().max(1) as u64,
+            is_shared_candidate: view.get_role() == Role::Candidate
+                && view.is_shared(context.node_id),
             measure_memory: context.measure_memory,
         }
+    }
+
+    /// Returns whether a worker must pause at `usage`.
+    fn requires_pause(self, usage: MemoryUsage) -> bool {
+        usage.is_at_pause_level() || (self.is_shared_candidate && usage.is_too_full_to_share())
     }
 
     /// Returns `max_bytes`, or less if one buffer of that size per worker would crowd out the state.

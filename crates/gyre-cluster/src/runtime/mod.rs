@@ -30,6 +30,7 @@ pub use self::handle::{JoinRequest, NodeHandle};
 use self::receiver::PacketReceiver;
 use self::router::Router;
 use self::supervisor::Supervisor;
+pub use self::worker_queries::Workers;
 use crate::credentials::PeerTls;
 use crate::transport::{Transport, TransportConfig, resolve_address};
 use crate::{

@@ -66,7 +66,6 @@ impl PacketHandler for PacketReceiver {
             Some(Message::RelayQuery {
                 request_id: origin_request_id,
                 target,
-                generation,
                 epoch,
                 request,
             }) => {
@@ -79,7 +78,6 @@ impl PacketHandler for PacketReceiver {
                 self.relayed_queries.insert(request_id, query);
                 let message = WorkerMessage::Query {
                     request_id,
-                    generation,
                     epoch,
                     request,
                 };
@@ -166,8 +164,7 @@ mod tests {
             let request = routers[0].gateway.register_request(relay);
             let message = Message::RelayQuery {
                 request_id: request.id,
-                target: Address::worker(NodeId(2), 2),
-                generation: 0,
+                target: Address::worker(NodeId(2), 0, 2),
                 epoch: None,
                 request: vec![7],
             };
@@ -177,7 +174,7 @@ mod tests {
         let reply = (&mut send_query().receiver).await;
         assert!(matches!(reply, Ok(Reply::RelayFailed)), "{reply:?}");
 
-        let mailbox = routers[2].open_mailbox(ServiceId::Worker(2), Vec::new());
+        let mailbox = routers[2].open_mailbox(ServiceId::worker(0, 2), Vec::new());
         let (mut pending_request, mut deliveries) = (send_query(), Vec::new());
         mailbox.receive_all(&mut deliveries, None).unwrap();
         let Some(Delivery::Message(from, Message::Worker(message))) = deliveries.pop() else {

@@ -12,7 +12,7 @@ use super::gateway::Gateway;
 use super::mailbox::{Closure, MAX_REMOTE_BYTES, Mailbox, Wakeups};
 use crate::transport::{Packet, PacketWriter, Transport};
 use crate::{
-    Address, Delivery, Envelope, Fatal, Instant, Lane, Message, NodeId, Notice, ServiceId,
+    Address, Delivery, Envelope, Fatal, Instant, Lane, Message, NodeId, Notice, ServiceId, WorkerId,
 };
 
 /// The directory of a node's running services.
@@ -59,18 +59,22 @@ impl Router {
         }
     }
 
-    /// Returns the indexes of the running workers.
-    pub fn list_workers(&self) -> Vec<usize> {
-        let get_index = |service: &ServiceId| match service {
-            ServiceId::Worker(index) => Some(*index),
+    /// Returns the running workers.
+    pub fn list_workers(&self) -> Vec<WorkerId> {
+        let get_id = |service: &ServiceId| match service {
+            ServiceId::Worker(id) => Some(*id),
             _ => None,
         };
-        self.mailboxes.read().keys().filter_map(get_index).collect()
+        self.mailboxes.read().keys().filter_map(get_id).collect()
     }
 
+    /// Returns whether another worker of the generation of `service` is busy.
     fn has_busy_worker_besides(&self, service: ServiceId) -> bool {
-        (self.mailboxes.read().iter()).any(|(&other, mailbox)| {
-            matches!(other, ServiceId::Worker(_)) && other != service && mailbox.is_busy()
+        (self.mailboxes.read().iter()).any(|(&other, mailbox)| match (service, other) {
+            (ServiceId::Worker(id), ServiceId::Worker(other)) => {
+                other != id && other.generation == id.generation && mailbox.is_busy()
+            }
+            _ => false,
         })
     }
 

@@ -27,7 +27,7 @@ pub struct Supervisor {
     pub complete_epoch: watch::Sender<Option<Epoch>>,
     pub watchdog: Watchdog,
     job: Arc<dyn Job>,
-    /// The most recent thread of each service that has ever run.
+    /// The most recent thread of each service.
     threads: Mutex<HashMap<ServiceId, JoinHandle<()>>>,
 }
 
@@ -51,6 +51,7 @@ impl Supervisor {
         mailbox: Arc<Mailbox>,
     ) -> io::Result<()> {
         let mut threads = self.threads.lock();
+        threads.retain(|_, thread| !thread.is_finished());
         let previous_thread = threads.remove(&service);
         let supervisor = Arc::clone(self);
         let run = move || {
@@ -89,7 +90,7 @@ impl Supervisor {
         self.watchdog.sample_threads();
         let services = self.watchdog.list_stuck_services();
         let workers = services.into_iter().filter_map(|service| match service {
-            ServiceId::Worker(index) => Some(index),
+            ServiceId::Worker(id) => Some(id.index),
             _ => None,
         });
         let mut outbox = Outbox::default();
@@ -142,15 +143,17 @@ impl Supervisor {
         match id {
             ServiceId::Store => crate::lower_thread_priority(),
             #[cfg(target_os = "linux")]
-            ServiceId::Worker(index)
+            ServiceId::Worker(worker)
                 if settings.realtime_workers && !cluster.is_on_one_machine() =>
             {
                 use super::realtime::{is_worker_eligible, run_with_realtime_priority};
 
                 let core_count = std::thread::available_parallelism().map_or(1, usize::from);
                 let is_eligible = || {
-                    (self.view.borrow().as_ref())
-                        .is_some_and(|view| is_worker_eligible(view, *node_id, index, core_count))
+                    (self.view.borrow().as_ref()).is_some_and(|view| {
+                        view.generation == worker.generation
+                            && is_worker_eligible(view, *node_id, worker.index, core_count)
+                    })
                 };
                 let run = || self.run_service(id, mailbox);
                 return run_with_realtime_priority(is_eligible, run)?;
@@ -242,20 +245,20 @@ impl Supervisor {
     }
 
     fn stop_removed_workers(&self, view: &ClusterView) {
-        let workers = Vec::from_iter(view.hosted_workers(self.router.node_id));
-        for index in self.router.list_workers() {
-            if !workers.contains(&index) {
-                self.router.close_mailbox(ServiceId::Worker(index));
+        let workers = view.list_worker_services(self.router.node_id);
+        for id in self.router.list_workers() {
+            if !workers.contains(&id) {
+                self.router.close_mailbox(ServiceId::Worker(id));
             }
         }
     }
 
     fn start_added_workers(self: &Arc<Self>, view: &Arc<ClusterView>) -> io::Result<()> {
         let running_workers = self.router.list_workers();
-        for index in view.hosted_workers(self.router.node_id) {
-            if !running_workers.contains(&index) {
+        for id in view.list_worker_services(self.router.node_id) {
+            if !running_workers.contains(&id) {
                 let notices = vec![Notice::View(Arc::clone(view))];
-                let service = ServiceId::Worker(index);
+                let service = ServiceId::Worker(id);
                 self.spawn_service(service, self.router.open_mailbox(service, notices))?;
             }
         }

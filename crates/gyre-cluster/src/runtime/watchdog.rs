@@ -121,7 +121,7 @@ mod tests {
     #[test]
     fn blocked_thread_is_stuck_and_idle_or_computing_threads_are_not() {
         let watchdog = &Watchdog::default();
-        let [blocked, idle, computing] = [0, 1, 2].map(ServiceId::Worker);
+        let [blocked, idle, computing] = [0, 1, 2].map(|index| ServiceId::worker(0, index));
         std::thread::scope(|scope| {
             let _senders = [(blocked, true), (idle, false)].map(|(service, is_busy)| {
                 let (sender, receiver) = channel::<()>();

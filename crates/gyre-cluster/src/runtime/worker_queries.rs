@@ -8,29 +8,69 @@ use tokio::time::{sleep, timeout};
 
 use super::NodeHandle;
 use super::handle::REQUEST_TIMEOUT;
-use crate::control::{ClusterView, QueryRoute, QueryRoutes};
+use crate::control::{ClusterView, QueryRoute, QueryRoutes, WorkerPlacement};
 use crate::execution::{WorkerMessage, WorkerReply};
 use crate::{Address, Lane, Message, Reply};
 
 /// The time between attempts to reach a worker.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
+/// The workers of one generation.
+///
+/// A request may hold values from earlier replies, which mean something else in another generation.
+/// So every query of one client request must go through the same value of this type.
+#[derive(Clone)]
+pub struct Workers {
+    node: NodeHandle,
+    /// The projection for the generation, as of the time of this value's creation.
+    view: Arc<ClusterView>,
+}
+
+impl Workers {
+    /// Returns the workers' [`generation`](ClusterView::generation).
+    pub fn generation(&self) -> u64 {
+        self.view.generation
+    }
+}
+
 impl NodeHandle {
-    /// Returns the [`generation`](ClusterView::generation) of the workers, as this node knows it.
-    pub fn get_generation(&self) -> u64 {
-        self.get_view().map_or(0, |view| view.generation)
+    /// Returns the active workers, as soon as this node has a view.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the node does not reach the metadata group in time.
+    pub async fn get_workers(&self) -> Result<Workers, QueryError> {
+        let mut views = self.supervisor.view.subscribe();
+        _ = timeout(REQUEST_TIMEOUT, views.wait_for(Option::is_some)).await;
+        let view = self.get_view().ok_or_else(|| {
+            QueryError::Unavailable("this node has not reached the metadata group yet".to_owned())
+        })?;
+        Ok(Workers {
+            node: self.clone(),
+            view,
+        })
     }
 
-    /// Like [`QueryTransport::query`], but fails unless `worker` is of `generation`. Use one
-    /// generation for queries that depend on each other's replies.
-    pub async fn query_generation(
+    /// Returns the running workers that have computed the results of the complete `epoch`, if any.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Self::get_workers`] does.
+    pub async fn find_workers(&self, epoch: Epoch) -> Result<Option<Workers>, QueryError> {
+        let workers = self.get_workers().await?;
+        let view = workers.view.project_for_query(epoch);
+        Ok(view.map(|view| Workers { view, ..workers }))
+    }
+
+    /// Asks `worker` of the generation that `view` describes.
+    async fn query_generation(
         &self,
-        generation: u64,
+        view: &ClusterView,
         worker: usize,
         epoch: Option<Epoch>,
         request: Vec<u8>,
     ) -> WorkerReply {
-        let worker_count = self.cluster().base_worker_count();
+        let (generation, worker_count) = (view.generation, view.count_base_workers());
         if worker >= worker_count {
             let reason = format!("worker {worker} does not exist: worker_count is {worker_count}");
             return Err(QueryError::Invalid(reason));
@@ -38,7 +78,7 @@ impl NodeHandle {
         let query = |is_hedge| self.query_instance(is_hedge, generation, worker, epoch, &request);
         // Two hedges are only a last resort: a provisional one, because the copy may be replaying,
         // and one that bypasses the relay of a single instance, because it opens a connection.
-        let may_hedge_early = epoch.is_some() && self.cluster().copy_count > 1;
+        let may_hedge_early = epoch.is_some() && view.get_copy_count(self.cluster()) > 1;
         let reply = (self.get_router().gateway.hedge_budget).run_query(may_hedge_early, query);
         let result = timeout(REQUEST_TIMEOUT, reply).await.ok().flatten();
         result.unwrap_or_else(|| {
@@ -47,10 +87,15 @@ impl NodeHandle {
         })
     }
 
-    /// Returns the route to the primary of `worker`, or if `is_hedge` an independent one.
-    fn find_route(&self, view: &ClusterView, worker: usize, is_hedge: bool) -> Option<QueryRoute> {
+    /// Returns the route to the primary in `placement`, or if `is_hedge` an independent one.
+    fn find_route(
+        &self,
+        view: &ClusterView,
+        placement: &WorkerPlacement,
+        is_hedge: bool,
+    ) -> Option<QueryRoute> {
         let routes = QueryRoutes::new(self.cluster(), view, self.node_id());
-        let mut routes = routes.iterate_routes(&view.workers[worker]);
+        let mut routes = routes.iterate_routes(placement);
         let first = routes.next()?;
         match is_hedge {
             true => routes.next().or(first.relay.map(|_| QueryRoute {
@@ -75,8 +120,10 @@ impl NodeHandle {
         let mut failed_target = None;
         loop {
             let get_route = move |view: &Option<Arc<ClusterView>>| {
-                let route = self.find_route(view.as_ref()?, worker, is_hedge)?;
-                let target = Address::worker(route.target, worker);
+                let view = view.as_ref()?;
+                let (_, workers) = view.iterate_generations().find(|it| it.0 == generation)?;
+                let route = self.find_route(view, &workers[worker], is_hedge)?;
+                let target = Address::worker(route.target, generation, worker);
                 let relay = route.relay.filter(|_| failed_target != Some(target));
                 Some((target, relay.map(Address::gateway)))
             };
@@ -87,13 +134,11 @@ impl NodeHandle {
                     Some(_) => Message::RelayQuery {
                         request_id,
                         target,
-                        generation,
                         epoch,
                         request,
                     },
                     None => Message::Worker(WorkerMessage::Query {
                         request_id,
-                        generation,
                         epoch,
                         request,
                     }),
@@ -108,17 +153,18 @@ impl NodeHandle {
                     _ = views.wait_for(|view| get_route(view) != route) => continue,
                 }
                 failed_target = Some(target);
-            } else if is_hedge {
-                return None;
+            } else {
+                let reason = "the workers' state was replaced during the request";
+                return (!is_hedge).then(|| Err(QueryError::Unavailable(reason.to_owned())));
             }
             sleep(RETRY_DELAY).await;
         }
     }
 }
 
-impl QueryTransport for NodeHandle {
+impl QueryTransport for Workers {
     fn partitioner(&self) -> Partitioner {
-        Partitioner::new(self.cluster().seed, self.cluster().base_worker_count())
+        Partitioner::new(self.node.cluster().seed, self.view.count_base_workers())
     }
 
     async fn query(
@@ -127,7 +173,8 @@ impl QueryTransport for NodeHandle {
         epoch: Option<Epoch>,
         request: Vec<u8>,
     ) -> Result<Vec<u8>, QueryError> {
-        self.query_generation(self.get_generation(), worker, epoch, request)
+        self.node
+            .query_generation(&self.view, worker, epoch, request)
             .await
     }
 }

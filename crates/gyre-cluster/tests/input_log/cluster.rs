@@ -311,7 +311,10 @@ impl Cluster {
     fn send_from_worker(&mut self, node: usize, worker: usize, message: LogMessage) {
         self.deliver(
             node,
-            Input::Message(Address::worker(NodeId(node as u32), worker), message.into()),
+            Input::Message(
+                Address::worker(NodeId(node as u32), 0, worker),
+                message.into(),
+            ),
         );
     }
 
@@ -491,7 +494,8 @@ impl Cluster {
             ) => {
                 self.seal_times.entry(epoch).or_insert(since_origin);
             }
-            (Message::Worker(WorkerMessage::Input(delivery)), ServiceId::Worker(worker)) => {
+            (Message::Worker(WorkerMessage::Input(delivery)), ServiceId::Worker(id)) => {
+                let worker = id.index;
                 let subscriber = self.subscribers.get_mut(&worker);
                 if let Some(subscriber) = subscriber
                     .filter(|subscriber| subscriber.subscription_id == delivery.subscription_id)

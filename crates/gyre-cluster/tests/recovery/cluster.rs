@@ -146,7 +146,7 @@ impl Cluster {
             expected.push(Address::store(node));
             expected.extend(
                 view.hosted_workers(node)
-                    .map(|worker| Address::worker(node, worker)),
+                    .map(|worker| Address::worker(node, view.generation, worker)),
             );
         }
         let obsolete: Vec<_> = self
@@ -206,7 +206,7 @@ impl Cluster {
     pub fn send_query(&mut self, to: Address, request_id: u64, epoch: Option<Epoch>) {
         let query = WorkerMessage::Query {
             request_id: RequestId(request_id),
-            generation: self.view.generation,
+
             epoch,
             request: vec![7],
         };
@@ -392,7 +392,8 @@ impl Cluster {
         let mut deliveries = Vec::new();
         for (&to, input) in &mut self.inputs {
             let epoch = input.next_epoch;
-            if let ServiceId::Worker(worker) = to.service
+            if let ServiceId::Worker(id) = to.service
+                && let worker = id.index
                 && epoch < self.epoch_count.min(input.through_epoch + 1)
             {
                 let payload = codec::encode(&self.workload.generate_updates(worker, epoch)).into();

@@ -374,7 +374,7 @@ fn queries_wait_for_their_epoch_or_time_out() {
     let mut cluster = create_cluster(2, SMALL, 0);
     cluster.commit_epochs(7);
     restart_node(&mut cluster, NodeId(1));
-    let worker = Address::worker(NodeId(1), 1);
+    let worker = Address::worker(NodeId(1), 0, 1);
     cluster.send_query(worker, 0, Some(6));
     cluster.send_query(worker, 1, Some(7));
     cluster.run_for(Duration::from_secs(1));

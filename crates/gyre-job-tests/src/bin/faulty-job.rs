@@ -33,7 +33,10 @@ enum Event {
 fn build(events: Stream<Event>, job: &mut JobBuilder) {
     let scale: i64 = job.get_parameter("scale", 1);
     let assignments = events.flat_map(move |event| match event {
-        Event::Set { key, value } => Some((key, value.map(|value| value * scale))),
+        Event::Set { key, value } => Some((
+            key,
+            value.map(|value| value.checked_mul(scale).expect("scale is too large")),
+        )),
         _ => None,
     });
     job.publish("values", upsert(&assignments));

@@ -13,7 +13,7 @@ fn start_cluster(options: &str) -> Cluster {
 
 /// Waits until the status has an entry of `blocked_on` with `reason`, and returns that entry.
 #[track_caller]
-fn wait_for_block(api: &Api, reason: &str) -> Value {
+pub fn wait_for_block(api: &Api, reason: &str) -> Value {
     wait_for(reason, || {
         let status = api.get_with_retries("/v1/status").expect_json();
         let mut entries = status["blocked_on"].as_array().unwrap().iter();

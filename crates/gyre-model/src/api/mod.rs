@@ -1,5 +1,6 @@
 //! The request and reply bodies of the HTTP API.
 
+mod deployment;
 mod error;
 mod history;
 mod input;
@@ -9,6 +10,7 @@ mod results;
 mod settings;
 mod status;
 
+pub use deployment::*;
 pub use error::*;
 pub use history::*;
 pub use input::*;

@@ -28,6 +28,8 @@ pub struct Status {
     pub worker_count: u32,
     /// The groups, in the order of their workers' indexes.
     pub worker_groups: Vec<WorkerGroupStatus>,
+    /// The most recently requested deployment, if there is one.
+    pub deployment: Option<super::DeploymentProgress>,
     /// The number of log partitions.
     pub partition_count: u32,
     /// The members, in increasing order of id.

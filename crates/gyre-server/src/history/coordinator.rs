@@ -5,7 +5,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use gyre_cluster::control::{ClusterView, Summary};
+use gyre_cluster::control::{ClusterView, InputSnapshot, Summary};
+use gyre_model::Epoch;
 use gyre_model::api::{ErrorCode, RebuildProgress};
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -14,7 +15,8 @@ use super::cache::Cache;
 use super::placement::find_coordinator;
 use super::protocol::{Goal, Plan, ShardStatus, Task};
 use super::runner::{Runner, Statuses};
-use super::{Environment, MAINTENANCE_INTERVAL, RECENT_EPOCH_COUNT, RebuildMethod};
+use super::snapshot::merge_parts;
+use super::{Environment, MAINTENANCE_INTERVAL, RECENT_EPOCH_COUNT};
 use crate::ApiError;
 
 /// A replica is evicted for its memory once it has been idle this long, so that two clients cannot
@@ -103,18 +105,52 @@ impl Coordinator {
     }
 
     fn create_replica_task(&self, summary: Summary) -> Task {
-        let Environment { node, method, .. } = &*self.environment;
-        let last_epoch = match method {
-            RebuildMethod::Fold(_) => summary.epoch,
+        let node = &self.environment.node;
+        let last_epoch = match self.environment.is_folded() {
+            true => summary.epoch,
             // The following epochs cost little more, and a subscriber asks for them next.
-            RebuildMethod::Replay(_) => (node.watch_complete().borrow().unwrap_or(0))
+            false => (node.watch_complete().borrow().unwrap_or(0))
                 .clamp(summary.epoch, summary.epoch + RECENT_EPOCH_COUNT),
         };
+        let view = node.get_view().unwrap_or_default();
+        let next_job = (view.deployments.job_versions).get(view.find_job_version(summary.epoch));
+        let last_epoch = next_job.map_or(last_epoch, |it| last_epoch.min(it.first_epoch - 1));
         Task {
             summary,
-            base: node.get_view().and_then(|view| view.input_snapshot),
+            base: view.input_snapshot,
             goal: Goal::Replica { last_epoch },
         }
+    }
+
+    /// Appends a snapshot of the epochs before `next_epoch` to the log.
+    pub async fn write_snapshot(&self, next_epoch: Epoch) -> Result<InputSnapshot, ApiError> {
+        let (base, goal) = (
+            self.get_view()?.input_snapshot,
+            Goal::Snapshot { next_epoch },
+        );
+        let statuses = self.run_oldest_task(base, goal).await?;
+        let parts = statuses.into_iter().filter_map(|status| match status {
+            ShardStatus::Written(parts) => Some(parts),
+            _ => None,
+        });
+        Ok(parts.reduce(merge_parts).expect("a plan has a shard"))
+    }
+
+    /// Runs a task for the first stored epoch.
+    pub async fn run_oldest_task(
+        &self,
+        base: Option<InputSnapshot>,
+        goal: Goal,
+    ) -> Result<Vec<ShardStatus>, ApiError> {
+        let mut runner = self.runner.lock().await;
+        let epoch = self.get_view()?.get_first_stored_epoch();
+        let summary = self.environment.epochs.get_summary(epoch).await?;
+        let task = Task {
+            summary,
+            base,
+            goal,
+        };
+        Ok(self.run_task(&mut runner, task, drop).await?.1)
     }
 
     /// Runs `task` to its end, and returns its plan and the final status of each shard. The shards

@@ -6,6 +6,7 @@
 
 mod cache;
 mod coordinator;
+mod deployment;
 mod host;
 mod memory;
 mod method;
@@ -20,12 +21,13 @@ mod snapshot;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use gyre_cluster::control::Summary;
-use gyre_cluster::{NodeHandle, NodeId};
+use gyre_cluster::control::{ClusterView, Summary};
+use gyre_cluster::{NodeHandle, NodeId, Workers};
 use gyre_dataflow::codec::encode;
 use gyre_dataflow::{
     HISTORY_EPOCHS, MAX_EPOCHS_IN_FLIGHT, Partitioner, QueryError, QueryTransport,
 };
+use gyre_job::ConfiguredJob;
 use gyre_model::Epoch;
 use gyre_model::api::{ErrorCode, PruneProgress};
 use parking_lot::Mutex;
@@ -38,6 +40,8 @@ use self::protocol::{Plan, Request};
 pub use self::replica::Replica;
 use self::retention::InputPruner;
 use crate::calls::{CallRouter, call_node};
+use crate::settings::configure_job_at;
+use crate::social::SocialFolding;
 use crate::{ApiError, EpochTracker};
 
 /// The number of epochs before the last complete one that the workers always answer.
@@ -52,9 +56,26 @@ const LOCATION_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) struct Environment {
     pub node: NodeHandle,
     pub epochs: EpochTracker,
-    pub method: RebuildMethod,
+    /// The job with the settings that the cluster was created with.
+    pub first_job: Arc<ConfiguredJob>,
     /// See [`ServerConfig::release_memory`](crate::ServerConfig::release_memory).
     pub release_memory: fn(),
+}
+
+impl Environment {
+    /// Returns whether the job's input can be folded, whatever its settings are.
+    fn is_folded(&self) -> bool {
+        self.first_job.application().is_built_in()
+    }
+
+    /// Returns the method for the job version that `view` has for `epoch`.
+    fn select_method(&self, view: &ClusterView, epoch: Epoch) -> Result<RebuildMethod, ApiError> {
+        let job = configure_job_at(&self.first_job, view, epoch)?;
+        Ok(match self.is_folded() {
+            true => RebuildMethod::Fold(Box::new(SocialFolding(job.settings().clone()))),
+            false => RebuildMethod::Replay(job),
+        })
+    }
 }
 
 /// One node's access to all retained epochs.
@@ -76,6 +97,7 @@ impl History {
     pub(crate) fn start(environment: Environment, calls: &CallRouter) -> Arc<Self> {
         let (node, environment) = (environment.node.clone(), Arc::new(environment));
         let coordinator = Coordinator::start(Arc::clone(&environment));
+        tokio::spawn(deployment::write_snapshots(Arc::clone(&coordinator)));
         let history = Arc::new(Self {
             node: node.clone(),
             pruner: InputPruner::start(Arc::clone(&coordinator)),
@@ -112,14 +134,18 @@ impl History {
         let added_age = duration.as_micros().checked_div(epoch_micros).unwrap_or(0);
         let max_age = HISTORY_EPOCHS.saturating_sub(settings.max_epochs_in_flight as Epoch);
         if age <= RECENT_EPOCH_COUNT && age + added_age as Epoch <= max_age {
-            return Ok(self.get_workers());
+            return self.select_workers(summary).await;
         }
         self.get_replica(summary).await.map(EpochSource::Replica)
     }
 
-    /// Returns the current generation of the live job.
-    pub fn get_workers(&self) -> EpochSource {
-        EpochSource::Workers(self.node.clone(), self.node.get_generation())
+    /// Returns the running workers that have computed the epoch of `summary`, however long ago, or
+    /// else its replica.
+    pub async fn select_workers(&self, summary: &Summary) -> Result<EpochSource, ApiError> {
+        match self.node.find_workers(summary.epoch).await? {
+            Some(workers) => Ok(EpochSource::Workers(workers)),
+            None => self.get_replica(summary).await.map(EpochSource::Replica),
+        }
     }
 
     /// Returns the replica of the epoch of `summary`, and starts a rebuild if there is none.
@@ -187,8 +213,8 @@ fn encode_success(value: impl serde::Serialize) -> Vec<u8> {
 /// What answers the queries of one epoch.
 #[derive(Clone)]
 pub enum EpochSource {
-    /// One [generation](NodeHandle::get_generation) of the live job.
-    Workers(NodeHandle, u64),
+    /// One generation of the live job.
+    Workers(Workers),
     /// A rebuilt copy of that epoch.
     Replica(Replica),
 }
@@ -196,7 +222,7 @@ pub enum EpochSource {
 impl QueryTransport for EpochSource {
     fn partitioner(&self) -> Partitioner {
         match self {
-            Self::Workers(node, _) => node.partitioner(),
+            Self::Workers(workers) => workers.partitioner(),
             Self::Replica(replica) => replica.partitioner(),
         }
     }
@@ -208,10 +234,7 @@ impl QueryTransport for EpochSource {
         request: Vec<u8>,
     ) -> Result<Vec<u8>, QueryError> {
         match self {
-            Self::Workers(node, generation) => {
-                node.query_generation(*generation, worker, epoch, request)
-                    .await
-            }
+            Self::Workers(workers) => workers.query(worker, epoch, request).await,
             Self::Replica(replica) => replica.query(worker, epoch, request).await,
         }
     }

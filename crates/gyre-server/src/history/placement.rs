@@ -12,7 +12,7 @@ pub(super) fn find_coordinator(view: &ClusterView) -> Option<NodeId> {
 
 /// Returns whether every epoch waits for `node`, because it has a worker or a metadata replica.
 pub(super) fn is_critical(view: &ClusterView, node: NodeId) -> bool {
-    view.metadata_replicas.contains(&node) || view.hosted_workers(node).next().is_some()
+    view.metadata_replicas.contains(&node) || !view.list_worker_services(node).is_empty()
 }
 
 /// A node that could host shards.

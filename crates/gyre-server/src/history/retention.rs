@@ -13,8 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::coordinator::{Coordinator, is_retryable};
-use super::protocol::{Goal, Request, ShardStatus, Task};
-use super::snapshot::merge_parts;
+use super::protocol::{Goal, Request};
 use super::{MAINTENANCE_INTERVAL, RebuildMethod};
 use crate::ApiError;
 use crate::calls::call_node;
@@ -49,9 +48,12 @@ impl InputPruner {
     pub fn get_progress(&self, first_stored_epoch: Epoch) -> Result<PruneProgress, ApiError> {
         let attempt = (self.last_attempt.lock().clone()).filter(|it| it.0 >= first_stored_epoch);
         let stall_cause = self.coordinator.stall_cause.lock().clone();
-        let (snapshot, reason) = match (&self.coordinator.environment.method, stall_cause, attempt)
-        {
-            (RebuildMethod::Replay(_), ..) => {
+        let (snapshot, reason) = match (
+            self.coordinator.environment.is_folded(),
+            stall_cause,
+            attempt,
+        ) {
+            (false, ..) => {
                 let reason = "a job with results of its own needs its input from epoch 0";
                 (SnapshotState::Idle, Some(reason.to_owned()))
             }
@@ -68,9 +70,6 @@ impl InputPruner {
     }
 
     async fn replace_pruned_input(self: Arc<Self>) {
-        let RebuildMethod::Fold(folding) = &self.coordinator.environment.method else {
-            return;
-        };
         let mut snapshotter = Snapshotter {
             coordinator: &self.coordinator,
             expired_epochs: 0..0,
@@ -85,7 +84,15 @@ impl InputPruner {
             };
             let first_stored_epoch = view.get_first_stored_epoch();
             if Instant::now() >= attempt_time {
-                let next_epoch = folding.get_window_start(first_stored_epoch);
+                let method = self
+                    .coordinator
+                    .environment
+                    .select_method(&view, first_stored_epoch);
+                let Ok(RebuildMethod::Fold(folding)) = method else {
+                    return;
+                };
+                let next_epoch = (folding.get_window_start(first_stored_epoch))
+                    .min(view.get_first_window_epoch());
                 let result = snapshotter.update_snapshot(&view, next_epoch).await;
                 outcome = result.unwrap_or_else(|error| {
                     tracing::warn!(%error, "cannot write a snapshot, so the log keeps the pruned input");
@@ -127,17 +134,13 @@ impl Snapshotter<'_> {
         if view.committed_checkpoint.is_none() {
             return explain(SnapshotState::Running, "the workers have no checkpoint yet");
         }
-        let is_newer = |snapshot: &InputSnapshot| snapshot.next_epoch > first_epoch;
+        let is_newer = |snapshot: &InputSnapshot| {
+            (first_epoch + 1..=next_epoch).contains(&snapshot.next_epoch)
+        };
         let snapshot = match self.uncommitted_snapshot.filter(is_newer) {
             Some(snapshot) => snapshot,
             None if self.is_snapshot_due(view, next_epoch).await? => {
-                let goal = Goal::Snapshot { next_epoch };
-                let statuses = self.run_task(view.input_snapshot, goal).await?;
-                let parts = statuses.into_iter().filter_map(|status| match status {
-                    ShardStatus::Written(parts) => Some(parts),
-                    _ => None,
-                });
-                let snapshot = parts.reduce(merge_parts).expect("a plan has a shard");
+                let snapshot = self.coordinator.write_snapshot(next_epoch).await?;
                 *self.uncommitted_snapshot.insert(snapshot)
             }
             None => {
@@ -160,31 +163,14 @@ impl Snapshotter<'_> {
             .wait_until_announced(snapshot.last_part_epoch)
             .await;
         let last_epoch = self.coordinator.get_view()?.get_first_stored_epoch();
-        self.run_task(Some(snapshot), Goal::Replica { last_epoch })
+        self.coordinator
+            .run_oldest_task(Some(snapshot), Goal::Replica { last_epoch })
             .await?;
         let command = AdminCommand::CommitSnapshot(snapshot);
         environment.node.administer(command).await?;
         let (next_epoch, byte_count) = (snapshot.next_epoch, snapshot.byte_count);
         tracing::info!(next_epoch, byte_count, "committed a snapshot of the input");
         Ok((SnapshotState::Running, None))
-    }
-
-    /// Runs a task for the first stored epoch.
-    async fn run_task(
-        &self,
-        base: Option<InputSnapshot>,
-        goal: Goal,
-    ) -> Result<Vec<ShardStatus>, ApiError> {
-        let coordinator = self.coordinator;
-        let mut runner = coordinator.runner.lock().await;
-        let epoch = coordinator.get_view()?.get_first_stored_epoch();
-        let summary = coordinator.environment.epochs.get_summary(epoch).await?;
-        let task = Task {
-            summary,
-            base,
-            goal,
-        };
-        Ok(coordinator.run_task(&mut runner, task, drop).await?.1)
     }
 
     /// Returns whether the input before `next_epoch` amounts to half of the current snapshot, which

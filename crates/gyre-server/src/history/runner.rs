@@ -11,7 +11,7 @@ use gyre_model::api::ErrorCode;
 
 use super::placement::{Candidate, choose_hosts, is_critical};
 use super::protocol::{Plan, Request, ShardId, ShardStatus, Task};
-use super::{Environment, MAINTENANCE_INTERVAL, RebuildMethod};
+use super::{Environment, MAINTENANCE_INTERVAL};
 use crate::ApiError;
 use crate::calls::call_node;
 
@@ -69,12 +69,10 @@ impl Runner {
 
     /// Chooses hosts for `task`. See [`choose_hosts`] for `avoids_critical`.
     pub async fn create_plan(&self, task: Task, avoids_critical: bool) -> Result<Plan, ApiError> {
-        let Environment { node, method, .. } = &*self.environment;
+        let node = &self.environment.node;
         let candidates = list_candidates(node).await;
-        let fixed_grid = match method {
-            RebuildMethod::Fold(_) => None,
-            RebuildMethod::Replay(_) => Some(node.cluster().grid.clone()),
-        };
+        // A replay has one shard per partition.
+        let fixed_grid = (!self.environment.is_folded()).then(|| node.cluster().grid.clone());
         let max_count = fixed_grid.as_ref().map_or(usize::MAX, Grid::worker_count);
         let nodes = choose_hosts(candidates, max_count, avoids_critical);
         if nodes.is_empty() {

@@ -20,8 +20,9 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use self::subscription::ResultSubscription;
+use crate::extract::Query;
 use crate::job::{convert_seal_time, reject_event};
-use crate::settings::get_current_job_settings;
+use crate::settings::{JobParameters, find_job_settings};
 use crate::{
     ApiError, EncodedBatch, EpochSource, EpochTracker, JobApi, JobContext, Scope, SocialApi,
     Subscription,
@@ -161,11 +162,14 @@ fn append_field(object: &str, name: &str, value: &impl Serialize) -> String {
 
 /// Get the job's settings.
 #[utoipa::path(
-    get, path = "/v1/job", tag = "operations",
+    get, path = "/v1/job", tag = "operations", params(JobParameters),
     responses((status = 200, description = "The job file.", body = Object)),
 )]
-async fn get_job_settings(State(results): State<Arc<Results>>) -> Result<Json<Value>, ApiError> {
-    let settings = get_current_job_settings(&results.context.node, results.job.settings()).await?;
+async fn get_job_settings(
+    State(results): State<Arc<Results>>,
+    Query(parameters): Query<JobParameters>,
+) -> Result<Json<Value>, ApiError> {
+    let settings = find_job_settings(&results.context, parameters).await?;
     Ok(Json(json!({
         "epochs": settings.epochs,
         "retention": settings.retention,

@@ -76,8 +76,11 @@ impl Results {
         &self,
         KeyPath { name, key }: &KeyPath,
     ) -> Result<ProvisionalValues, ApiError> {
-        let (result, node) = (self.find_result(name)?, &self.context.node);
-        Ok(result.get_provisional(node, key, DEFAULT_LIMIT).await?)
+        let (result, workers) = (
+            self.find_result(name)?,
+            self.context.node.get_workers().await?,
+        );
+        Ok(result.get_provisional(&workers, key, DEFAULT_LIMIT).await?)
     }
 }
 

@@ -86,7 +86,7 @@ impl Subscription for ResultSubscription {
 
     fn stream_provisional(&self, budget: ReplyBudget) -> BoxStream<'static, (Epoch, String)> {
         let (results, keys) = (Arc::clone(&self.results), self.keys.clone());
-        let worker_count = results.context.node.cluster().base_worker_count();
+        let node = results.context.node.clone();
         let social = (self.social.as_ref()).map(|social| social.stream_provisional(budget.clone()));
         let estimates = async_stream::stream! {
             let mut previous_events = vec![String::new(); keys.len()];
@@ -112,7 +112,7 @@ impl Subscription for ResultSubscription {
                         yield (estimate.epoch, event);
                     }
                 }
-                pause_after_sample(started_at, worker_count).await;
+                pause_after_sample(started_at, &node).await;
             }
         };
         futures::stream::select_all(social.into_iter().chain([estimates.boxed()]))

@@ -1,5 +1,6 @@
 //! The routes that do not depend on the job, and the assembly of the router.
 
+mod deployments;
 mod input;
 mod membership;
 mod monitoring;
@@ -26,6 +27,7 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub use self::deployments::{convert_regions, describe_regions};
 pub use self::membership::ClusterDescription;
 use crate::body::BodyBudget;
 use crate::calls::CallRouter;
@@ -34,9 +36,9 @@ use crate::history::Environment;
 use crate::metrics::{self, ServerMetrics};
 use crate::request_check::RejectUndeclaredInput;
 use crate::results::ResultsApi;
-use crate::social::SocialFolding;
+
+use crate::History;
 use crate::{AccessConfig, ApiError, EpochTracker, JobApi, JobContext, SocialApi, access, openapi};
-use crate::{History, RebuildMethod};
 
 /// The configuration of a node's HTTP server.
 #[derive(Clone, Debug)]
@@ -52,6 +54,8 @@ pub struct ServerConfig {
 struct Server {
     node: NodeHandle,
     job: Arc<dyn JobApi>,
+    /// The job with the settings that the cluster was created with.
+    first_job: Arc<ConfiguredJob>,
     epochs: EpochTracker,
     history: Arc<History>,
     body_budget: BodyBudget,
@@ -79,20 +83,17 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
     let epochs = EpochTracker::start(node.clone(), Arc::clone(&metrics));
     let body_budget = BodyBudget::default();
     let calls = CallRouter::start(node.clone());
-    let method = if job.application().is_built_in() {
-        RebuildMethod::Fold(Box::new(SocialFolding(job.settings().clone())))
-    } else {
-        RebuildMethod::Replay(job.clone())
-    };
+    let first_job = Arc::clone(&job);
     let environment = Environment {
         node: node.clone(),
         epochs: epochs.clone(),
-        method,
+        first_job: Arc::clone(&job),
         release_memory: config.release_memory,
     };
     let context = JobContext {
         history: History::start(environment, &calls),
         calls,
+        first_job: Arc::clone(&job),
         node: node.clone(),
         epochs: epochs.clone(),
         body_budget: body_budget.clone(),
@@ -108,6 +109,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
         history,
         node,
         job,
+        first_job,
         epochs,
         body_budget,
         metrics: Arc::clone(&metrics),
@@ -146,6 +148,11 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
             .routes(routes!(
                 retention::prune_epochs,
                 retention::get_prune_progress
+            ))
+            .routes(routes!(deployments::get_deployments))
+            .routes(routes!(
+                deployments::start_deployment,
+                deployments::cancel_deployment
             ))
             .routes(routes!(settings::list_settings))
             .routes(routes!(settings::set_setting, settings::unset_setting))

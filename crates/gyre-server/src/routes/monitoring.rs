@@ -14,6 +14,7 @@ use tokio::time::timeout;
 use utoipa::IntoParams;
 
 use super::Server;
+use super::deployments::describe_progress;
 use crate::ApiError;
 use crate::extract::Query;
 use crate::metrics::Exposition;
@@ -82,6 +83,12 @@ pub(super) async fn get_status(
     State(server): State<Arc<Server>>,
 ) -> Result<Json<Status>, ApiError> {
     let status = server.node.get_status().await?;
+    let view = server.node.get_view().unwrap_or_default();
+    let (cluster, deployment) = (
+        server.node.cluster(),
+        describe_progress(&view, Some(&status)),
+    );
+    let layout = view.get_worker_layout(cluster);
     // Partitions report their open epoch periodically, so it can lag behind completion.
     let first_incomplete_epoch = status.complete_epoch.map_or(0, |epoch| epoch + 1);
     let nodes = (status.nodes.iter())
@@ -101,8 +108,9 @@ pub(super) async fn get_status(
             control::Redundancy::Unknown => Redundancy::Unknown,
         },
         redundancy_issues: status.redundancy_issues,
-        worker_count: server.node.cluster().worker_count() as u32,
-        worker_groups: describe_worker_groups(server.node.cluster()),
+        worker_count: layout.worker_count() as u32,
+        worker_groups: describe_worker_groups(&layout, view.get_copy_count(cluster)),
+        deployment,
         partition_count: server.node.cluster().partition_count() as u32,
         nodes,
         blocked_on: status
@@ -217,14 +225,14 @@ pub(super) async fn get_metrics(State(server): State<Arc<Server>>) -> impl IntoR
 }
 
 fn describe_worker_groups(
-    cluster: &gyre_cluster::ClusterConfig,
+    layout: &gyre_dataflow::WorkerLayout,
+    copy_count: usize,
 ) -> Vec<gyre_model::api::WorkerGroupStatus> {
-    let layout = cluster.worker_layout();
     let describe_group = |group: gyre_dataflow::WorkerGroup| gyre_model::api::WorkerGroupStatus {
         name: layout.format_group_name(&group),
         first_worker: group.first_worker as u32,
         worker_count: group.workers().len() as u32,
-        copy_count: cluster.copy_count as u32,
+        copy_count: copy_count as u32,
     };
     layout.groups().map(describe_group).collect()
 }

@@ -15,7 +15,7 @@ use axum::Json;
 use axum::extract::{FromRef, State};
 use axum::http::Uri;
 use bytes::Bytes;
-use gyre_cluster::{NodeHandle, control};
+use gyre_cluster::control;
 use gyre_model::api::ErrorCode;
 use gyre_model::{
     BATCH_CONTENT_TYPE, Batch, GraphEvent, JobSettings, Summary, SummaryContent, parse_json_lines,
@@ -29,8 +29,9 @@ use utoipa_axum::routes;
 pub(crate) use self::folding::SocialFolding;
 use self::provisional::ProvisionalFeed;
 use self::subscription::SocialSubscription;
+use crate::extract::Query;
 use crate::job::{convert_seal_time, reject_event};
-use crate::settings::get_current_job_settings;
+use crate::settings::{JobParameters, find_job_settings};
 use crate::{
     ApiError, EncodedBatch, EpochSource, EpochTracker, JobApi, JobContext, Scope, Subscription,
 };
@@ -40,14 +41,20 @@ pub struct SocialApi(Arc<Social>);
 
 struct Social {
     context: JobContext,
-    settings: JobSettings,
-    /// Reads provisional results. Those of complete epochs come from [`Self::get_reader`].
-    reader: Reader<NodeHandle>,
+    first_top_k: usize,
     provisional_feed: ProvisionalFeed,
     download_limit: Arc<Semaphore>,
 }
 
 impl Social {
+    /// Returns the `top_k` of the active job version.
+    fn get_top_k(&self) -> usize {
+        let view = self.context.node.get_view();
+        let settings =
+            view.and_then(|it| JobSettings::from_toml(&it.get_current_job()?.job_file).ok());
+        settings.map_or(self.first_top_k, |it| it.trending.top_k)
+    }
+
     /// Returns a reader of the epoch of `summary`, or a 202 reply while it is being rebuilt.
     async fn get_reader(
         &self,
@@ -70,13 +77,11 @@ impl FromRef<Arc<Social>> for EpochTracker {
 impl SocialApi {
     /// Creates the API of a node that runs the job with `settings`.
     pub fn new(context: JobContext, settings: JobSettings) -> Self {
-        let reader = Reader::new(context.node.clone());
         account_events::serve_filter_requests(&context);
         Self(Arc::new(Social {
             provisional_feed: ProvisionalFeed::start(context.node.clone()),
             context,
-            settings,
-            reader,
+            first_top_k: settings.trending.top_k,
             download_limit: Arc::new(Semaphore::new(download::MAX_CONCURRENT_DOWNLOADS)),
         }))
     }
@@ -173,13 +178,12 @@ fn decode_summary(summary: &control::Summary) -> Result<Summary, ApiError> {
 
 /// Get the job's settings.
 #[utoipa::path(
-    get, path = "/v1/job", tag = "operations",
+    get, path = "/v1/job", tag = "operations", params(JobParameters),
     responses((status = 200, description = "The job file, with defaults filled in.", body = JobSettings)),
 )]
 async fn get_job_settings(
     State(social): State<Arc<Social>>,
+    Query(parameters): Query<JobParameters>,
 ) -> Result<Json<JobSettings>, ApiError> {
-    Ok(Json(
-        get_current_job_settings(&social.context.node, &social.settings).await?,
-    ))
+    Ok(Json(find_job_settings(&social.context, parameters).await?))
 }

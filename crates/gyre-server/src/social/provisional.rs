@@ -25,8 +25,6 @@ pub(super) struct ProvisionalFeed {
 impl ProvisionalFeed {
     /// Spawns the sampling task.
     pub fn start(node: NodeHandle) -> Self {
-        let worker_count = node.cluster().base_worker_count();
-        let reader = Reader::new(node);
         let feed = Self {
             samples: watch::Sender::default(),
             new_subscriber: Arc::default(),
@@ -38,11 +36,11 @@ impl ProvisionalFeed {
                 while !samples.is_closed() {
                     let start = Instant::now();
                     // An estimate may be skipped, so a failed sample is an empty one.
-                    let sample = reader.get_provisional().await.unwrap_or_default();
+                    let sample = read_estimates(&node).await.unwrap_or_default();
                     if *samples.borrow() != sample {
                         samples.send_replace(sample);
                     }
-                    pause_after_sample(start, worker_count).await;
+                    pause_after_sample(start, &node).await;
                 }
                 samples.send_replace(ProvisionalReply::default());
             }
@@ -58,6 +56,12 @@ impl ProvisionalFeed {
     }
 }
 
+async fn read_estimates(node: &NodeHandle) -> Result<ProvisionalReply, ApiError> {
+    Ok(Reader::new(node.get_workers().await?)
+        .get_provisional()
+        .await?)
+}
+
 /// Get the estimates of the epochs in flight.
 #[utoipa::path(
     get, path = "/v1/provisional", tag = "results",
@@ -66,7 +70,7 @@ impl ProvisionalFeed {
 pub(super) async fn get_provisional(
     State(social): State<Arc<Social>>,
 ) -> Result<Json<ProvisionalReply>, ApiError> {
-    Ok(Json(social.reader.get_provisional().await?))
+    Ok(Json(read_estimates(&social.context.node).await?))
 }
 
 /// Get the estimates for one account.
@@ -78,5 +82,6 @@ pub(super) async fn get_provisional_account(
     State(social): State<Arc<Social>>,
     Path(AccountPath { id }): Path<AccountPath>,
 ) -> Result<Json<ProvisionalAccountReply>, ApiError> {
-    Ok(Json(social.reader.get_provisional_account(id).await?))
+    let reader = Reader::new(social.context.node.get_workers().await?);
+    Ok(Json(reader.get_provisional_account(id).await?))
 }

@@ -37,7 +37,7 @@ const REPLICA_CURSOR_FLAG: u64 = 1 << u32::BITS;
 /// Returns the high bits of the cursors of `source`.
 fn get_cursor_tag(source: &EpochSource) -> u64 {
     match source {
-        EpochSource::Workers(_, generation) => generation << (u32::BITS + 1),
+        EpochSource::Workers(workers) => workers.generation() << (u32::BITS + 1),
         EpochSource::Replica(replica) => replica.id() << u32::BITS | REPLICA_CURSOR_FLAG,
     }
 }
@@ -104,7 +104,9 @@ impl Social {
         let limit = page.get_limit()?;
         let source = match page.after {
             None => self.context.history.select_source(summary).await?,
-            Some(after) if after & REPLICA_CURSOR_FLAG == 0 => self.context.history.get_workers(),
+            Some(after) if after & REPLICA_CURSOR_FLAG == 0 => {
+                self.context.history.select_workers(summary).await?
+            }
             Some(_) => EpochSource::Replica(self.context.history.get_replica(summary).await?),
         };
         let create_expiry_error = || {
@@ -273,7 +275,7 @@ pub(super) async fn get_community(
     CompleteEpoch(summary): CompleteEpoch,
     budget: ReplyBudget,
 ) -> CompleteReply<CommunityRow> {
-    let _permit = budget.reserve_rows(social.settings.trending.top_k).await?;
+    let _permit = budget.reserve_rows(social.get_top_k()).await?;
     label_complete(
         &summary,
         social

@@ -88,7 +88,7 @@ fn parse_id_list(
 
 impl Subscription for SocialSubscription {
     fn count_rows(&self) -> usize {
-        self.accounts.len() + self.communities.len() * self.social.settings.trending.top_k
+        self.accounts.len() + self.communities.len() * self.social.get_top_k()
     }
 
     fn render_complete<'a>(
@@ -104,7 +104,7 @@ impl Subscription for SocialSubscription {
 
     fn stream_provisional(&self, budget: ReplyBudget) -> BoxStream<'static, (Epoch, String)> {
         let mut samples = self.social.provisional_feed.subscribe();
-        let (reader, account_ids) = (self.social.reader.clone(), self.accounts.clone());
+        let (node, account_ids) = (self.social.context.node.clone(), self.accounts.clone());
         samples.mark_changed();
         async_stream::stream! {
             let mut previous_sample = ProvisionalReply::default();
@@ -116,12 +116,13 @@ impl Subscription for SocialSubscription {
                 if estimates.is_empty() {
                     continue;
                 }
-                let (reader, account_ids) = (reader.clone(), account_ids.clone());
+                let (node, account_ids) = (node.clone(), account_ids.clone());
                 let accounts = sample_rows(budget.clone(), account_ids.len(), async move {
+                    let reader = gyre_social::Reader::new(node.get_workers().await?);
                     let lookups = account_ids.iter().map(|&account| reader.get_provisional_account(account));
-                    try_join_all(lookups).await.unwrap_or_default()
+                    try_join_all(lookups).await
                 });
-                let accounts = accounts.await.unwrap_or_default();
+                let accounts = accounts.await.and_then(Result::ok).unwrap_or_default();
                 for estimate in estimates {
                     let event = ProvisionalEvent { estimate, accounts: accounts.clone() };
                     yield (event.estimate.epoch, serde_json::to_string(&event).expect("an event is serializable"));

@@ -94,6 +94,13 @@ impl Checker {
         oldest_epoch.max(self.times.requested_oldest_epoch)
     }
 
+    /// Returns the version of the job that must compute `epoch`.
+    pub fn find_job_version(&self, epoch: Epoch) -> usize {
+        self.view
+            .as_ref()
+            .map_or(0, |view| view.find_job_version(epoch))
+    }
+
     /// Checks a message at the moment that it leaves its sender.
     pub fn observe_message(
         &mut self,
@@ -135,16 +142,25 @@ impl Checker {
             (
                 ServiceId::Worker(sender),
                 ServiceId::Worker(receiver),
-                Message::Worker(WorkerMessage::Exchange {
-                    message: ExchangeMessage::Batches { fragments, .. },
-                    generation,
-                }),
+                Message::Worker(WorkerMessage::Exchange(ExchangeMessage::Batches {
+                    fragments,
+                    ..
+                })),
             ) => fragments.iter().try_for_each(|fragment| {
-                self.check_fragment((from, to), *generation, sender, receiver, fragment)
+                self.check_fragment(
+                    (from, to),
+                    sender.generation,
+                    sender.index,
+                    receiver.index,
+                    fragment,
+                )
             }),
-            (_, _, Message::Control(ControlMessage::OfferSummary(summary))) => self
-                .results
-                .check_payload(&self.input, summary.epoch, &summary.payload),
+            (_, _, Message::Control(ControlMessage::OfferSummary(summary)))
+                if summary.job_version == self.find_job_version(summary.epoch) =>
+            {
+                self.results
+                    .check_payload(&self.input, summary.epoch, &summary.payload)
+            }
             (_, _, Message::Control(ControlMessage::Sealed { epoch, .. })) => {
                 self.times.record_seal(now, *epoch);
                 Ok(())
@@ -212,7 +228,7 @@ impl Checker {
             _ => {}
         }
         tracing::debug!(time = ?now, "{}", describe_view(view));
-        if self.expects_confined_recovery && view.generation > 0 {
+        if self.expects_confined_recovery && !view.deployments.former_generations.is_empty() {
             return Err(Violation::UnconfinedRecovery(format!(
                 "view {version} restarts all workers"
             )));
@@ -222,6 +238,16 @@ impl Checker {
         }
         self.demoted_nodes
             .extend(view.nodes.keys().filter(|&&node| !view.is_up(node)));
+        for job in &view.deployments.job_versions
+            [self.find_job_version(Epoch::MAX)..view.get_current_job_version()]
+        {
+            if Some(job.first_epoch) <= self.announced_epoch {
+                return Err(Violation::WrongAnnouncement(format!(
+                    "{job:?} changes a complete epoch"
+                )));
+            }
+            self.results.change_job(&self.input, job)?;
+        }
         self.view = Some(Arc::clone(view));
         Ok(())
     }
@@ -297,8 +323,10 @@ impl Checker {
         address: Address,
         report: &WorkerReport,
     ) -> Result<(), Violation> {
-        let is_primary =
-            |view: &Arc<ClusterView>| view.workers[report.worker].primary == address.node;
+        let is_primary = |view: &Arc<ClusterView>| {
+            view.generation == report.generation
+                && view.workers[report.worker].primary == address.node
+        };
         if !self.view.as_ref().is_some_and(is_primary) {
             self.worker_reports.remove(&address);
         } else if let Some(previous) = self.worker_reports.insert(address, report.clone())
@@ -340,7 +368,7 @@ pub fn describe_view(view: &ClusterView) -> String {
         .iter()
         .map(|partition| list_ids(&partition.replicas));
     format!(
-        "view {} generation {} checkpoint {:?} nodes {} metadata {:?} workers {} partitions {:?}",
+        "view {} generation {} checkpoint {:?} nodes {} metadata {:?} workers {} partitions {:?} {:?}",
         view.version,
         view.generation,
         view.checkpoint_epoch(),
@@ -348,5 +376,6 @@ pub fn describe_view(view: &ClusterView) -> String {
         list_ids(&view.metadata_replicas),
         workers.collect::<Vec<_>>().join(" "),
         partitions.collect::<Vec<_>>(),
+        view.deployments.rollout,
     )
 }

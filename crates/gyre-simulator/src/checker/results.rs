@@ -1,8 +1,9 @@
 //! Compares announcements, summaries and query results with the reference.
 
+use gyre_cluster::control::JobVersion;
 use gyre_dataflow::Epoch;
 use gyre_model::api::AccountRow;
-use gyre_model::{Batch, CommunityRow, SummaryContent};
+use gyre_model::{Batch, CommunityRow, JobSettings, SummaryContent};
 use gyre_reference::{Reference, Results};
 
 use super::InputHistory;
@@ -30,7 +31,7 @@ impl ResultHistory {
         input: &InputHistory,
         epoch: Epoch,
     ) -> Result<&Results, Violation> {
-        for next_epoch in self.expected.len() as Epoch..=epoch {
+        for next_epoch in self.reference.open_epoch()..=epoch {
             for partition in 0..self.partition_count {
                 let Some(batches) = input.get_epoch(partition, next_epoch) else {
                     return Err(Violation::WrongResult(format!(
@@ -45,9 +46,22 @@ impl ResultHistory {
                 }
             }
             self.reference.finish_epoch();
-            self.expected.push(self.reference.compute_results());
+            if next_epoch == self.expected.len() as Epoch {
+                self.expected.push(self.reference.compute_results());
+            }
         }
         Ok(&self.expected[epoch as usize])
+    }
+
+    /// Expects the results of `job`, run from epoch 0, in the epochs from its first one on.
+    pub fn change_job(&mut self, input: &InputHistory, job: &JobVersion) -> Result<(), Violation> {
+        if let Some(last_epoch) = job.first_epoch.checked_sub(1) {
+            self.compute_expected(input, last_epoch)?;
+        }
+        self.expected.truncate(job.first_epoch as usize);
+        self.reference =
+            Reference::new(&JobSettings::from_toml(&job.job_file).expect("job_file is valid"));
+        Ok(())
     }
 
     /// Returns the expected summary payload of the complete `epoch`.

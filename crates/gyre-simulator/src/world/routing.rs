@@ -1,5 +1,6 @@
 //! Delivery of messages and notices: the counterpart of the production runtime's router.
 
+use std::collections::BTreeSet;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
@@ -244,17 +245,21 @@ impl World {
         view: &Arc<ClusterView>,
     ) -> Result<(), Violation> {
         let (node_id, now) = (self.machines[index].node_id, self.scheduler.now());
-        let workers = Vec::from_iter(view.hosted_workers(node_id));
-        for (worker, placement) in view.workers.iter().enumerate() {
-            if !placement.is_hosted_on(node_id) {
-                self.checker
-                    .observe_worker_start(Address::worker(node_id, worker));
-            }
-            let id = ServiceId::Worker(worker);
+        let workers = BTreeSet::from_iter(
+            view.list_worker_services(node_id)
+                .into_iter()
+                .map(ServiceId::Worker),
+        );
+        let mut services = workers.clone();
+        services.extend(
+            (self.get_process(index).threads.keys())
+                .filter(|it| matches!(it, ServiceId::Worker(_))),
+        );
+        for id in services {
             let Some(process) = &mut self.machines[index].process else {
                 break;
             };
-            if workers.contains(&worker) {
+            if workers.contains(&id) {
                 if let Entry::Vacant(entry) = process.threads.entry(id) {
                     entry.insert(ServiceThread::default());
                     self.checker.observe_worker_start(Address::new(node_id, id));

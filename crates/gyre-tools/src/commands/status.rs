@@ -55,6 +55,7 @@ fn format_status(status: &Status) -> String {
         status.oldest_epoch,
         format!("{:?}", status.redundancy).to_lowercase(),
     )];
+    sections.extend(status.deployment.iter().map(ToString::to_string));
     if !status.has_quorum {
         sections.push(format!(
             "Node {} cannot reach a quorum; this status may be stale.",

@@ -121,7 +121,7 @@ impl NodeCommand {
         let job = configure_stored_job(application, cluster, directory.job_file())?;
         let token_path = self.admin_token_file.as_deref();
         let proposal =
-            proposal::build_proposal(cluster, &job, &server.access, &self.runtime, token_path)?;
+            proposal::build_proposal(&directory, &job, &server.access, &self.runtime, token_path)?;
         directory::add_checksums(&directory, &server);
         let growth_record = match &self.bundle {
             Some(path) => GrowthRecord::open(path, directory.config())?,

@@ -5,7 +5,7 @@ use std::io::{self, BufReader};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use gyre_cluster::ClusterConfig;
+use gyre_cluster::DataDirectory;
 use gyre_cluster::control::{ClusterSettings, SettingValues, SettingsProposal};
 use gyre_dataflow::Job;
 use gyre_job::ConfiguredJob;
@@ -24,7 +24,7 @@ const MIN_TOKEN_LENGTH: usize = 32;
 
 /// Returns the proposal of a node that has stored `job` and `access`, and runs with `options`.
 pub fn build_proposal(
-    cluster: &ClusterConfig,
+    directory: &DataDirectory,
     job: &ConfiguredJob,
     access: &AccessConfig,
     options: &RuntimeOptions,
@@ -36,7 +36,12 @@ pub fn build_proposal(
     let mut option_values = SettingValues::new();
     if let Some(path) = &options.job {
         let given_job = configure_job(job.application(), Some(path))?;
-        cluster.check_job_identity(&given_job.identity())?;
+        let deployments = DataDirectory::read_deployments(directory.path())?;
+        let mut deployed_jobs =
+            (deployments.job_versions.iter()).flat_map(|it| job.with_job_file(&it.job_file));
+        if !deployed_jobs.any(|it| it.identity() == given_job.identity()) {
+            (directory.config().cluster).check_job_identity(&given_job.identity())?;
+        }
         option_values.extend(list_job_values(given_job.settings()));
     }
     // Omitting `--allow-origin` withdraws the origins, but archived input stays in its archive.

@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use futures::FutureExt;
 use gyre_client::{Client, ClientConfig, EpochSelector};
+use gyre_cluster::DataDirectory;
 use gyre_job::Application;
 use gyre_model::EventFormat;
 
@@ -132,7 +133,8 @@ impl UpCommand {
 
     fn explain_fixed_option(&self, difference: &str) -> String {
         format!(
-            "the cluster in {} was created {difference}; omit the option, or choose another --data-dir",
+            "the cluster in {} was created {difference}; omit the option, or choose another --data-dir. \
+             `gyre deploy` changes the workers of a running cluster",
             self.data_dir.display()
         )
     }
@@ -156,8 +158,12 @@ impl UpCommand {
         if let Some(difference) = self.groups.describe_difference(&cluster) {
             bail!(self.explain_fixed_option(&difference));
         }
-        let worker_count = cluster.worker_count();
-        let copies = match cluster.copy_count {
+        let deployments = DataDirectory::read_deployments(&directory.get_node_path(indexes[0]));
+        let (worker_count, copy_count) = match &deployments.unwrap_or_default().current {
+            Some(it) => (it.layout.worker_count(), it.copy_count),
+            None => (cluster.worker_count(), cluster.copy_count),
+        };
+        let copies = match copy_count {
             1 => String::new(),
             copy_count => format!(", copies {copy_count}"),
         };

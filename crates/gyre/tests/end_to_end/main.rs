@@ -4,6 +4,7 @@ mod access;
 mod archive;
 mod closed_output;
 mod command_line;
+mod deploy;
 mod environment;
 mod formats;
 mod groups;

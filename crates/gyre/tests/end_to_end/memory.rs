@@ -80,15 +80,19 @@ pub fn assert_within_limit(pids: &[u32]) {
     assert_peaks_below(pids, LIMIT_BYTES);
 }
 
+fn read_process_bytes(pid: u32, label: &str) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let line = status.lines().find(|line| line.starts_with(label));
+    let field = line.unwrap().split_whitespace().nth(1).unwrap();
+    field.parse::<u64>().unwrap() << 10
+}
+
 fn assert_peaks_below(pids: &[u32], max_bytes: u64) {
     if !cfg!(target_os = "linux") {
         return;
     }
     for pid in pids {
-        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-        let line = status.lines().find(|line| line.starts_with("VmHWM:"));
-        let field = line.unwrap().split_whitespace().nth(1).unwrap();
-        let peak_bytes = field.parse::<u64>().unwrap() << 10;
+        let peak_bytes = read_process_bytes(*pid, "VmHWM:");
         assert!(
             peak_bytes < max_bytes,
             "peak_bytes {peak_bytes} of process {pid} exceeds max_bytes {max_bytes}"
@@ -208,4 +212,29 @@ fn epoch_that_does_not_fit_completes_once_a_node_is_added() {
     );
     // Only workers wait for memory, so such a stall needs the documented margin.
     assert_peaks_below(&pids, LIMIT_BYTES + LIMIT_BYTES / 10);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn deployment_that_does_not_fit_is_aborted_and_input_continues() {
+    let cluster = start_cluster();
+    let (api, pids) = (
+        cluster.get_api(0),
+        [0, 1, 2].map(|node| cluster.get_pid(node)),
+    );
+    let mut batches = (0..).map(|index| build_batch("follow", index));
+    while read_process_bytes(pids[0], "VmRSS:") < LIMIT_BYTES * 6 / 10 {
+        api.wait_for_summary(send_batch(&api, &batches.next().unwrap()).unwrap());
+    }
+    let arguments = format!("deploy --copies 2 --url {}", api.url);
+    let error = gyre_testing::run_program(
+        env!("CARGO_BIN_EXE_gyre").as_ref(),
+        cluster.path(),
+        &arguments,
+    )
+    .unwrap_err();
+    assert!(error.contains("lacks the memory"), "{error}");
+    let batch = batches.next().unwrap();
+    api.wait_for_summary(send_batch(&api, &batch).unwrap());
+    assert_within_limit(&pids);
 }

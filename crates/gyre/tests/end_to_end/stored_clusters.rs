@@ -122,6 +122,12 @@ fn cluster_of_every_release_is_restored_and_continues() {
         let [.., last_epoch] = [0; 4].map(|count| batches.complete_epoch(&api, count));
         batches.assert_summaries_match_reference(&cluster, &api, last_epoch);
 
+        // The cluster still reports the addresses that it was stored with.
+        let groups = "--group base=4 --group rank=2x2 --group communities=1";
+        cluster.run_client(1, &format!("deploy --no-discovery {groups} --copies 2"));
+        let last_epoch = batches.complete_epoch(&api, 0);
+        batches.assert_summaries_match_reference(&cluster, &api, last_epoch);
+
         // The stored epochs are then rebuilt from the snapshot, the archive and the segments.
         api.complete_epochs(EXPIRY_EPOCH_COUNT);
         let path = format!("/v1/epochs/{OLDEST_EPOCH}/seeds");

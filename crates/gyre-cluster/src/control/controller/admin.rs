@@ -74,6 +74,18 @@ impl Controller {
                 view.commit_snapshot(snapshot)?;
                 None
             }
+            AdminCommand::Deploy(ref request) => {
+                view.start_rollout(request, state.complete_epoch)?;
+                None
+            }
+            AdminCommand::StartCandidate { number, snapshot } => {
+                view.start_candidate(number, snapshot);
+                None
+            }
+            AdminCommand::CancelDeployment(number) => {
+                view.cancel_rollout(number)?;
+                None
+            }
         };
         state.view.check_snapshot_start(&view)?;
         Ok((view, node))

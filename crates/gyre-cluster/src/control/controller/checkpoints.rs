@@ -1,14 +1,15 @@
 //! Chooses checkpoint holders, commits checkpoints, and has the state recomputed if one is lost.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::copies::choose_successor;
 use super::draft::Draft;
 use super::workers::has_discarded_batches;
-use crate::control::CommittedCheckpoint;
 use crate::control::layout::CHECKPOINT_COPY_COUNT;
 use crate::control::node_report::count_epochs;
+use crate::control::{CommittedCheckpoint, Role};
 use crate::{Epoch, Instant, NodeId};
 
 /// How long to wait for a down node that holds the only copy of a checkpoint. Recomputing the
@@ -31,7 +32,14 @@ impl CheckpointPlanner {
             draft.view.committed_checkpoint = None;
         }
         commit_newest_checkpoint(draft);
-        resume_former_generation(draft);
+        if draft.view.get_role() == Role::Active {
+            resume_former_generation(draft);
+        }
+        if draft.view.generation != draft.state.view.generation {
+            let generations = &mut Arc::make_mut(&mut draft.view.deployments).former_generations;
+            generations.insert(draft.state.view.generation);
+            generations.remove(&draft.view.generation);
+        }
         draft.view.replay_epoch = find_replay_epoch(draft);
         for worker in 0..draft.view.workers.len() {
             place_holders(draft, worker);
@@ -76,7 +84,8 @@ fn update_committed_holders(draft: &mut Draft) {
                 .get_last_report(node)
                 .is_some_and(|report| {
                     report.checkpoints.is_some()
-                        && report.checkpoint_epoch == Some(checkpoint.epoch)
+                        && (report.committed_checkpoints)
+                            .contains(&(draft.view.generation, checkpoint.epoch))
                 });
             let is_stored = draft.stores_checkpoint(node, worker, checkpoint.epoch);
             if is_informative && !is_stored {
@@ -156,7 +165,8 @@ fn resume_former_generation(draft: &mut Draft) {
     let reports = draft.observations.list_reports(draft.state.now);
     for report in reports.filter(|report| view.is_live(report.node)) {
         let checkpoints = report.checkpoints.iter().flatten();
-        for stored in checkpoints.filter(|stored| stored.generation != view.generation) {
+        let generations = &view.deployments.former_generations;
+        for stored in checkpoints.filter(|stored| generations.contains(&stored.generation)) {
             for &epoch in &stored.epochs {
                 let holders = holders_by_checkpoint.entry((epoch, stored.generation));
                 let holders = holders.or_insert_with(|| vec![Vec::new(); view.workers.len()]);

@@ -11,7 +11,7 @@ use crate::control::node_report::count_epochs;
 use crate::control::{ClusterView, HostFailures};
 
 /// After this many nodes, a worker is started only on them. Two may fail by coincidence.
-const MAX_FAILED_HOST_COUNT: usize = 3;
+pub(super) const MAX_FAILED_HOST_COUNT: usize = 3;
 
 /// Records the failed primaries, and forgets all of them once an epoch completes.
 pub(super) fn record_host_failures(draft: &mut Draft) {

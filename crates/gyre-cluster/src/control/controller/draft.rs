@@ -23,7 +23,7 @@ const MAX_NODES_PER_STORAGE_NODE: usize = 6;
 /// A smaller difference in the reference time can be noise.
 const MIN_NOTABLE_SLOWDOWN: f32 = 1.5;
 
-/// How much is placed on one node.
+/// How much is placed on one node, by all running deployments.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct NodeLoad {
     pub primary_count: usize,
@@ -90,7 +90,7 @@ impl<'a> Draft<'a> {
                 reference_times.map(|time| time.as_secs_f32()),
             ),
         };
-        for worker in &view.workers {
+        for worker in view.iterate_generations().flat_map(|(_, workers)| workers) {
             draft.get_load_mut(worker.primary).primary_count += 1;
             if let Some(copy) = worker.copy {
                 draft.get_load_mut(copy).copy_count += 1;

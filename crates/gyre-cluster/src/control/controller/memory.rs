@@ -52,6 +52,7 @@ fn update_job_refusal(draft: &mut Draft) {
     let reports = draft.observations.list_reports(draft.state.now);
     draft.view.job_refusal_reason = reports
         .flat_map(|report| &report.instances)
+        .filter(|instance| instance.generation == draft.view.generation)
         .find_map(|instance| instance.refusal_reason.clone());
 }
 
@@ -67,7 +68,7 @@ fn update_max_pending_bytes(draft: &mut Draft) {
         let headroom = usage
             .max_planned_bytes()
             .saturating_sub(usage.resident_bytes);
-        headroom.checked_div(draft.get_load(node).instance_count() as u64)
+        headroom.checked_div(draft.view.hosted_workers(node).count() as u64)
     };
     let Some(headroom) = draft.view.nodes.keys().filter_map(count_headroom).min() else {
         return;
@@ -94,9 +95,20 @@ fn update_shortage(draft: &mut Draft) {
     let pending_bytes_per_worker =
         pending_event_count * BYTES_PER_PENDING_EVENT / draft.view.workers.len() as u64;
     let find_shortage = |node, threshold_percent: u64| {
-        let usage = draft.observations.get_report(now, node)?.memory?;
-        let instance_count = draft.get_load(node).instance_count() as u64;
-        let needed_bytes = usage.projected_bytes() + instance_count * pending_bytes_per_worker;
+        let report = draft.observations.get_report(now, node)?;
+        let usage = report.memory?;
+        // Another deployment is stopped before its growth reaches the threshold.
+        let is_shared = report
+            .instances
+            .iter()
+            .any(|it| it.generation != draft.view.generation);
+        let used_bytes = if is_shared {
+            usage.resident_bytes
+        } else {
+            usage.projected_bytes()
+        };
+        let instance_count = draft.view.hosted_workers(node).count() as u64;
+        let needed_bytes = used_bytes + instance_count * pending_bytes_per_worker;
         (instance_count > 0 && needed_bytes >= usage.threshold_bytes() / 100 * threshold_percent)
             .then_some(MemoryShortage {
                 node,

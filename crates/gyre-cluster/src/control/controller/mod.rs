@@ -16,6 +16,7 @@
 //! | [`replicas`] | the members and leaders of the Raft groups |
 //! | [`memory`] | whether input must stop for lack of memory |
 //! | [`memory_relief`] | which workers leave a node that has run out of memory |
+//! | [`rollouts`] | where a new deployment runs, and whether it takes over |
 
 mod admin;
 mod blocked_on;
@@ -29,6 +30,7 @@ mod memory;
 mod memory_relief;
 mod observations;
 mod replicas;
+mod rollouts;
 mod scores;
 mod settling;
 mod speeds;
@@ -45,6 +47,7 @@ use self::draft::Draft;
 use self::liveness::LivenessPlanner;
 use self::memory_relief::MemoryReliefPlanner;
 use self::observations::Observations;
+use self::rollouts::RolloutPlanner;
 use self::settling::SettlingTracker;
 pub(super) use self::status::build_local_status;
 use self::stragglers::StragglerPlanner;
@@ -62,6 +65,8 @@ pub(super) struct LeaderState<'a> {
     /// The committed view.
     pub view: &'a ClusterView,
     pub complete_epoch: Option<Epoch>,
+    /// The first epoch whose summary has not been proposed.
+    pub next_epoch: Epoch,
     /// The leader's own probes.
     pub monitor: &'a PeerMonitor,
     /// The health of the metadata group.
@@ -81,6 +86,7 @@ pub(super) struct Plan {
 
 /// The planner's state during one term of leadership.
 pub(super) struct Controller {
+    /// That of the first deployment.
     layout: Arc<Layout>,
     settings: Arc<Settings>,
     observations: Observations,
@@ -90,6 +96,7 @@ pub(super) struct Controller {
     workers: WorkerPlanner,
     memory_relief: MemoryReliefPlanner,
     checkpoints: CheckpointPlanner,
+    rollouts: RolloutPlanner,
     is_handover_requested: bool,
 }
 
@@ -116,6 +123,7 @@ impl Controller {
             workers: WorkerPlanner::new(now),
             memory_relief: MemoryReliefPlanner::default(),
             checkpoints: CheckpointPlanner::default(),
+            rollouts: RolloutPlanner::new(now, 0),
             is_handover_requested: false,
         }
     }
@@ -149,7 +157,8 @@ impl Controller {
     /// Decides the next step. The caller commits its view before it plans again.
     pub fn plan(&mut self, state: &LeaderState<'_>) -> Plan {
         self.observations.retain_members(state.view);
-        let mut draft = Draft::new(state, &self.layout, &self.settings, &self.observations);
+        let layout = self.layout.with_deployment(state.view);
+        let mut draft = Draft::new(state, &layout, &self.settings, &self.observations);
         let verdict = self.liveness.plan_node_states(&mut draft);
         self.settling.update_draft(&mut draft);
         if self.liveness.has_started() {
@@ -162,6 +171,15 @@ impl Controller {
         self.checkpoints.plan_checkpoints(&mut draft);
         replicas::place_groups(&mut draft, &self.liveness);
         memory::plan_input_limits(&mut draft);
+        if self.liveness.has_started() {
+            self.rollouts.plan_rollout(&mut draft, &self.liveness);
+        }
+        if draft.view.deployments.current != state.view.deployments.current {
+            // Their timers refer to the former workers.
+            self.settling = SettlingTracker::new(state.now);
+            self.stragglers = StragglerPlanner::new(state.now);
+            self.workers = WorkerPlanner::new(state.now);
+        }
 
         let must_resign = self.is_handover_requested
             || verdict.is_leader_isolated

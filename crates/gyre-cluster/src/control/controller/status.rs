@@ -28,9 +28,10 @@ impl Controller {
             complete_epoch,
             ..
         } = *state;
-        let mut status =
-            describe_nodes(now, &self.layout, view, complete_epoch, &self.observations);
+        let layout = self.layout.with_deployment(view);
+        let mut status = describe_nodes(now, &layout, view, complete_epoch, &self.observations);
         status.metadata_leader = Some(state.leader);
+        status.candidate_epoch = self.find_candidate_epoch(state);
         let witnessed_nodes: BTreeSet<_> =
             (self.observations.list_broken_links(now, view).into_iter())
                 .filter_map(|(source, target)| (source != state.leader).then_some(target))
@@ -104,6 +105,7 @@ impl Controller {
 
     fn list_redundancy_issues(&self, state: &LeaderState<'_>) -> Vec<String> {
         let LeaderState { now, view, .. } = *state;
+        let expected_count = self.layout.with_deployment(view).copy_count;
         let mut issues = Vec::new();
         let links = self.observations.list_broken_links(now, view);
         for (source, target) in links {
@@ -157,7 +159,7 @@ impl Controller {
         for (worker, placement) in view.workers.iter().enumerate() {
             let instances = placement
                 .instances()
-                .take(self.layout.copy_count)
+                .take(expected_count)
                 .filter_map(|node| {
                     Some((
                         node,
@@ -183,7 +185,7 @@ impl Controller {
                     ));
                 }
             }
-            let expected_count = self.layout.copy_count;
+
             if running_count == 0 {
                 issues.push(format!("worker {worker} has not caught up"));
             } else if running_count < expected_count {
@@ -335,6 +337,7 @@ fn describe_nodes(
         complete_epoch,
         oldest_epoch: view.oldest_epoch,
         checkpoint_epoch: view.checkpoint_epoch(),
+        candidate_epoch: None,
         redundancy: Redundancy::Unknown,
         redundancy_issues: Vec::new(),
         nodes: nodes.into_values().collect(),

@@ -71,6 +71,7 @@ impl WorkerPlanner {
             && draft.is_steady()
             && !is_any_copy_missing(draft)
             && draft.view.committed_checkpoint.is_some()
+            && draft.view.get_other_computation().is_none()
         {
             rebalance_workers(draft, liveness);
         }

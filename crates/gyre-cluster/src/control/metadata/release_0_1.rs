@@ -112,6 +112,7 @@ impl From<ClusterView> for control::ClusterView {
         Self {
             version: view.header.version,
             generation: view.header.generation,
+            deployments: Arc::default(),
             oldest_epoch: view.header.oldest_epoch,
             pins: view.header.pins,
             input_snapshot: view.header.input_snapshot.map(Into::into),
@@ -153,6 +154,8 @@ impl From<ViewDelta> for view_delta::ViewDelta {
         Self {
             base_version: delta.header.version,
             generation: delta.header.generation,
+            deployments: None,
+            worker_count: None,
             oldest_epoch: delta.header.oldest_epoch,
             pins: delta.header.pins,
             input_snapshot: delta.header.input_snapshot.map(Into::into),

@@ -31,6 +31,8 @@ pub(super) struct Leadership {
     proposed_summaries: SummaryTail,
     /// The version of the last view proposed. No other is proposed until it is committed.
     proposed_view_version: u64,
+    /// The job version in that view. Only its summaries are proposed.
+    job_version: usize,
     settings_vote: SettingsVote,
     max_age_checked_at: Instant,
     planned_at: Instant,
@@ -152,16 +154,17 @@ impl ControlService {
 
     /// Returns the cluster's status if this node leads.
     pub(super) fn build_leader_status(&self, now: Instant) -> Option<ClusterStatus> {
-        let controller = &self.leadership.as_ref()?.controller;
-        Some(controller.build_status(&self.describe_leader(now)?))
+        let leadership = self.leadership.as_ref()?;
+        Some((leadership.controller).build_status(&self.describe_leader(now, leadership)?))
     }
 
-    fn describe_leader(&self, now: Instant) -> Option<LeaderState<'_>> {
+    fn describe_leader(&self, now: Instant, leadership: &Leadership) -> Option<LeaderState<'_>> {
         Some(LeaderState {
             now,
             leader: self.context.node_id,
             view: self.feed.view(),
             complete_epoch: self.feed.complete_epoch(),
+            next_epoch: leadership.proposed_summaries.next_epoch(),
             monitor: &self.monitor,
             metadata_health: self.replica.get_health()?,
         })
@@ -198,6 +201,7 @@ impl ControlService {
             ),
             proposed_summaries,
             proposed_view_version,
+            job_version: self.feed.view().get_current_job_version(),
             settings_vote: SettingsVote::default(),
             max_age_checked_at: now,
             planned_at: now,
@@ -219,6 +223,7 @@ impl ControlService {
         while let Some(summary) = self
             .offers
             .get_summary(leadership.proposed_summaries.next_epoch())
+            && summary.job_version == leadership.job_version
             && let instant = self.seal_times.find_instant(summary.epoch).unwrap_or(now)
             && let Some(seal_time) = self.get_cluster_time(instant, now)
         {
@@ -253,6 +258,7 @@ impl ControlService {
             self.replica
                 .propose(&Command::ChangeView(Arc::new(delta)))?;
             leadership.proposed_view_version += 1;
+            leadership.job_version = next_view.get_current_job_version();
         }
         Ok(())
     }
@@ -267,7 +273,7 @@ impl ControlService {
         outbox: &mut Outbox,
     ) -> Result<Option<ClusterView>, NotLeader> {
         while let Some((id, command)) = self.requests.find_command() {
-            let state = self.describe_leader(now).ok_or(NotLeader)?;
+            let state = self.describe_leader(now, leadership).ok_or(NotLeader)?;
             let result = match leadership.controller.plan_command(&state, command) {
                 Ok((next_view, _)) if next_view != *state.view => return Ok(Some(next_view)),
                 Ok((_, node)) => Ok(ControlReply::Applied {
@@ -284,7 +290,7 @@ impl ControlService {
         if let Some(next_view) = leadership.settings_vote.plan_view(now, self.feed.view()) {
             return Ok(Some(next_view));
         }
-        let state = self.describe_leader(now).ok_or(NotLeader)?;
+        let state = self.describe_leader(now, leadership).ok_or(NotLeader)?;
         if let Some(epoch) = self.poll_expired_epoch(now, &mut leadership.max_age_checked_at)
             && epoch > state.view.oldest_epoch
             && let command = AdminCommand::PruneBefore(epoch)

@@ -50,6 +50,7 @@ const REQUEST_TIMEOUT_IN_TIMEOUTS: u32 = 4;
 /// Connects a node with the metadata group, and runs the controller while the node leads it.
 pub struct ControlService {
     context: ServiceContext,
+    /// That of the first deployment.
     layout: Arc<Layout>,
     /// The first view, which the first leader commits.
     initial_view: Arc<ClusterView>,
@@ -291,6 +292,7 @@ impl ControlService {
 
     fn handle_worker_report(&mut self, now: Instant, report: WorkerReport) {
         if let Some(wait) = &report.wait
+            && report.generation == self.feed.view().generation
             && wait.duration >= self.context.settings.failure_timeout / 2
             && let WaitCause::Neighbors(neighbors) = &wait.cause
         {

@@ -63,13 +63,14 @@ impl ControlService {
     /// and without duplicates.
     fn list_future_peers(&self) -> Vec<NodeId> {
         let (node, view) = (self.context.node_id, self.feed.view());
+        let layout = self.layout.with_deployment(view);
         let mut peers = match Tree::new(view).list_ancestors(node).get(1) {
             Some(&grandparent) => vec![grandparent],
             None => view.metadata_replicas.clone(),
         };
         for (worker, placement) in view.workers.iter().enumerate() {
             if placement.primary != node && placement.checkpoint_holders.contains(&node) {
-                let neighbors = self.layout.list_neighbors(worker).into_iter();
+                let neighbors = layout.list_neighbors(worker).into_iter();
                 peers.extend(neighbors.flat_map(|neighbor| view.workers[neighbor].instances()));
                 peers.extend(view.get_input_replicas(worker));
             }
@@ -80,7 +81,7 @@ impl ControlService {
         // Clients do not use the compute nodes.
         if !self.layout.has_dedicated_roles || view.hosted_workers(node).next().is_none() {
             let routes = QueryRoutes::new(&self.context.cluster, view, node);
-            let base_workers = &view.workers[..self.layout.workers.base_worker_count()];
+            let base_workers = &view.workers[..view.count_base_workers()];
             let routes = base_workers.iter().flat_map(|it| routes.iterate_routes(it));
             peers.extend(routes.map(|route| route.get_next_hop()));
         }

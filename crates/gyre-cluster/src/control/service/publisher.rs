@@ -70,7 +70,10 @@ impl Publisher {
         let view = feed.view();
         if self.seen_version != Some(view.version) {
             let is_new_membership = !has_same_membership(&self.stored_view, view);
-            if is_new_membership || self.stored_view.settings != view.settings {
+            if is_new_membership
+                || self.stored_view.settings != view.settings
+                || self.stored_view.deployments.current != view.deployments.current
+            {
                 self.store_view(context, view)?;
             }
             if self.seen_version.replace(view.version).is_none() || is_new_membership {
@@ -81,17 +84,25 @@ impl Publisher {
         if !self.is_publishing() {
             return Ok(());
         }
-        // The Log service relies on knowing the last complete epoch by its first view.
-        if let Some(epoch) = feed.complete_epoch()
-            && self.published_epoch.replace(epoch) != Some(epoch)
-        {
-            outbox.publish(Notice::Complete(epoch));
+        // The Log service relies on knowing the last complete epoch by its first view. Later, a view
+        // precedes the epochs whose job version it names.
+        if self.published_version.is_none() {
+            self.publish_completion(feed, outbox);
         }
         if self.published_version.replace(view.version) != Some(view.version) {
             self.view_version_metric.set(view.version);
             outbox.publish(Notice::View(Arc::clone(view)));
         }
+        self.publish_completion(feed, outbox);
         Ok(())
+    }
+
+    fn publish_completion(&mut self, feed: &Feed, outbox: &mut Outbox) {
+        if let Some(epoch) = feed.complete_epoch()
+            && self.published_epoch.replace(epoch) != Some(epoch)
+        {
+            outbox.publish(Notice::Complete(epoch));
+        }
     }
 
     fn store_view(&mut self, context: &ServiceContext, view: &Arc<ClusterView>) -> io::Result<()> {

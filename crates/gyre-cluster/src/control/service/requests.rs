@@ -331,7 +331,7 @@ impl ControlService {
                 build_local_status(
                     now,
                     &self.context.settings,
-                    &self.layout,
+                    &self.layout.with_deployment(view),
                     view,
                     complete_epoch,
                     report,

@@ -15,6 +15,7 @@ use gyre_model::api::ErrorCode;
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
+use crate::history::protocol::Goal;
 use crate::history::snapshot::SnapshotReader;
 use crate::log_scan::{BatchKind, LogScan};
 use crate::{ApiError, InputCompactor, InputFolding};
@@ -73,7 +74,11 @@ impl Shard {
         let shard_count = self.plan.hosts.len();
         let mut splitter = Splitter {
             folding,
-            result_epoch: self.plan.task.summary.epoch,
+            result_epoch: match self.plan.task.goal {
+                Goal::Replica { .. } => self.plan.task.summary.epoch,
+                // A snapshot holds only what outlasts every window.
+                Goal::Snapshot { .. } => Epoch::MAX - 1,
+            },
             partitioner: Partitioner::new(self.environment.node.cluster().seed, shard_count),
             sections: vec![Vec::new(); shard_count],
         };

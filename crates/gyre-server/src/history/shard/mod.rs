@@ -20,6 +20,7 @@ use super::protocol::{Delivery, Goal, Plan, Query, ShardId, ShardStatus};
 use super::snapshot::write_parts;
 use super::{Environment, RebuildMethod};
 use crate::ApiError;
+use crate::settings::wait_for_view;
 
 type QueryResult = Result<Vec<u8>, QueryError>;
 type PendingQuery = (Query, oneshot::Sender<QueryResult>);
@@ -131,7 +132,14 @@ impl Shard {
         queries: mpsc::UnboundedReceiver<PendingQuery>,
     ) -> Result<(), ApiError> {
         let environment = Arc::clone(&self.environment);
-        let worker = match (&environment.method, self.plan.task.goal) {
+        let epoch = self.plan.task.summary.epoch;
+        // Only then does this node know the epoch's job version.
+        environment.epochs.wait_until_announced(epoch).await;
+        let view = wait_for_view(&environment.node, 0).await?;
+        let worker = match (
+            &environment.select_method(&view, epoch)?,
+            self.plan.task.goal,
+        ) {
             (RebuildMethod::Fold(folding), Goal::Replica { .. }) => {
                 let last_epoch = self.plan.task.summary.epoch;
                 let input = self.fold_input(&**folding, last_epoch).await?;
@@ -173,9 +181,9 @@ impl Shard {
         let idle_time = Duration::ZERO;
         self.status.send_replace(ShardStatus::Ready { idle_time });
         while let Some((query, reply)) = queries.recv().await {
-            let epoch = match self.environment.method {
-                RebuildMethod::Fold(_) => 0,
-                RebuildMethod::Replay(_) => query.epoch,
+            let epoch = match self.environment.is_folded() {
+                true => 0,
+                false => query.epoch,
             };
             _ = reply.send(worker.answer_query(Some(epoch), &query.request));
         }

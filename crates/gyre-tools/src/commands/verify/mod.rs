@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use gyre_client::EpochSelector;
+use gyre_client::{Client, EpochSelector, Method};
+use gyre_model::api::Deployments;
 use gyre_model::{Batch, Epoch};
 use tokio::sync::mpsc;
 
@@ -62,7 +63,21 @@ impl VerifyArgs {
             let summary = client.get_summary(epoch).await?;
             summaries.insert(summary.epoch, summary);
         }
-        let mut checker = Checker::new(&client.get_job_settings().await?, summaries, self.json);
+        let deployments: Deployments = client.request(Method::GET, "/v1/deployments").await?;
+        // Each version of the job's settings needs its own pass over the log.
+        for epoch in deployments.job_epochs.iter().rev() {
+            let summaries = summaries.split_off(epoch);
+            if !summaries.is_empty() {
+                let settings = client
+                    .request(Method::GET, &format!("/v1/job?epoch={epoch}"))
+                    .await?;
+                Self::check_log(&client, Checker::new(&settings, summaries, self.json)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn check_log(client: &Client, mut checker: Checker) -> Result<()> {
         let mut log = client.read_saved_batches(0..=checker.last_epoch());
 
         // `None` marks the end of the log; a closed channel means that reading it failed.

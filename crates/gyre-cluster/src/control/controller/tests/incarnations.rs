@@ -22,7 +22,7 @@ fn start_cluster() -> (Model, NodeId) {
 fn build_report_of_empty_disk(model: &mut Model, node: NodeId) -> NodeReport {
     NodeReport {
         incarnation: 1,
-        checkpoint_epoch: None,
+        committed_checkpoints: Vec::new(),
         checkpoints: Some(Vec::new()),
         ..model.build_report(node)
     }

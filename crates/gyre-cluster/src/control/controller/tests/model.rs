@@ -480,7 +480,7 @@ impl Model {
             sequence: self.sequence,
             process_id: 1,
             software_version: String::new(),
-            checkpoint_epoch: view.checkpoint_epoch(),
+            committed_checkpoints: view.list_committed_checkpoints(),
             open_epoch: (self.complete_epoch.map(|epoch| epoch + 5))
                 .or(self.awaits_load.then_some(0)),
             backlog_epoch_count: self.backlog_epoch_count,
@@ -535,6 +535,7 @@ impl Model {
             is_restoring: !is_running && lagging_epoch.is_none(),
             has_fallen_behind: lagging_epoch.is_some(),
             is_caught_up: is_running,
+            lag: 0,
             has_discarded_batches: false,
             refusal_reason: self.refusal_reasons.get(&worker).cloned(),
             retired_epoch: self.complete_epoch.filter(|_| is_running).or(lagging_epoch),
@@ -582,6 +583,7 @@ fn describe_leader<'a>(
         leader,
         view,
         complete_epoch,
+        next_epoch: complete_epoch.map_or(0, |epoch| epoch + 1),
         monitor,
         metadata_health,
     }

@@ -217,8 +217,17 @@ impl Network {
     pub fn offer_summary(&mut self, node: NodeId, summary: Summary) {
         self.seal_epoch(summary.epoch, summary.sealed_at);
         let Summary { epoch, payload, .. } = summary;
-        let message = ControlMessage::OfferSummary(SummaryOffer { epoch, payload }).into();
-        self.run_process(node, vec![(Address::worker(node, 0), message)], Vec::new());
+        let message = ControlMessage::OfferSummary(SummaryOffer {
+            job_version: 0,
+            epoch,
+            payload,
+        })
+        .into();
+        self.run_process(
+            node,
+            vec![(Address::worker(node, 0, 0), message)],
+            Vec::new(),
+        );
     }
 
     /// Sends `request` to `node`. Its result will appear in `replies`.

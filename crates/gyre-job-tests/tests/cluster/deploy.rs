@@ -1,0 +1,73 @@
+//! Deployments of a user's job.
+
+use gyre_testing::{Cluster, MANUAL_SEAL_JOB, run_program};
+use serde_json::json;
+
+use crate::failures::wait_for_block;
+use crate::{FAULTY_JOB, set_value};
+
+#[test]
+fn job_that_panics_is_replaced_from_its_first_incomplete_epoch() {
+    let cluster = Cluster::start_program(
+        FAULTY_JOB,
+        3,
+        "epochs.interval_ms = 0\nparameters.scale = 4",
+    );
+    let api = cluster.get_api(0);
+    let first = api.send_epoch([set_value("key", 7)]);
+    let failed = api.send_epoch([set_value("large", i64::MAX)]);
+    wait_for_block(&api, "operator_failed");
+
+    std::fs::write(cluster.path().join("job.toml"), MANUAL_SEAL_JOB).unwrap();
+    cluster.run_client(0, "deploy --job job.toml");
+    let expected_rows = [("key".to_owned(), 7), ("large".to_owned(), i64::MAX)];
+    assert_eq!(api.get_rows("values", failed), expected_rows);
+    assert_eq!(api.get_rows("values", first), [("key".to_owned(), 28)]);
+
+    // This stops the first version's workers, so its epochs are replayed.
+    cluster.run_client(0, "deploy --group base=2");
+    let path = format!("/v1/epochs/{first}/results/values/key");
+    assert_eq!(
+        api.get_after_rebuild(&path).expect_json()["values"],
+        json!([28])
+    );
+}
+
+#[test]
+fn events_apply_in_the_order_of_the_partitions_on_any_number_of_workers() {
+    let cluster = Cluster::start_program(FAULTY_JOB, 3, MANUAL_SEAL_JOB);
+    let api = cluster.get_api(0);
+    for (sequence, grid) in (0..).zip(["1", "2x2", "3x3"]) {
+        cluster.run_client(0, &format!("deploy --group base={grid}"));
+        for partition in (0..6).rev() {
+            let events =
+                (partition..6).map(|key| set_value(&key.to_string(), sequence + partition));
+            api.send_events(
+                &format!("/v1/events?producer=test@{partition}&sequence={sequence}"),
+                events,
+            );
+        }
+        let epoch = api.complete_epoch()["epoch"].as_u64().unwrap();
+        let expected_rows = Vec::from_iter((0..6_i64).map(|key| (key.to_string(), sequence + key)));
+        assert_eq!(api.get_rows("values", epoch), expected_rows);
+    }
+}
+
+#[test]
+fn differing_result_aborts_the_deployment() {
+    let cluster = Cluster::start_program(FAULTY_JOB, 3, MANUAL_SEAL_JOB);
+    let api = cluster.get_api(0);
+    // Two nodes read these partitions, but only one would after the deployment.
+    for partition in [0, 5] {
+        api.send_events(
+            &format!("/v1/events?producer=test@{partition}&sequence=0"),
+            [json!({"type": "process_id"})],
+        );
+    }
+    api.complete_epoch();
+    let arguments = format!("deploy --group base=1 --url {}", api.url);
+    let error = run_program(FAULTY_JOB.as_ref(), cluster.path(), &arguments).unwrap_err();
+    assert!(error.contains("summary of epoch 1 differs"), "{error}");
+    let epoch = api.send_epoch([set_value("key", 7)]);
+    assert_eq!(api.get_rows("values", epoch), [("key".to_owned(), 7)]);
+}

@@ -1,0 +1,249 @@
+//! Replacing the layout or the job's settings. Changes need the admin token.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::{Extension, Json};
+use gyre_cluster::control::{
+    AdminCommand, ClusterStatus, ClusterView, DeploymentRequest, NodeState, RolloutPhase,
+};
+use gyre_dataflow::{Grid, Job, RegionLayout, WorkerLayout};
+use gyre_model::api::{
+    DeploymentLayout, DeploymentPhase, DeploymentProgress, Deployments, NewDeployment, RegionShape,
+};
+use gyre_model::{Epoch, JobSettings};
+
+use super::Server;
+use crate::extract::Path;
+use crate::settings::{configure_job_at, wait_for_view};
+use crate::{ApiError, Scope};
+
+/// Returns the regions of `layout`, as the API shows them.
+pub fn describe_regions(layout: &WorkerLayout) -> Vec<RegionShape> {
+    let describe_region = |region: &RegionLayout| RegionShape {
+        name: region.name.clone(),
+        group_count: region.group_count,
+        grid: region.grid.dimensions().to_vec(),
+    };
+    layout.regions().iter().map(describe_region).collect()
+}
+
+/// Returns the layout with `regions`.
+///
+/// # Errors
+///
+/// Fails unless the first region is one base group, and all have a valid number of workers.
+pub fn convert_regions(regions: &[RegionShape]) -> Result<WorkerLayout, ApiError> {
+    let counts = (regions.iter()).map(|it| {
+        it.grid
+            .iter()
+            .copied()
+            .fold(it.group_count, usize::saturating_mul)
+    });
+    let max_count = WorkerLayout::MAX_WORKER_COUNT;
+    if counts.clone().any(|count| count == 0)
+        || counts.fold(0, usize::saturating_add) > max_count
+        || regions
+            .iter()
+            .any(|it| !(1..=max_count.ilog2() as usize).contains(&it.grid.len()))
+    {
+        return Err(ApiError::invalid_request(format!(
+            "every region needs a positive group_count and a grid of 1 to {} positive lengths, and \
+             all regions may have at most {max_count} workers",
+            max_count.ilog2()
+        )));
+    }
+    let convert_region = |region: &RegionShape| RegionLayout {
+        name: region.name.clone(),
+        group_count: region.group_count,
+        grid: Grid::new(&region.grid),
+    };
+    match regions {
+        [base, others @ ..] if base.name == WorkerLayout::BASE_NAME && base.group_count == 1 => Ok(
+            WorkerLayout::new(Grid::new(&base.grid), others.iter().map(convert_region)),
+        ),
+        _ => Err(ApiError::invalid_request(
+            "the first region must be base, with group_count 1",
+        )),
+    }
+}
+
+/// Describes the most recently requested deployment in `view`.
+pub(super) fn describe_progress(
+    view: &ClusterView,
+    status: Option<&ClusterStatus>,
+) -> Option<DeploymentProgress> {
+    let rollout = view.deployments.rollout.as_ref()?;
+    let (phase, first_epoch, reason) = match &rollout.phase {
+        RolloutPhase::Snapshotting { .. } => (DeploymentPhase::Snapshotting, None, None),
+        RolloutPhase::Placing(_) | RolloutPhase::CatchingUp => {
+            (DeploymentPhase::CatchingUp, None, None)
+        }
+        RolloutPhase::Active { first_epoch } => (DeploymentPhase::Active, Some(*first_epoch), None),
+        RolloutPhase::Aborted(reason) => (DeploymentPhase::Aborted, None, Some(reason.clone())),
+    };
+    let get_start = |view: &ClusterView| view.deployments.current.as_ref()?.start;
+    let start = match phase {
+        DeploymentPhase::Active => get_start(view),
+        _ => view.project_other().as_ref().and_then(get_start),
+    };
+    Some(DeploymentProgress {
+        snapshot_epoch: start.map(|it| it.snapshot.next_epoch - 1),
+        number: rollout.request.number,
+        phase,
+        replayed_epoch: status.and_then(|it| it.candidate_epoch),
+        first_epoch,
+        reason,
+    })
+}
+
+fn describe_deployments(
+    server: &Server,
+    view: &ClusterView,
+    status: Option<&ClusterStatus>,
+) -> Json<Deployments> {
+    let cluster = server.node.cluster();
+    let job_versions = &view.deployments.job_versions[..view.get_current_job_version()];
+    let members = view
+        .nodes
+        .values()
+        .filter(|it| it.state != NodeState::Removed);
+    Json(Deployments {
+        layout: DeploymentLayout {
+            regions: describe_regions(&view.get_worker_layout(cluster)),
+            copy_count: view.get_copy_count(cluster),
+            node_count: view.count_home_nodes(cluster),
+        },
+        compute_node_count: members.filter(|it| !it.is_spare).count(),
+        job_epochs: std::iter::once(0)
+            .chain(job_versions.iter().map(|it| it.first_epoch))
+            .collect(),
+        latest: describe_progress(view, status),
+    })
+}
+
+/// Get the active layout, and the state of the most recently requested deployment.
+#[utoipa::path(
+    get, path = "/v1/deployments", tag = "operations",
+    responses((status = 200, description = "The deployments.", body = Deployments)),
+)]
+pub(super) async fn get_deployments(
+    State(server): State<Arc<Server>>,
+) -> Result<Json<Deployments>, ApiError> {
+    let status = server.node.get_status().await?;
+    let view = wait_for_view(&server.node, status.view_version).await?;
+    Ok(describe_deployments(&server, &view, Some(&status)))
+}
+
+/// Start to replace the active deployment. A retry with the same body changes nothing.
+#[utoipa::path(
+    put, path = "/v1/deployments/{number}", tag = "operations", request_body = NewDeployment,
+    params(("number" = u64, Path, description = "The number of the latest deployment plus 1, or else 1.")),
+    responses((status = 200, description = "The deployment has started.", body = Deployments)),
+)]
+pub(super) async fn start_deployment(
+    State(server): State<Arc<Server>>,
+    Extension(scope): Extension<Scope>,
+    Path(number): Path<u64>,
+    body: Body,
+) -> Result<Json<Deployments>, ApiError> {
+    scope.require(Scope::Admin, "deploying")?;
+    let deployment = server.body_budget.read_json(body).await?;
+    let view = wait_for_view(&server.node, server.node.get_status().await?.view_version).await?;
+    let request = build_request(&server, &view, number, deployment)?;
+    let view = server
+        .node
+        .administer(AdminCommand::Deploy(request))
+        .await?;
+    Ok(describe_deployments(&server, &view, None))
+}
+
+/// Abort a deployment that has not taken over yet.
+#[utoipa::path(
+    delete, path = "/v1/deployments/{number}", tag = "operations",
+    params(("number" = u64, Path, description = "The number of the latest deployment.")),
+    responses((status = 200, description = "The deployment is aborted.", body = Deployments)),
+)]
+pub(super) async fn cancel_deployment(
+    State(server): State<Arc<Server>>,
+    Extension(scope): Extension<Scope>,
+    Path(number): Path<u64>,
+) -> Result<Json<Deployments>, ApiError> {
+    scope.require(Scope::Admin, "canceling a deployment")?;
+    let view = server
+        .node
+        .administer(AdminCommand::CancelDeployment(number))
+        .await?;
+    Ok(describe_deployments(&server, &view, None))
+}
+
+/// Validates `deployment` as the successor of deployment `number - 1` in `view`.
+fn build_request(
+    server: &Server,
+    view: &ClusterView,
+    number: u64,
+    deployment: NewDeployment,
+) -> Result<DeploymentRequest, ApiError> {
+    // The request depends on its predecessor's job, so `view` must have that one's outcome.
+    view.check_deployment_number(number)?;
+    let DeploymentLayout {
+        regions,
+        copy_count,
+        node_count,
+    } = deployment.layout;
+    if !(1..=2).contains(&copy_count) || node_count < copy_count {
+        return Err(ApiError::invalid_request(format!(
+            "copy_count must be 1 or 2 and at most node_count {node_count}, got {copy_count}"
+        )));
+    }
+    let current_job = configure_job_at(&server.first_job, view, Epoch::MAX)?;
+    let job = match deployment.job {
+        Some(settings) => {
+            settings.validate().map_err(ApiError::invalid_request)?;
+            (current_job.application().configure(settings)).map_err(ApiError::invalid_request)?
+        }
+        None => Arc::clone(&current_job),
+    };
+    let (settings, has_snapshots) = (job.settings(), job.application().is_built_in());
+    let mut job_file = None;
+    if job.identity() != current_job.identity() {
+        let is_pinned = |settings: &JobSettings| settings.rank.units_per_seed.is_some();
+        let list_results = |job: &gyre_job::ConfiguredJob| {
+            Vec::from_iter(job.results().iter().map(|it| it.name().to_owned()))
+        };
+        if has_snapshots && is_pinned(current_job.settings()) && !is_pinned(settings) {
+            return Err(ApiError::invalid_request(
+                "rank.units_per_seed must stay pinned, because its automatic value depends on \
+                 every earlier epoch; give it a value",
+            ));
+        } else if list_results(&job) != list_results(&current_job) {
+            return Err(ApiError::invalid_request(format!(
+                "the parameters must keep the results {:?}, got {:?}",
+                list_results(&current_job),
+                list_results(&job)
+            )));
+        }
+        settings
+            .check_cluster_limits()
+            .map_err(ApiError::invalid_request)?;
+        let text = job_file.insert(settings.try_to_toml().map_err(ApiError::invalid_request)?);
+        // The workers parse this text.
+        job.with_job_file(text).map_err(ApiError::invalid_request)?;
+    }
+    let layout = convert_regions(&regions)?;
+    (layout.check_regions(&*job))
+        .map_err(|error| ApiError::invalid_request(format!("group {error}")))?;
+    Ok(DeploymentRequest {
+        number,
+        layout,
+        copy_count,
+        node_count,
+        job_file,
+        window_epochs: if has_snapshots {
+            settings.trending.window_epochs
+        } else {
+            Epoch::MAX
+        },
+    })
+}

@@ -1,0 +1,196 @@
+//! An operator who keeps replacing the layout and the job's settings.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use gyre_cluster::control::{AdminCommand, ClusterView, DeploymentRequest, RolloutPhase};
+use gyre_dataflow::testing::draw_layout;
+use gyre_model::JobSettings;
+use gyre_social::SocialJob;
+
+use crate::Violation;
+use crate::handle::WorldHandle;
+use crate::operator::{administer, wait_for_health, wait_until};
+use crate::scenario::choose;
+use crate::snapshots::write_parts;
+
+fn get_view(handle: &WorldHandle) -> Arc<ClusterView> {
+    handle.world().checker.view.clone().unwrap_or_default()
+}
+
+fn count_deployments(view: &ClusterView) -> u64 {
+    view.deployments
+        .rollout
+        .as_ref()
+        .map_or(0, |it| it.request.number)
+}
+
+/// Starts one deployment after another, and cancels some of them.
+pub async fn run_deployer(handle: &WorldHandle) -> Result<Infallible, Violation> {
+    loop {
+        let is_pending = advance_deployment(handle).await?;
+        if is_pending && handle.draw_bool(0.01) {
+            let number = count_deployments(&get_view(handle));
+            _ = administer(handle, AdminCommand::CancelDeployment(number)).await;
+        } else if !is_pending && handle.draw_bool(0.1) {
+            _ = administer(handle, AdminCommand::Deploy(draw_request(handle))).await;
+        }
+        handle.sleep_millis(0..500).await;
+    }
+}
+
+/// Expects the pending deployment of a healthy cluster to end, and a further one to take over.
+pub async fn finish_deployments(handle: &WorldHandle) -> Result<(), Violation> {
+    wait_for_outcome(handle).await?;
+    start_deployment(handle).await?;
+    expect_takeover(handle).await?;
+    wait_for_health(handle).await
+}
+
+async fn start_deployment(handle: &WorldHandle) -> Result<(), Violation> {
+    let count = count_deployments(&get_view(handle));
+    wait_until(handle, "the start of a deployment", async || {
+        let request = draw_request(handle);
+        let has_started = request.number > count + 1
+            || administer(handle, AdminCommand::Deploy(request))
+                .await
+                .is_ok();
+        Ok(has_started.then_some(()))
+    })
+    .await
+}
+
+async fn wait_for_outcome(handle: &WorldHandle) -> Result<(), Violation> {
+    let has_ended = async || Ok((!advance_deployment(handle).await?).then_some(()));
+    wait_until(handle, "the end of a deployment", has_ended).await
+}
+
+async fn expect_takeover(handle: &WorldHandle) -> Result<(), Violation> {
+    wait_for_outcome(handle).await?;
+    match get_view(handle)
+        .deployments
+        .rollout
+        .as_ref()
+        .map(|it| &it.phase)
+    {
+        Some(RolloutPhase::Active { .. }) => Ok(()),
+        phase => Err(Violation::Stall(format!("a deployment ended as {phase:?}"))),
+    }
+}
+
+/// Writes the snapshot that a deployment waits for, and returns whether one is pending.
+async fn advance_deployment(handle: &WorldHandle) -> Result<bool, Violation> {
+    let view = get_view(handle);
+    let number = count_deployments(&view);
+    match view.deployments.rollout.as_ref().map(|it| &it.phase) {
+        Some(&RolloutPhase::Snapshotting { next_epoch }) => {
+            let snapshot = Some(write_parts(handle, next_epoch).await);
+            _ = administer(handle, AdminCommand::StartCandidate { number, snapshot }).await;
+        }
+        Some(RolloutPhase::Aborted(reason)) if reason.starts_with("its worker") => {
+            return Err(Violation::WrongResult(format!(
+                "deployment {number}: {reason}"
+            )));
+        }
+        _ => {}
+    }
+    Ok(view.get_pending_rollout().is_some())
+}
+
+fn draw_request(handle: &WorldHandle) -> DeploymentRequest {
+    let (view, scenario) = (get_view(handle), handle.world().scenario.clone());
+    let mut job = view.get_current_job().map_or(scenario.job, |it| {
+        JobSettings::from_toml(&it.job_file).expect("job_file is valid")
+    });
+    let job_file = handle.draw_bool(0.4).then(|| {
+        job.rank.iterations = handle.draw_number(1..7) as u32;
+        job.trending.window_epochs = choose(&mut handle.random(), &[1, 4, 30]);
+        job.to_toml()
+    });
+    let base_worker_count = handle.draw_number(1..7) as usize;
+    DeploymentRequest {
+        number: count_deployments(&view) + 1,
+        window_epochs: job.trending.window_epochs,
+        layout: draw_layout(
+            &SocialJob::new(job),
+            base_worker_count,
+            handle.draw_number(0..u64::MAX),
+        ),
+        copy_count: handle.draw_number(1..3) as usize,
+        node_count: handle.draw_number(2..8) as usize,
+        job_file,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::faults::record_fault;
+    use crate::operator::wait_for_progress;
+    use crate::world::Shutdown;
+    use crate::{Report, Scenario, run_alongside, run_world, writers};
+
+    /// Runs `script` on a healthy cluster of 3 workers and 3 spares under load.
+    fn run_script(
+        seed: u64,
+        script: impl AsyncFnOnce(&WorldHandle) -> Result<(), Violation> + 'static,
+    ) -> Report {
+        let scenario = Scenario {
+            max_first_contact_delay: Duration::ZERO,
+            ..Scenario::for_rehearsal(seed, 6, 3)
+        };
+        let report = run_world(&scenario, async move |handle| {
+            (0..6).for_each(|machine| handle.world().start_process(machine));
+            writers::load_initial_graph(&handle).await?;
+            let script = async {
+                wait_for_health(&handle).await?;
+                script(&handle).await?;
+                wait_for_progress(&handle).await
+            };
+            run_alongside(writers::run_producer(&handle, "first"), script).await
+        });
+        assert!(report.violation.is_none(), "seed {seed}: {report}");
+        report
+    }
+
+    #[test]
+    fn takeover_leaves_no_gap_in_completions() {
+        let report = run_script(0, async |handle| {
+            record_fault(handle, "Deployments".to_owned(), 0);
+            for _ in 0..6 {
+                start_deployment(handle).await?;
+                expect_takeover(handle).await?;
+            }
+            Ok(())
+        });
+        let gap = report.faults[0].longest_gap;
+        println!("the longest gap is {gap:?} of virtual time");
+        assert!(gap < Duration::from_millis(500), "{gap:?}");
+    }
+
+    #[test]
+    fn deployment_takes_over_after_the_loss_of_any_machine_in_any_phase() {
+        let phases: [fn(&ClusterView) -> bool; 4] = [
+            |_| true,
+            |view| view.project_other().is_some(),
+            |view| {
+                view.project_other()
+                    .is_some_and(|it| it.checkpoint_epoch().is_some())
+            },
+            |view| view.deployments.current.is_some(),
+        ];
+        for seed in 0..24 {
+            run_script(seed as u64, async move |handle| {
+                start_deployment(handle).await?;
+                while !phases[seed / 6](&get_view(handle)) {
+                    advance_deployment(handle).await?;
+                    handle.sleep_millis(1..5).await;
+                }
+                handle.world().stop_process(seed % 6, Shutdown::PowerLoss);
+                expect_takeover(handle).await
+            });
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! `gyre deploy`.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use gyre_client::{Client, Method};
+use gyre_dataflow::WorkerLayout;
+use gyre_model::JobSettings;
+use gyre_model::api::{DeploymentLayout, DeploymentPhase, Deployments, NewDeployment, Status};
+use gyre_server::{convert_regions, describe_regions, list_job_values};
+use gyre_tools::{ConnectionArgs, print_diagnostic, print_outcome, read_job_settings};
+
+use crate::group_options::GroupOptions;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The time between two lines of progress within one phase.
+const PRINT_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Change the workers or the job's settings of a running cluster
+#[derive(clap::Args)]
+#[command(
+    mut_arg("groups", |it| it.help(
+        "Give a region of the job its own workers, as GROUPSxWIDTH (rank=2x8), or set the grid of the base group (base=4x4x4)"
+    )),
+    mut_arg("copies", |it| it.help("The running copies of each worker")),
+    after_help = "Examples:
+  gyre deploy --workers-per-node 2
+  gyre deploy --group rank=4x10 --copies 2
+  gyre deploy --job job.toml
+
+What no option names stays as it is. The new workers catch up beside the running ones, on the least
+busy nodes, and take over at an epoch. A differing result or a lack of memory aborts the deployment,
+and changes nothing. The cluster continues if the command is interrupted."
+)]
+pub struct DeployCommand {
+    /// The workers on each node, copies included. Unless --group sets the base group, it is resized
+    /// to fill all nodes that are not spares
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
+    workers_per_node: Option<u16>,
+    #[command(flatten)]
+    group_options: GroupOptions,
+    /// Return a region to the base group
+    #[arg(long, value_name = "NAME")]
+    ungroup: Vec<String>,
+    /// The job file whose settings apply from the takeover on. Earlier epochs keep their results
+    #[arg(long, value_name = "FILE")]
+    job: Option<PathBuf>,
+    /// Abort the deployment that is in progress
+    #[arg(long, conflicts_with_all = ["workers_per_node", "groups", "copies", "ungroup", "job"])]
+    cancel: bool,
+    #[command(flatten)]
+    connection: ConnectionArgs,
+}
+
+impl DeployCommand {
+    pub async fn run(self) -> Result<()> {
+        let job = (self
+            .job
+            .as_deref()
+            .map(|path| read_job_settings(Some(path))))
+        .transpose()?;
+        let client = self.connection.connect_to_cluster().await?;
+        let deployments: Deployments = client.request(Method::GET, "/v1/deployments").await?;
+        let last_number = deployments.latest.as_ref().map(|it| it.number);
+        if self.cancel {
+            let number = last_number.context("no deployment is in progress")?;
+            let _: Deployments = client
+                .request(Method::DELETE, &format!("/v1/deployments/{number}"))
+                .await?;
+            return Ok(print_outcome(format_args!(
+                "deployment {number} is canceled"
+            ))?);
+        }
+        let layout = self.change_layout(&deployments.layout, deployments.compute_node_count)?;
+        if let Some(job) = &job {
+            report_cluster_settings(job, &client.get_job_settings().await?);
+        } else if layout == deployments.layout {
+            return match deployments
+                .latest
+                .filter(|it| it.first_epoch.is_none() && it.reason.is_none())
+            {
+                Some(progress) => wait_for_takeover(&client, progress.number).await,
+                None => Ok(print_outcome("The cluster already has this layout.")?),
+            };
+        }
+        let number = last_number.unwrap_or(0) + 1;
+        let body = serde_json::to_value(NewDeployment { layout, job })?;
+        let _: Deployments = client
+            .request_with_body(Method::PUT, &format!("/v1/deployments/{number}"), &body)
+            .await?;
+        wait_for_takeover(&client, number).await
+    }
+
+    /// Applies the options to the `current` layout, in a cluster with `compute_node_count` nodes.
+    fn change_layout(
+        &self,
+        current: &DeploymentLayout,
+        compute_node_count: usize,
+    ) -> Result<DeploymentLayout> {
+        let mut regions = current.regions.clone();
+        for name in &self.ungroup {
+            ensure!(
+                name != WorkerLayout::BASE_NAME
+                    && current.regions.iter().any(|it| it.name == *name),
+                "--ungroup {name}: no such region has workers of its own"
+            );
+            regions.retain(|it| it.name != *name);
+        }
+        let copy_count = (self.group_options.copies).map_or(current.copy_count, usize::from);
+        let workers_per_node = self.workers_per_node.map(usize::from);
+        let worker_count = workers_per_node.map(|count| count * compute_node_count / copy_count);
+        let layout =
+            (self.group_options).change_layout(convert_regions(&regions)?, worker_count)?;
+
+        let instance_count = layout.worker_count() * copy_count;
+        let current_count = convert_regions(&current.regions)?.worker_count() * current.copy_count;
+        let node_count = match workers_per_node {
+            Some(count) => instance_count.div_ceil(count),
+            None => (instance_count.div_ceil(current_count.div_ceil(current.node_count)))
+                .max(current.node_count),
+        };
+        Ok(DeploymentLayout {
+            regions: describe_regions(&layout),
+            copy_count,
+            node_count: node_count.clamp(copy_count, instance_count),
+        })
+    }
+}
+
+/// Names the keys of the `given` job file that a deployment leaves at their `current` values.
+fn report_cluster_settings(given: &JobSettings, current: &JobSettings) {
+    let current_values = list_job_values(current);
+    for (key, _) in list_job_values(given)
+        .iter()
+        .filter(|&(key, value)| current_values[key] != *value)
+    {
+        print_diagnostic(format_args!(
+            "{key} is a cluster setting and stays {:?}; `gyre settings` changes it.",
+            current_values[key]
+        ));
+    }
+}
+
+/// Prints the progress of deployment `number` until it is active, and fails if it is aborted.
+async fn wait_for_takeover(client: &Client, number: u64) -> Result<()> {
+    let (mut printed_phase, mut printed_at) = (None, Instant::now());
+    loop {
+        let status: Status = client.request(Method::GET, "/v1/status").await?;
+        match status.deployment.filter(|it| it.number >= number) {
+            Some(it) if it.number > number => bail!("deployment {number} has ended, and {it}"),
+            Some(it) if it.phase == DeploymentPhase::Aborted => bail!("{it}"),
+            Some(it) if it.phase == DeploymentPhase::Active => return Ok(print_outcome(it)?),
+            Some(it)
+                if printed_phase != Some(it.phase) || printed_at.elapsed() >= PRINT_INTERVAL =>
+            {
+                (printed_phase, printed_at) = (Some(it.phase), Instant::now());
+                print_diagnostic(format_args!(
+                    "{it}; the open epoch is {}",
+                    status.open_epoch
+                ));
+            }
+            _ => {}
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
