@@ -80,6 +80,8 @@ struct PurgePolicy {
     previous_bytes: u64,
     /// The resident bytes at the first observation after the last purge.
     purged_bytes: Option<u64>,
+    /// Whether no checkpoint has been committed since bulk work ended.
+    has_unsaved_bulk_work: bool,
 }
 
 impl PurgePolicy {
@@ -89,6 +91,7 @@ impl PurgePolicy {
             purge_deadline: now + MAX_PURGE_INTERVAL,
             previous_bytes: 0,
             purged_bytes: None,
+            has_unsaved_bulk_work: false,
         }
     }
 
@@ -96,11 +99,20 @@ impl PurgePolicy {
         (self.completion_time).is_none_or(|time| now - time >= STALL_TIME)
     }
 
+    /// Records a committed checkpoint. The first after bulk work frees its own large buffers and the
+    /// retained batches, which the purge at the end of that work could not return.
+    fn record_checkpoint(&mut self, now: Instant) {
+        if std::mem::take(&mut self.has_unsaved_bulk_work) {
+            self.purge_deadline = now + POLL_INTERVAL;
+        }
+    }
+
     /// Takes the node's `usage`, and whether an epoch has completed since the last call.
     fn observe(&mut self, now: Instant, usage: MemoryUsage, has_completed: bool) -> Decision {
         if has_completed {
             if self.is_stalled(now) {
                 self.purge_deadline = self.purge_deadline.min(now + STALL_TIME);
+                self.has_unsaved_bulk_work = true;
             }
             self.completion_time = Some(now);
         }
@@ -149,8 +161,13 @@ pub async fn manage_pages(node: NodeHandle) {
     }
     let mut policy = PurgePolicy::new(Instant::now());
     let mut complete_epoch = node.watch_complete();
+    let mut checkpoint_epoch = None;
     while let Ok(has_completed) = complete_epoch.has_changed() {
         complete_epoch.mark_unchanged();
+        let epoch = node.get_view().and_then(|view| view.checkpoint_epoch());
+        if std::mem::replace(&mut checkpoint_epoch, epoch) != epoch {
+            policy.record_checkpoint(Instant::now());
+        }
         if let Some(usage) = node.measure_memory() {
             let decision = policy.observe(Instant::now(), usage, has_completed);
             allow_huge_pages(decision.uses_huge_pages);
@@ -194,6 +211,16 @@ mod tests {
         }
     }
 
+    fn create_usage(mebibytes: u64) -> MemoryUsage {
+        MemoryUsage {
+            resident_bytes: mebibytes << 20,
+            growth_bytes: 0,
+            awaited_bytes: 0,
+            limit_bytes: 1000 << 20,
+            max_limit_bytes: 1000 << 20,
+        }
+    }
+
     /// Observes each `(resident_mebibytes, has_completed)` a second apart, under a 1,000 MiB limit.
     /// Returns the indexes of the purges, and those of the observations that allow huge pages.
     fn run_policy(observations: &[(u64, bool)]) -> (Vec<u64>, Vec<u64>) {
@@ -201,13 +228,7 @@ mod tests {
         let mut policy = PurgePolicy::new(start);
         let (mut purges, mut huge_pages) = (Vec::new(), Vec::new());
         for (&(mebibytes, has_completed), index) in observations.iter().zip(0..) {
-            let usage = MemoryUsage {
-                resident_bytes: mebibytes << 20,
-                growth_bytes: 0,
-                awaited_bytes: 0,
-                limit_bytes: 1000 << 20,
-                max_limit_bytes: 1000 << 20,
-            };
+            let usage = create_usage(mebibytes);
             let decision = policy.observe(start + Duration::from_secs(index), usage, has_completed);
             purges.extend(decision.must_purge.then_some(index));
             huge_pages.extend(decision.uses_huge_pages.then_some(index));
@@ -226,6 +247,20 @@ mod tests {
     fn memory_freed_by_a_long_epoch_is_purged() {
         let observations = [[(300, true); 5], [(300, false); 5], [(300, true); 5]].concat();
         assert_eq!(run_policy(&observations).0, [2, 12]);
+    }
+
+    #[test]
+    fn only_the_first_checkpoint_after_a_load_causes_a_purge() {
+        let start = Instant::now();
+        let mut policy = PurgePolicy::new(start);
+        let must_purge = |&second: &u64| {
+            let now = start + Duration::from_secs(second);
+            if [5, 8, 11].contains(&second) {
+                policy.record_checkpoint(now);
+            }
+            policy.observe(now, create_usage(300), true).must_purge
+        };
+        assert_eq!(Vec::from_iter((0..15).filter(must_purge)), [2, 6]);
     }
 
     #[test]
