@@ -21,9 +21,14 @@ pub struct Lookahead<I> {
 impl<I: Iterator> Lookahead<I> {
     /// Creates the lookahead of a loop over `elements`.
     pub fn new(elements: impl IntoIterator<IntoIter = I>) -> Self {
+        Self::with_distance(elements, PREFETCH_DISTANCE)
+    }
+
+    /// Like [`Self::new`], but stays `distance` elements ahead. A very short loop body needs more.
+    pub fn with_distance(elements: impl IntoIterator<IntoIter = I>, distance: usize) -> Self {
         Self {
             elements: elements.into_iter(),
-            burst_length: PREFETCH_DISTANCE + BURST_LENGTH,
+            burst_length: distance + BURST_LENGTH,
             remaining_count: 0,
         }
     }

@@ -9,7 +9,8 @@ use hashbrown::HashMap;
 
 use super::delta::read_toggled_edges;
 use super::edge_block::{BlockEditor, EdgeBlock, SOURCES_PER_BLOCK};
-use crate::graph::Vertex;
+use super::radix_sort::sort_by_radix;
+use crate::graph::{Direction, Graph, Vertex};
 use crate::state::{
     Decoder, Lookahead, PREFETCH_DISTANCE, RollingSnapshot, SnapshotRecord, append_list,
     apply_toggles, grow_to, prefetch, write_list, write_varint,
@@ -33,6 +34,10 @@ fn get_source(toggle: Toggle) -> u32 {
     (toggle >> u32::BITS) as u32
 }
 
+fn sort_by_source(toggles: &mut Vec<Toggle>) {
+    sort_by_radix(toggles, |&toggle| get_source(toggle));
+}
+
 /// Returns the block and the slot of `source`.
 #[inline]
 fn locate_source(source: u32) -> (usize, usize) {
@@ -49,27 +54,26 @@ pub(super) struct EdgeIndex {
     long_lists: HashMap<u32, Arc<[u32]>>,
     /// The toggles of the current epoch that have not been applied.
     buffered_toggles: Vec<Toggle>,
-    /// Sorted toggles of the epochs after `oldest_epoch`, oldest first.
+    /// The toggles of each epoch after `oldest_epoch`, sorted by source. The oldest epoch is first.
     recent_toggles: VecDeque<(Epoch, Vec<Toggle>)>,
     /// The oldest epoch that may still be read.
     oldest_epoch: Option<Epoch>,
-    snapshot: RollingSnapshot,
+    snapshot: Option<RollingSnapshot>,
 }
 
-impl Default for EdgeIndex {
-    fn default() -> Self {
+impl EdgeIndex {
+    /// Creates an empty index. Unless it `is_checkpointed`, [`Self::load_graph`] restores it.
+    pub fn new(is_checkpointed: bool) -> Self {
         Self {
             blocks: Vec::new(),
             long_lists: HashMap::new(),
             buffered_toggles: Vec::new(),
             recent_toggles: VecDeque::new(),
             oldest_epoch: None,
-            snapshot: RollingSnapshot::new(4),
+            snapshot: is_checkpointed.then(|| RollingSnapshot::new(4)),
         }
     }
-}
 
-impl EdgeIndex {
     /// Prefetches what [`Self::get_newest_targets`] reads.
     #[inline]
     pub fn prefetch_source(&self, source: Vertex) {
@@ -120,11 +124,13 @@ impl EdgeIndex {
             toggles.push(create_toggle(source.0, target))
         })
         .expect("rank.delta writes valid deltas");
-        self.snapshot.record_changes(
-            toggles.len() - previous_count,
-            self.blocks.len() * SOURCES_PER_BLOCK,
-            |log| log.extend_from_slice(toggled_edges),
-        );
+        if let Some(snapshot) = &mut self.snapshot {
+            snapshot.record_changes(
+                toggles.len() - previous_count,
+                self.blocks.len() * SOURCES_PER_BLOCK,
+                |log| log.extend_from_slice(toggled_edges),
+            );
+        }
         if toggles.len() >= MAX_BUFFERED_TOGGLES {
             self.apply_buffered_toggles(epoch);
         }
@@ -132,7 +138,7 @@ impl EdgeIndex {
 
     pub fn apply_buffered_toggles(&mut self, epoch: Epoch) {
         let mut toggles = std::mem::take(&mut self.buffered_toggles);
-        toggles.sort_unstable();
+        sort_by_source(&mut toggles);
         let reader_count = epoch - *self.oldest_epoch.get_or_insert(epoch);
         self.edit_blocks(&toggles, |block, slot| {
             block.record_edit(slot, epoch, reader_count)
@@ -142,7 +148,22 @@ impl EdgeIndex {
         }
     }
 
-    /// Applies the sorted `toggles`, and calls `visit` for each source among them.
+    /// Fills the empty index from the in-edges of `graph` at `epoch`. Its local indexes must be this
+    /// worker's rank indexes.
+    pub fn load_graph(&mut self, graph: &Graph, epoch: Epoch) {
+        let (mut toggles, index_count) = (Vec::new(), graph.index_count() as u32);
+        for target in 0..index_count {
+            let sources = graph.neighbors(Direction::In, target, epoch);
+            toggles.extend(sources.iter().map(|source| create_toggle(source.0, target)));
+            if toggles.len() >= MAX_BUFFERED_TOGGLES || target + 1 == index_count {
+                sort_by_source(&mut toggles);
+                self.edit_blocks(&toggles, |_, _| {});
+                toggles.clear();
+            }
+        }
+    }
+
+    /// Applies `toggles`, which are sorted by source, and calls `visit` for each source.
     fn edit_blocks(&mut self, toggles: &[Toggle], visit: impl Fn(&mut EdgeBlock, usize)) {
         let locate = |toggle: &Toggle| locate_source(get_source(*toggle));
         grow_to(
@@ -171,6 +192,7 @@ impl EdgeIndex {
                 let source = get_source(list[0]);
                 toggled.clear();
                 toggled.extend(list.iter().map(|&toggle| toggle as u32));
+                toggled.sort_unstable();
                 let take_long_list =
                     || (self.long_lists.remove(&source)).expect("a long list is stored");
                 if let Some(list) =
@@ -210,13 +232,16 @@ impl EdgeIndex {
             byte_count
         };
         let record_count = self.blocks.len().div_ceil(BLOCKS_PER_RECORD);
-        self.snapshot
-            .write_deferred(table, record_count, put_record);
+        if let Some(snapshot) = &mut self.snapshot {
+            snapshot.write_deferred(table, record_count, put_record);
+        }
     }
 
     pub fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
         let mut toggles = Vec::new();
-        match self.snapshot.restore(key, value)? {
+        let snapshot = (self.snapshot.as_mut())
+            .ok_or_else(|| DecodeError::new("the base group stores no edge index"))?;
+        match snapshot.restore(key, value)? {
             SnapshotRecord::Progress => {}
             SnapshotRecord::Block(number) => {
                 grow_to(&mut self.blocks, number * BLOCKS_PER_RECORD + 1);
@@ -234,7 +259,7 @@ impl EdgeIndex {
                         toggles.push(create_toggle(source.0, target));
                     }
                 })?;
-                toggles.sort_unstable();
+                sort_by_source(&mut toggles);
             }
         }
         self.edit_blocks(&toggles, |_, _| {});

@@ -11,13 +11,13 @@ use super::delta::GraphDelta;
 use super::edges::EdgeIndex;
 use super::placement::Placement;
 use super::sources::Sources;
+use crate::graph::SharedGraph;
 
 const EDGES_TABLE: u8 = 0;
 const SOURCES_TABLE: u8 = 1;
 const HAS_RUN_TABLE: u8 = 2;
 
 /// The part of the graph that one rank worker needs.
-#[derive(Default)]
 pub(super) struct RankGraph {
     pub edges: EdgeIndex,
     pub sources: Sources,
@@ -28,10 +28,15 @@ pub(super) type SharedRankGraph = Rc<RefCell<RankGraph>>;
 /// Returns the graph that `deltas` maintain, and their seed masses. An operator that has those as an
 /// input runs only once the graph reflects the epoch.
 pub(super) fn build(
+    base_graph: &SharedGraph,
     deltas: &Stream<GraphDelta>,
     placement: Placement,
 ) -> (SharedRankGraph, Stream<(u32, u64)>) {
-    let graph = SharedRankGraph::default();
+    let base_graph = (deltas.scope().is_on_base_group()).then(|| base_graph.clone());
+    let graph = Rc::new(RefCell::new(RankGraph {
+        edges: EdgeIndex::new(base_graph.is_none()),
+        sources: Sources::default(),
+    }));
     let mut builder = deltas.scope().new_operator("rank.edit");
     let deltas = builder.new_input(deltas);
     let (seed_masses, seed_mass_stream) = builder.new_output();
@@ -40,6 +45,7 @@ pub(super) fn build(
         deltas,
         seed_masses,
         graph: graph.clone(),
+        base_graph,
         placement,
         source_changes: Vec::new(),
         has_run: false,
@@ -51,6 +57,8 @@ struct Edit {
     deltas: Input<GraphDelta>,
     seed_masses: Output<(u32, u64)>,
     graph: SharedRankGraph,
+    /// Present on the base group, where it holds the same edges and a restore derives them from it.
+    base_graph: Option<SharedGraph>,
     placement: Placement,
     /// Those of the current epoch so far.
     source_changes: Vec<u8>,
@@ -96,6 +104,12 @@ impl Operator for Edit {
             SOURCES_TABLE => self.graph.borrow_mut().sources.restore(key, value),
             HAS_RUN_TABLE => Ok(()),
             _ => Err(DecodeError::new(format!("rank.edit has no table {table}"))),
+        }
+    }
+
+    fn finish_restore(&mut self, epoch: Epoch) {
+        if let Some(base_graph) = &self.base_graph {
+            (self.graph.borrow_mut().edges).load_graph(&base_graph.borrow(), epoch);
         }
     }
 

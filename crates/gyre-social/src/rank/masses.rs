@@ -11,7 +11,7 @@ use hashbrown::HashMap;
 use super::changes::{ChangeList, SmallChange, decode_changes, encode_lists};
 use super::mass_block::{LARGE, MassBlock};
 use super::share::Slack;
-use crate::state::{Lookahead, RollingSnapshot, SnapshotRecord, grow_to};
+use crate::state::{Lookahead, PREFETCH_DISTANCE, RollingSnapshot, SnapshotRecord, grow_to};
 
 const MAX_SLACK: u8 = 15;
 const BLOCK_LENGTH: usize = 4096;
@@ -139,7 +139,7 @@ impl MassColumn {
     ) {
         let max_index = messages.iter().fold(0, |max, it| it.index.max(max));
         grow_to(&mut self.cells.cells, max_index as usize + 1);
-        let mut lookahead = Lookahead::new(messages);
+        let mut lookahead = Lookahead::with_distance(messages, 3 * PREFETCH_DISTANCE);
         let [mut fitting, mut exceeding] = [[SmallChange::default(); MAX_CHUNK_LENGTH]; 2];
         for chunk in messages.chunks(MAX_CHUNK_LENGTH) {
             let (cells, mut exceeding_count) = (&mut self.cells.cells[..], 0);
@@ -190,6 +190,8 @@ impl MassColumn {
             .count_changes(changes.len(), self.cells.cells.len())
         {
             self.log.push(changes.clone());
+        } else if changes.len() > 0 {
+            self.log.clear();
         }
     }
 

@@ -74,7 +74,7 @@ pub fn build(
     let rank_worker = placement.get_rank_worker(dataflow.worker_index());
     let deltas = delta::build(&graph.graph, &units, placement)
         .link_to(&region, Route::nested(move |_| rank_worker));
-    let edited = edit::build(&deltas, placement);
+    let edited = edit::build(&graph.graph, &deltas, placement);
     let reports = propagate::build(&region, &rank_loop, edited, placement, settings);
     let (results, summaries) = sum::build(dataflow, &graph.graph, &reports, top_k);
     RankOutput {
