@@ -1,13 +1,14 @@
-"""Plants a bot ring in a synthetic network, finds it from Gyre's results alone, and removes it.
+"""Plants a bot ring in a synthetic network, gets an alert from the cluster, and removes the ring.
 
-Run `gyre up` with a new data directory, and then this script. `GYRE_URL` selects another cluster.
+Run `bot-ring up` with a new data directory, then this script. `GYRE_URL` selects another cluster.
 
 The bots follow each other to inflate their follower counts, and follow popular accounts to join
-the main community. But rank flows only from the trusted seeds, and few real accounts follow a bot,
-so a bot has many followers and almost no rank.
+the main community. But rank flows only from the trusted seeds, and few real accounts follow a bot.
+The example job `bot-ring` publishes such accounts as `suspects`; this script reads their changes.
 """
 
 import random
+import time
 from collections import Counter
 from collections.abc import Iterator
 
@@ -16,7 +17,7 @@ import gyre
 USER_COUNT = 5000
 BOT_COUNT = 60
 SEED_COUNT = 20
-MIN_FOLLOWER_COUNT = 10
+MIN_RING_SIZE = 10
 
 
 def generate_network(users: list[int], generator: random.Random) -> Iterator[gyre.Event]:
@@ -40,70 +41,58 @@ def generate_ring(
         yield gyre.Follow(generator.choice(users), bot)
 
 
-def find_ring(snapshot: gyre.Snapshot) -> set[int]:
-    """Returns the accounts with many low-ranked followers that are mostly suspects too."""
-    accounts = snapshot.export_accounts().set_index("account")
-    accounts["follower_count"] = snapshot.export_edges()["target"].value_counts()
-    accounts = accounts[accounts["follower_count"] >= MIN_FOLLOWER_COUNT]
-    rank_per_follower = accounts["rank"] / accounts["follower_count"]
-    suspects = set(accounts.index[rank_per_follower < rank_per_follower.median() / 3].tolist())
-    print(
-        f"{len(suspects)} of {len(accounts)} well-followed accounts have little rank per follower"
-    )
-    return {
-        row.account
-        for row in snapshot.get_accounts(suspects)
-        if len(suspects.intersection(snapshot.iter_followers(row.account))) > row.in_degree / 2
-    }
+def wait_for_alert(feed: Iterator[gyre.EpochChanges]) -> tuple[int, set[int]]:
+    """Returns the first epoch that adds many suspects, and those accounts."""
+    while True:
+        epoch = next(feed)
+        suspects = {row.key for row in epoch.changes if isinstance(row, gyre.ResultAdded)}
+        if len(suspects) >= MIN_RING_SIZE:
+            return epoch.epoch, suspects
 
 
-def print_evidence(client: gyre.Client, ring: set[int], epoch: int) -> None:
-    """Prints when the `ring` appeared and what it posted, from the saved events up to `epoch`."""
-    history = [saved for saved in client.iter_events(to_epoch=epoch) if saved.event.source in ring]
-    topics = Counter(
-        topic
-        for saved in history
-        if isinstance(saved.event, gyre.Message)
-        for topic in saved.event.topics
-    )
-    print(f"The ring appeared in epoch {history[0].epoch} and posted {dict(topics)!r}")
+def find_ring(snapshot: gyre.Snapshot, suspects: set[int]) -> set[int]:
+    """Returns the accounts whose followers are mostly `suspects`, whatever their own rank."""
+    counts = Counter(target for account in suspects for target in snapshot.iter_following(account))
+    rows = snapshot.get_accounts(counts)
+    return {row.account for row in rows if counts[row.account] > row.in_degree / 2}
 
 
 def remove_ring(client: gyre.Client, snapshot: gyre.Snapshot, ring: set[int]) -> None:
-    """Removes the edges between the `ring` and other accounts, and watches it become isolated."""
-    edges = snapshot.export_edges()
-    crossing_edges = edges[edges["source"].isin(ring) != edges["target"].isin(ring)]
+    """Removes the edges between the `ring` and other accounts, and prints its community's size."""
     with client.create_producer() as producer:
-        producer.send_all(map(gyre.Unfollow, crossing_edges["source"], crossing_edges["target"]))
-        receipt = producer.flush()
-    for summary in client.subscribe(snapshot.epoch, communities=[min(ring)]):
-        if summary.epoch in (snapshot.epoch, receipt.epoch):
-            print(
-                f"Epoch {summary.epoch}: its community has {summary.communities[0].size} accounts"
-            )
-        if summary.epoch == receipt.epoch:
-            return
+        for bot in ring:
+            targets, sources = snapshot.iter_following(bot), snapshot.iter_followers(bot)
+            producer.send_all(gyre.Unfollow(bot, target) for target in set(targets) - ring)
+            producer.send_all(gyre.Unfollow(source, bot) for source in set(sources) - ring)
+        for state in (snapshot, client.wait_for_epoch(producer.flush())):
+            size = state.get_community(min(ring)).size
+            print(f"Epoch {state.epoch}: its community has {size} accounts")
 
 
 def main() -> None:
     generator = random.Random(1)
     accounts = [generator.getrandbits(64) for _ in range(USER_COUNT + BOT_COUNT)]
     users, bots = accounts[:USER_COUNT], accounts[USER_COUNT:]
-    with gyre.Client() as client:
-        with client.create_producer() as producer:
-            producer.send_all(generate_network(users, generator))
-            producer.send_all(generate_ring(bots, users, generator))
-            snapshot = client.wait_for_epoch(producer.flush())
+    with gyre.Client() as client, client.create_producer() as producer:
+        producer.send_all(generate_network(users, generator))
+        snapshot = client.wait_for_epoch(producer.flush())
         print(f"Epoch {snapshot.epoch} has {snapshot.summary.edge_count} edges")
 
-        ring = find_ring(snapshot)
+        feed = client.subscribe_changes(snapshot.epoch + 1, results="suspects")
+        ring_events = list(generate_ring(bots, users, generator))
+        sent_at = time.monotonic()
+        producer.send_atomically(ring_events)
+        epoch, suspects = wait_for_alert(feed)
+        delay = time.monotonic() - sent_at
+        print(f"Epoch {epoch} has {len(suspects)} new suspects, after {1000 * delay:.0f} ms")
+
+        snapshot = client.get_snapshot(epoch)
+        ring = find_ring(snapshot, suspects)
         print(
             f"Found {len(ring.intersection(bots))} of {len(bots)} bots, "
             f"with {len(ring.difference(bots))} false positives"
         )
-        if ring:
-            print_evidence(client, ring, snapshot.epoch)
-            remove_ring(client, snapshot, ring)
+        remove_ring(client, snapshot, ring)
 
 
 if __name__ == "__main__":

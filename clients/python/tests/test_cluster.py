@@ -14,6 +14,8 @@ from support import GYRE_BINARY, find_free_port, run_cluster, run_gyre
 
 import gyre
 
+BOT_RING_BINARY = GYRE_BINARY.with_name("bot-ring")
+
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "stop"])
 def test_node_failure_loses_and_repeats_nothing(timed_urls: list[str], signal_number: int) -> None:
@@ -107,16 +109,16 @@ def test_tls_and_tokens(tmp_path: Path) -> None:
             client_without_ca.get_status()
 
 
+@pytest.mark.skipif(not BOT_RING_BINARY.exists(), reason="needs cargo build -p gyre-examples")
 def test_example_finds_the_bot_ring(
-    timed_urls: list[str], monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
 ) -> None:
-    monkeypatch.setenv("GYRE_URL", ",".join(timed_urls))
-    runpy.run_path(
-        str(Path(__file__).parents[1] / "examples/find_bot_ring.py"), run_name="__main__"
-    )
+    with run_cluster(tmp_path, 100, BOT_RING_BINARY) as urls:
+        monkeypatch.setenv("GYRE_URL", ",".join(urls))
+        path = Path(__file__).parents[1] / "examples/find_bot_ring.py"
+        runpy.run_path(str(path), run_name="__main__")
     output = capsys.readouterr().out
     assert "Found 60 of 60 bots, with 0 false positives" in output
-    assert "posted {'free-coins': 60}" in output
     assert output.endswith("its community has 60 accounts\n")
 
 

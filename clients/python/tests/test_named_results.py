@@ -23,5 +23,16 @@ def test_events_and_results_of_a_user_defined_job(tmp_path: Path) -> None:
         assert [values.get_values(key) for key in ("a/7 é", "..")] == [[7], []]
         assert client.get_result("counters").get_values(2**64 - 1) == [3]
         assert list(client.get_result("values", 0).iter_rows()) == []
+        with client.create_producer() as producer:
+            producer.send_atomically({"type": "set", "key": key, "value": -1} for key, _ in rows)
+            feed = client.subscribe_changes(producer.flush().epoch, results="values")
+        mirror = dict(rows)
+        for row in next(feed).changes:
+            if isinstance(row, gyre.ResultAdded):
+                mirror[row.key] = row.value
+            else:
+                assert isinstance(row, gyre.ResultRemoved)
+                assert mirror.pop(row.key) == row.value
+        assert mirror == {key: -1 for key, _ in rows}
         with pytest.raises(gyre.ApiError, match="counters"):
             client.get_result("other").get_values(1)

@@ -249,6 +249,10 @@ impl Client {
         }
     }
 
+    pub(crate) fn retry_timeout(&self) -> Duration {
+        self.retry_timeout
+    }
+
     /// Repeats a request until it succeeds. The outer error of `read_reply` is a transport error.
     pub(crate) async fn execute<T, Reply>(
         &self,

@@ -19,6 +19,7 @@
 //! # }
 //! ```
 
+mod changes;
 mod client;
 mod error;
 mod liveness;
@@ -28,6 +29,7 @@ mod results;
 mod saved_batches;
 mod subscription;
 
+pub use changes::ChangeReader;
 pub use client::{Client, ClientConfig, encode_path};
 pub use error::ClientError;
 pub use producer::{EventBatch, Producer};

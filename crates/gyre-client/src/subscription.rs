@@ -6,12 +6,16 @@ use std::time::Duration;
 use eventsource_stream::{Event, Eventsource};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use gyre_model::api::{CompleteEvent, EpochLabel, ErrorReply, Provisional, ProvisionalResult};
+use gyre_model::api::{
+    ChangeSelection, CompleteEvent, EpochLabel, ErrorReply, Provisional, ProvisionalResult,
+};
 use gyre_model::{AccountId, Epoch};
 use reqwest::Response;
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::time::sleep;
 
+use crate::changes::list_parameters;
 use crate::client::{encode_path, parse_json};
 use crate::{Client, ClientError};
 
@@ -30,6 +34,8 @@ pub struct SubscriptionOptions {
     pub communities: Vec<AccountId>,
     /// Keys of named results, as `NAME/KEY`. Read their events with [`Subscription::read_next_as`].
     pub keys: Vec<String>,
+    /// The changes that each complete event includes, however many there are.
+    pub changes: Option<ChangeSelection>,
 }
 
 /// One event of a subscription.
@@ -101,7 +107,9 @@ impl Subscription {
             };
             match event.event.as_str() {
                 "complete" => {
-                    let complete_event = parse_json(event.data.as_bytes())?;
+                    let extended_json = self.add_omitted_changes(&event.data).await?;
+                    let complete_event =
+                        parse_json(extended_json.as_ref().unwrap_or(&event.data).as_bytes())?;
                     self.accept_complete_event(event.data.as_bytes())?;
                     return Ok(SubscriptionEvent::Complete(complete_event));
                 }
@@ -123,6 +131,33 @@ impl Subscription {
                 _ => {}
             }
         }
+    }
+
+    /// Returns the complete event `json` with its changes, if the node has omitted them for their size.
+    async fn add_omitted_changes(&mut self, json: &str) -> Result<Option<String>, ClientError> {
+        #[derive(Deserialize)]
+        struct Header {
+            epoch: Epoch,
+            #[serde(default)]
+            changes_omitted: bool,
+        }
+
+        let Some(selection) = &self.options.changes else {
+            return Ok(None);
+        };
+        let header: Header = parse_json(json.as_bytes())?;
+        if !header.changes_omitted {
+            return Ok(None);
+        }
+        // If the download fails or is cancelled, the next call reconnects and gets this event again.
+        let events = self.events.take();
+        let changes = (self.client.download_changes(header.epoch, selection)).await?;
+        self.events = events;
+        Ok(Some(json.replacen(
+            '{',
+            &format!(r#"{{"changes":{changes},"#),
+            1,
+        )))
     }
 
     /// Checks that `json` is the complete event of the next epoch, and advances to the one after.
@@ -152,6 +187,10 @@ impl Subscription {
             }
         }
         parameters.extend(options.keys.iter().map(|key| ("key", key.clone())));
+        if let Some(selection) = &options.changes {
+            parameters.push(("changes", true.to_string()));
+            parameters.extend(list_parameters(selection));
+        }
         encode_path("/v1/subscribe", &[], parameters)
     }
 }

@@ -1,4 +1,4 @@
-//! Four graph algorithms, each a result added to the social job.
+//! Four graph algorithms and a rule against abuse, each a result added to the social job.
 //!
 //! A module holds one algorithm as a function of collections. A `define_` function connects it to
 //! the job's input and publishes it, and a binary of the same name runs that job:
@@ -12,7 +12,7 @@ pub mod pagerank;
 pub mod shortest_paths;
 pub mod strong_components;
 
-use gyre::Application;
+use gyre::{Application, Collection, Keyed};
 
 /// Publishes `distance`: the least number of follows that lead from any seed to an account.
 pub fn define_shortest_paths() -> Application {
@@ -56,5 +56,23 @@ pub fn define_pagerank() -> Application {
             "pagerank",
             &pagerank::compute_ranks(&follows, iteration_count),
         );
+    })
+}
+
+/// Publishes `suspects`: the new accounts with many follows in both directions and almost no rank.
+///
+/// Bots follow each other to inflate their follower counts, but rank flows only from the seeds.
+pub fn define_bot_ring() -> Application {
+    Application::extend_social("bot-ring", |social, job| {
+        let max_age_epochs = job.get_parameter("max_age_epochs", 6000);
+        let min_degree = job.get_parameter("min_degree", 10);
+        let min_units_per_follower: u64 = job.get_parameter("min_units_per_follower", 4);
+        let unranked = social.select_accounts(move |account| {
+            let min_units = min_units_per_follower.saturating_mul(account.in_degree.into());
+            let is_active = account.in_degree.min(account.out_degree) >= min_degree;
+            (is_active && account.rank_units < min_units).then_some(())
+        });
+        let recent = Collection::from(social.new_accounts()).window(max_age_epochs);
+        job.publish("suspects", &Collection::from(unranked).semijoin(&recent));
     })
 }

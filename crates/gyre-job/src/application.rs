@@ -88,7 +88,10 @@ impl Application {
         name: &str,
         build: impl Fn(&Social, &mut JobBuilder) + Send + Sync + 'static,
     ) -> Self {
-        let build = move |job: &mut JobBuilder| build(&Social::new(job.dataflow().input()), job);
+        let build = move |job: &mut JobBuilder| {
+            let social = Social::new(job.dataflow().input(), job.social_results.take());
+            build(&social, job);
+        };
         Self {
             name: name.to_owned(),
             build: Some(Arc::new(build)),

@@ -20,6 +20,8 @@ pub struct JobBuilder<'a> {
     /// The parameters that the job has read, with their effective values.
     pub(crate) parameters: BTreeMap<String, Value>,
     pub(crate) results: Vec<PublishedResult>,
+    /// `None` unless the dataflow has the social job's operators.
+    pub(crate) social_results: Option<gyre_social::ResultStreams>,
     /// The first invalid declaration.
     pub(crate) error: Option<ConfigurationError>,
 }
@@ -31,6 +33,7 @@ impl<'a> JobBuilder<'a> {
             given_parameters: parameters,
             parameters: BTreeMap::new(),
             results: Vec::new(),
+            social_results: None,
             error: None,
         }
     }

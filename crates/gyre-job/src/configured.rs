@@ -185,12 +185,13 @@ impl Job for ConfiguredJob {
         let Some(build) = &self.application.build else {
             return social_job.build(dataflow);
         };
-        let (social_summaries, social_handler) = match self.application.event_format {
-            EventFormat::Social => Some(social_job.build_operators(dataflow)),
-            EventFormat::Json(_) => None,
-        }
-        .unzip();
         let mut builder = JobBuilder::new(dataflow, &self.settings.parameters);
+        let (mut social_summaries, mut social_handler) = (None, None);
+        if let EventFormat::Social = self.application.event_format {
+            let social = social_job.build_operators(dataflow);
+            (social_summaries, social_handler) = (Some(social.summaries), Some(social.handler));
+            builder.social_results = Some(social.results);
+        }
         build(&mut builder);
         results::build_summary(dataflow, &builder.results, social_summaries.as_ref());
         Box::new(ResultHandler::new(builder.results, social_handler))

@@ -16,6 +16,7 @@ mod upsert;
 pub use application::Application;
 pub use builder::JobBuilder;
 pub use configured::{ConfigurationError, ConfiguredJob};
-pub use results::{PageRequest, ResultReader};
+pub use gyre_social::Account;
+pub use results::{PageRequest, ResultChange, ResultReader};
 pub use social::Social;
 pub use upsert::upsert;

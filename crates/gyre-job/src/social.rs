@@ -1,24 +1,29 @@
-//! The social job's input, as streams for additional results.
+//! The social job's input and results, as streams for additional results.
 
 use std::cell::OnceCell;
 
 use gyre_collections::Data;
 use gyre_dataflow::{InputBatch, Stream};
 use gyre_model::{AccountId, Batch, GraphEvent};
+use gyre_social::{Account, ResultStreams};
 
 use crate::upsert;
 
-/// The input of the social job on one worker. A stream costs nothing unless it is requested.
+/// The input and the results of the social job on one worker. A stream costs nothing unless it is
+/// requested.
 pub struct Social {
     input: Stream<InputBatch>,
+    /// `None` while the application's own operators are built in order to identify them.
+    results: Option<ResultStreams>,
     follows: OnceCell<Stream<((AccountId, AccountId), i64)>>,
     seeds: OnceCell<Stream<(AccountId, i64)>>,
 }
 
 impl Social {
-    pub(crate) fn new(input: Stream<InputBatch>) -> Self {
+    pub(crate) fn new(input: Stream<InputBatch>, results: Option<ResultStreams>) -> Self {
         Self {
             input,
+            results,
             follows: OnceCell::new(),
             seeds: OnceCell::new(),
         }
@@ -58,6 +63,54 @@ impl Social {
                 messages.map(|message| (message.source, message.topics.map(copy_topic).collect())),
             )
         })
+    }
+
+    /// Returns the updates of the `(id, value)` pairs of the accounts for which `select` gives a value.
+    ///
+    /// `select` sees each account with an edge or a rank, again whenever a degree or the rank changes.
+    /// Ranks change far more often than edges, so test them in `select` and keep them out of the value
+    /// unless you need them. The stream has no state of its own.
+    ///
+    /// ```
+    /// use gyre_job::Application;
+    /// use gyre_job::testing::TestJob;
+    /// use serde_json::json;
+    ///
+    /// let mut job = TestJob::new(Application::extend_social("unranked", |social, job| {
+    ///     let unranked = social.select_accounts(|it| (it.rank_units == 0).then_some(it.out_degree));
+    ///     job.publish("unranked", unranked);
+    /// }));
+    /// let follow = |source: u64| json!({"type": "follow", "source": source, "target": 2});
+    /// let epoch = job.push_epoch([json!({"type": "add_seed", "source": 1}), follow(1), follow(3)]);
+    /// assert_eq!(job.get_rows("unranked", epoch), [(3, 1)]);
+    /// ```
+    pub fn select_accounts<V: Data>(
+        &self,
+        select: impl Fn(Account) -> Option<V> + 'static,
+    ) -> Stream<((AccountId, V), i64)> {
+        self.read_results(|results| results.select_accounts(select))
+    }
+
+    /// Returns each account with +1 in the epoch in which it gains its first edge, and again if it had
+    /// lost all of them. Epoch 0 has none. A window of this stream holds the recent accounts.
+    pub fn new_accounts(&self) -> Stream<(AccountId, i64)> {
+        (self.read_results(ResultStreams::list_new_accounts)).map(|account| (account, 1))
+    }
+
+    /// Returns the updates of the `(account, community)` pairs of the accounts with edges.
+    ///
+    /// When a community's name changes, all its members have updates in that epoch.
+    pub fn communities(&self) -> Stream<((AccountId, AccountId), i64)> {
+        self.read_results(ResultStreams::list_memberships)
+    }
+
+    fn read_results<T: Clone + 'static>(
+        &self,
+        read: impl FnOnce(&ResultStreams) -> Stream<T>,
+    ) -> Stream<T> {
+        // The identity of a job must not depend on the built-in operators, which change with releases.
+        let create_placeholder = || self.input.flat_map(|_| None);
+        self.results.as_ref().map_or_else(create_placeholder, read)
     }
 
     /// Returns the changes of a set. `select` gives an event's member and whether it is present.

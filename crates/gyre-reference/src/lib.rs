@@ -17,6 +17,7 @@
 
 mod accounts;
 mod adjacency;
+mod changes;
 mod chunk;
 mod communities;
 mod edge_set;

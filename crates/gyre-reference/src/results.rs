@@ -40,7 +40,7 @@ pub struct AccountResult {
 }
 
 impl AccountResult {
-    fn has_edges(&self) -> bool {
+    pub(crate) fn has_edges(&self) -> bool {
         self.in_degree > 0 || self.out_degree > 0
     }
 }

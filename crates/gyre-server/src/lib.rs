@@ -8,6 +8,7 @@
 mod access;
 mod body;
 mod calls;
+mod change_feed;
 mod connection;
 mod dashboard;
 mod epoch_request;

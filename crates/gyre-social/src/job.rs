@@ -10,7 +10,8 @@ use gyre_dataflow::{
 use gyre_model::{JobSettings, SummaryContent};
 
 use crate::accounts::AccountHandler;
-use crate::{communities, graph, rank, summary, trending};
+use crate::changes::ChangeHandler;
+use crate::{ResultStreams, communities, graph, rank, summary, trending};
 
 /// The version of the operators' checkpoint tables and exchanged records, and of the thresholds
 /// that determine them. A cluster that stored another version recomputes its state.
@@ -25,6 +26,16 @@ pub struct SocialJob {
     settings: JobSettings,
     resumed_units: Option<rank::ResumedUnits>,
     part_bytes: Option<NonZero<usize>>,
+}
+
+/// What one worker's operators of a [`SocialJob`] provide.
+pub struct SocialOperators {
+    /// The encoded summary of each epoch, on worker 0.
+    pub summaries: Stream<Vec<u8>>,
+    /// Answers the queries of a [`Reader`](crate::Reader).
+    pub handler: Box<dyn QueryHandler>,
+    /// Passes the results to further operators.
+    pub results: ResultStreams,
 }
 
 impl SocialJob {
@@ -43,8 +54,8 @@ impl SocialJob {
         Self { part_bytes, ..self }
     }
 
-    /// Builds the job without an output, and returns its summaries and its query handler.
-    pub fn build_operators(&self, dataflow: &Dataflow) -> (Stream<Vec<u8>>, Box<dyn QueryHandler>) {
+    /// Builds the job without an output.
+    pub fn build_operators(&self, dataflow: &Dataflow) -> SocialOperators {
         if let Some(part_bytes) = self.part_bytes {
             dataflow.set_part_bytes(part_bytes);
         }
@@ -67,6 +78,20 @@ impl SocialJob {
             &communities.summary,
             &trending.summary,
         );
+        let results = ResultStreams {
+            graph: graph.graph.clone(),
+            graph_changes: graph.changes,
+            ranks: rank.results.clone(),
+            rank_summaries: rank.local_summary,
+            communities: communities.index.clone(),
+            community_summaries: communities.summary,
+        };
+        let changes = ChangeHandler {
+            graph: graph.graph.clone(),
+            ranks: rank.results.clone(),
+            communities: communities.index.clone(),
+            trending: trending.handler.clone(),
+        };
         let handler = Dispatcher([
             Box::new(AccountHandler {
                 graph: graph.graph,
@@ -75,8 +100,13 @@ impl SocialJob {
             }),
             Box::new(communities.index),
             Box::new(trending.handler),
+            Box::new(changes),
         ]);
-        (summaries, Box::new(handler))
+        SocialOperators {
+            summaries,
+            handler: Box::new(handler),
+            results,
+        }
     }
 }
 
@@ -94,9 +124,9 @@ impl Job for SocialJob {
     }
 
     fn build(&self, dataflow: &Dataflow) -> Box<dyn QueryHandler> {
-        let (summaries, handler) = self.build_operators(dataflow);
-        dataflow.output(&summaries);
-        handler
+        let operators = self.build_operators(dataflow);
+        dataflow.output(&operators.summaries);
+        operators.handler
     }
 
     fn resume_from_snapshot(
@@ -144,10 +174,11 @@ pub(crate) enum Part {
     Accounts,
     Communities,
     Trending,
+    Changes,
 }
 
 /// The handlers, indexed by [`Part`].
-struct Dispatcher([Box<dyn QueryHandler>; 3]);
+struct Dispatcher([Box<dyn QueryHandler>; 4]);
 
 impl QueryHandler for Dispatcher {
     fn answer(&mut self, epoch: Option<Epoch>, mut request: &[u8]) -> Result<Vec<u8>, QueryError> {

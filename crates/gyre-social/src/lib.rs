@@ -10,17 +10,21 @@
 //! only the public API of the runtime, and performs no I/O.
 
 mod accounts;
+mod changes;
 pub mod communities;
 pub mod graph;
 mod job;
 pub mod rank;
 mod reader;
 mod remote;
+mod result_streams;
 mod state;
 mod summary;
 pub mod trending;
 
 pub use accounts::Page;
+pub use changes::{stream_changes, stream_initial_changes};
 pub use graph::Direction;
-pub use job::SocialJob;
+pub use job::{SocialJob, SocialOperators};
 pub use reader::Reader;
+pub use result_streams::{Account, ResultStreams};

@@ -1,8 +1,11 @@
 """Streaming replies that continue on another node after a failure."""
 
 from collections.abc import Generator
+from datetime import datetime
 from itertools import islice
+from typing import TypeVar
 
+import httpx
 import msgspec
 
 from gyre._transport import (
@@ -14,12 +17,14 @@ from gyre._transport import (
     decode_json,
     iter_lines,
 )
+from gyre.changes import Change, EpochChanges
 from gyre.events import Event
 from gyre.results import Estimate, SavedEvent, Summary
 
 # A node that can confirm its progress sends a heartbeat every second.
 SILENCE_TIMEOUT = 5.0
 
+_change_decoder = msgspec.json.Decoder(Change, strict=False)
 _estimate_decoder = msgspec.json.Decoder(Estimate, strict=False)
 _event_decoder = msgspec.json.Decoder(Event, strict=False)
 
@@ -30,9 +35,19 @@ class _Position(msgspec.Struct):
     offset: int
 
 
+class _ChangeEvent(msgspec.Struct):
+    epoch: int
+    sealed_at: datetime
+    # The node omits changes that are too large for an event.
+    changes: list[Change] | None = None
+
+
+_Complete = TypeVar("_Complete", Summary, _ChangeEvent)
+
+
 def stream_results(
-    transport: Transport, next_epoch: int, parameters: Parameters
-) -> Generator[Summary | Estimate, None, None]:
+    transport: Transport, next_epoch: int, parameters: Parameters, summary_type: type[_Complete]
+) -> Generator[_Complete | Estimate, None, None]:
     """Yields the summary of every epoch from `next_epoch` on, and any requested estimates."""
     attempts = Attempts(transport)
     while True:
@@ -49,7 +64,7 @@ def stream_results(
                 elif line.startswith(b":"):
                     attempts.record_progress()
                 elif field == b"data" and event_type == b"complete":
-                    summary = decode_json(value, Summary)
+                    summary = decode_json(value, summary_type)
                     next_epoch = summary.epoch + 1
                     attempts.record_progress()
                     yield summary
@@ -58,6 +73,33 @@ def stream_results(
                 elif field == b"data" and event_type == b"error":
                     raise decode_error(value, response.status_code)
             raise TransientError("the node closed the subscription")
+
+
+def stream_changes(
+    transport: Transport, next_epoch: int, selection: Parameters
+) -> Generator[EpochChanges, None, None]:
+    """Yields the `selection` of the changes of every epoch from `next_epoch` on."""
+    parameters = {**selection, "changes": True}
+    for event in stream_results(transport, next_epoch, parameters, _ChangeEvent):
+        assert isinstance(event, _ChangeEvent)
+        changes = event.changes
+        if changes is None:
+            changes = download_changes(transport, event.epoch, selection)
+        yield EpochChanges(event.epoch, event.sealed_at, changes)
+
+
+def download_changes(transport: Transport, epoch: int, selection: Parameters) -> list[Change]:
+    """Returns the `selection` of the changes of `epoch`."""
+    return transport.download(f"epochs/{epoch}/changes", _read_changes, selection)
+
+
+def _read_changes(response: httpx.Response) -> list[Change]:
+    changes: list[Change] = []
+    for line in iter_lines(response):
+        if line == b'{"end":true}':
+            return changes
+        changes.append(_change_decoder.decode(line))
+    raise TransientError("the changes lack their last line")
 
 
 def stream_events(

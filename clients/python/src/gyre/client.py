@@ -8,8 +8,9 @@ from typing import Literal, Self, overload
 
 import msgspec
 
-from gyre._streams import stream_events, stream_results
-from gyre._transport import Attempts, T, Transport, decode_json
+from gyre._streams import download_changes, stream_changes, stream_events, stream_results
+from gyre._transport import Attempts, Parameters, T, Transport, decode_json
+from gyre.changes import Change, EpochChanges
 from gyre.errors import ApiError
 from gyre.events import validate_id
 from gyre.named_result import NamedResult
@@ -188,7 +189,33 @@ class Client:
             "provisional": provisional,
         }
         first_epoch = self._get_latest_epoch() if from_epoch is None else from_epoch
-        return stream_results(self._transport, first_epoch, parameters)
+        return stream_results(self._transport, first_epoch, parameters, Summary)
+
+    def subscribe_changes(
+        self,
+        from_epoch: int | None = None,
+        *,
+        results: str | Iterable[str] = (),
+        min_rank_change: int | None = None,
+    ) -> Generator[EpochChanges, None, None]:
+        """Yields every epoch's changes once and in order, across node failures, for any job.
+
+        Args:
+            from_epoch: The first epoch. Defaults to the latest complete one at this call.
+            results: `communities`, `rank`, `trending` or named results. Defaults to all.
+            min_rank_change: Include the ranks that change by at least this many units in an epoch.
+        """
+        first_epoch = self._get_latest_epoch() if from_epoch is None else from_epoch
+        return stream_changes(
+            self._transport, first_epoch, _select_changes(results, min_rank_change)
+        )
+
+    def get_changes(
+        self, epoch: int, *, results: str | Iterable[str] = (), min_rank_change: int | None = None
+    ) -> list[Change]:
+        """Returns the changes of the complete `epoch`, selected as in `subscribe_changes`."""
+        selection = _select_changes(results, min_rank_change)
+        return download_changes(self._transport, validate_id("epoch", epoch), selection)
 
     def iter_events(
         self,
@@ -220,7 +247,7 @@ class Client:
     def _get_latest_epoch(self) -> int:
         """Returns 0 during the initial load."""
         try:
-            return self.get_snapshot().epoch
+            return self._transport.request("epochs/latest", _EpochReply).epoch
         except ApiError as error:
             if error.code != "epoch_not_complete":
                 raise
@@ -229,3 +256,8 @@ class Client:
 
 def _join_ids(name: str, ids: Iterable[int]) -> str | None:
     return ",".join(str(validate_id(name, value)) for value in ids) or None
+
+
+def _select_changes(results: str | Iterable[str], min_rank_change: int | None) -> Parameters:
+    names = results if isinstance(results, str) else ",".join(results)
+    return {"results": names or None, "min_rank_change": min_rank_change}

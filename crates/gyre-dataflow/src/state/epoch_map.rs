@@ -25,6 +25,11 @@ impl<T> Default for EpochMap<T> {
 }
 
 impl<T: Record> EpochMap<T> {
+    /// Returns the value of `epoch`.
+    pub fn get(&self, epoch: Epoch) -> Option<&T> {
+        self.values.get(&epoch)
+    }
+
     /// Sets the value of `epoch`.
     pub fn insert(&mut self, epoch: Epoch, value: T) {
         self.values.insert(epoch, value);

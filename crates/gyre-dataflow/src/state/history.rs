@@ -29,7 +29,8 @@ impl<K: Record + Ord, V: Record> History<K, V> {
     ///
     /// If a key repeats within an epoch, in one call or several, its first value is kept.
     pub fn record(&mut self, epoch: Epoch, mut previous_values: Vec<(K, V)>) {
-        while self.epochs.remove_expired(epoch, HISTORY_EPOCHS).is_some() {}
+        // The changes of the oldest readable epoch are never undone, but can be listed.
+        while (self.epochs.remove_expired(epoch, HISTORY_EPOCHS + 1)).is_some() {}
         // No query asks about the state before epoch 0.
         if previous_values.is_empty() || epoch == 0 {
             return;
@@ -48,6 +49,12 @@ impl<K: Record + Ord, V: Record> History<K, V> {
             let index = entries.binary_search_by(|entry| entry.0.cmp(key)).ok()?;
             Some(&entries[index].1)
         })
+    }
+
+    /// Returns the keys that the readable `epoch` changed, in ascending order, with their previous
+    /// values. Epoch 0 has none.
+    pub fn get_changes(&self, epoch: Epoch) -> &[(K, V)] {
+        self.epochs.get(epoch).map_or(&[], |entries| entries)
     }
 
     /// Returns the entries of each epoch after `epoch`, oldest epoch first, each sorted by key.

@@ -1,5 +1,6 @@
 //! Checks each example against a plain reference, in process and on a cluster of real processes.
 
+mod bot_ring;
 mod reference;
 
 use std::collections::BTreeMap;

@@ -8,6 +8,16 @@ use super::PublishedResult;
 /// The last byte of a request for a named result. No request of the social job ends with it.
 const RESULT_REQUEST_TAG: u8 = u8::MAX;
 
+/// A request about one result.
+#[derive(Serialize, Deserialize)]
+pub(super) enum ResultRequest {
+    ListRows(TableRequest),
+    /// Replies with [`Table::list_changes`](super::table::Table::list_changes).
+    ListChanges {
+        start: usize,
+    },
+}
+
 /// A request for rows of one result. The reply is a `Vec<(K, V)>`, or an [`Estimate`] if the
 /// request is provisional.
 #[derive(Serialize, Deserialize)]
@@ -19,7 +29,7 @@ pub(super) struct TableRequest {
     pub limit: usize,
 }
 
-impl TableRequest {
+impl ResultRequest {
     /// Returns the request as [`ResultHandler`] expects it for result number `index`.
     pub fn encode_for_result(&self, index: usize) -> Vec<u8> {
         codec::encode(&(index, self, RESULT_REQUEST_TAG))

@@ -6,6 +6,7 @@
 //!         ResultReader ─► ResultHandler
 //! ```
 
+mod changes;
 mod handler;
 mod operator;
 mod reader;
@@ -15,6 +16,7 @@ mod table;
 use gyre_collections::{Data, hash_key};
 use gyre_dataflow::{Message, Stream};
 
+pub use self::changes::ResultChange;
 pub(crate) use self::handler::ResultHandler;
 pub(crate) use self::operator::PublishedResult;
 pub use self::reader::{PageRequest, ResultReader};

@@ -9,7 +9,7 @@ use gyre_dataflow::{
     StateWriter, Stream, codec,
 };
 
-use super::handler::{Estimate, TableRequest};
+use super::handler::{Estimate, ResultRequest, TableRequest};
 use super::summary::Totals;
 use super::table::Table;
 use super::{ResultReader, exchange_by_key};
@@ -109,9 +109,15 @@ impl<K: Data, V: Data> Operator for Publish<K, V> {
 
 impl<K: Data, V: Data> QueryHandler for SharedState<K, V> {
     fn answer(&mut self, epoch: Option<Epoch>, request: &[u8]) -> Result<Vec<u8>, QueryError> {
-        let TableRequest { key, after, limit } = codec::decode(request)?;
-        let key: Option<K> = key.as_deref().map(codec::decode).transpose()?;
         let state = self.0.borrow();
+        let TableRequest { key, after, limit } = match codec::decode(request)? {
+            ResultRequest::ListRows(request) => request,
+            ResultRequest::ListChanges { start } => {
+                let epoch = epoch.ok_or(QueryError::Invalid("changes need an epoch".to_owned()))?;
+                return Ok(codec::encode(&state.table.list_changes(epoch, start)));
+            }
+        };
+        let key: Option<K> = key.as_deref().map(codec::decode).transpose()?;
         match (epoch, key) {
             (Some(epoch), key) => {
                 let after = after.as_deref().map(codec::decode).transpose()?;

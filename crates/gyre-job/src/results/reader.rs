@@ -7,7 +7,8 @@ use gyre_model::api::{ProvisionalValues, ResultPage, ResultRow, ResultStatus, Re
 use serde::Serialize;
 use serde_json::value::RawValue;
 
-use super::handler::{Estimate, TableRequest};
+use super::changes::{DecodeChanges, decode_changes};
+use super::handler::{Estimate, ResultRequest, TableRequest};
 
 /// Each worker is asked for this many rows beyond twice its even share of a page.
 const EXTRA_ROWS_PER_WORKER: usize = 16;
@@ -24,8 +25,9 @@ pub struct PageRequest<'a> {
 /// Reads one named result as JSON, through any [`QueryTransport`] of its job.
 #[derive(Clone)]
 pub struct ResultReader {
-    index: usize,
+    pub(super) index: usize,
     name: String,
+    pub(super) decode_changes: DecodeChanges,
     parse_key: fn(&str, Partitioner) -> Result<Key, QueryError>,
     merge_pages: MergePages,
     decode_estimate: fn(&[u8]) -> Result<Estimate<Json>, QueryError>,
@@ -45,6 +47,7 @@ impl ResultReader {
         Self {
             index,
             name: name.to_owned(),
+            decode_changes: decode_changes::<K, V>,
             parse_key: parse_key::<K>,
             merge_pages: merge_pages::<K, V>,
             decode_estimate: decode_estimate::<V>,
@@ -130,7 +133,8 @@ impl ResultReader {
             QueryError::Invalid(format!("after must be the next_after of a page: {error}"))
         })?;
         let key = key.map(|key| key.encoded.clone());
-        Ok(TableRequest { key, after, limit }.encode_for_result(self.index))
+        Ok(ResultRequest::ListRows(TableRequest { key, after, limit })
+            .encode_for_result(self.index))
     }
 }
 
@@ -173,12 +177,6 @@ fn merge_pages<K: Data, V: Data>(
             .is_none_or(|last_row| row <= last_row)
     });
     rows.truncate(limit);
-    let convert_row = |(key, value): &(K, V)| {
-        Ok(ResultRow {
-            key: convert_to_json(key)?,
-            value: convert_to_json(value)?,
-        })
-    };
     Ok(ResultPage {
         rows: rows
             .iter()
@@ -197,6 +195,15 @@ fn decode_estimate<V: Data>(reply: &[u8]) -> Result<Estimate<Json>, QueryError> 
     })
 }
 
+pub(super) fn convert_row<K: Data, V: Data>(
+    (key, value): &(K, V),
+) -> Result<ResultRow, QueryError> {
+    Ok(ResultRow {
+        key: convert_to_json(key)?,
+        value: convert_to_json(value)?,
+    })
+}
+
 fn convert_to_json<T: Serialize>(value: &T) -> Result<Json, QueryError> {
     serde_json::value::to_raw_value(value).map_err(|error| {
         let type_name = std::any::type_name::<T>();
@@ -204,6 +211,6 @@ fn convert_to_json<T: Serialize>(value: &T) -> Result<Json, QueryError> {
     })
 }
 
-fn describe_bad_reply(error: DecodeError) -> QueryError {
+pub(super) fn describe_bad_reply(error: DecodeError) -> QueryError {
     QueryError::Unavailable(format!("a worker sent a malformed reply: {error}"))
 }

@@ -15,6 +15,12 @@ const HISTORY_TABLE: u8 = 1;
 /// Pending changes are not consolidated below this count.
 const MIN_CONSOLIDATED_COUNT: usize = 1 << 12;
 
+/// The most entries of the undo log that one page of changes visits.
+const CHANGE_PAGE_LENGTH: usize = 4096;
+
+/// Rows with whether each was added, and the start of the next page.
+pub(super) type ChangePage<Row> = (Vec<(Row, bool)>, Option<usize>);
+
 /// A row, or with `None` the position before all rows of a key.
 type Position<K, V> = (K, Option<V>);
 
@@ -128,6 +134,19 @@ impl<K: Data, V: Data> Table<K, V> {
         rows.dedup();
         rows.truncate(limit);
         rows
+    }
+
+    /// Returns a page of the rows that `epoch`, which must be above 0, removed and then of those that
+    /// it added.
+    pub fn list_changes(&self, epoch: Epoch, start: usize) -> ChangePage<&(K, V)> {
+        let changes = self.history.get_changes(epoch);
+        let end = (start + CHANGE_PAGE_LENGTH).min(2 * changes.len());
+        let select_row = |position: usize| {
+            let (row, was_present) = &changes[position % changes.len()];
+            (*was_present == (position < changes.len())).then_some((row, !was_present))
+        };
+        let rows = (start..end).filter_map(select_row).collect();
+        (rows, (end < 2 * changes.len()).then_some(end))
     }
 
     /// Returns up to `limit` values that `key` would have if the epoch in flight ended now.

@@ -1,5 +1,6 @@
 //! The request and reply bodies of the HTTP API.
 
+mod changes;
 mod deployment;
 mod error;
 mod history;
@@ -10,6 +11,7 @@ mod results;
 mod settings;
 mod status;
 
+pub use changes::*;
 pub use deployment::*;
 pub use error::*;
 pub use history::*;

@@ -191,6 +191,9 @@ pub struct CompleteEvent {
     /// The rows of the communities that the subscription names.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub communities: Vec<CommunityRow>,
+    /// The epoch's changes, if the subscription asks for them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub changes: Option<Vec<super::Change>>,
 }
 
 /// One line of the reply to `GET /v1/epochs/{epoch}/export`.

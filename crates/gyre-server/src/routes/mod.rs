@@ -1,5 +1,6 @@
 //! The routes that do not depend on the job, and the assembly of the router.
 
+mod changes;
 mod deployments;
 mod input;
 mod membership;
@@ -31,6 +32,7 @@ pub use self::deployments::{convert_regions, describe_regions};
 pub use self::membership::ClusterDescription;
 use crate::body::BodyBudget;
 use crate::calls::CallRouter;
+use crate::change_feed::ChangeFeed;
 use crate::connection::{ReadLimit, limit_reads};
 use crate::history::Environment;
 use crate::metrics::{self, ServerMetrics};
@@ -58,6 +60,7 @@ struct Server {
     first_job: Arc<ConfiguredJob>,
     epochs: EpochTracker,
     history: Arc<History>,
+    change_feed: Arc<ChangeFeed>,
     body_budget: BodyBudget,
     metrics: Arc<ServerMetrics>,
     config: ServerConfig,
@@ -99,6 +102,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
         body_budget: body_budget.clone(),
     };
     let history = Arc::clone(&context.history);
+    let change_feed = Arc::new(ChangeFeed::new(context.clone(), Arc::clone(&job)));
     let job: Arc<dyn JobApi> = if job.application().is_built_in() {
         Arc::new(SocialApi::new(context, job.settings().clone()))
     } else {
@@ -107,6 +111,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
     let job_routes = job.create_routes();
     let server = Arc::new(Server {
         history,
+        change_feed,
         node,
         job,
         first_job,
@@ -123,6 +128,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
     let read_routes = OpenApiRouter::new()
         .routes(routes!(summaries::get_summary))
         .routes(routes!(summaries::find_summaries))
+        .routes(routes!(changes::list_changes))
         .routes(subscribe::create_route(&*server.job))
         .with_state(Arc::clone(&server))
         .merge(job_routes)

@@ -15,6 +15,7 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use gyre_cluster::control::Summary;
 use gyre_model::Epoch;
+use gyre_model::api::ChangeSelection;
 use serde::Deserialize;
 use utoipa::openapi::RefOr;
 use utoipa::openapi::path::{Parameter, ParameterIn};
@@ -23,6 +24,7 @@ use utoipa_axum::router::UtoipaMethodRouter;
 use utoipa_axum::routes;
 
 use super::Server;
+use crate::change_feed::{ChangeFeed, SelectionParameters};
 use crate::connection::BYTES_PER_ROW;
 use crate::extract::Query;
 use crate::job::estimate_render_bytes;
@@ -46,6 +48,9 @@ pub(super) struct SubscribeParameters {
     /// Also send `provisional` events.
     #[serde(default)]
     provisional: bool,
+    /// Add the epoch's `changes` to each `complete` event, or `changes_omitted` if they exceed 4 MiB.
+    #[serde(default)]
+    changes: bool,
     /// Choose the default `from_epoch` and send heartbeats without consulting a quorum.
     #[serde(default)]
     allow_stale: bool,
@@ -73,17 +78,24 @@ pub(super) fn create_route(job: &dyn JobApi) -> UtoipaMethodRouter<Arc<Server>> 
 /// ends the stream. The job may define further parameters that add rows to each event.
 #[utoipa::path(
     get, path = "/v1/subscribe", tag = "results",
-    params(SubscribeParameters, ("Last-Event-ID" = Option<u64>, Header, description = "Resume after this epoch.")),
+    params(SubscribeParameters, SelectionParameters, ("Last-Event-ID" = Option<u64>, Header, description = "Resume after this epoch.")),
     responses((status = 200, description = "Server-sent events.", content_type = "text/event-stream", body = String)),
 )]
 async fn subscribe(
     State(server): State<Arc<Server>>,
     Query(parameters): Query<SubscribeParameters>,
+    Query(selection): Query<SelectionParameters>,
     uri: Uri,
     headers: HeaderMap,
     budget: ReplyBudget,
 ) -> Result<impl IntoResponse, ApiError> {
     let subscription = server.job.open_subscription(&uri)?;
+    let selection = server.change_feed.parse_selection(selection)?;
+    if !parameters.changes && selection != ChangeSelection::default() {
+        return Err(ApiError::invalid_request(
+            "results and min_rank_change need changes=true",
+        ));
+    }
     let next_epoch = match get_resumed_epoch(&headers)?.or(parameters.from_epoch) {
         Some(epoch) => epoch,
         None => server
@@ -103,6 +115,7 @@ async fn subscribe(
         },
         row_bytes: subscription.count_rows() * BYTES_PER_ROW,
         subscription,
+        changes: (parameters.changes).then(|| (Arc::clone(&server.change_feed), selection)),
         budget,
         read_ahead_count: 0,
         next_epoch,
@@ -161,6 +174,7 @@ struct Subscriber {
     epochs: EpochTracker,
     allow_stale: bool,
     subscription: Box<dyn Subscription>,
+    changes: Option<(Arc<ChangeFeed>, ChangeSelection)>,
     provisional_events: BoxStream<'static, (Epoch, String)>,
     next_epoch: Epoch,
     budget: ReplyBudget,
@@ -214,7 +228,12 @@ impl Subscriber {
         assert_eq!(summary.epoch, epoch, "summaries must be consecutive");
         let estimated_bytes = estimate_render_bytes(summary).max(self.row_bytes);
         let _permit = self.budget.reserve_bytes(estimated_bytes).await?;
-        let data = self.subscription.render_complete(summary).await?;
+        let mut data = self.subscription.render_complete(summary).await?;
+        if let Some((feed, selection)) = &self.changes {
+            let field = feed.get_event_field(summary, selection).await?;
+            assert_eq!(data.pop(), Some('}'), "data must be a JSON object");
+            data.extend([",", &field, "}"]);
+        }
         self.row_bytes = 2 * data.len();
         self.read_ahead_count =
             MAX_READ_AHEAD_COUNT.min(READ_AHEAD_BYTES / summary.payload.len().max(1));

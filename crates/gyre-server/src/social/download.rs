@@ -10,7 +10,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use gyre_model::api::ErrorCode;
 use serde::Serialize;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::Social;
@@ -34,18 +34,26 @@ impl Social {
         page_count: usize,
     ) -> Result<OwnedSemaphorePermit, ApiError> {
         let weight = MAX_CONCURRENT_DOWNLOADS.min(1 + page_count / PAGES_PER_DOWNLOAD);
-        Arc::clone(&self.download_limit)
-            .try_acquire_many_owned(weight as u32)
-            .map_err(|_| {
-                let message = "this node already serves as many downloads as it can";
-                ApiError::new(ErrorCode::Overloaded, message)
-            })
+        reserve_download(&self.download_limit, weight as u32)
     }
+}
+
+/// Takes `weight` permits of `limit`, or returns a 429 error.
+pub(crate) fn reserve_download(
+    limit: &Arc<Semaphore>,
+    weight: u32,
+) -> Result<OwnedSemaphorePermit, ApiError> {
+    Arc::clone(limit)
+        .try_acquire_many_owned(weight)
+        .map_err(|_| {
+            let message = "this node already serves as many downloads as it can";
+            ApiError::new(ErrorCode::Overloaded, message)
+        })
 }
 
 /// Streams `chunks`. An early failure of the first is an error reply; any other aborts the connection,
 /// so that a truncated body cannot pass for a whole one.
-pub(super) async fn stream_chunks(
+pub(crate) async fn stream_chunks(
     content_type: &'static str,
     chunks: Chunks,
     permit: OwnedSemaphorePermit,
@@ -69,7 +77,7 @@ pub(super) async fn stream_chunks(
         .into_response())
 }
 
-pub(super) fn format_json_lines(rows: impl IntoIterator<Item = impl Serialize>) -> Vec<u8> {
+pub(crate) fn format_json_lines(rows: impl IntoIterator<Item = impl Serialize>) -> Vec<u8> {
     let mut chunk = Vec::new();
     for row in rows {
         serde_json::to_writer(&mut chunk, &row).expect("a row is serializable");

@@ -26,6 +26,7 @@ use tokio::sync::Semaphore;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub(crate) use self::download::{format_json_lines, reserve_download, stream_chunks};
 pub(crate) use self::folding::SocialFolding;
 use self::provisional::ProvisionalFeed;
 use self::subscription::SocialSubscription;
@@ -167,7 +168,7 @@ fn decode_batch(payload: &[u8]) -> Result<Batch<'_>, ApiError> {
     Batch::new(payload).map_err(|error| ApiError::new(ErrorCode::Internal, error))
 }
 
-fn decode_summary(summary: &control::Summary) -> Result<Summary, ApiError> {
+pub(crate) fn decode_summary(summary: &control::Summary) -> Result<Summary, ApiError> {
     let content = SummaryContent::decode(&summary.payload)
         .map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
     Ok(Summary {

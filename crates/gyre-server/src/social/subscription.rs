@@ -57,6 +57,7 @@ impl SocialSubscription {
             summary: decode_summary(summary)?,
             accounts,
             communities,
+            changes: None,
         })
     }
 }

@@ -35,7 +35,7 @@ pub use self::query::{
     LocalCommunity, add_sizes, get_communities, get_provisional, get_provisional_account,
     list_communities, list_members,
 };
-pub(crate) use self::results::DEFAULT_GROUP;
+pub(crate) use self::results::{AccountMove, DEFAULT_GROUP, Transition};
 pub use self::results::{CommunityIndex, CommunitySummary};
 use crate::graph::GraphOutput;
 

@@ -85,23 +85,50 @@ fn read_change(decoder: &mut Decoder, previous_index: u32) -> Result<Change, Dec
 }
 
 impl PackedChanges {
-    /// Adds `factor` times the changes to `ranks`, which belong to consecutive indexes from
-    /// `start_index`.
-    pub fn add_multiple(&self, factor: i64, start_index: u32, ranks: &mut [u64]) {
+    /// Iterates over the changes from `start_index` on.
+    pub fn iterate_from(&self, start_index: u32) -> impl Iterator<Item = Change> {
         let position = self
             .segments
             .partition_point(|it| it.previous_index < start_index);
         let segment = &self.segments[position.saturating_sub(1)];
         let mut decoder = Decoder::new(&self.bytes[segment.offset as usize..]);
         let mut index = segment.previous_index;
-        while !decoder.is_empty() {
-            let change = read_change(&mut decoder, index).expect("ChangePacker wrote these bytes");
+        let changes = std::iter::from_fn(move || {
+            let change = (!decoder.is_empty()).then(|| read_change(&mut decoder, index))?;
+            let change = change.expect("ChangePacker wrote these bytes");
             index = change.index;
-            if let Some(distance) = index.checked_sub(start_index) {
-                let Some(rank) = ranks.get_mut(distance as usize) else {
-                    return;
-                };
-                *rank = rank.wrapping_add_signed(change.difference.wrapping_mul(factor));
+            Some(change)
+        });
+        changes.skip_while(move |change| change.index < start_index)
+    }
+
+    /// Adds `factor` times the changes to `ranks`, which belong to consecutive indexes from
+    /// `start_index`.
+    pub fn add_multiple(&self, factor: i64, start_index: u32, ranks: &mut [u64]) {
+        for change in self.iterate_from(start_index) {
+            let Some(rank) = ranks.get_mut((change.index - start_index) as usize) else {
+                return;
+            };
+            *rank = rank.wrapping_add_signed(change.difference.wrapping_mul(factor));
+        }
+    }
+
+    /// Subtracts the changes from `ranks`, which holds ascending indexes with their ranks. It decodes
+    /// only the segments that have one of those indexes.
+    pub fn undo_changes(&self, mut ranks: &mut [(u32, u64)]) {
+        while let Some(&(start_index, _)) = ranks.first() {
+            let position = (self.segments).partition_point(|it| it.previous_index < start_index);
+            let last_index = (self.segments.get(position)).map_or(u32::MAX, |it| it.previous_index);
+            let segment_ranks;
+            (segment_ranks, ranks) =
+                ranks.split_at_mut(ranks.partition_point(|rank| rank.0 <= last_index));
+            let mut changes = self.iterate_from(start_index).peekable();
+            for (index, rank) in segment_ranks {
+                while let Some(change) = changes.next_if(|change| change.index <= *index) {
+                    if change.index == *index {
+                        *rank = rank.wrapping_sub(change.difference as u64);
+                    }
+                }
             }
         }
     }

@@ -11,6 +11,7 @@
 
 mod changes;
 mod delta;
+mod differences;
 mod edge_block;
 mod edges;
 mod edit;
@@ -57,6 +58,8 @@ pub struct RankOutput {
     pub units_per_seed: Stream<u64>,
     /// The summary of all ranks, on worker 0, in each epoch that changes the graph.
     pub summary: Stream<RankSummary>,
+    /// The summary of this worker's ranks, once `results` has applied an epoch that changes them.
+    pub local_summary: Stream<RankSummary>,
 }
 
 /// Builds the rank loop over `graph`. The summary lists the `top_k` highest ranks.
@@ -81,5 +84,6 @@ pub fn build(
         results,
         units_per_seed: units.map(|units| units.current),
         summary: summaries.gather(RankSummary::merge),
+        local_summary: summaries,
     }
 }

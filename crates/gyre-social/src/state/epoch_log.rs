@@ -23,10 +23,10 @@ impl<T> Default for EpochLog<T> {
     }
 }
 
-/// Returns the oldest epoch that queries may name once `epoch` is retired. No query undoes the
-/// changes of that epoch itself.
+/// Returns the oldest epoch that a query reads once `epoch` is retired: the one before the oldest
+/// whose changes it can list. No query undoes the changes of that epoch itself.
 fn get_oldest_readable_epoch(epoch: Epoch) -> Epoch {
-    epoch.saturating_sub(HISTORY_EPOCHS)
+    epoch.saturating_sub(HISTORY_EPOCHS + 1)
 }
 
 impl<T> EpochLog<T> {

@@ -13,6 +13,7 @@
 
 mod author_table;
 mod authors;
+mod changes;
 mod count_log;
 mod counts;
 mod lists;

@@ -27,6 +27,7 @@ enum Request {
 }
 
 /// Answers one worker's trending queries.
+#[derive(Clone)]
 pub struct TrendingHandler(pub(super) Rc<RefCell<ListStore>>);
 
 impl QueryHandler for TrendingHandler {

@@ -40,7 +40,7 @@ pub struct Fixture {
     /// The number of partitions that receive events; by default, all.
     pub used_partition_count: usize,
     reference: Reference,
-    expected_results: BTreeMap<Epoch, Results>,
+    pub expected_results: BTreeMap<Epoch, Results>,
 }
 
 impl Fixture {

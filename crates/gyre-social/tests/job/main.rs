@@ -1,6 +1,7 @@
 //! Tests of the whole job against the single-machine reference, under seeded schedules.
 
 mod amplification;
+mod changes;
 mod datasets;
 mod example;
 mod fixture;

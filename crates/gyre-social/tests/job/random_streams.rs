@@ -112,6 +112,7 @@ proptest! {
         for epoch in 0..case.epochs.len() as u64 {
             let accounts: Vec<_> = case.accounts.choose_multiple(random, 4).copied().collect();
             fixture.assert_whole_results(epoch);
+            fixture.assert_changes(epoch, *[1, 1000].choose(random).unwrap());
             fixture.assert_account_queries(epoch, &accounts);
         }
     }

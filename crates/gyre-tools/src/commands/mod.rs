@@ -30,6 +30,9 @@ pub enum SocialCommand {
     /// Copy a Kafka topic into the cluster, exactly once
     #[cfg(feature = "kafka")]
     Kafka(crate::kafka::KafkaArgs),
+    /// Write each epoch's changes to a Kafka topic, exactly once
+    #[cfg(feature = "kafka")]
+    KafkaSink(crate::kafka::sink::KafkaSinkArgs),
     /// List or delete producers
     #[command(subcommand)]
     Producers(producers::ProducersCommand),
@@ -63,6 +66,8 @@ impl SocialCommand {
             Self::Load(args) => args.run().await,
             #[cfg(feature = "kafka")]
             Self::Kafka(args) => args.run().await,
+            #[cfg(feature = "kafka")]
+            Self::KafkaSink(args) => args.run().await,
             Self::Producers(command) => command.run().await,
             Self::Status(args) => args.run().await,
             Self::Watch(args) => args.run().await,
@@ -85,6 +90,9 @@ pub enum JobCommand {
     /// Copy a Kafka topic into the cluster, exactly once
     #[cfg(feature = "kafka")]
     Kafka(crate::kafka::KafkaArgs),
+    /// Write each epoch's changes to a Kafka topic, exactly once
+    #[cfg(feature = "kafka")]
+    KafkaSink(crate::kafka::sink::KafkaSinkArgs),
     /// List or delete producers
     #[command(subcommand)]
     Producers(producers::ProducersCommand),
@@ -103,6 +111,8 @@ impl JobCommand {
             Self::Send(args) => args.run(EventFormat::Json(events)).await,
             #[cfg(feature = "kafka")]
             Self::Kafka(args) => args.run().await,
+            #[cfg(feature = "kafka")]
+            Self::KafkaSink(args) => args.run().await,
             Self::Producers(command) => command.run().await,
             Self::Status(args) => args.run().await,
             Self::Watch(args) => args.run().await,

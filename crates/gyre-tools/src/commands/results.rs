@@ -3,11 +3,12 @@
 use anyhow::Result;
 use gyre_client::{Client, EpochSelector, SubscriptionEvent, SubscriptionOptions};
 use gyre_model::Epoch;
-use gyre_model::api::{Complete, JobSummary};
+use gyre_model::api::{Change, Complete, JobSummary};
 use indicatif::HumanCount;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
+use crate::changes::{WatchedChangeArgs, format_change};
 use crate::connection::ConnectionArgs;
 use crate::output::{escape_json, format_result_summaries, print_json, print_line, print_report};
 
@@ -123,6 +124,7 @@ fn print_page<T: Serialize>(page: &T, lines: Vec<String>, is_json: bool) -> Resu
 #[command(after_help = "Examples:
   gyre watch
   gyre watch --key NAME/42         # also that key's estimates and final values
+  gyre watch --results NAME        # also the rows that a result gains and loses
   gyre watch --from-epoch 0 --count 10 --json")]
 pub struct JobWatchArgs {
     /// First epoch [default: the present]
@@ -137,6 +139,8 @@ pub struct JobWatchArgs {
     /// Also show this key of a result; can be repeated
     #[arg(long = "key", value_name = "NAME/KEY")]
     keys: Vec<String>,
+    #[command(flatten)]
+    changes: WatchedChangeArgs,
     /// Print one JSON object per event
     #[arg(long)]
     json: bool,
@@ -166,6 +170,7 @@ impl JobWatchArgs {
             from_epoch: self.from_epoch,
             is_provisional: !self.complete_only,
             keys: self.keys,
+            changes: self.changes.to_selection(),
             ..Default::default()
         });
         let mut complete_count = 0;
@@ -190,9 +195,11 @@ impl JobWatchArgs {
 
 fn format_complete_event(json: &str) -> Result<String> {
     #[derive(Deserialize)]
-    struct Keys {
+    struct AddedRows {
         #[serde(default)]
         keys: Vec<KeyValues>,
+        #[serde(default)]
+        changes: Vec<Change>,
     }
 
     let JobSummary { epoch, totals, .. } = serde_json::from_str(json)?;
@@ -203,8 +210,12 @@ fn format_complete_event(json: &str) -> Result<String> {
     for (name, result) in &totals.results {
         text += &format!(", {name} {} rows", HumanCount(result.row_count));
     }
-    for key_values in serde_json::from_str::<Keys>(json)?.keys {
+    let AddedRows { keys, changes } = serde_json::from_str(json)?;
+    for key_values in keys {
         text += &format!("\n  {key_values}");
+    }
+    for change in &changes {
+        text += &format!("\n{}", format_change(change));
     }
     Ok(text)
 }

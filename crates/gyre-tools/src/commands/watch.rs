@@ -5,6 +5,7 @@ use gyre_client::{SubscriptionEvent, SubscriptionOptions};
 use gyre_model::api::{CompleteEvent, Provisional, ProvisionalResult};
 use gyre_model::{AccountId, Epoch, RankRow};
 
+use crate::changes::{WatchedChangeArgs, format_change};
 use crate::connection::ConnectionArgs;
 use crate::output::{format_counts, format_topics, print_json, print_line};
 
@@ -16,6 +17,7 @@ const SHOWN_ENTRY_COUNT: usize = 3;
 #[command(after_help = "Examples:
   gyre watch
   gyre watch --complete-only --account 42 --community 42
+  gyre watch --complete-only --changes --min-rank-change 1000
   gyre watch --from-epoch 0 --count 10 --json")]
 pub struct WatchArgs {
     /// First epoch [default: the present]
@@ -33,6 +35,8 @@ pub struct WatchArgs {
     /// Also show the communities of these accounts at each epoch
     #[arg(long = "community", value_name = "ID", value_delimiter = ',')]
     communities: Vec<AccountId>,
+    #[command(flatten)]
+    changes: WatchedChangeArgs,
     /// Print one JSON object per event
     #[arg(long)]
     json: bool,
@@ -53,6 +57,7 @@ impl WatchArgs {
                     accounts: self.accounts,
                     communities: self.communities,
                     keys: Vec::new(),
+                    changes: self.changes.to_selection(),
                 });
         let mut complete_count = 0;
         while self.count != Some(complete_count) {
@@ -99,6 +104,7 @@ fn format_complete_event(event: &CompleteEvent) -> String {
             row.account, row.community, row.rank
         ));
     }
+    lines.extend(event.changes.iter().flatten().map(format_change));
     lines.join("\n")
 }
 

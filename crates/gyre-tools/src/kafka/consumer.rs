@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::consumer::{Consumer, ConsumerContext, StreamConsumer};
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode as Code};
@@ -10,6 +10,7 @@ use rdkafka::message::BorrowedMessage;
 use rdkafka::{ClientConfig, ClientContext, Offset, TopicPartitionList};
 
 use super::messages::print_warning;
+use super::properties::describe_config_error;
 use super::{MAX_UNKNOWN_TOPIC_REPLIES, REQUEST_TIMEOUT, RETRY_DELAY, StartPosition};
 use crate::parallel::run_blocking;
 
@@ -24,7 +25,7 @@ pub(super) enum ConsumerEvent {
     OffsetOutOfRange,
 }
 
-struct WarningPrinter;
+pub(super) struct WarningPrinter;
 
 impl ClientContext for WarningPrinter {
     fn log(&self, _: RDKafkaLogLevel, facility: &str, message: &str) {
@@ -55,13 +56,7 @@ impl TopicConsumer {
     pub fn new(config: &ClientConfig, topic: &'static str) -> Result<Self> {
         let consumer = config
             .create_with_context(WarningPrinter)
-            .map_err(|error| match error {
-                // The error's own text includes the value.
-                KafkaError::ClientConfig(_, description, key, _) => {
-                    anyhow!("invalid Kafka property {key}: {description}")
-                }
-                error => error.into(),
-            })?;
+            .map_err(describe_config_error)?;
         Ok(Self {
             consumer: Box::leak(Box::new(consumer)),
             topic,

@@ -17,6 +17,7 @@ mod monitor;
 mod partition;
 mod progress;
 mod properties;
+pub(crate) mod sink;
 mod topic;
 mod writers;
 

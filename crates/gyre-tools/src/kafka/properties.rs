@@ -1,18 +1,18 @@
 //! The configuration of librdkafka. Messages never quote a value, which may be a secret.
 
-use anyhow::{Context, Result, ensure};
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, ensure};
 use rdkafka::ClientConfig;
 use rdkafka::config::RDKafkaLogLevel;
+use rdkafka::error::KafkaError;
 
 use super::KafkaArgs;
 
-/// The properties that the user may override.
-const DEFAULT_PROPERTIES: [(&str, &str); 6] = [
-    ("client.id", "gyre"),
+/// The consumer properties that the user may override.
+const DEFAULT_PROPERTIES: [(&str, &str); 4] = [
     ("isolation.level", "read_committed"),
     ("check.crcs", "true"),
-    // The statically linked OpenSSL does not know the path of the system's root certificates.
-    ("ssl.ca.location", "probe"),
     // With the default of 1 s, a full fetch queue runs empty long before the next fetch.
     ("fetch.queue.backoff.ms", "10"),
     ("topic.metadata.refresh.interval.ms", "5000"),
@@ -27,41 +27,78 @@ const FIXED_PROPERTIES: [(&str, &str); 4] = [
 ];
 
 pub(super) fn build_client_config(args: &KafkaArgs) -> Result<ClientConfig> {
+    let mut config = create_base_config(&args.brokers);
+    add_consumer_properties(&mut config, &args.name);
+    let check_key = |key: &str| {
+        ensure!(
+            FIXED_PROPERTIES.iter().all(|fixed| fixed.0 != key),
+            "{key} cannot be set; use --start and --skip-deleted to choose offsets"
+        );
+        Ok(())
+    };
+    add_user_properties(
+        &mut config,
+        args.config.as_deref(),
+        &args.properties,
+        check_key,
+    )?;
+    Ok(config)
+}
+
+/// Returns the defaults that suit both consumers and producers.
+pub(super) fn create_base_config(brokers: &str) -> ClientConfig {
     let mut config = ClientConfig::new();
+    config
+        .set("bootstrap.servers", brokers)
+        .set("client.id", "gyre")
+        // The statically linked OpenSSL does not know the path of the system's root certificates.
+        .set("ssl.ca.location", "probe")
+        .set_log_level(RDKafkaLogLevel::Warning);
+    config
+}
+
+pub(super) fn add_consumer_properties(config: &mut ClientConfig, name: &str) {
     for (key, value) in DEFAULT_PROPERTIES.into_iter().chain(FIXED_PROPERTIES) {
         config.set(key, value);
     }
-    config
-        .set("bootstrap.servers", &args.brokers)
-        .set("group.id", format!("gyre-{}", args.name))
-        .set_log_level(RDKafkaLogLevel::Warning);
-    if let Some(path) = &args.config {
+    config.set("group.id", format!("gyre-{name}"));
+}
+
+/// Sets the lines of the file `--config` and then each `--property`, if `check_key` accepts them.
+pub(super) fn add_user_properties(
+    config: &mut ClientConfig,
+    path: Option<&Path>,
+    properties: &[String],
+    check_key: impl Fn(&str) -> Result<()>,
+) -> Result<()> {
+    let mut set_property = |text: &str| {
+        let (key, value) = text.split_once('=').context("expected KEY=VALUE")?;
+        // librdkafka also accepts a topic's properties with this prefix.
+        check_key(key.trim().trim_start_matches("topic."))?;
+        config.set(key.trim(), value.trim());
+        anyhow::Ok(())
+    };
+    if let Some(path) = path {
         let text = std::fs::read_to_string(path)
             .with_context(|| format!("cannot read --config {}", path.display()))?;
         for (line_number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
             if !matches!(line.trim_start().chars().next(), None | Some('#')) {
-                set_property(&mut config, line)
-                    .with_context(|| format!("{}:{line_number}", path.display()))?;
+                set_property(line).with_context(|| format!("{}:{line_number}", path.display()))?;
             }
         }
     }
-    for property in &args.properties {
-        set_property(&mut config, property).context("invalid --property")?;
+    for property in properties {
+        set_property(property).context("invalid --property")?;
     }
-    Ok(config)
+    Ok(())
 }
 
-fn set_property(config: &mut ClientConfig, text: &str) -> Result<()> {
-    let (key, value) = text.split_once('=').context("expected KEY=VALUE")?;
-    let key = key.trim();
-    // librdkafka also accepts a topic's properties with this prefix.
-    let unprefixed_key = key.trim_start_matches("topic.");
-    ensure!(
-        FIXED_PROPERTIES
-            .iter()
-            .all(|fixed| fixed.0 != unprefixed_key),
-        "{key} cannot be set; use --start and --skip-deleted to choose offsets"
-    );
-    config.set(key, value.trim());
-    Ok(())
+/// Converts the error of creating a client, whose own text can include a property's value.
+pub(super) fn describe_config_error(error: KafkaError) -> anyhow::Error {
+    match error {
+        KafkaError::ClientConfig(_, description, key, _) => {
+            anyhow!("invalid Kafka property {key}: {description}")
+        }
+        error => error.into(),
+    }
 }

@@ -2,6 +2,7 @@
 
 mod access;
 mod archive;
+mod changes;
 mod closed_output;
 mod command_line;
 mod deploy;

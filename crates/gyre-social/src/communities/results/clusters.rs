@@ -23,6 +23,8 @@ struct Entry {
 pub(super) struct TableChanges {
     /// The new community name of each cluster that may have been renamed; `None` if it is gone.
     pub names: BTreeMap<ClusterId, Option<AccountId>>,
+    /// The new number of accounts of each cluster that has changed; `None` if it is gone.
+    pub sizes: Vec<(ClusterId, Option<u64>)>,
     /// Changes to the communities with clusters, by name.
     pub communities: Vec<Change<Aggregate>>,
 }
@@ -53,6 +55,8 @@ impl ClusterTable {
         let mut changes = TableChanges::default();
         self.report_communities(&representatives, -1, &mut changes);
         for (cluster, entry) in edits {
+            let size = entry.core_accounts.size + entry.residual_accounts.size;
+            (changes.sizes).push((cluster, entry.representative.map(|_| size)));
             self.replace_entry(cluster, entry);
         }
         self.report_communities(&representatives, 1, &mut changes);

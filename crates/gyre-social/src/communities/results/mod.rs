@@ -1,6 +1,7 @@
 //! The operator that stores what the loops report, and the handle through which others read it.
 
 mod clusters;
+mod moves;
 mod provisional;
 mod state;
 mod summary;
@@ -14,6 +15,7 @@ use gyre_dataflow::{
 };
 use gyre_model::AccountId;
 
+pub(crate) use self::moves::{AccountMove, Transition};
 use self::provisional::Progress;
 pub(crate) use self::state::DEFAULT_GROUP;
 pub(super) use self::state::Page;

@@ -26,7 +26,8 @@ pub(crate) const DEFAULT_GROUP: Group = Group::Large(ClusterId::for_core(0));
 const GROUP_TABLES: u8 = 0;
 const NAME_TABLES: u8 = 2;
 const COMMUNITY_TABLES: u8 = 4;
-const CLUSTER_TABLE: u8 = 6;
+const SIZE_TABLES: u8 = 6;
+const CLUSTER_TABLE: u8 = 8;
 
 /// A request for the `limit` smallest ids above `after`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -59,14 +60,16 @@ impl Page {
 
 /// The groups of one worker's accounts, the names of all clusters and the sizes of communities.
 pub(in crate::communities) struct ResultState {
-    graph: SharedGraph,
+    pub(super) graph: SharedGraph,
     partitioner: Partitioner,
     worker: usize,
     /// The group of each local account with edges, unless it is [`DEFAULT_GROUP`].
-    groups: VersionedMap<AccountId, Group>,
+    pub(super) groups: VersionedMap<AccountId, Group>,
     pub(super) clusters: ClusterTable,
     /// The community of each cluster.
-    names: VersionedMap<ClusterId, AccountId>,
+    pub(super) names: VersionedMap<ClusterId, AccountId>,
+    /// The number of accounts in each cluster.
+    pub(super) cluster_sizes: VersionedMap<ClusterId, u64>,
     /// The communities that have a cluster or are named by a local account.
     communities: VersionedMap<AccountId, Aggregate>,
     /// The totals of the communities that are named by a local account.
@@ -84,6 +87,7 @@ impl ResultState {
             groups: VersionedMap::default(),
             clusters: ClusterTable::default(),
             names: VersionedMap::default(),
+            cluster_sizes: VersionedMap::default(),
             communities: VersionedMap::default(),
             totals: Totals::default(),
             newest_epoch: None,
@@ -111,6 +115,10 @@ impl ResultState {
             cluster_changes.extend((old != new).then_some(ClusterChange { cluster, old, new }));
         }
         self.names.commit(epoch);
+        for (cluster, size) in table_changes.sizes {
+            self.cluster_sizes.set(cluster, size);
+        }
+        self.cluster_sizes.commit(epoch);
         (self.update_groups(epoch, reports.groups), cluster_changes)
     }
 
@@ -257,6 +265,7 @@ impl ResultState {
         self.groups.checkpoint(GROUP_TABLES, writer);
         self.names.checkpoint(NAME_TABLES, writer);
         self.communities.checkpoint(COMMUNITY_TABLES, writer);
+        self.cluster_sizes.checkpoint(SIZE_TABLES, writer);
         self.clusters.checkpoint(writer.table(CLUSTER_TABLE));
     }
 
@@ -269,9 +278,12 @@ impl ResultState {
         match table {
             GROUP_TABLES..NAME_TABLES => self.groups.restore(table - GROUP_TABLES, key, value),
             NAME_TABLES..COMMUNITY_TABLES => self.names.restore(table - NAME_TABLES, key, value),
-            COMMUNITY_TABLES..CLUSTER_TABLE => {
+            COMMUNITY_TABLES..SIZE_TABLES => {
                 self.communities
                     .restore(table - COMMUNITY_TABLES, key, value)
+            }
+            SIZE_TABLES..CLUSTER_TABLE => {
+                self.cluster_sizes.restore(table - SIZE_TABLES, key, value)
             }
             CLUSTER_TABLE => self.clusters.restore(key, value),
             _ => reject_table(table),

@@ -31,6 +31,16 @@ impl<K: Record + Copy + Ord + Hash, V: Record + Copy + PartialEq> VersionedMap<K
             .map_or_else(|| self.newest.get(&key).copied(), |value| *value)
     }
 
+    /// Returns the number of newest entries.
+    pub fn len(&self) -> usize {
+        self.newest.len()
+    }
+
+    /// Returns the keys that `epoch` changed, in ascending order, with their previous values.
+    pub fn get_changes(&self, epoch: Epoch) -> &[(K, Option<V>)] {
+        self.history.get_changes(epoch)
+    }
+
     /// Iterates over the entries at the end of `epoch`, in an arbitrary order.
     pub fn iter(&self, epoch: Epoch) -> impl Iterator<Item = (K, V)> {
         // Collecting from the newest epoch to the oldest keeps each key's oldest value.

@@ -4,6 +4,7 @@ mod bridge;
 mod broker;
 mod fake_broker;
 mod key_order;
+mod sink;
 mod topic_changes;
 
 use std::ops::Range;

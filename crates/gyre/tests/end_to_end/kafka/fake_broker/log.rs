@@ -51,6 +51,22 @@ impl PartitionLog {
         self.transaction_offset = Some(self.offsets.end);
     }
 
+    /// Returns the number of records in the open transaction, if there is one.
+    pub fn count_pending_records(&self) -> Option<i64> {
+        Some(self.offsets.end - self.transaction_offset?)
+    }
+
+    /// Returns the values that a consumer with `read_committed` gets.
+    pub fn list_committed_values(&self) -> Vec<Bytes> {
+        let is_aborted = |offset| self.aborted_ranges.iter().any(|it| it.contains(&offset));
+        (self.records.iter())
+            .filter(|it| {
+                !it.control && it.offset < self.get_end_offset(true) && !is_aborted(it.offset)
+            })
+            .filter_map(|record| record.value.clone())
+            .collect()
+    }
+
     pub fn end_transaction(&mut self, is_committed: bool) {
         // The key has a version and the marker's type, and the value a version and an epoch.
         let key = vec![0, 0, 0, u8::from(is_committed)];
@@ -61,7 +77,7 @@ impl PartitionLog {
         }
     }
 
-    fn append_record(&mut self, marker_key: Option<Bytes>, value: Bytes) {
+    pub fn append_record(&mut self, marker_key: Option<Bytes>, value: Bytes) {
         let producer_id = self.transaction_offset.map(|_| TRANSACTIONAL_PRODUCER_ID);
         self.records.push(Record {
             transactional: producer_id.is_some(),

@@ -1,9 +1,10 @@
 //! A broker whose log the test edits. It has what Tansu and librdkafka's mock lack: aborted
-//! transactions, compaction, truncation, new partitions and SASL. It cannot be produced to.
+//! transactions, compaction, truncation, new partitions and SASL. It accepts one transactional producer.
 
 mod log;
 mod protocol;
 mod sasl;
+mod transactions;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -27,6 +28,7 @@ pub struct BrokerState {
     pub lacks_offsets: bool,
     /// Whether the topic's `cleanup.policy` includes compaction.
     pub is_compacted: bool,
+    pub transactions: transactions::Coordinator,
 }
 
 pub struct FakeBroker {

@@ -28,7 +28,11 @@ const READ_COMMITTED: i8 = 1;
 const FETCH_DELAY: Duration = Duration::from_millis(20);
 
 /// librdkafka infers the record format from the versions of `Produce`.
-const MAX_VERSIONS: [(ApiKey, i16); 8] = [
+const MAX_VERSIONS: [(ApiKey, i16); 12] = [
+    (ApiKey::FindCoordinator, 2),
+    (ApiKey::InitProducerId, 1),
+    (ApiKey::AddPartitionsToTxn, 0),
+    (ApiKey::EndTxn, 1),
     (ApiKey::DescribeConfigs, 1),
     (ApiKey::ApiVersions, 3),
     (ApiKey::Produce, 9),
@@ -49,7 +53,7 @@ pub async fn serve_client(mut socket: TcpStream, state: Arc<Mutex<BrokerState>>)
             tokio::time::sleep(FETCH_DELAY).await;
         }
         let response = answer_request(
-            &state.lock().unwrap(),
+            &mut state.lock().unwrap(),
             address,
             &mut session,
             request.into(),
@@ -60,7 +64,7 @@ pub async fn serve_client(mut socket: TcpStream, state: Arc<Mutex<BrokerState>>)
 }
 
 fn answer_request(
-    state: &BrokerState,
+    state: &mut BrokerState,
     address: SocketAddr,
     session: &mut SaslSession,
     mut request: Bytes,
@@ -88,6 +92,21 @@ fn answer_request(
         }
         ApiKey::Fetch => {
             fetch_records(state, Decodable::decode(request, version)?).encode(output, version)
+        }
+        ApiKey::FindCoordinator => FindCoordinatorResponse::default()
+            .with_node_id(BROKER_ID)
+            .with_host(address.ip().to_string().into())
+            .with_port(address.port().into())
+            .encode(output, version),
+        ApiKey::InitProducerId => state.start_producer().encode(output, version),
+        ApiKey::AddPartitionsToTxn => {
+            (state.add_partition(Decodable::decode(request, version)?)).encode(output, version)
+        }
+        ApiKey::Produce => {
+            (state.append_batch(Decodable::decode(request, version)?)?).encode(output, version)
+        }
+        ApiKey::EndTxn => {
+            (state.end_transaction(Decodable::decode(request, version)?)?).encode(output, version)
         }
         _ => bail!("{api_key:?} is not supported"),
     }?;

@@ -1,0 +1,121 @@
+//! The change feed: the rows that turn one epoch's results into the next one's.
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use utoipa::ToSchema;
+
+use crate::text_format::id;
+use crate::{AccountId, TopicCount};
+
+/// The last line of `GET /v1/epochs/{epoch}/changes`. A reply without it is truncated.
+pub const END_OF_CHANGES: &str = r#"{"end":true}"#;
+
+/// One row of an epoch's changes.
+///
+/// An account without edges is its own community, and an account has rank 0 until a row says otherwise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Change {
+    /// A new version of the job starts at this epoch. Discard all rows; the following ones start
+    /// from empty results, as those of epoch 0 do.
+    Reset,
+    /// Moves all members of a community. An epoch's renames apply first, and simultaneously.
+    Rename {
+        /// The name at the previous epoch.
+        #[serde(with = "id")]
+        #[schema(value_type = String)]
+        previous_community: AccountId,
+        /// The name that most of those members have now; ties go to the smaller one.
+        #[serde(with = "id")]
+        #[schema(value_type = String)]
+        community: AccountId,
+    },
+    /// An account has gained its first edge.
+    Added {
+        /// The account.
+        #[serde(with = "id")]
+        #[schema(value_type = String)]
+        account: AccountId,
+    },
+    /// Moves an account whose community is wrong after the renames.
+    Membership {
+        /// The account.
+        #[serde(with = "id")]
+        #[schema(value_type = String)]
+        account: AccountId,
+        /// Its community at the previous epoch. It equals `community` if only a rename has moved it.
+        #[serde(with = "id")]
+        #[schema(value_type = String)]
+        previous_community: AccountId,
+        /// Its community now.
+        #[serde(with = "id")]
+        #[schema(value_type = String)]
+        community: AccountId,
+    },
+    /// An account has lost its last edge.
+    Removed {
+        /// The account.
+        #[serde(with = "id")]
+        #[schema(value_type = String)]
+        account: AccountId,
+    },
+    /// The scale of `rank_units` has changed.
+    Rescale {
+        /// The new value.
+        units_per_seed: u64,
+    },
+    /// The rank of an account has changed by at least `min_rank_change` units.
+    Rank {
+        /// The account.
+        #[serde(with = "id")]
+        #[schema(value_type = String)]
+        account: AccountId,
+        /// Its rank at the previous epoch.
+        previous_rank_units: u64,
+        /// Its rank now.
+        rank_units: u64,
+    },
+    /// Replaces the topics of a community. Renames do not move topics.
+    Trending {
+        /// The community.
+        #[serde(with = "id")]
+        #[schema(value_type = String)]
+        community: AccountId,
+        /// Its `top_k` topics. An empty list deletes them.
+        trending: Vec<TopicCount>,
+    },
+    /// A named result has lost a row. It precedes the additions with the same key.
+    ResultRemoved(ChangedRow),
+    /// A named result has gained a row.
+    ResultAdded(ChangedRow),
+}
+
+/// A row that a named result has gained or lost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ChangedRow {
+    /// The result's name.
+    pub result: String,
+    /// The key.
+    pub key: Value,
+    /// The value.
+    pub value: Value,
+}
+
+/// The changes that a client asks for. The default has all but those of single ranks.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ChangeSelection {
+    /// [`Self::SOCIAL_RESULTS`] or named results. An empty list selects all.
+    pub results: Vec<String>,
+    /// The least change of `rank_units` within an epoch that has a row. It must be positive.
+    pub min_rank_change: Option<u64>,
+}
+
+impl ChangeSelection {
+    /// The names of the built-in results.
+    pub const SOCIAL_RESULTS: [&str; 3] = ["communities", "rank", "trending"];
+
+    /// Returns whether the result `name` is selected.
+    pub fn includes(&self, name: &str) -> bool {
+        self.results.is_empty() || self.results.iter().any(|result| result == name)
+    }
+}

@@ -1,0 +1,42 @@
+//! The changes of one epoch.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::response::IntoResponse;
+use futures::{StreamExt, stream};
+use gyre_model::JSON_LINES_CONTENT_TYPE;
+use gyre_model::api::{Change, END_OF_CHANGES};
+
+use super::Server;
+use crate::change_feed::SelectionParameters;
+use crate::epoch_request::{EpochPath, WaitParameters};
+use crate::extract::Query;
+use crate::social::{reserve_download, stream_chunks};
+use crate::{ApiError, CompleteEpoch, ReplyBudget};
+
+/// List the changes of an epoch.
+///
+/// The lines turn the previous epoch's rows into this one's. The last is `{"end":true}`.
+#[utoipa::path(
+    get, path = "/v1/epochs/{epoch}/changes", tag = "results",
+    params(EpochPath, SelectionParameters, WaitParameters),
+    responses((
+        status = 200, description = "Any reset, the renames, and then the other rows.",
+        headers(("Gyre-Epoch" = u64, description = "The epoch.")),
+        content_type = "application/x-ndjson", body = Change,
+    )),
+)]
+pub(super) async fn list_changes(
+    State(server): State<Arc<Server>>,
+    Query(parameters): Query<SelectionParameters>,
+    CompleteEpoch(summary): CompleteEpoch,
+    budget: ReplyBudget,
+) -> Result<impl IntoResponse, ApiError> {
+    let feed = &server.change_feed;
+    let lines = (feed.open_lines(&summary, feed.parse_selection(parameters)?)).await?;
+    let lines = lines.chain(stream::iter([Ok(format!("{END_OF_CHANGES}\n").into())]));
+    let permit = reserve_download(&feed.download_limit, 1)?;
+    let body = stream_chunks(JSON_LINES_CONTENT_TYPE, lines.boxed(), permit, budget).await?;
+    Ok(([("gyre-epoch", summary.epoch.to_string())], body))
+}

@@ -1,0 +1,163 @@
+//! The change feed. It is derived on request from the undo logs that answer queries about recent
+//! epochs, so it costs nothing while nobody reads it.
+
+mod handler;
+mod initial;
+mod renames;
+
+use std::collections::BTreeSet;
+
+use futures::future::try_join_all;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use gyre_dataflow::{Epoch, QueryError, QueryTransport};
+use gyre_model::AccountId;
+use gyre_model::api::{Change, ChangeSelection};
+
+pub(crate) use self::handler::ChangeHandler;
+use self::handler::{ChangePage, Cursor, Request};
+pub use self::initial::stream_initial_changes;
+use self::renames::Renames;
+use crate::accounts::Chunk;
+use crate::communities::Transition;
+use crate::job::{Part, PartTransport};
+use crate::remote::{query_keys, query_worker};
+
+/// The number of workers whose further pages are read at a time.
+const PAGE_CONCURRENCY: usize = 16;
+
+/// The number of moves in one chunk of rows.
+const MOVES_PER_CHUNK: usize = 4096;
+
+/// Streams the rows that turn the `selection` of the epoch before `epoch` into that of `epoch`, apart
+/// from [`Change::Rescale`]. A chunk may be empty.
+///
+/// A typical epoch takes up to three requests per worker. The accounts that change their community
+/// individually are held in memory, because they determine the renames, which come first.
+pub fn stream_changes<'a, T: QueryTransport>(
+    transport: &'a T,
+    epoch: Epoch,
+    selection: &ChangeSelection,
+) -> impl Stream<Item = Result<Vec<Change>, QueryError>> + use<'a, T> {
+    let (feed, cursor) = (Feed { transport, epoch }, Cursor::new(selection));
+    let streams = stream::once(feed.open_stream(cursor));
+    streams
+        .take(usize::from(!cursor.is_finished()))
+        .try_flatten()
+}
+
+struct Feed<'a, T> {
+    transport: &'a T,
+    epoch: Epoch,
+}
+
+impl<T> Clone for Feed<'_, T> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<T> Copy for Feed<'_, T> {}
+
+impl<'a, T: QueryTransport> Feed<'a, T> {
+    fn route(self) -> PartTransport<'a, T> {
+        PartTransport {
+            transport: self.transport,
+            part: Part::Changes,
+        }
+    }
+
+    async fn open_stream(
+        self,
+        cursor: Cursor,
+    ) -> Result<impl Stream<Item = Result<Vec<Change>, QueryError>>, QueryError> {
+        let workers = 0..self.transport.partitioner().worker_count();
+        let pages = workers.clone().map(|it| self.read_all_moves(it, cursor));
+        let mut pages = try_join_all(pages).await?;
+        let moves: Vec<_> = (pages.iter_mut())
+            .flat_map(|page| std::mem::take(&mut page.moves))
+            .collect();
+        let counts = renames::count_transitions(&moves, &pages[0].renamed_clusters);
+        let sizes = self.get_previous_sizes(&counts.list_communities()).await?;
+        let renames = Renames::new(counts, &sizes);
+
+        let rename_rows = renames.list_rows();
+        let transitions = renames.searched_transitions().clone();
+        let searches = stream::iter(workers).flat_map_unordered(PAGE_CONCURRENCY, move |worker| {
+            Box::pin(self.search_accounts(worker, transitions.clone()))
+        });
+        let move_rows = (stream::iter(moves).chunks(MOVES_PER_CHUNK))
+            .map(move |moves| Ok(renames.describe_moves(&moves)));
+        let other_rows = stream::iter(pages.into_iter().enumerate())
+            .flat_map_unordered(PAGE_CONCURRENCY, move |(worker, page)| {
+                Box::pin(self.continue_pages(worker, page))
+            });
+        let rows = stream::iter([Ok(rename_rows)]).chain(move_rows);
+        Ok(rows.chain(searches).chain(other_rows))
+    }
+
+    async fn read_page(self, worker: usize, cursor: Cursor) -> Result<ChangePage, QueryError> {
+        let request = Request::ListChanges(cursor);
+        query_worker(&self.route(), worker, Some(self.epoch), &request).await
+    }
+
+    /// Returns the first page of `worker`, with the moves of all its pages.
+    async fn read_all_moves(self, worker: usize, cursor: Cursor) -> Result<ChangePage, QueryError> {
+        let mut page = self.read_page(worker, cursor).await?;
+        while page.next.moves.is_some() {
+            let cursor = Cursor {
+                moves: page.next.moves,
+                ..Cursor::default()
+            };
+            let mut next_page = self.read_page(worker, cursor).await?;
+            page.moves.append(&mut next_page.moves);
+            page.next.moves = next_page.next.moves;
+        }
+        Ok(page)
+    }
+
+    async fn get_previous_sizes(self, names: &[AccountId]) -> Result<Vec<u64>, QueryError> {
+        let (transport, request) = (self.route(), Request::GetPreviousSizes);
+        let partitioner = transport.partitioner();
+        let get_worker = |name| partitioner.worker_for(name);
+        query_keys(&transport, self.epoch, names, get_worker, request).await
+    }
+
+    /// Streams the ranks and topics of `first_page`, and of the pages of `worker` that follow it.
+    fn continue_pages(
+        self,
+        worker: usize,
+        first_page: ChangePage,
+    ) -> impl Stream<Item = Result<Vec<Change>, QueryError>> {
+        let (rows, cursor) = first_page.into_rows();
+        let later_rows = stream::try_unfold(cursor, move |cursor| async move {
+            if cursor.is_finished() {
+                return Ok(None);
+            }
+            Ok(Some(self.read_page(worker, cursor).await?.into_rows()))
+        });
+        stream::iter([Ok(rows)]).chain(later_rows)
+    }
+
+    /// Streams a row for each account of `worker` with one of `transitions`.
+    fn search_accounts(
+        self,
+        worker: usize,
+        transitions: BTreeSet<Transition>,
+    ) -> impl Stream<Item = Result<Vec<Change>, QueryError>> {
+        let first_start = (!transitions.is_empty()).then_some(0);
+        let read_page = move |start: Option<usize>| {
+            let request = start.map(|start| Request::SearchAccounts(transitions.clone(), start));
+            async move {
+                let Some(request) = request else {
+                    return Ok(None);
+                };
+                let (accounts, next_start): Chunk<(AccountId, Transition), usize> =
+                    query_worker(&self.route(), worker, Some(self.epoch), &request).await?;
+                let rows = (accounts.into_iter())
+                    .map(|(account, transition)| renames::describe_membership(account, transition));
+                Ok(Some((rows.collect(), next_start)))
+            }
+        };
+        stream::try_unfold(first_start, read_page)
+    }
+}

@@ -1,0 +1,52 @@
+//! The ranks that one epoch changed on one worker, derived from the query history.
+
+use gyre_dataflow::Epoch;
+
+use super::RankResults;
+use crate::accounts::Chunk;
+
+/// The most changes that one page decodes.
+const MAX_VISITED_CHANGE_COUNT: usize = 1 << 17;
+
+/// Bounds the product of a page's rows and the epochs that each must undo.
+const MAX_LOOKUP_COUNT: usize = 1 << 14;
+
+/// The rank of the account at a local `index` before and after an epoch.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RankDifference {
+    pub index: u32,
+    pub previous_units: u64,
+    pub units: u64,
+}
+
+impl RankResults {
+    /// Returns some of the changes of `epoch` by at least `min_change` units, in ascending order from
+    /// `start_index`, and the `start_index` of the next page. A retired epoch 0 has none.
+    pub(crate) fn list_differences(
+        &self,
+        epoch: Epoch,
+        min_change: u64,
+        start_index: u32,
+    ) -> Chunk<RankDifference, u32> {
+        let Some(changes) = self.history.get(epoch) else {
+            return Chunk::default();
+        };
+        let mut changes = changes.iterate_from(start_index);
+        let selected: Vec<_> = (changes.by_ref().take(MAX_VISITED_CHANGE_COUNT))
+            .filter(|change| change.difference.unsigned_abs() >= min_change)
+            .take(MAX_LOOKUP_COUNT / (1 + self.history.iterate_after(epoch).count()))
+            .collect();
+        let mut ranks: Vec<_> = (selected.iter())
+            .map(|change| (change.index, self.finished.get(change.index)))
+            .collect();
+        for later_changes in self.history.iterate_after(epoch) {
+            later_changes.undo_changes(&mut ranks);
+        }
+        let rows = (selected.iter().zip(ranks)).map(|(change, (index, units))| RankDifference {
+            index,
+            previous_units: units.wrapping_sub(change.difference as u64),
+            units,
+        });
+        (rows.collect(), changes.next().map(|change| change.index))
+    }
+}

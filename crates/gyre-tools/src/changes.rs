@@ -1,0 +1,90 @@
+//! What the commands that read the change feed share.
+
+use gyre_model::api::{Change, ChangeSelection, ChangedRow};
+use serde_json::value::to_raw_value;
+
+use crate::output::{escape_json, escape_text, format_topics};
+
+/// The options that select changes.
+#[derive(clap::Args)]
+pub(crate) struct SelectionArgs {
+    /// Only the changes of these results: communities, rank, trending, or the job's own
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    results: Vec<String>,
+    /// Include the ranks that change by at least this many units in an epoch [default: none]
+    #[arg(long, value_name = "UNITS", value_parser = clap::value_parser!(u64).range(1..))]
+    min_rank_change: Option<u64>,
+}
+
+impl SelectionArgs {
+    pub fn to_selection(&self) -> ChangeSelection {
+        ChangeSelection {
+            results: self.results.clone(),
+            min_rank_change: self.min_rank_change,
+        }
+    }
+}
+
+/// The options of `watch` that add changes.
+#[derive(clap::Args)]
+pub(crate) struct WatchedChangeArgs {
+    /// Also show each epoch's changes. The next two options imply it
+    #[arg(long)]
+    changes: bool,
+    #[command(flatten)]
+    selection: SelectionArgs,
+}
+
+impl WatchedChangeArgs {
+    pub fn to_selection(&self) -> Option<ChangeSelection> {
+        let selection = self.selection.to_selection();
+        (self.changes || selection != ChangeSelection::default()).then_some(selection)
+    }
+}
+
+/// Returns an indented line that describes `change`.
+pub(crate) fn format_change(change: &Change) -> String {
+    match change {
+        Change::Reset => "  all results start over".to_owned(),
+        Change::Rename {
+            previous_community,
+            community,
+        } => {
+            format!("  community {previous_community}: renamed to {community}")
+        }
+        Change::Added { account } => format!("  account {account}: added"),
+        Change::Removed { account } => format!("  account {account}: removed"),
+        Change::Membership {
+            account,
+            previous_community,
+            community,
+        } => {
+            format!("  account {account}: community {previous_community} -> {community}")
+        }
+        Change::Rescale { units_per_seed } => format!("  units_per_seed: {units_per_seed}"),
+        Change::Rank {
+            account,
+            previous_rank_units,
+            rank_units,
+        } => {
+            format!("  account {account}: rank {previous_rank_units} -> {rank_units} units")
+        }
+        Change::Trending {
+            community,
+            trending,
+        } => {
+            format!(
+                "  community {community}: trending [{}]",
+                format_topics(trending)
+            )
+        }
+        Change::ResultRemoved(row) => format_row('-', row),
+        Change::ResultAdded(row) => format_row('+', row),
+    }
+}
+
+fn format_row(sign: char, row: &ChangedRow) -> String {
+    let [key, value] = [&row.key, &row.value]
+        .map(|json| escape_json(&to_raw_value(json).expect("a Value is serializable")));
+    format!("  {sign} {} {key}: {value}", escape_text(&row.result))
+}

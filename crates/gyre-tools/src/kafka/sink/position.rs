@@ -1,0 +1,147 @@
+//! Finds the last committed epoch in the sink's partition.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use gyre_model::Epoch;
+use gyre_model::api::JobSummary;
+use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::error::KafkaError;
+use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
+use serde::{Deserialize, Serialize};
+
+use super::Destination;
+use crate::kafka::consumer::WarningPrinter;
+use crate::kafka::properties::{add_consumer_properties, describe_config_error};
+use crate::kafka::{REQUEST_TIMEOUT, RETRY_DELAY};
+use crate::parallel::run_blocking;
+
+/// The number of offsets in the first search from the end. It doubles while they are all aborted.
+const FIRST_SEARCH_LENGTH: i64 = 1024;
+
+/// Skipping a large aborted transaction yields no record for a long time.
+const RECORD_TIMEOUT: Duration = Duration::from_secs(900);
+
+/// The last record of each epoch.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(super) struct EpochMarker {
+    pub epoch: Epoch,
+    end: bool,
+    /// Distinguishes the epoch from that of another cluster.
+    sealed_at: Option<jiff::Timestamp>,
+}
+
+impl From<JobSummary> for EpochMarker {
+    fn from(summary: JobSummary) -> Self {
+        Self {
+            epoch: summary.epoch,
+            end: true,
+            sealed_at: summary.sealed_at,
+        }
+    }
+}
+
+pub(super) enum Position {
+    /// The partition has never had a committed record.
+    Empty,
+    /// The partition has no committed record, and Kafka has deleted earlier ones.
+    Deleted,
+    After(EpochMarker),
+}
+
+/// Reads the position in `destination`, whose earlier writers must have been fenced.
+pub(super) async fn read_position(
+    config: &ClientConfig,
+    destination: &Destination,
+) -> Result<Position> {
+    let (mut config, destination) = (config.clone(), destination.clone());
+    add_consumer_properties(&mut config, "sink");
+    config.set("fetch.wait.max.ms", "10");
+    run_blocking(move || {
+        let reader = PartitionReader::new(&mut config, &destination, "read_committed")?;
+        let end_offset = PartitionReader::new(&mut config, &destination, "read_uncommitted")?
+            .fetch_offsets()?
+            .end;
+        reader.search_backward(reader.wait_for_stable_offset(end_offset)?)
+    })
+    .await
+}
+
+struct PartitionReader<'a> {
+    consumer: BaseConsumer<WarningPrinter>,
+    destination: &'a Destination,
+}
+
+impl<'a> PartitionReader<'a> {
+    fn new(
+        config: &mut ClientConfig,
+        destination: &'a Destination,
+        isolation: &str,
+    ) -> Result<Self> {
+        let consumer =
+            (config.set("isolation.level", isolation)).create_with_context(WarningPrinter);
+        Ok(Self {
+            consumer: consumer.map_err(describe_config_error)?,
+            destination,
+        })
+    }
+
+    fn fetch_offsets(&self) -> Result<Range<i64>> {
+        let Destination { topic, partition } = self.destination;
+        let (start, end) = (self.consumer).fetch_watermarks(topic, *partition, REQUEST_TIMEOUT)?;
+        Ok(start..end)
+    }
+
+    /// Returns the offsets once no transaction is open before `end_offset`. An open one would hide
+    /// the committed records that follow it.
+    fn wait_for_stable_offset(&self, end_offset: i64) -> Result<Range<i64>> {
+        let started_at = Instant::now();
+        loop {
+            let offsets = self.fetch_offsets()?;
+            if offsets.end >= end_offset {
+                return Ok(offsets);
+            }
+            anyhow::ensure!(
+                started_at.elapsed() < REQUEST_TIMEOUT,
+                "another producer has a transaction open at offset {}; use a partition that only the \
+                 sink writes to",
+                offsets.end
+            );
+            std::thread::sleep(RETRY_DELAY);
+        }
+    }
+
+    fn search_backward(&self, mut offsets: Range<i64>) -> Result<Position> {
+        let mut length = FIRST_SEARCH_LENGTH;
+        while !offsets.is_empty() {
+            let start = offsets.start.max(offsets.end - length);
+            if let Some(value) = self.read_last_value(start)? {
+                return Ok(Position::After(serde_json::from_slice(&value).ok().context(
+                    "its last record does not end an epoch; use a partition that only the sink writes to",
+                )?));
+            }
+            (offsets.end, length) = (start, 2 * length);
+        }
+        Ok(if offsets.start == 0 {
+            Position::Empty
+        } else {
+            Position::Deleted
+        })
+    }
+
+    /// Returns the value of the last committed record from `offset` on.
+    fn read_last_value(&self, offset: i64) -> Result<Option<Vec<u8>>> {
+        let Destination { topic, partition } = self.destination;
+        let mut assignment = TopicPartitionList::new();
+        assignment.add_partition_offset(topic, *partition, Offset::Offset(offset))?;
+        self.consumer.assign(&assignment)?;
+        let mut value = None;
+        loop {
+            match (self.consumer.poll(RECORD_TIMEOUT)).ok_or(KafkaError::NoMessageReceived)? {
+                Err(KafkaError::PartitionEOF(_)) => return Ok(value),
+                record => value = Some(record?.payload().unwrap_or_default().to_vec()),
+            }
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! The change feed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gyre_model::api::{Change, ExportLine};
+use gyre_model::{AccountId, TopicCount};
+use serde_json::{Value, json};
+
+use crate::queries::EXAMPLE_EPOCH_1;
+use crate::support::*;
+
+pub fn sort_rows(mut rows: Vec<Value>) -> Vec<Value> {
+    let parse_row = |row: &Value| serde_json::from_value::<Change>(row.clone()).unwrap();
+    rows.sort_by_cached_key(|row| format!("{:?}", parse_row(row)));
+    rows
+}
+
+/// Returns the sorted changes of `epoch`.
+pub fn get_changes(api: &Api, epoch: u64, query: &str) -> Vec<Value> {
+    let reply = api.get_after_rebuild(&format!("/v1/epochs/{epoch}/changes?{query}"));
+    let mut rows = reply.expect_json_lines();
+    assert_eq!(rows.pop(), Some(json!({"end": true})));
+    sort_rows(rows)
+}
+
+/// The results as a consumer of the feed holds them.
+#[derive(Debug, Default, PartialEq)]
+pub struct Mirror {
+    /// The community and the rank of each account with an edge or a rank.
+    accounts: BTreeMap<AccountId, (AccountId, u64)>,
+    topics: BTreeMap<AccountId, Vec<TopicCount>>,
+}
+
+impl Mirror {
+    pub fn export(api: &Api, epoch: u64) -> Self {
+        let mut mirror = Self::default();
+        let reply = api.get_after_rebuild(&format!("/v1/epochs/{epoch}/export"));
+        for line in reply.expect_json_lines() {
+            match serde_json::from_value(line).unwrap() {
+                ExportLine::Account {
+                    account,
+                    community,
+                    rank_units,
+                } => {
+                    mirror.accounts.insert(account, (community, rank_units));
+                }
+                ExportLine::Community {
+                    community,
+                    trending,
+                } => {
+                    mirror.topics.insert(community, trending);
+                }
+                ExportLine::End { .. } => {}
+            }
+        }
+        mirror
+    }
+
+    pub fn apply_event(&mut self, event: &Value) {
+        let changes: Vec<Change> = serde_json::from_value(event["changes"].clone()).unwrap();
+        let renames = BTreeMap::from_iter(changes.iter().map_while(|change| match *change {
+            Change::Rename {
+                previous_community,
+                community,
+            } => Some((previous_community, community)),
+            _ => None,
+        }));
+        for (community, _) in self.accounts.values_mut() {
+            *community = *renames.get(community).unwrap_or(community);
+        }
+        for change in changes {
+            match change {
+                Change::Reset => *self = Self::default(),
+                Change::Added { account } => {
+                    _ = self.accounts.entry(account).or_insert((account, 0))
+                }
+                Change::Membership {
+                    account, community, ..
+                } => {
+                    self.accounts.entry(account).or_default().0 = community;
+                }
+                Change::Rank {
+                    account,
+                    previous_rank_units,
+                    rank_units,
+                } => {
+                    let units = &mut self.accounts.entry(account).or_insert((account, 0)).1;
+                    assert_eq!(std::mem::replace(units, rank_units), previous_rank_units);
+                }
+                Change::Trending {
+                    community,
+                    trending,
+                } => drop(self.topics.insert(community, trending)),
+                _ => {}
+            }
+        }
+        let members = self
+            .accounts
+            .iter()
+            .filter(|&(&account, row)| row.0 != account);
+        let names = BTreeSet::from_iter(members.map(|(_, row)| row.0));
+        self.accounts
+            .retain(|_, row| row.1 > 0 || names.contains(&row.0));
+        self.topics.retain(|_, topics| !topics.is_empty());
+    }
+}
+
+#[test]
+fn worked_example_has_the_documented_changes() {
+    let cluster = Cluster::start_worked_example();
+    let api = cluster.get_api(1);
+    api.post("/v1/events", EXAMPLE_EPOCH_1).expect_json();
+    api.complete_epoch();
+    let rank = json!({"type": "rank", "account": "1", "previous_rank_units": 12572804, "rank_units": 6052919});
+    let expected = [
+        json!({"type": "rename", "previous_community": "4", "community": "1"}),
+        json!({"type": "trending", "community": "1", "trending": [{"topic": "café", "count": 1}, {"topic": "rust", "count": 1}]}),
+        json!({"type": "trending", "community": "9", "trending": [{"topic": "rust", "count": 1}]}),
+    ];
+    assert_eq!(get_changes(&api, 1, ""), expected);
+    assert_eq!(
+        get_changes(&api, 1, "results=rank&min_rank_change=6519885"),
+        [rank]
+    );
+    let rescale = json!({"type": "rescale", "units_per_seed": 4194304});
+    assert_eq!(get_changes(&api, 0, "results=rank"), [rescale]);
+    let output = cluster.run_client(0, "watch --changes --from-epoch 1 --count 1");
+    assert!(output.contains("community 4: renamed to 1"), "{output}");
+
+    for (path, expected) in [
+        ("epochs/1/changes?min_rank_change=0", "at least 1"),
+        ("epochs/1/changes?results=topics", "\"trending\""),
+        (
+            "epochs/1/changes?results=trending&min_rank_change=1",
+            "rank among the results",
+        ),
+        ("subscribe?min_rank_change=1", "changes=true"),
+    ] {
+        let message = api
+            .get(&format!("/v1/{path}"))
+            .expect_error(400, "invalid_request");
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn feed_that_resumes_on_another_node_turns_one_export_into_a_later_one() {
+    let cluster = Cluster::start("[trending]\nwindow_epochs = 5");
+    let apis = cluster.list_apis(3);
+    apis[0].wait_until_healthy(3);
+    let load = Load::start(apis.clone());
+    load.wait_for_progress(&apis[0]);
+    let first_epoch = apis[0].complete_epochs(1);
+    let mut mirror = Mirror::export(&apis[0], first_epoch);
+
+    let query = "changes=true&min_rank_change=1";
+    let mut subscription = apis[0].subscribe(query, Some(first_epoch));
+    let mut events: Vec<_> = subscription.by_ref().take(10).collect();
+    cluster.kill_node(0);
+    events.extend(subscription);
+    let last_epoch = events.last().unwrap().id.unwrap_or(first_epoch) + 30;
+    while events.last().unwrap().id != Some(last_epoch) {
+        // A worker that is being restored can end the stream with an `error` event.
+        events.retain(|event| event.name == "complete");
+        let last_id = events.last().unwrap().id.unwrap();
+        events.extend(
+            apis[1]
+                .subscribe(query, Some(last_id))
+                .take((last_epoch - last_id) as usize),
+        );
+    }
+    assert!(
+        events
+            .iter()
+            .map(|it| it.id.unwrap())
+            .eq(first_epoch + 1..=last_epoch)
+    );
+    events
+        .iter()
+        .for_each(|event| mirror.apply_event(&event.data));
+    assert_eq!(mirror, Mirror::export(&apis[2], last_epoch));
+}
+
+#[test]
+fn client_downloads_the_changes_that_exceed_an_event() {
+    let edges: String = (0..50_000)
+        .map(|index| format!("{index} {}\n", index % 7))
+        .collect();
+    let files = [("edges", edges.as_str()), ("job.toml", MANUAL_SEAL_JOB)];
+    let cluster = Cluster::start_with_files(1, &files, "--edges edges --job job.toml");
+    let api = cluster.get_api(0);
+    let event = api.subscribe("changes=true", None).next().unwrap().data;
+    assert_eq!(
+        (event.get("changes"), &event["changes_omitted"]),
+        (None, &json!(true))
+    );
+
+    let output = cluster.run_client(0, "watch --changes --count 1 --json");
+    let mut mirror = Mirror::default();
+    mirror.apply_event(&output.parse().unwrap());
+    assert!(mirror == Mirror::export(&api, 0));
+}
