@@ -13,6 +13,9 @@ use super::spill::{SpillFiles, SpillLocation};
 /// Bounds the memory that an epoch wastes if it has fewer rounds than expected.
 const MAX_RESERVED_ROUNDS: usize = 48;
 
+/// A batch of this length costs more to receive twice than its faster sender would save.
+pub const MIN_LARGE_BATCH_LENGTH: usize = 64 << 10;
+
 enum Payload {
     Resident(Bytes),
     Spilled(SpillLocation),
@@ -20,6 +23,7 @@ enum Payload {
 
 struct RetainedBatch {
     hop: u8,
+    is_large: bool,
     payload: Payload,
 }
 
@@ -94,6 +98,7 @@ impl BatchLog {
         self.resident.push_back((receiver, position, payload.len()));
         let batch = RetainedBatch {
             hop,
+            is_large: payload.len() >= MIN_LARGE_BATCH_LENGTH,
             payload: Payload::Resident(payload),
         };
         let previous = self
@@ -118,6 +123,11 @@ impl BatchLog {
                 rounds.keys().map(move |&round| Position { epoch, round })
             })
             .skip_while(move |&position| position < start)
+    }
+
+    /// Returns whether the retained batch for `receiver` at `position` is large.
+    pub fn is_large(&self, receiver: usize, position: Position) -> bool {
+        self.batches.get(receiver, position).is_large
     }
 
     /// Returns the hop and payload of the retained batch for `receiver` at `position`.

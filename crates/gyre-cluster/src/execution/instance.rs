@@ -4,7 +4,7 @@ use gyre_dataflow::prefetch::prefetch;
 use gyre_dataflow::{Batch, Epoch, Worker, WorkerError, WorkerEvent, WorkerStatistics};
 
 use super::activity::Activity;
-use super::batch_log::BatchLog;
+use super::batch_log::{BatchLog, MIN_LARGE_BATCH_LENGTH};
 use super::failure::JobFailure;
 use super::feed::InputFeed;
 use super::metrics::WorkerMetrics;
@@ -151,13 +151,14 @@ impl Instance {
             self.publisher.release_through(epoch)?;
             self.received_digests.release_through(epoch);
         }
-        let is_permanent = view.workers[self.index].primary == self.context.node_id
-            || view.get_copy_count(&self.context.cluster) > 1;
-        let list_instances = |&neighbor: &usize| {
-            let nodes = view.workers[neighbor]
-                .instances()
-                .take(if is_permanent { 2 } else { 1 });
-            nodes.map(move |node| (neighbor, node))
+        let own_role = usize::from(view.workers[self.index].primary != self.context.node_id);
+        let is_permanent = own_role == 0 || view.get_copy_count(&self.context.cluster) > 1;
+        let list_instances = |&sender: &usize| {
+            let placement = &view.workers[sender];
+            let has_two_sources = is_permanent && placement.copy.is_some();
+            let nodes = placement.instances().take(1 + usize::from(has_two_sources));
+            (nodes.enumerate())
+                .map(move |(role, node)| ((sender, node), has_two_sources && role != own_role))
         };
         self.subscriber
             .set_sources(self.senders.iter().flat_map(list_instances));
@@ -214,12 +215,15 @@ impl Instance {
             ExchangeMessage::Subscribe {
                 session,
                 position,
+                skips_large_batches,
                 digests,
             } => {
                 if let Some(digests) = digests {
                     self.expected_digests.add_digests(from, session, digests);
                 }
-                return Ok(self.publisher.subscribe(from, session, position));
+                return Ok(self
+                    .publisher
+                    .subscribe(from, session, position, skips_large_batches));
             }
             ExchangeMessage::Started => {
                 self.subscriber.renew_subscriptions(|source| source == from)
@@ -239,6 +243,11 @@ impl Instance {
                         continue;
                     };
                     self.publisher.acknowledge_round(from, position);
+                    if payload.len() >= MIN_LARGE_BATCH_LENGTH
+                        && position >= self.progress.get_position_for(from.0, &self.worker)
+                    {
+                        self.subscriber.record_large_batch(from);
+                    }
                     self.received_digests
                         .add_batch(from.0, position, &payload)
                         .map_err(Fatal::new)?;
@@ -335,13 +344,7 @@ impl Instance {
         {
             feed.grant_credit(position.epoch, outbox);
         }
-        let get_position = |sender| match own_group.contains(&sender) {
-            true => position,
-            false => Position {
-                round: self.worker.get_link_position(sender),
-                ..position
-            },
-        };
+        let get_position = |sender| self.progress.get_position_for(sender, &self.worker);
         self.subscriber
             .send_subscriptions(get_position, &self.received_digests, outbox);
         let is_interrupted = outcome == RunOutcome::Interrupted;
@@ -370,6 +373,9 @@ impl Instance {
     pub fn renew_stalled_subscriptions(&mut self, now: Instant) {
         if self.progress.is_stalled(now) {
             let waiting = self.worker.oldest_epoch_waiting();
+            for &sender in waiting.senders() {
+                self.subscriber.set_substitute(sender, true);
+            }
             self.subscriber
                 .renew_subscriptions(|(worker, _)| waiting.senders().contains(&worker));
         }

@@ -77,6 +77,8 @@ pub enum ExchangeMessage {
         session: u64,
         /// The round that the subscriber's oldest epoch in flight has reached.
         position: Position,
+        /// Whether the subscriber gets large batches from the other instance, and needs only small ones.
+        skips_large_batches: bool,
         /// What the subscriber has received of each epoch that can be replayed, from any instance.
         /// It is absent if the message only grants credit.
         digests: Option<Vec<(Epoch, BatchDigest)>>,

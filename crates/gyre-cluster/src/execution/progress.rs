@@ -44,6 +44,17 @@ impl ProgressMonitor {
         self.position
     }
 
+    /// Returns the position before which `worker` needs no batch of `sender`.
+    pub fn get_position_for(&self, sender: usize, worker: &Worker) -> Position {
+        match worker.group().workers().contains(&sender) {
+            true => self.position,
+            false => Position {
+                epoch: worker.oldest_unretired_epoch(),
+                round: worker.get_link_position(sender),
+            },
+        }
+    }
+
     /// Records that the worker has sent a batch at `position`.
     pub fn record_batch(&mut self, position: Position, hop: usize) {
         if hop == Batch::LINK_HOP {

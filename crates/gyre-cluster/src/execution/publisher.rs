@@ -30,6 +30,8 @@ struct Subscription {
     /// The subscriber needs no batch before this position.
     position: Position,
     unsent: SortedMap<Position, ()>,
+    /// The large batches that were not sent, while the subscriber skips those.
+    skipped: Option<Vec<Position>>,
     /// The size of each batch that was sent and is not known to be consumed.
     outstanding: SortedMap<Position, u64>,
     outstanding_byte_count: u64,
@@ -50,6 +52,19 @@ impl Subscription {
         self.position = self.position.max(position);
         self.unsent.drain(..self.position).for_each(drop);
         self.acknowledge_range(..self.position);
+        if let Some(skipped) = &mut self.skipped {
+            skipped.retain(|&it| it >= self.position);
+        }
+    }
+
+    fn set_skipping(&mut self, skips_large_batches: bool) {
+        if skips_large_batches {
+            self.skipped.get_or_insert_default();
+        } else {
+            for position in self.skipped.take().into_iter().flatten() {
+                self.unsent.insert(position, ());
+            }
+        }
     }
 
     /// The next two rounds of the subscriber's oldest epoch always have credit. That epoch waits
@@ -112,11 +127,18 @@ impl Publisher {
     /// checkpoint, and restores it as soon as its view says so.
     ///
     /// Returns `false` if the subscriber needs batches that were discarded for lack of space.
-    pub fn subscribe(&mut self, subscriber: InstanceId, session: u64, position: Position) -> bool {
+    pub fn subscribe(
+        &mut self,
+        subscriber: InstanceId,
+        session: u64,
+        position: Position,
+        skips_large_batches: bool,
+    ) -> bool {
         if let Some(subscription) = self.subscriptions.get_mut(&subscriber)
             && subscription.session == session
         {
             subscription.advance_position(position);
+            subscription.set_skipping(skips_large_batches);
             subscription.has_requested_credit = false;
             return true;
         }
@@ -131,6 +153,7 @@ impl Publisher {
             session,
             position,
             unsent,
+            skipped: skips_large_batches.then(Vec::new),
             outstanding: SortedMap::default(),
             outstanding_byte_count: 0,
             has_requested_credit: false,
@@ -188,6 +211,12 @@ impl Publisher {
                 && subscription.has_credit(position)
             {
                 subscription.unsent.remove(&position);
+                if let Some(skipped) = &mut subscription.skipped
+                    && self.retention.log.is_large(worker, position)
+                {
+                    skipped.push(position);
+                    continue;
+                }
                 let (hop, data) = self.retention.log.read_batch(worker, position)?;
                 let size = (data.len() + BATCH_OVERHEAD) as u64;
                 subscription.outstanding.insert(position, size);
@@ -272,7 +301,7 @@ mod tests {
             0..2,
             Retention::new(BatchLog::new(spill_files, u64::MAX), u64::MAX),
         );
-        publisher.subscribe(SUBSCRIBER, 0, Position::start_of(0));
+        publisher.subscribe(SUBSCRIBER, 0, Position::start_of(0), false);
         publisher
     }
 
@@ -341,17 +370,29 @@ mod tests {
             (vec![(0, 0), (0, 1)], false)
         );
 
-        publisher.subscribe(SUBSCRIBER, 0, Position { epoch: 0, round: 2 });
+        publisher.subscribe(SUBSCRIBER, 0, Position { epoch: 0, round: 2 }, false);
         assert_eq!(
             send_batches(&mut publisher, Tick::Always),
             (vec![(0, 2), (0, 3)], true)
         );
 
-        publisher.subscribe(SUBSCRIBER, 0, Position { epoch: 1, round: 1 });
+        publisher.subscribe(SUBSCRIBER, 0, Position { epoch: 1, round: 1 }, false);
         assert_eq!(
             send_batches(&mut publisher, Tick::Always),
             (vec![(2, 0)], false)
         );
+    }
+
+    #[test]
+    fn skipped_batches_are_sent_once_the_subscriber_needs_them() {
+        let mut publisher = create_publisher();
+        publisher.subscribe(SUBSCRIBER, 0, Position::start_of(0), true);
+        for (round, length) in (0..).zip([1 << 20, 8, 1 << 20]) {
+            publish(&mut publisher, 0, round, length);
+        }
+        assert_eq!(send_batches(&mut publisher, Tick::Always).0, [(0, 1)]);
+        publisher.subscribe(SUBSCRIBER, 0, Position { epoch: 0, round: 2 }, false);
+        assert_eq!(send_batches(&mut publisher, Tick::Always).0, [(0, 2)]);
     }
 
     #[test]

@@ -7,7 +7,7 @@ use bytes::{Bytes, BytesMut};
 use super::publisher::InstanceId;
 use super::replay_check::ReceivedDigests;
 use super::{ExchangeMessage, Fragment, Position};
-use crate::{Address, Outbox};
+use crate::{Address, NodeId, Outbox};
 
 /// The state of the subscription to one instance.
 #[derive(Default)]
@@ -15,6 +15,10 @@ struct Source {
     /// The position in the last `Subscribe`, or `None` if one has to be sent.
     subscribed_position: Option<Position>,
     needs_credit: bool,
+    /// Whether the sender's other instance should provide the large batches.
+    is_secondary: bool,
+    /// Whether it has failed to, so that this one has to send them.
+    is_substitute: bool,
 }
 
 /// The receiving side of an instance's exchange with its grid neighbors.
@@ -39,10 +43,41 @@ impl Subscriber {
         }
     }
 
-    /// Replaces the instances to subscribe to.
-    pub fn set_sources(&mut self, instances: impl Iterator<Item = InstanceId>) {
-        let keep_state = |instance| (instance, self.sources.remove(&instance).unwrap_or_default());
+    /// Replaces the instances to subscribe to. Each comes with whether it is secondary.
+    pub fn set_sources(&mut self, instances: impl Iterator<Item = (InstanceId, bool)>) {
+        let keep_state = |(instance, is_secondary)| {
+            let source =
+                (self.sources.remove(&instance)).filter(|it| it.is_secondary == is_secondary);
+            (
+                instance,
+                source.unwrap_or(Source {
+                    is_secondary,
+                    ..Source::default()
+                }),
+            )
+        };
         self.sources = instances.map(keep_state).collect();
+    }
+
+    /// Lets the secondary instance of `sender` start or stop sending large batches.
+    pub fn set_substitute(&mut self, sender: usize, is_substitute: bool) {
+        let instances = (sender, NodeId(0))..=(sender, NodeId(u32::MAX));
+        for (_, source) in self.sources.range_mut(instances) {
+            if source.is_secondary && source.is_substitute != is_substitute {
+                (source.is_substitute, source.subscribed_position) = (is_substitute, None);
+            }
+        }
+    }
+
+    /// Records that `instance` has delivered a large batch in time.
+    pub fn record_large_batch(&mut self, instance: InstanceId) {
+        if self
+            .sources
+            .get(&instance)
+            .is_some_and(|it| !it.is_secondary)
+        {
+            self.set_substitute(instance.0, false);
+        }
     }
 
     /// Repeats the subscription to each source for which `may_be_lost` returns `true`.
@@ -108,6 +143,7 @@ impl Subscriber {
                 let message = ExchangeMessage::Subscribe {
                     session: self.session,
                     position,
+                    skips_large_batches: source.is_secondary && !source.is_substitute,
                     digests: (source.subscribed_position.is_none())
                         .then(|| received.list_digests(worker)),
                 };
@@ -125,7 +161,6 @@ impl Subscriber {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::NodeId;
 
     #[test]
     fn fragments_of_a_former_source_are_assembled() {
@@ -141,10 +176,10 @@ mod tests {
             subscriber.assemble_batch(former_source, fragment)
         };
         let mut subscriber = Subscriber::new(0, 0);
-        subscriber.set_sources([former_source].into_iter());
+        subscriber.set_sources([(former_source, false)].into_iter());
         for epoch in 0..2 {
             assert_eq!(receive_fragment(&mut subscriber, epoch, 0), None);
-            subscriber.set_sources([source].into_iter());
+            subscriber.set_sources([(source, false)].into_iter());
             let payload = receive_fragment(&mut subscriber, epoch, 1);
             assert_eq!(payload.as_deref(), Some(&[0, 1][..]), "epoch {epoch}");
         }
