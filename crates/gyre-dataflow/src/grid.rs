@@ -32,18 +32,23 @@ impl Grid {
 
     /// Returns the grid of exactly `worker_count` workers with the lowest [`Self::round_cost`].
     pub fn for_worker_count(worker_count: usize) -> Self {
+        Self::with_hop_cost(worker_count, HOP_COST)
+    }
+
+    /// Returns the cheapest grid of `worker_count` workers if a hop costs `hop_cost` neighbors.
+    pub fn with_hop_cost(worker_count: usize, hop_cost: usize) -> Self {
         (2..worker_count)
             .take_while(|length| length * length <= worker_count)
             .filter(|length| worker_count.is_multiple_of(*length))
             .map(|length| {
-                let mut grid = Self::for_worker_count(worker_count / length);
+                let mut grid = Self::with_hop_cost(worker_count / length, hop_cost);
                 grid.dimensions.push(length);
                 grid.dimensions
                     .sort_unstable_by(|left, right| right.cmp(left));
                 grid
             })
             .chain([Self::new(&[worker_count])])
-            .min_by_key(|grid| (grid.round_cost(), grid.hop_count()))
+            .min_by_key(|grid| (grid.compute_cost(hop_cost), grid.hop_count()))
             .expect("the direct grid is always a candidate")
     }
 
@@ -62,9 +67,13 @@ impl Grid {
 
     /// Returns the modeled cost of one round to one worker, in socket writes.
     pub fn round_cost(&self) -> usize {
+        self.compute_cost(HOP_COST)
+    }
+
+    fn compute_cost(&self, hop_cost: usize) -> usize {
         self.dimensions
             .iter()
-            .map(|length| length - 1 + HOP_COST)
+            .map(|length| length - 1 + hop_cost)
             .sum()
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Dataflow, DecodeError, Epoch, Partitioner};
+use crate::{Dataflow, DecodeError, Epoch, LayoutRequest, Partitioner, WorkerLayout};
 
 /// A program that every worker of a cluster runs.
 pub trait Job: Send + Sync + 'static {
@@ -20,6 +20,13 @@ pub trait Job: Send + Sync + 'static {
     ///
     /// Every worker must build the same graph in the same order.
     fn build(&self, dataflow: &Dataflow) -> Box<dyn QueryHandler>;
+
+    /// Returns the layouts with several groups that suit `request`, fastest first. A new cluster
+    /// takes the first that fits its machines, and otherwise runs one group.
+    fn list_layouts(&self, request: &LayoutRequest) -> Vec<WorkerLayout> {
+        _ = request;
+        Vec::new()
+    }
 
     /// Returns the variant of this job that continues from a snapshot of the input.
     ///

@@ -28,6 +28,19 @@ pub struct WorkerLayout {
     regions: Vec<RegionLayout>,
 }
 
+/// What a job [chooses its layouts](crate::Job::list_layouts) for.
+#[derive(Clone, Copy, Debug)]
+pub struct LayoutRequest {
+    /// The number of consecutive workers that share a machine.
+    pub workers_per_node: usize,
+    /// The memory of a machine, divided by `workers_per_node`.
+    pub worker_memory_bytes: u64,
+    /// The expected size of the graph.
+    pub edge_count: u64,
+    /// The expected rate of the input.
+    pub events_per_second: u64,
+}
+
 /// Workers that share their rounds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WorkerGroup {

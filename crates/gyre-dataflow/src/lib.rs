@@ -65,7 +65,7 @@ pub use graph::{
 };
 pub use grid::Grid;
 pub use job::{EpochInput, InputBatch, Job, QueryError, QueryHandler, QueryTransport};
-pub use layout::{RegionLayout, WorkerGroup, WorkerLayout};
+pub use layout::{LayoutRequest, RegionLayout, WorkerGroup, WorkerLayout};
 pub use operator::{Context, Operator};
 pub use partition::Partitioner;
 pub use progress::insert_minimal;

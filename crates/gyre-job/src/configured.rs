@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gyre_dataflow::{Dataflow, DecodeError, Epoch, GraphError, Grid, Job, QueryHandler, Worker};
+use gyre_dataflow::{Dataflow, DecodeError, Epoch, GraphError, Grid, Job, LayoutRequest, QueryHandler, Worker, WorkerLayout};
 use gyre_model::api::ResultTotals;
 use gyre_model::{EventFormat, JobSettings};
 use gyre_social::SocialJob;
@@ -195,6 +195,13 @@ impl Job for ConfiguredJob {
         build(&mut builder);
         results::build_summary(dataflow, &builder.results, social_summaries.as_ref());
         Box::new(ResultHandler::new(builder.results, social_handler))
+    }
+
+    fn list_layouts(&self, request: &LayoutRequest) -> Vec<WorkerLayout> {
+        match self.application.event_format {
+            EventFormat::Social => SocialJob::new(self.settings.clone()).list_layouts(request),
+            EventFormat::Json(_) => Vec::new(),
+        }
     }
 
     fn resume_from_snapshot(

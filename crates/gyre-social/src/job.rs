@@ -4,8 +4,8 @@ use std::num::NonZero;
 use std::sync::Arc;
 
 use gyre_dataflow::{
-    Dataflow, DecodeError, Epoch, Job, Partitioner, QueryError, QueryHandler, QueryTransport,
-    Stream,
+    Dataflow, DecodeError, Epoch, Job, LayoutRequest, Partitioner, QueryError, QueryHandler,
+    QueryTransport, Stream, WorkerLayout,
 };
 use gyre_model::{JobSettings, SummaryContent};
 
@@ -121,6 +121,10 @@ impl Job for SocialJob {
         ];
         identity.extend(self.settings.list_result_settings());
         identity
+    }
+
+    fn list_layouts(&self, request: &LayoutRequest) -> Vec<WorkerLayout> {
+        crate::layouts::list_layouts(request)
     }
 
     fn build(&self, dataflow: &Dataflow) -> Box<dyn QueryHandler> {

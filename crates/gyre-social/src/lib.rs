@@ -14,6 +14,7 @@ mod changes;
 pub mod communities;
 pub mod graph;
 mod job;
+mod layouts;
 pub mod rank;
 mod reader;
 mod remote;

@@ -24,3 +24,4 @@ pub use connection::ConnectionArgs;
 pub use demo::{load_demo_graph, run_demo_load};
 pub use input::{EdgeListArgs, read_job_settings, read_text};
 pub use output::{print_diagnostic, print_outcome};
+pub use workload_args::parse_count;

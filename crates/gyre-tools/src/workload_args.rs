@@ -67,7 +67,7 @@ fn build_scenario_parser() -> impl TypedValueParser<Value = Scenario> {
 }
 
 /// Parses a count such as `3750`, `40M`, `1.5m` or `2B`.
-pub(crate) fn parse_count(text: &str) -> Result<u64, &'static str> {
+pub fn parse_count(text: &str) -> Result<u64, &'static str> {
     let text = text.replace('_', "").to_ascii_lowercase();
     let (number, exponent) = [('k', 3), ('m', 6), ('b', 9), ('g', 9)]
         .into_iter()

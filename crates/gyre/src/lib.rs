@@ -61,6 +61,7 @@ mod group_options;
 mod hosts;
 mod init;
 mod job_file;
+mod layout_plan;
 mod logging;
 mod membership;
 mod node;

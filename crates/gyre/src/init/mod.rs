@@ -17,8 +17,10 @@ use self::sizing::{choose_compute_node_count, find_cheaper_node_count};
 use crate::address::NodeAddress;
 use crate::bundle::{BootstrapConfig, Bundle};
 use crate::files::write_text;
+use crate::group_options::GroupOptions;
 use crate::hosts::parse_hosts;
 use crate::job_file::{check_new_job, configure_job};
+use crate::layout_plan::SizingOptions;
 use crate::node::ServerFile;
 use crate::options::{check_load_options, choose_workers_per_node};
 use crate::process::get_program_name;
@@ -54,7 +56,9 @@ pub struct InitCommand {
     #[arg(long, value_name = "LENGTHS", value_delimiter = ',')]
     grid: Vec<usize>,
     #[command(flatten)]
-    groups: crate::group_options::GroupOptions,
+    groups: GroupOptions,
+    #[command(flatten)]
+    sizing: SizingOptions,
     /// The job file
     #[arg(long, value_name = "FILE")]
     job: Option<PathBuf>,
@@ -103,13 +107,6 @@ impl InitCommand {
                 node_count.min(layout.worker_count().div_ceil(workers_per_node) * copy_count);
         }
         let worker_count = active_count * workers_per_node;
-        if self.groups.groups.is_empty()
-            && let Some(better_count) = find_cheaper_node_count(active_count, workers_per_node)
-        {
-            print_diagnostic(format_args!(
-                "warning: {worker_count} workers form a grid with many neighbors per worker; --compute-nodes {better_count} would send far fewer packets"
-            ));
-        }
         let indexes = interleave_zones((0..node_count).collect(), |&index| zones[index].as_ref());
         let founders = (0..node_count).map(|index| NodeDescriptor {
             zone: zones[index].clone(),
@@ -139,8 +136,26 @@ impl InitCommand {
             bootstrap_config.cluster.grid = Grid::new(&self.grid);
         }
 
-        (self.groups).configure_cluster(&mut bootstrap_config.cluster, &*job)?;
-        let worker_count = bootstrap_config.cluster.worker_count();
+        let (cluster, spare_count) = (&mut bootstrap_config.cluster, self.spares.unwrap_or(0));
+        let is_planned = self.groups.groups.is_empty()
+            && self.grid.is_empty()
+            && self.compute_nodes.is_none()
+            && self
+                .sizing
+                .plan_cluster(cluster, &*job, spare_count, self.groups.copies);
+        if !is_planned {
+            self.groups.configure_cluster(cluster, &*job)?;
+            if self.groups.groups.is_empty()
+                && let Some(better_count) = find_cheaper_node_count(active_count, workers_per_node)
+            {
+                print_diagnostic(format_args!(
+                    "warning: {worker_count} workers form a grid with many neighbors per worker; --compute-nodes {better_count} would send far fewer packets"
+                ));
+            }
+        }
+        let (worker_count, active_count) =
+            (cluster.worker_count(), node_count - cluster.count_spares());
+        let layout = describe_layout(cluster);
         if !self.insecure {
             write_certificates(&bundle, &addresses)?;
         }
@@ -162,7 +177,7 @@ impl InitCommand {
             false => format!("nodes {node_count}, spares {other_count}"),
         };
         print_outcome(format_args!(
-            "Created {output}: {roles}, workers {worker_count}. It holds secrets.\n"
+            "Created {output}: {roles}, workers {worker_count}{layout}. It holds secrets.\n"
         ))?;
         print_outcome(format_args!(
             "Copy it to each host, and run there:\n  {} node --bundle {output} --data-dir DIR\n",
@@ -221,4 +236,27 @@ fn write_certificates(bundle: &Bundle, addresses: &[NodeAddress]) -> Result<()> 
     }
     write_text(&bundle.certificate_path(), &authority.certificate)?;
     bundle.write_authority(&authority)
+}
+
+/// Returns the options that give the groups and copies of `cluster`, unless it has one of each.
+fn describe_layout(cluster: &ClusterConfig) -> String {
+    if cluster.regions.is_empty() && cluster.copy_count == 1 {
+        return String::new();
+    }
+    let lengths = Vec::from_iter(cluster.grid.dimensions().iter().map(usize::to_string));
+    let regions: String = (cluster.regions.iter())
+        .map(|it| {
+            format!(
+                " --group {}={}x{}",
+                it.name,
+                it.group_count,
+                it.grid.worker_count()
+            )
+        })
+        .collect();
+    format!(
+        " (--group base={}{regions} --copies {})",
+        lengths.join("x"),
+        cluster.copy_count
+    )
 }

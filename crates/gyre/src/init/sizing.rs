@@ -2,12 +2,11 @@
 
 use gyre_dataflow::Grid;
 
+use crate::layout_plan::MAX_DEDICATED_WORKERS_PER_NODE;
+
 /// From this many hosts on, a round is limited by the slowest worker rather than by computation, so
 /// only some hosts run workers by default.
 const MIN_DEDICATED_NODE_COUNT: usize = 48;
-
-/// A host with more workers has cores enough for its share of the log too.
-const MAX_DEDICATED_WORKERS_PER_NODE: usize = 2;
 
 /// Returns the default number of nodes with workers. In a large cluster of small machines that is
 /// the count with the cheapest grid between 60% and two thirds of them. With fewer, the slowest

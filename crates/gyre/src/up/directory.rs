@@ -14,6 +14,7 @@ use crate::address::NodeAddress;
 use crate::bundle::BootstrapConfig;
 use crate::files::{read_json, write_json};
 use crate::group_options::GroupOptions;
+use crate::layout_plan::SizingOptions;
 use crate::node::{ServerFile, format_directory_name, open_data_directory, parse_directory_index};
 
 const STATE_FILE: &str = "up.json";
@@ -120,6 +121,7 @@ impl ClusterDirectory {
         &self,
         layout: Layout,
         groups: &GroupOptions,
+        sizing: SizingOptions,
         job: &ConfiguredJob,
     ) -> Result<()> {
         let describe_founder =
@@ -129,7 +131,9 @@ impl ClusterDirectory {
             .collect::<Result<_>>()?;
         let worker_count = layout.node_count * layout.workers_per_node;
         let mut cluster = ClusterConfig::generate(founders, worker_count, job.identity());
-        groups.configure_cluster(&mut cluster, job)?;
+        if !(groups.groups.is_empty() && sizing.plan_cluster(&mut cluster, job, 0, groups.copies)) {
+            groups.configure_cluster(&mut cluster, job)?;
+        }
         let bootstrap_config = BootstrapConfig {
             job_file: job.settings().to_toml(),
             cluster,

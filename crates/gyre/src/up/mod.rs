@@ -68,6 +68,8 @@ pub struct UpCommand {
     #[command(flatten)]
     groups: crate::group_options::GroupOptions,
     #[command(flatten)]
+    sizing: crate::layout_plan::SizingOptions,
+    #[command(flatten)]
     runtime: RuntimeOptions,
     #[command(flatten)]
     edge_list: gyre_tools::EdgeListArgs,
@@ -87,7 +89,7 @@ impl UpCommand {
         let is_new = stored_layout.is_none();
         if is_new {
             check_new_job(&job)?;
-            directory.create_cluster(layout, &self.groups, &job)?;
+            directory.create_cluster(layout, &self.groups, self.sizing, &job)?;
         }
 
         let mut processes = NodeProcesses::default();
