@@ -108,7 +108,7 @@ impl Instance {
                 InputFeed::subscribe(context, index, store.session(), first_epoch, view, outbox)
             }),
             publisher: Publisher::new(
-                context.node_id,
+                (index, context.node_id),
                 view.generation,
                 worker.group().workers(),
                 Retention::new(log, context.settings.min_discarded_batch_bytes),

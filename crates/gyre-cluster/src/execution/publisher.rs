@@ -80,6 +80,7 @@ impl Subscription {
 
 /// The sending side of an instance's exchange with its grid neighbors.
 pub struct Publisher {
+    worker: usize,
     node: NodeId,
     generation: u64,
     /// The workers that share their rounds with this one. The others are behind links.
@@ -89,14 +90,15 @@ pub struct Publisher {
 }
 
 impl Publisher {
-    /// Creates the publisher of an instance of `generation` on `node`.
+    /// Creates the publisher of the instance of `worker` on `node`, in `generation`.
     pub fn new(
-        node: NodeId,
+        (worker, node): InstanceId,
         generation: u64,
         own_group: Range<usize>,
         retention: Retention,
     ) -> Self {
         Self {
+            worker,
             node,
             generation,
             own_group,
@@ -195,12 +197,17 @@ impl Publisher {
     }
 
     /// Sends queued batches, oldest first, and returns the payload bytes that left the node.
+    ///
+    /// Packets leave one after the other. The subscribers of the same copy therefore come first, and
+    /// each sender starts at another receiver, so that no receiver gets all of its packets last.
     pub fn send_batches(&mut self, tick: Tick, outbox: &mut Outbox) -> io::Result<u64> {
         let mut remote_byte_count = 0;
-        for (&(worker, node), subscription) in &mut self.subscriptions {
-            let Some(first) = subscription.get_first_unsent() else {
-                continue;
-            };
+        let mut pending = Vec::from_iter(
+            (self.subscriptions.iter_mut())
+                .filter_map(|(&id, it)| Some((id, it.get_first_unsent()?, it))),
+        );
+        pending.sort_by_key(|((worker, _), _, it)| (it.skipped.is_some(), worker ^ self.worker));
+        for ((worker, node), first, subscription) in pending {
             let is_remote = node != self.node;
             // Holding back a link batch would serialize the groups of a loop.
             if is_remote && self.own_group.contains(&worker) && !tick.is_due(first.epoch) {
@@ -296,7 +303,7 @@ mod tests {
         let spill_files =
             SpillFiles::open(Arc::new(SimulatedFileSystem::new(0)), 0, Default::default()).unwrap();
         let mut publisher = Publisher::new(
-            NodeId(0),
+            (0, NodeId(0)),
             0,
             0..2,
             Retention::new(BatchLog::new(spill_files, u64::MAX), u64::MAX),

@@ -4,7 +4,6 @@
 //! finish the round without all of their batches. Waiting for the last worker therefore turns one
 //! write per worker and peer into one per peer. See `journal/coordination.md`.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -16,7 +15,8 @@ const MAX_DELAY: Duration = Duration::from_millis(3);
 
 #[derive(Default)]
 struct State {
-    peers: BTreeSet<NodeId>,
+    /// In the order in which they were first added.
+    peers: Vec<NodeId>,
     deadline: Option<Instant>,
 }
 
@@ -28,15 +28,17 @@ impl DeferredWrites {
     /// Adds `peers`, and returns the time by which all must be written, if there are any.
     pub fn add_peers(&self, peers: Vec<NodeId>, now: Instant) -> Option<Instant> {
         let mut state = self.0.lock();
-        if !peers.is_empty() {
-            state.peers.extend(peers);
+        for peer in peers {
+            if !state.peers.contains(&peer) {
+                state.peers.push(peer);
+            }
             state.deadline.get_or_insert(now + MAX_DELAY);
         }
         state.deadline
     }
 
     /// Removes and returns all peers. The caller must write to them.
-    pub fn take_peers(&self) -> BTreeSet<NodeId> {
+    pub fn take_peers(&self) -> Vec<NodeId> {
         std::mem::take(&mut *self.0.lock()).peers
     }
 }

@@ -45,11 +45,11 @@ impl VertexSpace {
     }
 
     /// Returns the factor by which this cluster raises the limits on one round's records: 1 up to
-    /// 64 workers, and 4 from 129.
+    /// 16 workers, and 4 from 33.
     ///
     /// Each hop waits for the slowest worker, so a round costs a large cluster more.
     pub fn get_round_scale(self) -> usize {
-        1 << self.worker_bits.saturating_sub(6).min(2)
+        1 << self.worker_bits.saturating_sub(4).min(2)
     }
 
     /// Returns the handle of the account at `index` on `worker`.
@@ -78,7 +78,7 @@ mod tests {
     #[test]
     fn round_scale_grows_with_the_worker_count_up_to_four() {
         let scales =
-            [1, 64, 65, 128, 129, 1000].map(|count| VertexSpace::new(count).get_round_scale());
+            [1, 16, 17, 32, 33, 1000].map(|count| VertexSpace::new(count).get_round_scale());
         assert_eq!(scales, [1, 1, 2, 2, 4, 4]);
     }
 
