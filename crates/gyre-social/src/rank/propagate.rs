@@ -18,9 +18,9 @@ use super::share_writer::ShareWriter;
 use super::sources::EpochEdits;
 use super::step::{Step, StepBuffers};
 
-/// A group of its own reports its mass changes once in this many iterations, because each report
-/// costs a packet per base worker. The last report is then small.
-const REPORT_INTERVAL: u32 = 11;
+/// A group of its own reports its mass changes once in this many of its iterations, because each
+/// report costs a packet per base worker.
+const REPORT_INTERVAL: usize = 4;
 
 /// The mass changes of one worker up to `iteration` that it has not reported before.
 #[derive(Clone)]
@@ -48,8 +48,10 @@ pub(super) fn build(
         REPORT_INTERVAL
     };
     let next_iterations = rank_loop.iterations().skip(1).chain([u32::MAX]);
-    let create_stage = |(iteration, next_iteration): (u32, u32)| {
-        let is_reported = iteration / report_interval < next_iteration / report_interval;
+    let create_stage = |(position, (iteration, next_iteration)): (usize, (u32, u32))| {
+        // The epoch waits for the report of the last iteration, which therefore holds no other.
+        let is_reported =
+            (position + 1) % report_interval == 0 || next_iteration >= settings.iterations;
         (
             iteration,
             Stage {
@@ -71,6 +73,7 @@ pub(super) fn build(
         stages: rank_loop
             .iterations()
             .zip(next_iterations)
+            .enumerate()
             .map(create_stage)
             .collect(),
         min_reported_share_bytes: region.part_bytes() / 4,
