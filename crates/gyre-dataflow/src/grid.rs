@@ -70,7 +70,8 @@ impl Grid {
         self.compute_cost(HOP_COST)
     }
 
-    fn compute_cost(&self, hop_cost: usize) -> usize {
+    /// Like [`Self::round_cost`], if a hop costs as much as `hop_cost` writes.
+    pub fn compute_cost(&self, hop_cost: usize) -> usize {
         self.dimensions
             .iter()
             .map(|length| length - 1 + hop_cost)

@@ -33,9 +33,9 @@ pub fn list_layouts(request: &LayoutRequest) -> Vec<WorkerLayout> {
         1 => Grid::with_hop_cost(worker_count, HOP_COST),
         length => Grid::for_nodes(worker_count / length, length),
     };
-    let base_grid = ((min_count..=min_count + min_count / 8).step_by(width))
+    let base_grid = ((min_count..=min_count + min_count / 6).step_by(width))
         .map(create_grid)
-        .min_by_key(Grid::round_cost)
+        .min_by_key(|grid| grid.compute_cost(HOP_COST))
         .expect("the range contains min_count");
     let base = WorkerLayout::from(base_grid);
     if width == request.workers_per_node && width > 1 {
