@@ -56,6 +56,11 @@ pub struct Settings {
     /// The bytes of retained batches from which a worker discards them when its disk is short.
     /// A failure then restarts that worker too, until the next checkpoint is committed.
     pub min_discarded_batch_bytes: u64,
+    /// The bytes that a worker may have to hold of one sender's batches that it cannot process yet.
+    pub batch_window_bytes: u64,
+    /// A batch of this length comes from only one copy of its sender, because it costs more to
+    /// receive twice than the faster copy would save.
+    pub min_large_batch_bytes: u64,
     /// The most that the rebuild of one old epoch may add to the node's resident memory. Three
     /// quarters of the memory left before input is refused is a limit too, and the only one if this
     /// is 0.
@@ -113,6 +118,8 @@ impl Default for Settings {
             realtime_workers: true,
             max_resident_batch_bytes: 32 << 20,
             min_discarded_batch_bytes: 64 << 20,
+            batch_window_bytes: 4 << 20,
+            min_large_batch_bytes: 64 << 10,
             max_rebuild_bytes: 0,
             checkpoint_scrub_interval: Duration::from_secs(600),
             allow_plaintext_peers: false,

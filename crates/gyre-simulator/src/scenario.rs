@@ -166,9 +166,12 @@ impl Scenario {
     fn draw_size_limits(&mut self, random: &mut SmallRng) {
         let small_bytes = self.account_count as usize;
         self.part_bytes = NonZero::new(choose(random, &[0, small_bytes]));
+        let settings = &mut self.settings;
+        settings.batch_window_bytes = choose(random, &[256, 4 << 10, settings.batch_window_bytes]);
+        settings.min_large_batch_bytes = choose(random, &[32, settings.min_large_batch_bytes]);
         // A worker that has discarded batches restarts with its receiver, which is not confined.
         if self.profile == Profile::Overlapping && random.random_bool(0.5) {
-            self.settings.min_discarded_batch_bytes = 2 << 10;
+            settings.min_discarded_batch_bytes = 2 << 10;
         }
     }
 

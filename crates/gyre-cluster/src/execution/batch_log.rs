@@ -13,9 +13,6 @@ use super::spill::{SpillFiles, SpillLocation};
 /// Bounds the memory that an epoch wastes if it has fewer rounds than expected.
 const MAX_RESERVED_ROUNDS: usize = 48;
 
-/// A batch of this length costs more to receive twice than its faster sender would save.
-pub const MIN_LARGE_BATCH_LENGTH: usize = 64 << 10;
-
 enum Payload {
     Resident(Bytes),
     Spilled(SpillLocation),
@@ -23,7 +20,7 @@ enum Payload {
 
 struct RetainedBatch {
     hop: u8,
-    is_large: bool,
+    length: u64,
     payload: Payload,
 }
 
@@ -98,7 +95,7 @@ impl BatchLog {
         self.resident.push_back((receiver, position, payload.len()));
         let batch = RetainedBatch {
             hop,
-            is_large: payload.len() >= MIN_LARGE_BATCH_LENGTH,
+            length: payload.len() as u64,
             payload: Payload::Resident(payload),
         };
         let previous = self
@@ -125,9 +122,9 @@ impl BatchLog {
             .skip_while(move |&position| position < start)
     }
 
-    /// Returns whether the retained batch for `receiver` at `position` is large.
-    pub fn is_large(&self, receiver: usize, position: Position) -> bool {
-        self.batches.get(receiver, position).is_large
+    /// Returns the length of the retained batch for `receiver` at `position`.
+    pub fn get_length(&self, receiver: usize, position: Position) -> u64 {
+        self.batches.get(receiver, position).length
     }
 
     /// Returns the hop and payload of the retained batch for `receiver` at `position`.

@@ -4,7 +4,7 @@ use gyre_dataflow::prefetch::prefetch;
 use gyre_dataflow::{Batch, Epoch, Worker, WorkerError, WorkerEvent, WorkerStatistics};
 
 use super::activity::Activity;
-use super::batch_log::{BatchLog, MIN_LARGE_BATCH_LENGTH};
+use super::batch_log::BatchLog;
 use super::failure::JobFailure;
 use super::feed::InputFeed;
 use super::metrics::WorkerMetrics;
@@ -112,6 +112,7 @@ impl Instance {
                 view.generation,
                 worker.group().workers(),
                 Retention::new(log, context.settings.min_discarded_batch_bytes),
+                &context.settings,
             ),
             worker,
             subscriber: Subscriber::new(view.generation, store.session()),
@@ -243,7 +244,7 @@ impl Instance {
                         continue;
                     };
                     self.publisher.acknowledge_round(from, position);
-                    if payload.len() >= MIN_LARGE_BATCH_LENGTH
+                    if payload.len() as u64 >= self.context.settings.min_large_batch_bytes
                         && position >= self.progress.get_position_for(from.0, &self.worker)
                     {
                         self.subscriber.record_large_batch(from);

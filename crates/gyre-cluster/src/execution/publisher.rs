@@ -10,10 +10,7 @@ use gyre_dataflow::{Epoch, SortedMap};
 use super::retention::Retention;
 use super::tick::Tick;
 use super::{ExchangeMessage, Fragment, Position, WorkerMessage};
-use crate::{Address, NodeId, Outbox};
-
-/// The bytes that a subscriber may have to hold for batches that it cannot process yet.
-const WINDOW_BYTES: u64 = 4 << 20;
+use crate::{Address, NodeId, Outbox, Settings};
 
 /// The bytes that a batch counts as in addition to its payload.
 const BATCH_OVERHEAD: usize = 64;
@@ -69,12 +66,12 @@ impl Subscription {
 
     /// The next two rounds of the subscriber's oldest epoch always have credit. That epoch waits
     /// for no other, so a window that is full of later epochs cannot cause a deadlock.
-    fn has_credit(&self, position: Position) -> bool {
+    fn has_credit(&self, position: Position, window_bytes: u64) -> bool {
         let reserved = Position {
             round: self.position.round.saturating_add(1),
             ..self.position
         };
-        position <= reserved || self.outstanding_byte_count < WINDOW_BYTES
+        position <= reserved || self.outstanding_byte_count < window_bytes
     }
 }
 
@@ -86,6 +83,8 @@ pub struct Publisher {
     /// The workers that share their rounds with this one. The others are behind links.
     own_group: Range<usize>,
     retention: Retention,
+    window_bytes: u64,
+    min_large_batch_bytes: u64,
     subscriptions: BTreeMap<InstanceId, Subscription>,
 }
 
@@ -96,6 +95,7 @@ impl Publisher {
         generation: u64,
         own_group: Range<usize>,
         retention: Retention,
+        settings: &Settings,
     ) -> Self {
         Self {
             worker,
@@ -103,6 +103,8 @@ impl Publisher {
             generation,
             own_group,
             retention,
+            window_bytes: settings.batch_window_bytes,
+            min_large_batch_bytes: settings.min_large_batch_bytes,
             subscriptions: BTreeMap::new(),
         }
     }
@@ -215,11 +217,11 @@ impl Publisher {
             }
             let mut fragments = Vec::new();
             while let Some(position) = subscription.get_first_unsent()
-                && subscription.has_credit(position)
+                && subscription.has_credit(position, self.window_bytes)
             {
                 subscription.unsent.remove(&position);
                 if let Some(skipped) = &mut subscription.skipped
-                    && self.retention.log.is_large(worker, position)
+                    && self.retention.log.get_length(worker, position) >= self.min_large_batch_bytes
                 {
                     skipped.push(position);
                     continue;
@@ -238,7 +240,7 @@ impl Publisher {
                 });
             }
             let needs_credit = !subscription.has_requested_credit
-                && subscription.outstanding_byte_count >= WINDOW_BYTES / 2;
+                && subscription.outstanding_byte_count >= self.window_bytes / 2;
             subscription.has_requested_credit |= needs_credit;
 
             let to = Address::worker(node, self.generation, worker);
@@ -297,6 +299,7 @@ mod tests {
     use super::*;
     use crate::{Message, Output};
 
+    const WINDOW_BYTES: u64 = 4 << 20;
     const SUBSCRIBER: InstanceId = (1, NodeId(1));
 
     fn create_publisher() -> Publisher {
@@ -307,6 +310,10 @@ mod tests {
             0,
             0..2,
             Retention::new(BatchLog::new(spill_files, u64::MAX), u64::MAX),
+            &Settings {
+                batch_window_bytes: WINDOW_BYTES,
+                ..Settings::default()
+            },
         );
         publisher.subscribe(SUBSCRIBER, 0, Position::start_of(0), false);
         publisher
