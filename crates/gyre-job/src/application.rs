@@ -52,7 +52,7 @@ pub struct Application {
 impl Application {
     /// Defines the job `name`, whose events are JSON lines that deserialize as `E`.
     ///
-    /// Each worker's stream has the events of its log partition, in the order they were saved. A
+    /// Each worker's stream has the events of its log partitions, in the order they apply. A
     /// batch with a line that is not an `E` is refused, so `build` sees only valid events.
     pub fn new<E: DeserializeOwned + Clone + 'static>(
         name: &str,

@@ -8,8 +8,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
-use crate::ConfigurationError;
 use crate::results::PublishedResult;
+use crate::{ConfigurationError, SnapshotRule};
 
 const MAX_NAME_BYTES: usize = 64;
 
@@ -24,6 +24,7 @@ pub struct JobBuilder<'a> {
     pub(crate) social_results: Option<gyre_social::ResultStreams>,
     /// The first invalid declaration.
     pub(crate) error: Option<ConfigurationError>,
+    pub(crate) snapshot_rule: Option<SnapshotRule>,
 }
 
 impl<'a> JobBuilder<'a> {
@@ -35,6 +36,7 @@ impl<'a> JobBuilder<'a> {
             results: Vec::new(),
             social_results: None,
             error: None,
+            snapshot_rule: None,
         }
     }
 
@@ -72,7 +74,7 @@ impl<'a> JobBuilder<'a> {
 
     /// Returns the value of `key` in the job file's `[parameters]` table, or else `default`.
     ///
-    /// Parameters determine results, so they are fixed when a cluster is created. A value that is
+    /// Parameters determine results, so only `gyre deploy` changes them in a cluster. A value that is
     /// not a `T`, or a key that the job does not read, makes the job file invalid.
     ///
     /// ```

@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 
-use gyre_dataflow::{Dataflow, DecodeError, Epoch, GraphError, Grid, Job, LayoutRequest, QueryHandler, Worker, WorkerLayout};
+use gyre_dataflow::{
+    Dataflow, DecodeError, Epoch, GraphError, Grid, Job, LayoutRequest, QueryHandler, Worker,
+    WorkerLayout,
+};
 use gyre_model::api::ResultTotals;
 use gyre_model::{EventFormat, JobSettings};
 use gyre_social::SocialJob;
 
 use crate::results::{self, ResultHandler};
-use crate::{Application, JobBuilder, ResultReader};
+use crate::{Application, JobBuilder, ResultReader, SnapshotRule};
 
 /// The version of the checkpoint tables and exchanged records of this crate and of
 /// `gyre-collections`, and of the summary payload.
@@ -63,6 +66,8 @@ pub struct ConfiguredJob {
     settings: JobSettings,
     identity: Vec<(String, String)>,
     results: Vec<ResultReader>,
+    snapshot_rule: Option<SnapshotRule>,
+    social_job: SocialJob,
 }
 
 impl Application {
@@ -121,7 +126,18 @@ impl Application {
             let graph_hash = format!("{:016x}", dataflow.hash_graph());
             identity.push(("operator_graph".to_owned(), graph_hash));
         }
+        let snapshot_rule = match self.event_format {
+            EventFormat::Json(_) => builder.snapshot_rule,
+            EventFormat::Social => (builder.snapshot_rule.map(|it| it.window_epochs))
+                .or(self.is_built_in().then_some(1))
+                .map(|window_epochs| SnapshotRule {
+                    window_epochs: window_epochs.max(settings.trending.window_epochs),
+                    classify_event: None,
+                }),
+        };
         let job = ConfiguredJob {
+            snapshot_rule,
+            social_job: SocialJob::new(settings.clone()),
             application: self.clone(),
             settings,
             identity,
@@ -155,6 +171,11 @@ impl ConfiguredJob {
         (self.application.configure(settings)).map_err(|error| error.to_string())
     }
 
+    /// Returns how a snapshot can replace old input, unless the job needs it from epoch 0.
+    pub fn snapshot_rule(&self) -> Option<&SnapshotRule> {
+        self.snapshot_rule.as_ref()
+    }
+
     /// Returns the named results, in the order they were published.
     pub fn results(&self) -> &[ResultReader] {
         &self.results
@@ -181,7 +202,7 @@ impl Job for ConfiguredJob {
     }
 
     fn build(&self, dataflow: &Dataflow) -> Box<dyn QueryHandler> {
-        let social_job = SocialJob::new(self.settings.clone());
+        let social_job = &self.social_job;
         let Some(build) = &self.application.build else {
             return social_job.build(dataflow);
         };
@@ -209,12 +230,18 @@ impl Job for ConfiguredJob {
         epoch: Epoch,
         stored_output: &[u8],
     ) -> Result<Arc<dyn Job>, DecodeError> {
-        if !self.application.is_built_in() {
+        if self.snapshot_rule.is_none() {
             return Err(DecodeError::new(
-                "named results need the input from epoch 0",
+                "this build of the job does not enable snapshots",
             ));
         }
-        SocialJob::new(self.settings.clone()).resume_from_snapshot(epoch, stored_output)
+        let mut job =
+            (self.application.configure(self.settings.clone())).map_err(DecodeError::new)?;
+        if let EventFormat::Social = self.application.event_format {
+            Arc::get_mut(&mut job).expect("job is new").social_job =
+                self.social_job.resume(epoch, stored_output)?;
+        }
+        Ok(job)
     }
 
     fn reconfigure(&self, job_file: &str) -> Result<Arc<dyn Job>, String> {
@@ -222,14 +249,12 @@ impl Job for ConfiguredJob {
     }
 
     fn is_from_same_input(&self, stored_output: &[u8], output: &[u8]) -> bool {
-        !self.application.is_built_in()
-            || SocialJob::new(self.settings.clone()).is_from_same_input(stored_output, output)
+        !self.application.is_built_in() || self.social_job.is_from_same_input(stored_output, output)
     }
 
     fn is_output_expected(&self, stored_output: &[u8], output: &[u8]) -> bool {
-        let social_job = || SocialJob::new(self.settings.clone());
         stored_output == output
             || self.application.is_built_in()
-                && social_job().is_output_expected(stored_output, output)
+                && self.social_job.is_output_expected(stored_output, output)
     }
 }

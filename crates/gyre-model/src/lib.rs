@@ -31,7 +31,7 @@ pub use event::{
 };
 pub use json_lines::{
     EventFormat, JSON_LINES_CONTENT_TYPE, JsonEvents, LineError, parse_json_line, parse_json_lines,
-    parse_typed_lines,
+    parse_typed_lines, split_typed_lines,
 };
 pub use settings::{
     EpochSettings, JobSettings, RankSettings, RetentionSettings, SettingsError, TrendingSettings,

@@ -31,7 +31,9 @@ pub use connection::{ReplyBudget, TlsError, create_tls_acceptor, serve};
 pub use epoch_request::CompleteEpoch;
 pub use epochs::EpochTracker;
 pub use error::ApiError;
-pub use history::{EpochSource, History, InputCompactor, InputFolding, RebuildMethod, Replica};
+pub use history::{
+    EpochFolding, EpochSource, History, InputCompactor, InputFolding, RebuildMethod, Replica,
+};
 pub use job::{EncodedBatch, JobApi, JobContext, Subscription};
 pub use routes::{
     ClusterDescription, ServerConfig, convert_regions, create_router, describe_regions,

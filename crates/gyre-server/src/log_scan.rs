@@ -9,7 +9,7 @@ use gyre_cluster::input::{ReadRequest, SavedBatch};
 use gyre_cluster::{NodeHandle, NodeId};
 use gyre_model::Epoch;
 
-use crate::ApiError;
+use crate::{ApiError, JobContext};
 
 const MAX_CONCURRENT_READS: usize = 16;
 
@@ -127,4 +127,27 @@ impl LogScan {
         }
         Ok(Some((scan.partition, batch)))
     }
+}
+
+/// Returns the requested epochs that every partition has sealed, so that none is read in part.
+pub(crate) async fn resolve_epochs(
+    JobContext { node, epochs, .. }: &JobContext,
+    from_epoch: Option<Epoch>,
+    to_epoch: Option<Epoch>,
+) -> Result<RangeInclusive<Epoch>, ApiError> {
+    let from_epoch = from_epoch.unwrap_or_else(|| epochs.get_oldest_epoch());
+    epochs.check_retained(from_epoch)?;
+    let announced_epoch = epochs.get_last_announced().map(|summary| summary.epoch);
+    let to_epoch = match to_epoch {
+        None => epochs.get_latest(false).await?.epoch,
+        Some(epoch) if to_epoch <= announced_epoch => epoch,
+        Some(epoch) => match (node.count_sealed_epochs().await).map_err(ApiError::from_log_read)? {
+            0 => return Ok(RangeInclusive::new(1, 0)),
+            sealed_count => epoch.min(sealed_count - 1),
+        },
+    };
+    // The epochs after a pinned one may be pruned.
+    (from_epoch..=to_epoch.min(epochs.get_oldest_epoch()))
+        .try_for_each(|epoch| epochs.check_retained(epoch))?;
+    Ok(from_epoch..=to_epoch)
 }

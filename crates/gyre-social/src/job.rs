@@ -48,6 +48,24 @@ impl SocialJob {
         }
     }
 
+    /// Implements [`Job::resume_from_snapshot`].
+    ///
+    /// # Errors
+    ///
+    /// Fails unless `stored_output` starts with a summary.
+    pub fn resume(&self, epoch: Epoch, stored_output: &[u8]) -> Result<Self, DecodeError> {
+        let summary = SummaryContent::decode(stored_output).map_err(DecodeError::new)?;
+        let resumed_units = Some(rank::ResumedUnits {
+            last_epoch: epoch,
+            // It is 0 only without seeds, and then a pinned value has no effect.
+            units_per_seed: summary.units_per_seed.max(1),
+        });
+        Ok(Self {
+            resumed_units,
+            ..self.clone()
+        })
+    }
+
     /// Makes the job [split](Dataflow::set_part_bytes) its work at `part_bytes`, for tests.
     #[must_use]
     pub fn with_part_bytes(self, part_bytes: Option<NonZero<usize>>) -> Self {
@@ -138,16 +156,7 @@ impl Job for SocialJob {
         epoch: Epoch,
         stored_output: &[u8],
     ) -> Result<Arc<dyn Job>, DecodeError> {
-        let summary = SummaryContent::decode(stored_output).map_err(DecodeError::new)?;
-        let resumed_units = Some(rank::ResumedUnits {
-            last_epoch: epoch,
-            // It is 0 only without seeds, and then a pinned value has no effect.
-            units_per_seed: summary.units_per_seed.max(1),
-        });
-        Ok(Arc::new(Self {
-            resumed_units,
-            ..self.clone()
-        }))
+        Ok(Arc::new(self.resume(epoch, stored_output)?))
     }
 
     fn is_output_expected(&self, stored_output: &[u8], output: &[u8]) -> bool {

@@ -75,7 +75,7 @@ mod up;
 pub use command_line::run;
 pub use gyre_collections::{self as collections, Arrangement, Collection, Data, Keyed, Time};
 pub use gyre_dataflow::{self as dataflow, Epoch, Stream};
-pub use gyre_job::{Account, Application, JobBuilder, Social, testing, upsert};
+pub use gyre_job::{Account, Application, EventEffect, JobBuilder, Social, testing, upsert};
 pub use gyre_model::AccountId;
 
 #[cfg(feature = "global-allocator")]

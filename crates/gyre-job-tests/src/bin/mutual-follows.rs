@@ -6,6 +6,7 @@ use gyre::dataflow::{Route, Stream};
 
 fn main() -> std::process::ExitCode {
     gyre::run(Application::extend_social("mutual", |social, job| {
+        social.enable_snapshots(job, 1);
         let region = job.dataflow().new_region("mutual");
         let follows = Collection::from(social.follows().link_to(&region, Route::to(|_| 0)));
         let reversed = follows.map(|(source, target)| (target, source));

@@ -1,6 +1,6 @@
-//! The job of the stored clusters. It has an operator with each kind of state, and must not change.
+//! The job of the stored clusters. It has an operator with each kind of state, and those must not change.
 
-use gyre::{Application, Collection, JobBuilder, Keyed, Stream, upsert};
+use gyre::{Application, Collection, EventEffect, JobBuilder, Keyed, Stream, upsert};
 
 /// The source, the target and the length of a link. Without a length, the link is removed.
 type Link = (u32, u32, Option<u32>);
@@ -24,6 +24,10 @@ fn build(events: Stream<Link>, job: &mut JobBuilder) {
     job.publish("distance", &distances);
     let sources = Collection::from(events.map(|(source, ..)| (source, 1)));
     job.publish("recent_event_count", &sources.window(3).count());
+    job.enable_snapshots(&events, 3, |(source, target, length)| match length {
+        Some(_) => EventEffect::Assign((source, target)),
+        None => EventEffect::Remove((source, target)),
+    });
 }
 
 fn main() -> std::process::ExitCode {

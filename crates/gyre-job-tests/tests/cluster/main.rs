@@ -5,6 +5,7 @@ mod failures;
 mod history;
 mod identity;
 mod results;
+mod snapshots;
 mod stored_clusters;
 
 use serde_json::{Value, json};

@@ -10,7 +10,7 @@ use serde::Deserialize;
 use serde::de::{Deserializer, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
-pub use self::typed::{EventFormat, JsonEvents, parse_typed_lines};
+pub use self::typed::{EventFormat, JsonEvents, parse_typed_lines, split_typed_lines};
 use crate::text_format::parse_account_id;
 use crate::{AccountId, BatchWriter, GraphEvent};
 

@@ -41,17 +41,21 @@ impl JsonEvents {
     }
 }
 
+/// Returns each line of `body` that is not blank, without a byte order mark, and its number.
+pub fn split_typed_lines(body: &[u8]) -> impl Iterator<Item = (&[u8], usize)> {
+    (body.split(|&byte| byte == b'\n').zip(1..))
+        .map(|(line, number)| (line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line), number))
+        .filter(|(line, _)| !line.trim_ascii().is_empty())
+}
+
 /// Parses each line of `body` as an `E`. Blank lines, CRLF and a byte order mark are ignored.
 pub fn parse_typed_lines<E: DeserializeOwned>(
     body: &[u8],
 ) -> impl Iterator<Item = Result<E, LineError>> {
-    (body.split(|&byte| byte == b'\n').zip(1..))
-        .map(|(line, number)| (line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line), number))
-        .filter(|(line, _)| !line.trim_ascii().is_empty())
-        .map(|(line, line_number)| {
-            serde_json::from_slice(line).map_err(|error| LineError {
-                line_number,
-                reason: describe_json_error(&error),
-            })
+    split_typed_lines(body).map(|(line, line_number)| {
+        serde_json::from_slice(line).map_err(|error| LineError {
+            line_number,
+            reason: describe_json_error(&error),
         })
+    })
 }

@@ -8,18 +8,30 @@ use gyre_model::Epoch;
 
 use crate::ApiError;
 
+/// The size at which a compactor ends a batch.
+pub(crate) const BATCH_BYTES: usize = 1 << 20;
+
 /// How the results of an old epoch are computed again.
 pub enum RebuildMethod {
     /// Compacts the input, and runs it as one epoch. The time follows the size of the state, and
     /// pruning frees the input log.
-    Fold(Box<dyn InputFolding>),
-    /// Runs the job on every epoch from 0, with the cluster's grid and partitions. It suits any
-    /// job, but the time follows the length of the history, and the input log is never freed.
-    Replay(Arc<dyn Job>),
+    Fold(Box<dyn EpochFolding>),
+    /// Runs the job on every epoch, with one shard per partition. It suits any job. Without a folding
+    /// it starts from epoch 0, and the input log is never freed. With one, it starts at the window.
+    Replay(Arc<dyn Job>, Option<Box<dyn InputFolding>>),
 }
 
-/// Folds the input of epochs 0 to N into one epoch that has the results of epoch N, on any number
-/// of workers.
+impl RebuildMethod {
+    /// Returns how the input is compacted, if it can be.
+    pub(super) fn folding(&self) -> Option<&dyn InputFolding> {
+        match self {
+            Self::Fold(folding) => Some(&**folding),
+            Self::Replay(_, folding) => folding.as_deref(),
+        }
+    }
+}
+
+/// Compacts the input of many epochs, on any number of shards.
 pub trait InputFolding: Send + Sync + 'static {
     /// Returns the first epoch whose input matters separately to `epoch` or to a later one.
     ///
@@ -39,7 +51,10 @@ pub trait InputFolding: Send + Sync + 'static {
 
     /// Creates a compactor for the events of some keys.
     fn create_compactor(&self) -> Box<dyn InputCompactor>;
+}
 
+/// Folds the input of epochs 0 to N, the window included, into one epoch with the results of epoch N.
+pub trait EpochFolding: InputFolding {
     /// Returns a job whose epoch 0, given the compacted input, has the results of `summary`.
     fn create_job(&self, summary: &Summary) -> Result<Arc<dyn Job>, ApiError>;
 

@@ -34,12 +34,14 @@ use parking_lot::Mutex;
 
 use self::coordinator::Coordinator;
 use self::host::Host;
-pub use self::method::{InputCompactor, InputFolding, RebuildMethod};
+pub(crate) use self::method::BATCH_BYTES;
+pub use self::method::{EpochFolding, InputCompactor, InputFolding, RebuildMethod};
 use self::placement::find_coordinator;
 use self::protocol::{Plan, Request};
 pub use self::replica::Replica;
 use self::retention::InputPruner;
 use crate::calls::{CallRouter, call_node};
+use crate::results::KeyedFolding;
 use crate::settings::configure_job_at;
 use crate::social::SocialFolding;
 use crate::{ApiError, EpochTracker};
@@ -63,7 +65,7 @@ pub(crate) struct Environment {
 }
 
 impl Environment {
-    /// Returns whether the job's input can be folded, whatever its settings are.
+    /// Returns whether the job's input is folded into one epoch, whatever its settings are.
     fn is_folded(&self) -> bool {
         self.first_job.application().is_built_in()
     }
@@ -71,9 +73,15 @@ impl Environment {
     /// Returns the method for the job version that `view` has for `epoch`.
     fn select_method(&self, view: &ClusterView, epoch: Epoch) -> Result<RebuildMethod, ApiError> {
         let job = configure_job_at(&self.first_job, view, epoch)?;
-        Ok(match self.is_folded() {
-            true => RebuildMethod::Fold(Box::new(SocialFolding(job.settings().clone()))),
-            false => RebuildMethod::Replay(job),
+        let Some(rule) = job.snapshot_rule().cloned() else {
+            return Ok(RebuildMethod::Replay(job, None));
+        };
+        let mut social_folding = Box::new(SocialFolding(job.settings().clone()));
+        social_folding.0.trending.window_epochs = rule.window_epochs;
+        Ok(match rule.classify_event {
+            None if self.is_folded() => RebuildMethod::Fold(social_folding),
+            None => RebuildMethod::Replay(job, Some(social_folding)),
+            Some(_) => RebuildMethod::Replay(job, Some(Box::new(KeyedFolding(rule)))),
         })
     }
 }

@@ -12,9 +12,9 @@ use gyre_model::api::{PruneProgress, SnapshotState};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use super::MAINTENANCE_INTERVAL;
 use super::coordinator::{Coordinator, is_retryable};
 use super::protocol::{Goal, Request};
-use super::{MAINTENANCE_INTERVAL, RebuildMethod};
 use crate::ApiError;
 use crate::calls::call_node;
 use crate::log_scan::find_reader;
@@ -48,18 +48,10 @@ impl InputPruner {
     pub fn get_progress(&self, first_stored_epoch: Epoch) -> Result<PruneProgress, ApiError> {
         let attempt = (self.last_attempt.lock().clone()).filter(|it| it.0 >= first_stored_epoch);
         let stall_cause = self.coordinator.stall_cause.lock().clone();
-        let (snapshot, reason) = match (
-            self.coordinator.environment.is_folded(),
-            stall_cause,
-            attempt,
-        ) {
-            (false, ..) => {
-                let reason = "a job with results of its own needs its input from epoch 0";
-                (SnapshotState::Idle, Some(reason.to_owned()))
-            }
-            (_, Some(cause), _) => (SnapshotState::Failed, Some(cause.to_string())),
-            (_, None, Some((_, outcome))) => outcome,
-            (_, None, None) => (SnapshotState::Running, None),
+        let (snapshot, reason) = match (stall_cause, attempt) {
+            (Some(cause), _) => (SnapshotState::Failed, Some(cause.to_string())),
+            (None, Some((_, outcome))) => outcome,
+            (None, None) => (SnapshotState::Running, None),
         };
         let first_log_epoch = self.coordinator.get_view()?.get_first_log_epoch();
         Ok(PruneProgress {
@@ -84,16 +76,7 @@ impl InputPruner {
             };
             let first_stored_epoch = view.get_first_stored_epoch();
             if Instant::now() >= attempt_time {
-                let method = self
-                    .coordinator
-                    .environment
-                    .select_method(&view, first_stored_epoch);
-                let Ok(RebuildMethod::Fold(folding)) = method else {
-                    return;
-                };
-                let next_epoch = (folding.get_window_start(first_stored_epoch))
-                    .min(view.get_first_window_epoch());
-                let result = snapshotter.update_snapshot(&view, next_epoch).await;
+                let result = snapshotter.update_snapshot(&view).await;
                 outcome = result.unwrap_or_else(|error| {
                     tracing::warn!(%error, "cannot write a snapshot, so the log keeps the pruned input");
                     if is_retryable(&error) {
@@ -118,15 +101,20 @@ struct Snapshotter<'a> {
 }
 
 impl Snapshotter<'_> {
-    /// Replaces the input before `next_epoch` with a snapshot, if there is enough of it.
-    async fn update_snapshot(
-        &mut self,
-        view: &ClusterView,
-        next_epoch: Epoch,
-    ) -> Result<Outcome, ApiError> {
+    /// Replaces the input before the windows of all stored epochs with a snapshot, if there is enough.
+    async fn update_snapshot(&mut self, view: &ClusterView) -> Result<Outcome, ApiError> {
         let environment = &self.coordinator.environment;
         let first_epoch = view.get_first_log_epoch();
         let explain = |state, reason: &str| Ok((state, Some(reason.to_owned())));
+        let method = environment.select_method(view, view.get_first_stored_epoch())?;
+        let Some(folding) = method.folding() else {
+            return explain(
+                SnapshotState::Idle,
+                "a job that does not enable snapshots needs its input from epoch 0",
+            );
+        };
+        let next_epoch = (folding.get_window_start(view.get_first_stored_epoch()))
+            .min(view.get_first_window_epoch());
         if next_epoch <= first_epoch {
             return Ok((SnapshotState::Idle, None));
         }

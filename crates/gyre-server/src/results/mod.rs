@@ -1,5 +1,7 @@
 //! The API of a user's job: its events and named results, and the social job's API if it extends it.
 
+mod events;
+mod folding;
 mod queries;
 mod subscription;
 
@@ -16,13 +18,16 @@ use gyre_model::{BATCH_CONTENT_TYPE, EventFormat};
 use serde::Serialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
+use tokio::sync::Semaphore;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub(crate) use self::folding::KeyedFolding;
 use self::subscription::ResultSubscription;
 use crate::extract::Query;
 use crate::job::{convert_seal_time, reject_event};
 use crate::settings::{JobParameters, find_job_settings};
+use crate::social::MAX_CONCURRENT_DOWNLOADS;
 use crate::{
     ApiError, EncodedBatch, EpochSource, EpochTracker, JobApi, JobContext, Scope, SocialApi,
     Subscription,
@@ -37,6 +42,7 @@ pub(crate) struct ResultsApi {
 struct Results {
     context: JobContext,
     job: Arc<ConfiguredJob>,
+    download_limit: Arc<Semaphore>,
 }
 
 impl Results {
@@ -90,7 +96,11 @@ impl ResultsApi {
         let is_social = matches!(job.application().event_format(), EventFormat::Social);
         Self {
             social: is_social.then(|| SocialApi::new(context.clone(), job.settings().clone())),
-            results: Arc::new(Results { context, job }),
+            results: Arc::new(Results {
+                context,
+                job,
+                download_limit: Arc::new(Semaphore::new(MAX_CONCURRENT_DOWNLOADS)),
+            }),
         }
     }
 }
@@ -145,7 +155,10 @@ impl JobApi for ResultsApi {
         let state = Arc::clone(&self.results);
         match &self.social {
             Some(social) => routes.with_state(state).merge(social.create_routes()),
-            None => routes.routes(routes!(get_job_settings)).with_state(state),
+            None => routes
+                .routes(routes!(get_job_settings))
+                .routes(routes!(events::read_events))
+                .with_state(state),
         }
     }
 }

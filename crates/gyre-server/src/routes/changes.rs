@@ -36,7 +36,7 @@ pub(super) async fn list_changes(
     let feed = &server.change_feed;
     let lines = (feed.open_lines(&summary, feed.parse_selection(parameters)?)).await?;
     let lines = lines.chain(stream::iter([Ok(format!("{END_OF_CHANGES}\n").into())]));
-    let permit = reserve_download(&feed.download_limit, 1)?;
+    let permit = reserve_download(&feed.download_limit, 0)?;
     let body = stream_chunks(JSON_LINES_CONTENT_TYPE, lines.boxed(), permit, budget).await?;
     Ok(([("gyre-epoch", summary.epoch.to_string())], body))
 }

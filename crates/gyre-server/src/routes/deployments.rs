@@ -205,7 +205,7 @@ fn build_request(
         }
         None => Arc::clone(&current_job),
     };
-    let (settings, has_snapshots) = (job.settings(), job.application().is_built_in());
+    let (settings, has_snapshots) = (job.settings(), job.snapshot_rule().is_some());
     let mut job_file = None;
     if job.identity() != current_job.identity() {
         let is_pinned = |settings: &JobSettings| settings.rank.units_per_seed.is_some();
@@ -240,10 +240,8 @@ fn build_request(
         copy_count,
         node_count,
         job_file,
-        window_epochs: if has_snapshots {
-            settings.trending.window_epochs
-        } else {
-            Epoch::MAX
-        },
+        window_epochs: job
+            .snapshot_rule()
+            .map_or(Epoch::MAX, |it| it.window_epochs),
     })
 }

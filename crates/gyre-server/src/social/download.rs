@@ -17,7 +17,7 @@ use super::Social;
 use crate::{ApiError, ReplyBudget};
 
 /// Bounds the memory of a node's downloads.
-pub(super) const MAX_CONCURRENT_DOWNLOADS: usize = 16;
+pub(crate) const MAX_CONCURRENT_DOWNLOADS: usize = 16;
 
 /// A download counts once more for this many buffered pages of the log, of about 1 MiB each.
 const PAGES_PER_DOWNLOAD: usize = 32;
@@ -33,18 +33,18 @@ impl Social {
         &self,
         page_count: usize,
     ) -> Result<OwnedSemaphorePermit, ApiError> {
-        let weight = MAX_CONCURRENT_DOWNLOADS.min(1 + page_count / PAGES_PER_DOWNLOAD);
-        reserve_download(&self.download_limit, weight as u32)
+        reserve_download(&self.download_limit, page_count)
     }
 }
 
-/// Takes `weight` permits of `limit`, or returns a 429 error.
+/// Takes the permits of `limit` for a download that buffers `page_count` pages, or returns a 429 error.
 pub(crate) fn reserve_download(
     limit: &Arc<Semaphore>,
-    weight: u32,
+    page_count: usize,
 ) -> Result<OwnedSemaphorePermit, ApiError> {
+    let weight = MAX_CONCURRENT_DOWNLOADS.min(1 + page_count / PAGES_PER_DOWNLOAD);
     Arc::clone(limit)
-        .try_acquire_many_owned(weight)
+        .try_acquire_many_owned(weight as u32)
         .map_err(|_| {
             let message = "this node already serves as many downloads as it can";
             ApiError::new(ErrorCode::Overloaded, message)

@@ -1,6 +1,5 @@
 //! The saved events.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -17,8 +16,8 @@ use super::account_events::search_log;
 use super::download::{format_json_lines, stream_chunks};
 use super::{Social, decode_batch};
 use crate::extract::Query;
-use crate::log_scan::{BatchKind, LogScan};
-use crate::{ApiError, JobContext, ReplyBudget};
+use crate::log_scan::{BatchKind, LogScan, resolve_epochs};
+use crate::{ApiError, ReplyBudget};
 
 /// The number of saved events that are converted to JSON in one step.
 const EVENTS_PER_CHUNK: usize = 2048;
@@ -123,29 +122,6 @@ pub(super) async fn read_events(
             .await
         }
     }
-}
-
-/// Returns the requested epochs that every partition has sealed, so that none is read in part.
-async fn resolve_epochs(
-    JobContext { node, epochs, .. }: &JobContext,
-    from_epoch: Option<Epoch>,
-    to_epoch: Option<Epoch>,
-) -> Result<RangeInclusive<Epoch>, ApiError> {
-    let from_epoch = from_epoch.unwrap_or_else(|| epochs.get_oldest_epoch());
-    epochs.check_retained(from_epoch)?;
-    let announced_epoch = epochs.get_last_announced().map(|summary| summary.epoch);
-    let to_epoch = match to_epoch {
-        None => epochs.get_latest(false).await?.epoch,
-        Some(epoch) if to_epoch <= announced_epoch => epoch,
-        Some(epoch) => match (node.count_sealed_epochs().await).map_err(ApiError::from_log_read)? {
-            0 => return Ok(RangeInclusive::new(1, 0)),
-            sealed_count => epoch.min(sealed_count - 1),
-        },
-    };
-    // The epochs after a pinned one may be pruned.
-    (from_epoch..=to_epoch.min(epochs.get_oldest_epoch()))
-        .try_for_each(|epoch| epochs.check_retained(epoch))?;
-    Ok(from_epoch..=to_epoch)
 }
 
 fn frame_batch(partition: usize, batch: &SavedBatch) -> Vec<u8> {

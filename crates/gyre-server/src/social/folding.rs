@@ -12,9 +12,8 @@ use hashbrown::HashSet;
 use serde::{Deserialize, Serialize};
 
 use super::decode_batch;
-use crate::{ApiError, InputCompactor, InputFolding};
-
-const BATCH_BYTES: usize = 1 << 20;
+use crate::history::BATCH_BYTES;
+use crate::{ApiError, EpochFolding, InputCompactor, InputFolding};
 
 /// An event on its way to a compactor.
 #[derive(Serialize, Deserialize)]
@@ -101,7 +100,9 @@ impl InputFolding for SocialFolding {
     fn create_compactor(&self) -> Box<dyn InputCompactor> {
         Box::new(Compactor::default())
     }
+}
 
+impl EpochFolding for SocialFolding {
     fn create_job(&self, summary: &Summary) -> Result<Arc<dyn Job>, ApiError> {
         Ok(SocialJob::new(self.0.clone()).resume_from_snapshot(0, &summary.payload)?)
     }

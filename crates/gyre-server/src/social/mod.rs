@@ -26,7 +26,9 @@ use tokio::sync::Semaphore;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub(crate) use self::download::{format_json_lines, reserve_download, stream_chunks};
+pub(crate) use self::download::{
+    MAX_CONCURRENT_DOWNLOADS, format_json_lines, reserve_download, stream_chunks,
+};
 pub(crate) use self::folding::SocialFolding;
 use self::provisional::ProvisionalFeed;
 use self::subscription::SocialSubscription;
@@ -83,7 +85,7 @@ impl SocialApi {
             provisional_feed: ProvisionalFeed::start(context.node.clone()),
             context,
             first_top_k: settings.trending.top_k,
-            download_limit: Arc::new(Semaphore::new(download::MAX_CONCURRENT_DOWNLOADS)),
+            download_limit: Arc::new(Semaphore::new(MAX_CONCURRENT_DOWNLOADS)),
         }))
     }
 }

@@ -47,7 +47,7 @@ pub struct InitCommand {
     /// with one or two workers each, and otherwise all]
     #[arg(long, value_name = "N", conflicts_with = "spares")]
     compute_nodes: Option<NonZero<usize>>,
-    /// The workers on each host that runs any. The total is fixed for the cluster's lifetime
+    /// The workers on each host that runs any
     /// [default: one per core of this machine, up to 8]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     workers_per_node: Option<u8>,

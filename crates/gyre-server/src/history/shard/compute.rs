@@ -9,7 +9,7 @@ use gyre_model::api::{ErrorCode, RebuildPhase};
 
 use super::Shard;
 use crate::log_scan::{BatchKind, LogScan};
-use crate::{ApiError, InputFolding};
+use crate::{ApiError, EpochFolding, InputFolding};
 
 /// A replay takes and discards a checkpoint this often, because operators remember their changes
 /// until the next one.
@@ -28,7 +28,7 @@ impl Shard {
     /// Runs the folded job with this shard's `batches` as its only epoch.
     pub(super) async fn compute_folded_epoch(
         &mut self,
-        folding: &dyn InputFolding,
+        folding: &dyn EpochFolding,
         batches: Vec<InputBatch>,
     ) -> Result<Worker, ApiError> {
         let summary = self.plan.task.summary.clone();
@@ -46,17 +46,40 @@ impl Shard {
         Ok(worker)
     }
 
-    /// Runs `job` on this shard's partition, from epoch 0 through `last_epoch`.
+    /// Runs `job` on this shard's partition through `last_epoch`. With `folding`, one epoch with the
+    /// compacted input replaces those before the window.
     pub(super) async fn replay_epochs(
         &mut self,
         job: &dyn Job,
+        folding: Option<&dyn InputFolding>,
         last_epoch: Epoch,
     ) -> Result<Worker, ApiError> {
         let node = self.environment.node.clone();
         let max_epochs_in_flight = node.settings().max_epochs_in_flight as Epoch;
-        let mut scan =
-            LogScan::open(node, vec![self.index], 0..=last_epoch, BatchKind::Events).await?;
-        let mut worker = self.create_worker(job);
+        let summary = self.plan.task.summary.clone();
+        let first_epoch = folding.map_or(0, |it| it.get_window_start(summary.epoch));
+        let mut worker = match folding.zip(first_epoch.checked_sub(1)) {
+            Some((folding, epoch)) => {
+                let batches = self.fold_input(folding, epoch).await?;
+                let mut worker = self
+                    .create_worker(&*job.resume_from_snapshot(summary.epoch, &summary.payload)?);
+                worker.skip_to_epoch(epoch);
+                worker.push_input(EpochInput {
+                    epoch,
+                    batches,
+                    checkpoint: false,
+                });
+                worker
+            }
+            None => self.create_worker(job),
+        };
+        let mut scan = LogScan::open(
+            node,
+            vec![self.index],
+            first_epoch..=last_epoch,
+            BatchKind::Events,
+        )
+        .await?;
         while let epoch = worker.oldest_unretired_epoch()
             && epoch <= last_epoch
         {

@@ -75,9 +75,11 @@ impl Shard {
         let mut splitter = Splitter {
             folding,
             result_epoch: match self.plan.task.goal {
-                Goal::Replica { .. } => self.plan.task.summary.epoch,
+                Goal::Replica { .. } if self.environment.is_folded() => {
+                    self.plan.task.summary.epoch
+                }
                 // A snapshot holds only what outlasts every window.
-                Goal::Snapshot { .. } => Epoch::MAX - 1,
+                _ => Epoch::MAX - 1,
             },
             partitioner: Partitioner::new(self.environment.node.cluster().seed, shard_count),
             sections: vec![Vec::new(); shard_count],

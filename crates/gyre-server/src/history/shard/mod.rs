@@ -136,20 +136,22 @@ impl Shard {
         // Only then does this node know the epoch's job version.
         environment.epochs.wait_until_announced(epoch).await;
         let view = wait_for_view(&environment.node, 0).await?;
-        let worker = match (
-            &environment.select_method(&view, epoch)?,
-            self.plan.task.goal,
-        ) {
+        let method = environment.select_method(&view, epoch)?;
+        let worker = match (&method, self.plan.task.goal) {
             (RebuildMethod::Fold(folding), Goal::Replica { .. }) => {
                 let last_epoch = self.plan.task.summary.epoch;
                 let input = self.fold_input(&**folding, last_epoch).await?;
                 self.compute_folded_epoch(&**folding, input).await?
             }
-            (RebuildMethod::Replay(job), Goal::Replica { last_epoch }) => {
-                self.replay_epochs(&**job, last_epoch).await?
+            (RebuildMethod::Replay(job, _), Goal::Replica { last_epoch }) => {
+                self.replay_epochs(&**job, method.folding(), last_epoch)
+                    .await?
             }
-            (RebuildMethod::Fold(folding), Goal::Snapshot { next_epoch }) => {
-                let input = self.fold_input(&**folding, next_epoch - 1).await?;
+            (_, Goal::Snapshot { next_epoch }) => {
+                let folding = method.folding().ok_or_else(|| {
+                    ApiError::new(ErrorCode::Internal, "the job does not enable snapshots")
+                })?;
+                let input = self.fold_input(folding, next_epoch - 1).await?;
                 let id = ShardId {
                     rebuild: self.plan.id,
                     index: self.index,
@@ -163,9 +165,6 @@ impl Shard {
                     write_parts(&environment.node, id, next_epoch, input, report_stall).await?;
                 self.status.send_replace(ShardStatus::Written(parts));
                 return Ok(());
-            }
-            (RebuildMethod::Replay(_), Goal::Snapshot { .. }) => {
-                unreachable!("a replayed job has no snapshots")
             }
         };
         self.serve_queries(worker, queries).await;

@@ -1,0 +1,63 @@
+//! The saved events of a job with its own event type.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::response::Response;
+use futures::StreamExt;
+use gyre_model::{Epoch, JSON_LINES_CONTENT_TYPE, split_typed_lines};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::Results;
+use crate::extract::Query;
+use crate::log_scan::{BatchKind, LogScan, resolve_epochs};
+use crate::social::{reserve_download, stream_chunks};
+use crate::{ApiError, ReplyBudget};
+
+const CHUNK_BYTES: usize = 256 << 10;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct EpochRange {
+    /// The first epoch. The default is the oldest.
+    from_epoch: Option<Epoch>,
+    /// The last epoch, inclusive. The default is the latest complete one. Unsealed epochs are omitted.
+    to_epoch: Option<Epoch>,
+}
+
+/// Read the saved events, in the order in which they apply.
+#[utoipa::path(
+    get, path = "/v1/events", tag = "input", params(EpochRange),
+    responses((
+        status = 200, description = "Lines with `epoch`, `partition`, `offset` and the `event` as it was sent.",
+        content((Object = "application/x-ndjson")),
+    )),
+)]
+pub(super) async fn read_events(
+    State(results): State<Arc<Results>>,
+    Query(range): Query<EpochRange>,
+    budget: ReplyBudget,
+) -> Result<Response, ApiError> {
+    let node = &results.context.node;
+    let epochs = resolve_epochs(&results.context, range.from_epoch, range.to_epoch).await?;
+    let partitions = Vec::from_iter(0..node.cluster().partition_count());
+    let permit = reserve_download(&results.download_limit, partitions.len())?;
+    let mut scan = LogScan::open(node.clone(), partitions, epochs, BatchKind::Events).await?;
+    let chunks = async_stream::try_stream! {
+        let mut chunk = Vec::new();
+        while let Some((partition, batch)) = scan.read_batch().await? {
+            for ((line, _), offset) in split_typed_lines(&batch.payload).zip(batch.offset..) {
+                let (epoch, event) = (batch.epoch, String::from_utf8_lossy(line.trim_ascii()));
+                _ = writeln!(chunk, r#"{{"epoch":{epoch},"partition":{partition},"offset":{offset},"event":{event}}}"#);
+                if chunk.len() >= CHUNK_BYTES {
+                    yield std::mem::take(&mut chunk);
+                    tokio::task::yield_now().await;
+                }
+            }
+        }
+        yield chunk;
+    };
+    stream_chunks(JSON_LINES_CONTENT_TYPE, chunks.boxed(), permit, budget).await
+}
