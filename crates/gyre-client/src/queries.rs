@@ -221,10 +221,15 @@ impl Client {
         } else {
             ""
         };
-        // A large export waits for a rebuild, during which `latest` changes.
-        let epoch = self.get_summary(epoch).await?.epoch;
-        self.open_reader(format!("/v1/epochs/{epoch}/export{query}"))
-            .await
+        let open = |epoch| self.open_reader(format!("/v1/epochs/{epoch}/export{query}"));
+        // Retries after a 429 keep asking for `latest`, because an aging epoch would need a rebuild.
+        match open(epoch).await {
+            // A large export waits for a rebuild, during which `latest` changes.
+            Err(ClientError::Api { status: 307, .. }) => {
+                open(self.get_summary(epoch).await?.epoch.into()).await
+            }
+            result => result,
+        }
     }
 
     pub(crate) async fn open_reader(

@@ -52,6 +52,7 @@ pub enum Message {
         /// The query's epoch.
         epoch: Option<Epoch>,
         /// The query's request.
+        #[serde(with = "serde_bytes")]
         request: Vec<u8>,
     },
 }
@@ -64,7 +65,7 @@ pub enum Reply {
     /// An answer from the control service.
     Control(ControlResult),
     /// An answer from a worker service.
-    Worker(WorkerReply),
+    Worker(#[serde(with = "worker_reply")] WorkerReply),
     /// An answer from a gateway.
     Call(Bytes),
     /// A relayed query or its answer may have been lost.
@@ -79,6 +80,24 @@ macro_rules! impl_from {
             }
         }
     )*};
+}
+
+/// Serializes a worker's answer with one copy, where a plain `Vec<u8>` takes a call per byte.
+mod worker_reply {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use serde_bytes::{ByteBuf, Bytes};
+
+    use super::WorkerReply;
+
+    pub fn serialize<S: Serializer>(reply: &WorkerReply, serializer: S) -> Result<S::Ok, S::Error> {
+        reply.as_deref().map(Bytes::new).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<WorkerReply, D::Error> {
+        Ok(Result::deserialize(deserializer)?.map(ByteBuf::into_vec))
+    }
 }
 
 impl_from!(Message: Log(LogMessage), Control(ControlMessage), Worker(WorkerMessage), Store(StoreMessage));

@@ -237,6 +237,11 @@ impl Outbox {
         self.outputs.push(Output::Publish(notice));
     }
 
+    /// Returns whether no output is queued.
+    pub fn is_empty(&self) -> bool {
+        self.outputs.is_empty()
+    }
+
     /// Returns whether the answer to a request is queued.
     pub fn has_reply(&self) -> bool {
         self.outputs.iter().any(|output| {

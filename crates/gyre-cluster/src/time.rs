@@ -78,6 +78,11 @@ pub trait Clock: Send + Sync {
         ThreadTimes::default()
     }
 
+    /// Returns the CPU time of the calling thread alone. It is cheap enough to time one query.
+    fn get_thread_cpu_time(&self) -> Duration {
+        self.now().since_origin()
+    }
+
     /// Runs a fixed computation of about 2 ms and returns how long it took, as a measure of the
     /// machine's speed.
     fn time_reference_computation(&self) -> Duration {

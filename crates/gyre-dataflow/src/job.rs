@@ -78,6 +78,42 @@ pub trait QueryHandler {
     /// [`HISTORY_EPOCHS`](crate::HISTORY_EPOCHS) epochs beyond it. The answer must not change
     /// anything that affects the operators' outputs.
     fn answer(&mut self, epoch: Option<Epoch>, request: &[u8]) -> Result<Vec<u8>, QueryError>;
+
+    /// Returns the class of `request` for the retired `epoch`. It must be much cheaper than
+    /// [`Self::answer`].
+    fn classify_request(&self, epoch: Epoch, request: &[u8]) -> QueryClass {
+        _ = (epoch, request);
+        QueryClass::Page
+    }
+}
+
+/// Selects the share of a worker's time that a query uses.
+///
+/// A worker cannot interrupt an answer, so a reader splits its work into requests of at most about
+/// a millisecond each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum QueryClass {
+    /// A lookup of a few keys, which is answered on arrival.
+    Point,
+    /// A query without an epoch.
+    Provisional,
+    /// A part of a list or of a large lookup, which yields to the dataflow.
+    Page,
+    /// Like `Page`, but part of an admitted download, so it is not refused under load.
+    Export,
+    /// Like `Export`, but part of the change feed, which must keep up with the epochs.
+    Changes,
+}
+
+impl QueryClass {
+    /// All classes, in the order of their discriminants.
+    pub const ALL: [Self; 5] = [
+        Self::Point,
+        Self::Provisional,
+        Self::Page,
+        Self::Export,
+        Self::Changes,
+    ];
 }
 
 /// The handler of a job that answers no queries.
@@ -130,6 +166,9 @@ pub enum QueryError {
     /// The worker cannot answer now; a retry may succeed.
     #[error("{0}")]
     Unavailable(String),
+    /// The queries of this [`QueryClass`] exceed their share of the worker's time.
+    #[error("queries of this kind exceed their share of a worker's time; retry later")]
+    Overloaded,
     /// The request is malformed.
     #[error("{0}")]
     Invalid(String),

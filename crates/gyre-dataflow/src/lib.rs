@@ -64,7 +64,7 @@ pub use graph::{
     Output, Record, Route, Scope, SharedState, Stream,
 };
 pub use grid::Grid;
-pub use job::{EpochInput, InputBatch, Job, QueryError, QueryHandler, QueryTransport};
+pub use job::{EpochInput, InputBatch, Job, QueryClass, QueryError, QueryHandler, QueryTransport};
 pub use layout::{LayoutRequest, RegionLayout, WorkerGroup, WorkerLayout};
 pub use operator::{Context, Operator};
 pub use partition::Partitioner;

@@ -20,6 +20,7 @@ use crate::ApiError;
 pub(crate) enum Endpoint {
     History,
     AccountEvents,
+    ExportLeases,
 }
 
 /// A request to another node. Its reply is the encoding of a `Result` with an [`ApiError`].

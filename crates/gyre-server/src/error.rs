@@ -158,6 +158,7 @@ impl From<QueryError> for ApiError {
             QueryError::EpochNotRetained { .. } | QueryError::Unavailable(_) => {
                 ErrorCode::Unavailable
             }
+            QueryError::Overloaded => ErrorCode::Overloaded,
             QueryError::Invalid(_) => ErrorCode::InvalidRequest,
         };
         Self::new(code, error)

@@ -105,7 +105,7 @@ pub async fn read_account(
                 .check_community(epoch, account, &community)?;
             Ok(true)
         }
-        Err(QueryError::Unavailable(_)) => Ok(false),
+        Err(QueryError::Unavailable(_) | QueryError::Overloaded) => Ok(false),
         Err(QueryError::EpochNotRetained { .. })
             if checker.announced_epoch >= Some(epoch + 300) =>
         {
@@ -170,7 +170,7 @@ async fn read_provisional_results(
         .await
     {
         Ok(reply) => reply,
-        Err(QueryError::Unavailable(_)) => return Ok(()),
+        Err(QueryError::Unavailable(_) | QueryError::Overloaded) => return Ok(()),
         Err(error) => {
             return Err(Violation::WrongResult(format!(
                 "a provisional query failed: {error}"

@@ -4,8 +4,8 @@ use std::num::NonZero;
 use std::sync::Arc;
 
 use gyre_dataflow::{
-    Dataflow, DecodeError, Epoch, Job, LayoutRequest, Partitioner, QueryError, QueryHandler,
-    QueryTransport, Stream, WorkerLayout,
+    Dataflow, DecodeError, Epoch, Job, LayoutRequest, Partitioner, QueryClass, QueryError,
+    QueryHandler, QueryTransport, Stream, WorkerLayout,
 };
 use gyre_model::{JobSettings, SummaryContent};
 
@@ -194,6 +194,12 @@ pub(crate) enum Part {
 struct Dispatcher([Box<dyn QueryHandler>; 4]);
 
 impl QueryHandler for Dispatcher {
+    fn classify_request(&self, epoch: Epoch, mut request: &[u8]) -> QueryClass {
+        let part = request.split_off_last();
+        let handler = part.and_then(|&part| self.0.get(usize::from(part)));
+        handler.map_or(QueryClass::Page, |it| it.classify_request(epoch, request))
+    }
+
     fn answer(&mut self, epoch: Option<Epoch>, mut request: &[u8]) -> Result<Vec<u8>, QueryError> {
         let part = request.split_off_last();
         match part.and_then(|&part| self.0.get_mut(usize::from(part))) {

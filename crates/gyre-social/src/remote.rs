@@ -3,12 +3,26 @@
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
-use gyre_dataflow::{Epoch, QueryError, QueryTransport, codec};
+use gyre_dataflow::{Epoch, QueryClass, QueryError, QueryTransport, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// The most keys in one request, so that a large look-up delays a worker's epochs only briefly.
-const MAX_KEYS_PER_REQUEST: usize = 1024;
+/// The most keys in one request.
+const MAX_KEYS_PER_REQUEST: usize = 16_384;
+
+/// The number of lookups, of about one cache miss each, that one request makes at most.
+pub const MAX_LOOKUP_COUNT: usize = 2048;
+
+/// The number of lookups up to which a request is a point query.
+const MAX_POINT_LOOKUP_COUNT: usize = 256;
+
+/// Returns the class of a request that makes `lookup_count` lookups.
+pub fn classify_lookups(lookup_count: usize) -> QueryClass {
+    match lookup_count {
+        ..=MAX_POINT_LOOKUP_COUNT => QueryClass::Point,
+        _ => QueryClass::Page,
+    }
+}
 
 /// Sends `request` to `worker`, and decodes the reply.
 pub async fn query_worker<Reply: DeserializeOwned>(
@@ -37,7 +51,8 @@ pub async fn query_workers<Reply: DeserializeOwned>(
 }
 
 /// Sends each of `keys` to the worker that `get_worker` gives, and returns one answer per key, in
-/// the order of `keys`. A worker must reply to `build_request` with a list in the request's order.
+/// the order of `keys`. A worker must reply to `build_request` with the answers to a nonempty
+/// prefix of its keys, which it chooses so that the request is short.
 pub async fn query_keys<Key: Copy, Request: Serialize, Answer: DeserializeOwned>(
     transport: &impl QueryTransport,
     epoch: Epoch,
@@ -51,9 +66,12 @@ pub async fn query_keys<Key: Copy, Request: Serialize, Answer: DeserializeOwned>
     }
     let queries = keys_by_worker.into_iter().map(|(worker, keys)| async move {
         let mut answers = Vec::with_capacity(keys.len());
-        for chunk in keys.chunks(MAX_KEYS_PER_REQUEST) {
-            let request = build_request(chunk.to_vec());
+        let mut key_count = MAX_KEYS_PER_REQUEST;
+        while key_count > 0 && answers.len() < keys.len() {
+            let chunk = keys[answers.len()..].iter().take(key_count);
+            let request = build_request(chunk.copied().collect());
             let reply: Vec<Answer> = query_worker(transport, worker, Some(epoch), &request).await?;
+            key_count = reply.len();
             answers.extend(reply);
         }
         Ok::<_, QueryError>((worker, answers.into_iter()))

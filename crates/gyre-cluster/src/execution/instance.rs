@@ -1,7 +1,9 @@
 //! A restored worker, connected to its input, its neighbors and its store.
 
+use std::time::Duration;
+
 use gyre_dataflow::prefetch::prefetch;
-use gyre_dataflow::{Batch, Epoch, Worker, WorkerError, WorkerEvent, WorkerStatistics};
+use gyre_dataflow::{Batch, Epoch, QueryClass, Worker, WorkerError, WorkerEvent, WorkerStatistics};
 
 use super::activity::Activity;
 use super::batch_log::BatchLog;
@@ -10,6 +12,7 @@ use super::feed::InputFeed;
 use super::metrics::WorkerMetrics;
 use super::progress::ProgressMonitor;
 use super::publisher::{InstanceId, Publisher};
+use super::queries::QueryTarget;
 use super::recomputation::Recomputation;
 use super::replay_check::{ExpectedDigests, ReceivedDigests};
 use super::retention::Retention;
@@ -64,6 +67,28 @@ pub struct Instance {
     /// The statistics that `metrics` already include.
     reported_statistics: WorkerStatistics,
     metrics: WorkerMetrics,
+}
+
+impl QueryTarget for Instance {
+    fn get_readable_epoch(&self) -> Option<Epoch> {
+        self.get_retired_epoch()
+    }
+
+    fn is_exchanging(&self) -> bool {
+        self.worker.find_exchanging_epoch().is_some()
+    }
+
+    fn classify_query(&self, epoch: Option<Epoch>, request: &[u8]) -> QueryClass {
+        self.worker.classify_query(epoch, request)
+    }
+
+    fn answer_query(&mut self, epoch: Option<Epoch>, request: &[u8]) -> (WorkerReply, Duration) {
+        let start_time = self.context.clock.get_thread_cpu_time();
+        let reply = self.worker.answer_query(epoch, request);
+        let cost = self.context.clock.get_thread_cpu_time() - start_time;
+        self.metrics.query_microseconds.add(cost.as_micros() as u64);
+        (reply, cost)
+    }
 }
 
 impl Instance {
@@ -132,15 +157,6 @@ impl Instance {
     /// Returns the last epoch that the instance has retired or restored.
     pub fn get_retired_epoch(&self) -> Option<Epoch> {
         self.worker.oldest_unretired_epoch().checked_sub(1)
-    }
-
-    /// Answers `request` as of a retired `epoch`, or provisionally.
-    pub fn answer_query(&mut self, epoch: Option<Epoch>, request: &[u8]) -> WorkerReply {
-        let start_time = self.context.clock.now();
-        let reply = self.worker.answer_query(epoch, request);
-        let duration = self.context.clock.now() - start_time;
-        (self.metrics.query_microseconds).add(duration.as_micros() as u64);
-        reply
     }
 
     /// Releases the batches that `view` no longer needs, and follows its placement.

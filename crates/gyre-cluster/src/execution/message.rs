@@ -19,6 +19,7 @@ pub enum WorkerMessage {
         /// has retired the epoch.
         epoch: Option<Epoch>,
         /// The request, in the job's encoding.
+        #[serde(with = "serde_bytes")]
         request: Vec<u8>,
     },
     /// Sealed epochs of the worker's log partition.

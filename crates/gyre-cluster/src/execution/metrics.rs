@@ -49,7 +49,7 @@ impl WorkerMetrics {
             ),
             query_microseconds: register_counter(
                 "worker_query_microseconds",
-                "Wall-clock time spent answering queries.",
+                "CPU time spent answering queries.",
             ),
             rounds: register_counter("worker_rounds", "Rounds that ended with an exchange."),
             batches: register_counter("worker_batches", "Batches that the worker produced."),

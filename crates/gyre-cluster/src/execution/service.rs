@@ -54,6 +54,7 @@ impl WorkerService {
             store: StoreClient::new(context.node_id, index, generation, context.random_seed),
             recomputation: Recomputation::new(&job, context.node_id, context.random_seed, id),
             memory_limit: MemoryLimit::new(&context, &ClusterView::default()),
+            queries: QueryQueue::new(context.cluster.is_on_one_machine()),
             memory_guard: MemoryGuard::default(),
             context,
             generation,
@@ -62,7 +63,6 @@ impl WorkerService {
             view: Arc::default(),
             instance: None,
             failures: FailureState::default(),
-            queries: QueryQueue::default(),
             report_time: Instant::ZERO,
         })
     }
@@ -258,16 +258,13 @@ impl WorkerService {
         Ok(Some(Box::new(instance)))
     }
 
-    /// Answers `request` now, or returns `None` if the query has to wait for its `epoch`.
-    fn answer_query(&mut self, epoch: Option<Epoch>, request: &[u8]) -> Option<WorkerReply> {
+    /// Returns the error reply to a query for `epoch`, unless it can be answered now or later.
+    fn find_query_error(&self, epoch: Option<Epoch>) -> Option<WorkerReply> {
         let oldest_epoch = self.view.get_first_exact_epoch();
-        match &mut self.instance {
+        match &self.instance {
             // A node with a stale view may ask for a pruned epoch that was recomputed inexactly.
             _ if self.generation > 0 && epoch.is_some_and(|epoch| epoch < oldest_epoch) => {
                 Some(Err(QueryError::EpochNotRetained { oldest_epoch }))
-            }
-            Some(instance) if epoch <= instance.get_retired_epoch() => {
-                Some(instance.answer_query(epoch, request))
             }
             None if let Some(failure) = self.failures.get_divergence() => {
                 Some(Err(QueryError::Unavailable(failure.message.clone())))
@@ -345,19 +342,16 @@ impl Service for WorkerService {
                 },
                 ..,
             ) => {
-                if let Some(reply) = self.answer_query(epoch, &request) {
+                if let Some(reply) = self.find_query_error(epoch) {
                     outbox.reply(from, request_id, reply);
-                } else if let Some(epoch) = epoch {
-                    self.queries.push(
-                        now,
-                        Query {
-                            from,
-                            request_id,
-                            epoch,
-                            request,
-                        },
-                        outbox,
-                    );
+                } else {
+                    let query = Query {
+                        from,
+                        request_id,
+                        epoch,
+                        request,
+                    };
+                    (self.queries).push(now, query, self.instance.as_deref_mut(), outbox);
                 }
             }
             (WorkerMessage::Exchange(_) | WorkerMessage::Input(_), ..) => {}
@@ -398,7 +392,7 @@ impl Service for WorkerService {
         {
             self.record_failure(now, failure, outbox)?;
         }
-        let (mut run_time, mut previous_epoch) = (None, None);
+        let mut run_time = None;
         if let Some(instance) = &mut self.instance {
             while let Some(delivery) = self.recomputation.pop_input(&self.view, outbox) {
                 instance.handle_input(delivery);
@@ -407,7 +401,6 @@ impl Service for WorkerService {
                 instance.renew_stalled_subscriptions(now);
                 instance.check_convergence();
             }
-            previous_epoch = instance.get_retired_epoch();
             run_time = if self.memory_guard.must_pause(self.memory_limit) {
                 Some(now + memory::RETRY_INTERVAL)
             } else {
@@ -418,14 +411,8 @@ impl Service for WorkerService {
             };
             self.handle_job_failure(now, outbox)?;
         }
-        if let Some(instance) = &mut self.instance {
-            if let Some(epoch) = instance.get_retired_epoch()
-                && (is_report_due || Some(epoch) > previous_epoch)
-            {
-                let answer = |epoch, request: &[u8]| instance.answer_query(Some(epoch), request);
-                self.queries.answer_queries(epoch, answer, outbox);
-            }
-        } else if is_report_due
+        if self.instance.is_none()
+            && is_report_due
             && self.failures.get_divergence().is_none()
             && (self.view.get_snapshot_start()).is_none_or(|start| {
                 self.recomputation
@@ -438,7 +425,8 @@ impl Service for WorkerService {
             self.send_report(now, outbox);
             self.report_time = now + REPORT_INTERVAL;
         }
-        let deadlines = [run_time, self.queries.expire_queries(now, outbox)];
+        let (target, has_work) = (self.instance.as_deref_mut(), run_time == Some(now));
+        let deadlines = [run_time, self.queries.poll(now, target, has_work, outbox)];
         Ok(Some(
             deadlines
                 .into_iter()

@@ -34,6 +34,16 @@ impl Clock for SystemClock {
             .map_or(0, |elapsed| elapsed.as_micros() as u64)
     }
 
+    fn get_thread_cpu_time(&self) -> Duration {
+        let mut time = libc::timespec {
+            tv_sec: 0,
+            tv_nsec: 0,
+        };
+        // SAFETY: `time` is a valid `timespec`, which the call only writes.
+        unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &raw mut time) };
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+
     fn get_thread_times(&self) -> ThreadTimes {
         let mut times = ThreadTimes::default();
         let directories = [

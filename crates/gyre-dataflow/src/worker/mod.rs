@@ -25,8 +25,8 @@ use crate::graph::{Channel, Link, Schedule, Validator, Vertex};
 use crate::progress::{Edge, Location, Pointstamp, Reachability};
 use crate::{
     Batch, CheckpointReader, Dataflow, Epoch, EpochInput, GraphError, HISTORY_EPOCHS, InputBatch,
-    Iteration, Job, Output, QueryError, QueryHandler, SortedMap, StateDelta, WorkerGroup,
-    WorkerLayout,
+    Iteration, Job, Output, QueryClass, QueryError, QueryHandler, SortedMap, StateDelta,
+    WorkerGroup, WorkerLayout,
 };
 
 /// The greatest value of [`WorkerConfig::max_epochs_in_flight`].
@@ -332,6 +332,14 @@ impl Worker {
     /// Returns the next event for the driver.
     pub fn poll_event(&mut self) -> Option<WorkerEvent> {
         self.events.pop_front()
+    }
+
+    /// Returns the class of the query with the arguments of [`Self::answer_query`].
+    pub fn classify_query(&self, epoch: Option<Epoch>, request: &[u8]) -> QueryClass {
+        match epoch {
+            Some(epoch) => self.query_handler.classify_request(epoch, request),
+            None => QueryClass::Provisional,
+        }
     }
 
     /// Answers `request` as of a retired `epoch`, or provisionally if `epoch` is `None`.

@@ -1,6 +1,6 @@
 //! The requests that workers answer about named results, and their dispatch.
 
-use gyre_dataflow::{Epoch, QueryError, QueryHandler, codec};
+use gyre_dataflow::{Epoch, QueryClass, QueryError, QueryHandler, codec};
 use serde::{Deserialize, Serialize};
 
 use super::PublishedResult;
@@ -60,6 +60,21 @@ impl ResultHandler {
 }
 
 impl QueryHandler for ResultHandler {
+    fn classify_request(&self, epoch: Epoch, request: &[u8]) -> QueryClass {
+        let Some(request) = request.strip_suffix(&[RESULT_REQUEST_TAG]) else {
+            return self.social.classify_request(epoch, request);
+        };
+        match codec::decode::<(usize, ResultRequest)>(request) {
+            Ok((_, ResultRequest::ListChanges { .. })) => QueryClass::Changes,
+            Ok((_, ResultRequest::ListRows(request)))
+                if request.key.is_some() && request.after.is_none() =>
+            {
+                QueryClass::Point
+            }
+            _ => QueryClass::Page,
+        }
+    }
+
     fn answer(&mut self, epoch: Option<Epoch>, request: &[u8]) -> Result<Vec<u8>, QueryError> {
         let Some(mut request) = request.strip_suffix(&[RESULT_REQUEST_TAG]) else {
             return self.social.answer(epoch, request);

@@ -6,6 +6,7 @@ use std::ops::Bound;
 
 use gyre_collections::{Data, consolidate};
 use gyre_dataflow::{DecodeError, Epoch, History, StateWriter, codec};
+use itertools::{EitherOrBoth, Itertools};
 
 use super::summary::Totals;
 
@@ -107,33 +108,36 @@ impl<K: Data, V: Data> Table<K, V> {
         let start = after.max(key.map(|key| (key.clone(), None)));
         let has_key = |row_key: &K| key.is_none_or(|key| key == row_key);
 
-        // The page lies within the first `limit` rows that are present now and were present then.
         let lower_bound = start.as_ref().map_or(Bound::Unbounded, Bound::Excluded);
-        let mut rows: Vec<_> = (self.multiplicities.range((lower_bound, Bound::Unbounded)))
+        let current_rows = (self.multiplicities.range((lower_bound, Bound::Unbounded)))
             .take_while(|((row_key, _), _)| has_key(row_key))
             .filter(|&(_, &count)| count > 0)
-            .filter_map(|((key, value), _)| Some((key.clone(), value.clone()?)))
-            .filter(|row| self.history.get(epoch, row) != Some(&false))
-            .take(limit)
-            .collect();
-        let last_row = rows.last().filter(|_| rows.len() == limit).cloned();
-        for changes in self.history.iterate_after(epoch) {
-            let first_index = start.as_ref().map_or(0, |(start_key, start_value)| {
-                let start = (start_key, start_value.as_ref());
-                changes.partition_point(|((key, value), _)| (key, Some(value)) <= start)
-            });
-            let removed_rows = (changes[first_index..].iter())
-                .take_while(|(row, _)| has_key(&row.0))
-                .take_while(|(row, _)| last_row.as_ref().is_none_or(|last_row| row < last_row))
-                .filter(|(row, was_present)| {
-                    *was_present && self.history.get(epoch, row) == Some(&true)
+            .filter_map(|((key, value), _)| Some((key, value.as_ref()?)));
+        // A row's oldest later change tells whether it was present at `epoch`.
+        let changed_rows = (self.history.iterate_after(epoch).enumerate())
+            .map(|(epoch_index, changes)| {
+                let first_index = start.as_ref().map_or(0, |(start_key, start_value)| {
+                    let start = (start_key, start_value.as_ref());
+                    changes.partition_point(|((key, value), _)| (key, Some(value)) <= start)
                 });
-            rows.extend(removed_rows.take(limit).map(|(row, _)| row.clone()));
-        }
-        rows.sort_unstable();
-        rows.dedup();
-        rows.truncate(limit);
-        rows
+                (changes[first_index..].iter())
+                    .take_while(|(row, _)| has_key(&row.0))
+                    .map(move |((key, value), was_present)| {
+                        ((key, value), epoch_index, *was_present)
+                    })
+            })
+            .kmerge()
+            .dedup_by(|first, later| first.0 == later.0);
+        current_rows
+            .merge_join_by(changed_rows, |row, change| row.cmp(&change.0))
+            .filter_map(|entry| match entry {
+                EitherOrBoth::Left(row) => Some(row),
+                EitherOrBoth::Right((row, _, was_present))
+                | EitherOrBoth::Both(_, (row, _, was_present)) => was_present.then_some(row),
+            })
+            .take(limit)
+            .map(|(key, value)| (key.clone(), value.clone()))
+            .collect()
     }
 
     /// Returns a page of the rows that `epoch`, which must be above 0, removed and then of those that

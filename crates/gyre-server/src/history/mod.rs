@@ -127,6 +127,21 @@ impl History {
         self.select_lasting_source(summary, Duration::ZERO).await
     }
 
+    /// Returns how much longer the workers answer for the epoch of `summary`, or `None` if they
+    /// still do and no timer seals epochs.
+    pub(crate) fn get_retention_time(&self, summary: &Summary) -> Option<Duration> {
+        let last_epoch = self.node.watch_complete().borrow().unwrap_or(0);
+        let age = last_epoch.saturating_sub(summary.epoch);
+        if age > RECENT_EPOCH_COUNT {
+            return Some(Duration::ZERO);
+        }
+        let cluster_settings = self.node.get_cluster_settings().unwrap_or_default();
+        let interval = cluster_settings.get_epoch_interval();
+        let max_age =
+            HISTORY_EPOCHS.saturating_sub(self.node.settings().max_epochs_in_flight as Epoch);
+        (!interval.is_zero()).then(|| interval * (max_age + 1).saturating_sub(age) as u32)
+    }
+
     /// Like [`Self::select_source`] for a read that takes `duration`, which needs a replica if the
     /// workers would drop the epoch meanwhile.
     pub async fn select_lasting_source(
@@ -134,14 +149,7 @@ impl History {
         summary: &Summary,
         duration: Duration,
     ) -> Result<EpochSource, ApiError> {
-        let settings = self.node.settings();
-        let last_epoch = self.node.watch_complete().borrow().unwrap_or(0);
-        let age = last_epoch.saturating_sub(summary.epoch);
-        let cluster_settings = self.node.get_cluster_settings().unwrap_or_default();
-        let epoch_micros = cluster_settings.get_epoch_interval().as_micros();
-        let added_age = duration.as_micros().checked_div(epoch_micros).unwrap_or(0);
-        let max_age = HISTORY_EPOCHS.saturating_sub(settings.max_epochs_in_flight as Epoch);
-        if age <= RECENT_EPOCH_COUNT && age + added_age as Epoch <= max_age {
+        if (self.get_retention_time(summary)).is_none_or(|time| duration < time) {
             return self.select_workers(summary).await;
         }
         self.get_replica(summary).await.map(EpochSource::Replica)

@@ -56,7 +56,7 @@ pub(crate) fn reserve_download(
 pub(crate) async fn stream_chunks(
     content_type: &'static str,
     chunks: Chunks,
-    permit: OwnedSemaphorePermit,
+    permit: impl Send + 'static,
     budget: ReplyBudget,
 ) -> Result<Response, ApiError> {
     let mut chunks = chunks.fuse();

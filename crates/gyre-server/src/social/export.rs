@@ -13,10 +13,11 @@ use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
 use super::download::{format_json_lines, stream_chunks};
+use super::export_leases::ExportLease;
 use super::{Social, decode_summary};
 use crate::epoch_request::{EpochPath, WaitParameters};
 use crate::extract::{Path, Query};
-use crate::{ApiError, CompleteEpoch, ReplyBudget};
+use crate::{ApiError, CompleteEpoch, EpochSource, ReplyBudget};
 
 // The time that an export is assumed to take per line, over twice what was measured under load.
 const NANOSECONDS_PER_ACCOUNT: u64 = 2000;
@@ -73,7 +74,7 @@ pub(super) async fn export_epoch(
         ExportFormat::Edges => (content.edge_count * NANOSECONDS_PER_EDGE, "?format=edges"),
     };
     let duration = Duration::from_nanos(nanoseconds);
-    let reader = match social
+    let source = match social
         .context
         .history
         .select_lasting_source(&summary, duration)
@@ -84,9 +85,16 @@ pub(super) async fn export_epoch(
             let location = format!("/v1/epochs/{}/export{query}", summary.epoch);
             return Ok(Redirect::temporary(&location).into_response());
         }
-        source => Reader::new(source?),
+        source => source?,
     };
     let permit = social.reserve_download(0)?;
+    let lease = match (&source, social.context.history.get_retention_time(&summary)) {
+        (EpochSource::Workers(..), Some(retention_time)) => {
+            Some(ExportLease::acquire(&social.context.node, duration, retention_time).await?)
+        }
+        _ => None,
+    };
+    let reader = Reader::new(source);
     let (content_type, chunks) = match parameters.format {
         ExportFormat::Results => {
             let end = stream::iter([Ok(vec![ExportLine::End { end: true }])]);
@@ -107,7 +115,7 @@ pub(super) async fn export_epoch(
     let epoch_header = [("gyre-epoch", summary.epoch.to_string())];
     Ok((
         epoch_header,
-        stream_chunks(content_type, chunks, permit, budget).await?,
+        stream_chunks(content_type, chunks, (permit, lease), budget).await?,
     )
         .into_response())
 }

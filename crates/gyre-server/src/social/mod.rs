@@ -4,6 +4,7 @@ mod account_events;
 mod download;
 mod events;
 mod export;
+mod export_leases;
 mod folding;
 mod provisional;
 mod queries;
@@ -81,6 +82,7 @@ impl SocialApi {
     /// Creates the API of a node that runs the job with `settings`.
     pub fn new(context: JobContext, settings: JobSettings) -> Self {
         account_events::serve_filter_requests(&context);
+        export_leases::serve_lease_requests(&context);
         Self(Arc::new(Social {
             provisional_feed: ProvisionalFeed::start(context.node.clone()),
             context,

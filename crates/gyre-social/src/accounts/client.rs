@@ -38,6 +38,7 @@ async fn get_ids(
     transport: &impl QueryTransport,
     epoch: Epoch,
     vertices: &[Vertex],
+    build_request: fn(Vec<Vertex>) -> Request,
 ) -> Result<Vec<AccountId>, QueryError> {
     let space = VertexSpace::new(transport.partitioner().worker_count());
     query_keys(
@@ -45,7 +46,7 @@ async fn get_ids(
         epoch,
         vertices,
         |vertex| space.worker(vertex),
-        Request::GetIds,
+        build_request,
     )
     .await
 }
@@ -70,7 +71,7 @@ pub async fn list_neighbors(
     };
     let (neighbors, next): Chunk<Vertex, Vertex> =
         query_worker(transport, worker, Some(epoch), &request).await?;
-    let mut items = get_ids(transport, epoch, &neighbors).await?;
+    let mut items = get_ids(transport, epoch, &neighbors, Request::GetIds).await?;
     items.sort_unstable();
     Ok(Page {
         items,
@@ -123,7 +124,7 @@ pub async fn export_edges(
     let (sources, targets): (Vec<_>, Vec<_>) = (lists.into_iter())
         .flat_map(|(source, targets)| targets.into_iter().map(move |target| (source, target)))
         .unzip();
-    let targets = get_ids(transport, epoch, &targets).await?;
+    let targets = get_ids(transport, epoch, &targets, Request::ExportIds).await?;
     Ok((sources.into_iter().zip(targets).collect(), next_cursor))
 }
 

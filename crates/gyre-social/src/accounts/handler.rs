@@ -4,13 +4,14 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use gyre_dataflow::codec::{decode, encode};
-use gyre_dataflow::{Epoch, QueryError, QueryHandler};
+use gyre_dataflow::{Epoch, QueryClass, QueryError, QueryHandler};
 use gyre_model::AccountId;
 
 use super::{AccountValues, Chunk, EdgeCursor, ExportedAccount, Request};
 use crate::communities::CommunityIndex;
 use crate::graph::{Direction, Graph, SharedGraph, Vertex};
 use crate::rank::RankResults;
+use crate::remote::{MAX_LOOKUP_COUNT, classify_lookups};
 
 /// The number of local indexes that one export request visits at most.
 const EXPORT_INDEX_COUNT: usize = 4096;
@@ -24,7 +25,32 @@ pub struct AccountHandler {
     pub communities: CommunityIndex,
 }
 
+/// Returns the number of lookups that the values of one account at `epoch` take.
+fn count_value_lookups(ranks: &RankResults, epoch: Epoch) -> usize {
+    2 * (1 + ranks.count_epochs_after(epoch))
+}
+
 impl QueryHandler for AccountHandler {
+    fn classify_request(&self, epoch: Epoch, request: &[u8]) -> QueryClass {
+        match decode(request) {
+            Ok(Request::GetValues(accounts)) => {
+                classify_lookups(accounts.len() * count_value_lookups(&self.ranks.borrow(), epoch))
+            }
+            Ok(Request::GetIds(vertices)) => classify_lookups(vertices.len()),
+            Ok(Request::ListNeighbors {
+                account, direction, ..
+            }) => {
+                let graph = self.graph.borrow();
+                let get_degree = |index| graph.degree(direction, index, epoch) as usize;
+                classify_lookups(graph.find_index(account).map_or(0, get_degree))
+            }
+            Ok(
+                Request::ExportAccounts { .. } | Request::ExportEdges(_) | Request::ExportIds(_),
+            ) => QueryClass::Export,
+            _ => QueryClass::Page,
+        }
+    }
+
     fn answer(&mut self, epoch: Option<Epoch>, request: &[u8]) -> Result<Vec<u8>, QueryError> {
         let (graph, ranks) = (&*self.graph.borrow(), &mut *self.ranks.borrow_mut());
         let get_epoch = || epoch.ok_or(QueryError::Invalid("the query needs an epoch".to_owned()));
@@ -32,9 +58,10 @@ impl QueryHandler for AccountHandler {
             Request::GetValues(accounts) => {
                 let epoch = get_epoch()?;
                 let get = |account| get_values(graph, ranks, &self.communities, account, epoch);
-                encode(&accounts.into_iter().map(get).collect::<Vec<_>>())
+                let count = MAX_LOOKUP_COUNT.div_ceil(count_value_lookups(ranks, epoch));
+                encode(&Vec::from_iter(accounts.into_iter().take(count).map(get)))
             }
-            Request::GetIds(vertices) => {
+            Request::GetIds(vertices) | Request::ExportIds(vertices) => {
                 let get = |vertex| graph.account_id(graph.space().index(vertex));
                 encode(&vertices.into_iter().map(get).collect::<Vec<_>>())
             }
@@ -131,7 +158,7 @@ fn export_accounts(
         .filter(|&(index, rank_units)| rank_units > 0 || graph.has_edges(index, epoch))
         .map(|(index, rank_units)| {
             let account = graph.account_id(index);
-            let community = communities.find_community(account, epoch).name;
+            let community = communities.get_community_at_index(account, index, epoch);
             ExportedAccount {
                 account,
                 community,

@@ -41,10 +41,12 @@ pub type Chunk<Item, Cursor> = (Vec<Item>, Option<Cursor>);
 
 #[derive(Serialize, Deserialize)]
 enum Request {
-    /// Replies with the [`AccountValues`] of each local account.
+    /// Replies with the [`AccountValues`] of the first local accounts.
     GetValues(Vec<AccountId>),
     /// Replies with the id of each local vertex.
     GetIds(Vec<Vertex>),
+    /// Like `GetIds`, as part of an export.
+    ExportIds(Vec<Vertex>),
     /// Replies with a [`Chunk`] of at most `limit` neighbors from `start`.
     ListNeighbors {
         account: AccountId,

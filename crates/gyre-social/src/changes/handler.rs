@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use gyre_dataflow::codec::{decode, encode};
-use gyre_dataflow::{Epoch, QueryError, QueryHandler};
+use gyre_dataflow::{Epoch, QueryClass, QueryError, QueryHandler};
 use gyre_model::api::{Change, ChangeSelection};
 use gyre_model::{AccountId, TopicCount};
 use serde::{Deserialize, Serialize};
@@ -117,6 +117,10 @@ impl ChangeHandler {
 }
 
 impl QueryHandler for ChangeHandler {
+    fn classify_request(&self, _: Epoch, _: &[u8]) -> QueryClass {
+        QueryClass::Changes
+    }
+
     fn answer(&mut self, epoch: Option<Epoch>, request: &[u8]) -> Result<Vec<u8>, QueryError> {
         let epoch = epoch.filter(|&epoch| epoch > 0).ok_or_else(|| {
             QueryError::Invalid(format!("changes need an epoch above 0, got {epoch:?}"))

@@ -12,6 +12,9 @@ pub(super) const MAX_CORE_COUNT: u8 = 4;
 pub struct ClusterId(u64);
 
 impl ClusterId {
+    pub(super) const MIN: Self = Self(0);
+    pub(super) const MAX: Self = Self(u64::MAX);
+
     pub(super) const fn for_core(core: u8) -> Self {
         Self(core as u64)
     }

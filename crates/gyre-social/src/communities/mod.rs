@@ -20,6 +20,7 @@ mod change;
 mod cores;
 mod forest;
 mod labels;
+mod pages;
 mod parameters;
 mod query;
 mod reports;

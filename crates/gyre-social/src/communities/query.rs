@@ -3,18 +3,17 @@
 use std::ops::RangeInclusive;
 
 use gyre_dataflow::codec::{decode, encode};
-use gyre_dataflow::{Epoch, QueryError, QueryHandler, QueryTransport};
+use gyre_dataflow::{Epoch, QueryClass, QueryError, QueryHandler, QueryTransport};
 use gyre_model::AccountId;
 use gyre_model::api::{
     CommunityPage, CommunitySize, MemberPage, Provisional, ProvisionalAccountValue,
     ProvisionalResult,
 };
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::CommunityIndex;
-use super::results::Page;
-use crate::remote::{query_keys, query_worker, query_workers};
+use super::pages::{Page, query_page};
+use crate::remote::{MAX_LOOKUP_COUNT, classify_lookups, query_keys, query_worker};
 
 #[derive(Serialize, Deserialize)]
 enum Request {
@@ -54,6 +53,15 @@ impl CommunityIndex {
 }
 
 impl QueryHandler for CommunityIndex {
+    fn classify_request(&self, _: Epoch, request: &[u8]) -> QueryClass {
+        match decode(request) {
+            Ok(Request::GetCommunities(ids) | Request::GetSizes(ids)) => {
+                classify_lookups(ids.len())
+            }
+            _ => QueryClass::Page,
+        }
+    }
+
     fn answer(&mut self, epoch: Option<Epoch>, request: &[u8]) -> Result<Vec<u8>, QueryError> {
         let request = decode(request)
             .map_err(|error| QueryError::Invalid(format!("malformed community query: {error}")))?;
@@ -61,11 +69,12 @@ impl QueryHandler for CommunityIndex {
         Ok(match (request, epoch) {
             (Request::GetCommunities(accounts), Some(epoch)) => {
                 let locate = |account| self.find_community(account, epoch);
-                encode(&accounts.into_iter().map(locate).collect::<Vec<_>>())
+                let accounts = accounts.into_iter().take(MAX_LOOKUP_COUNT);
+                encode(&accounts.map(locate).collect::<Vec<_>>())
             }
             (Request::GetSizes(names), Some(epoch)) => {
                 let sizes = names.iter().filter_map(|&name| state.get_size(name, epoch));
-                encode(&sizes.collect::<Vec<_>>())
+                encode(&sizes.take(MAX_LOOKUP_COUNT).collect::<Vec<_>>())
             }
             (Request::ListMembers { community, page }, Some(epoch)) => {
                 encode(&state.list_members(community, epoch, page))
@@ -85,29 +94,6 @@ impl QueryHandler for CommunityIndex {
             }
         })
     }
-}
-
-/// Returns the first `limit` items after `after` of all workers, and the cursor of the next page.
-async fn query_page<R: DeserializeOwned>(
-    transport: &impl QueryTransport,
-    epoch: Epoch,
-    (after, limit): (Option<AccountId>, usize),
-    build_request: impl FnOnce(Page) -> Request,
-    get_id: fn(&R) -> AccountId,
-) -> Result<(Vec<R>, Option<AccountId>), QueryError> {
-    // One extra item tells whether another page follows.
-    let request = build_request(Page {
-        after,
-        limit: limit.saturating_add(1),
-    });
-    let workers = 0..transport.partitioner().worker_count();
-    let pages: Vec<Vec<R>> = query_workers(transport, workers, Some(epoch), &request).await?;
-    let mut items: Vec<R> = pages.into_iter().flatten().collect();
-    items.sort_unstable_by_key(get_id);
-    let has_next_page = items.len() > limit;
-    items.truncate(limit);
-    let next_after = items.last().filter(|_| has_next_page).map(get_id);
-    Ok((items, next_after))
 }
 
 /// Returns the community of each of `accounts` at `epoch`, in the same order.
@@ -190,7 +176,10 @@ pub async fn list_communities(
     after: Option<AccountId>,
     limit: usize,
 ) -> Result<CommunityPage, QueryError> {
-    let build_request = |page| Request::ListCommunities { sizes, page };
+    let build_request = |page| Request::ListCommunities {
+        sizes: sizes.clone(),
+        page,
+    };
     let get_name = |item: &CommunitySize| item.community;
     let (communities, next_after) =
         query_page(transport, epoch, (after, limit), build_request, get_name).await?;

@@ -6,6 +6,7 @@ use std::hash::BuildHasher;
 use foldhash::quality::RandomState;
 use hashbrown::HashTable;
 
+use super::account_order::AccountOrder;
 use crate::state::grow_to;
 
 /// The hash table grows one shard at a time, so that no epoch rehashes all accounts.
@@ -28,12 +29,18 @@ pub(super) struct AccountDirectory {
     /// Keyed per process, so that chosen ids cannot collide. Table order is never observed.
     hasher: RandomState,
     free_indexes: BTreeSet<u32>,
+    order: AccountOrder,
 }
 
 impl AccountDirectory {
     /// Creates the directory in which each index has the id at that position of `ids`, if any.
     pub fn from_ids(ids: &[Option<u64>]) -> Self {
+        let accounts = ids
+            .iter()
+            .zip(0..)
+            .filter_map(|(&id, index)| Some((id?, index)));
         let mut directory = Self {
+            order: AccountOrder::from_accounts(accounts.collect()),
             shards: std::array::from_fn(|_| HashTable::with_capacity(ids.len() / SHARD_COUNT)),
             ..Self::default()
         };
@@ -63,6 +70,11 @@ impl AccountDirectory {
         &self.ids
     }
 
+    /// Iterates over the indexes of the ids from `start_id`, in ascending order of id.
+    pub fn iterate_by_id(&self, start_id: u64) -> impl Iterator<Item = u32> {
+        self.order.iterate_from(start_id, &self.ids)
+    }
+
     pub fn is_assigned(&self, index: u32) -> bool {
         (index as usize) < self.ids.len() && !self.free_indexes.contains(&index)
     }
@@ -83,6 +95,7 @@ impl AccountDirectory {
             .unwrap_or(self.ids.len() as u32);
         grow_to(&mut self.ids, index as usize + 1);
         self.insert(index, id);
+        self.order.insert(index, &self.ids);
         index
     }
 
@@ -100,6 +113,7 @@ impl AccountDirectory {
         entry
             .unwrap_or_else(|_| panic!("index {index} is not assigned"))
             .remove();
+        self.order.remove(index, &self.ids);
         self.free_indexes.insert(index);
     }
 }

@@ -5,6 +5,7 @@
 //! assigns the account a handle. In the second, each receives the other's handle and edits its own
 //! neighbor list. Both see the same events in the same order, so they agree without a reply.
 
+mod account_order;
 mod accounts;
 mod adjacency;
 mod capacity;

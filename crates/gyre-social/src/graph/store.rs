@@ -9,7 +9,7 @@ use gyre_dataflow::{Epoch, StateMap};
 use super::accounts::AccountDirectory;
 use super::adjacency::Adjacency;
 use super::{Direction, GraphChanges, ListChange, Vertex, VertexSpace};
-use crate::state::{EpochLog, apply_toggles};
+use crate::state::{EpochLog, append_toggled};
 
 /// The accounts of one worker, with their neighbors in both directions, and its seeds.
 ///
@@ -80,6 +80,11 @@ impl Graph {
         self.accounts.ids()[index as usize]
     }
 
+    /// Iterates over the local indexes of the ids from `start_id`, in ascending order of id.
+    pub fn iterate_by_id(&self, start_id: u64) -> impl Iterator<Item = u32> {
+        self.accounts.iterate_by_id(start_id)
+    }
+
     /// Returns the number of neighbors of the account at `index` at the end of `epoch`.
     #[inline]
     pub fn degree(&self, direction: Direction, index: u32, epoch: Epoch) -> u32 {
@@ -122,23 +127,42 @@ impl Graph {
         direction: Direction,
         index: u32,
         epoch: Epoch,
-        start: Vertex,
+        mut start: Vertex,
         limit: usize,
     ) -> Vec<Vertex> {
-        let skip_to_start = |list: &[Vertex]| list.partition_point(|&neighbor| neighbor < start)..;
         let (slot, deferred) = self.adjacency[direction as usize].neighbor_parts(index);
         // Effective changes of one edge alternate, so the list at `epoch` is the symmetric
         // difference of the newest list and all later changes.
-        let later_changes = self.iterate_changes_after(direction, index, epoch);
-        let mut toggled = Vec::new();
-        for list in later_changes
-            .flat_map(|change| [change.added, change.removed])
-            .chain([deferred])
-        {
-            toggled.extend_from_slice(&list[skip_to_start(list)]);
+        let iterate_lists = |start: Vertex| {
+            let later_changes = (self.iterate_changes_after(direction, index, epoch))
+                .flat_map(|change| [change.added, change.removed]);
+            ([slot, deferred].into_iter().chain(later_changes))
+                .map(move |list| &list[list.partition_point(|&neighbor| neighbor < start)..])
+        };
+        let mut neighbors = Vec::with_capacity(limit.min(slot.len()));
+        loop {
+            // A pass ends where the first list has supplied `limit` elements.
+            let end = (limit < usize::MAX)
+                .then(|| {
+                    iterate_lists(start)
+                        .filter_map(|list| list.get(limit))
+                        .min()
+                })
+                .flatten();
+            let mut lists = iterate_lists(start).map(|list| match end {
+                Some(end) => &list[..list.partition_point(|neighbor| neighbor < end)],
+                None => list,
+            });
+            let slot_part = lists.next().unwrap_or_default();
+            let mut toggled = Vec::new();
+            lists.for_each(|list| toggled.extend_from_slice(list));
+            toggled.sort();
+            append_toggled(slot_part, &toggled, limit, &mut neighbors);
+            match end {
+                Some(&end) if neighbors.len() < limit => start = end,
+                _ => return neighbors,
+            }
         }
-        toggled.sort();
-        apply_toggles(&slot[skip_to_start(slot)], &toggled, limit)
     }
 
     /// Returns the local indexes of the seeds at the end of `epoch`.

@@ -14,6 +14,9 @@ use super::top::TopCandidates;
 use super::{RankResults, RankSummary, RankedAccount};
 use crate::graph::Graph;
 
+/// The number of slots in the filter that spares most changes a lookup among the candidates.
+const FILTER_LENGTH: usize = 1 << 14;
+
 /// A value as of one worker's last finished iteration of an epoch in flight.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Estimate<T> {
@@ -61,16 +64,25 @@ impl ChangeSample {
     fn read_new_changes(&mut self, lists: &[Arc<ChangeList>], candidates: &TopCandidates) {
         let min_gain = (candidates.threshold_units() / 64) as i64;
         let new_lists = &lists[std::mem::replace(&mut self.read_list_count, lists.len())..];
-        new_lists
-            .iter()
-            .flat_map(|list| list.iter())
-            .for_each(|Change { index, difference }| {
-                self.total_difference = self.total_difference.wrapping_add(difference);
-                if difference > min_gain || candidates.get(index).is_some() {
-                    let sum = self.differences.entry(index).or_default();
-                    *sum = sum.wrapping_add(difference);
-                }
-            });
+        if new_lists.is_empty() {
+            return;
+        }
+        let mut may_be_candidate = [false; FILTER_LENGTH];
+        for index in candidates.iterate_indexes() {
+            may_be_candidate[index as usize % FILTER_LENGTH] = true;
+        }
+        let read_change = |total: i64, Change { index, difference }| {
+            if difference > min_gain
+                || may_be_candidate[index as usize % FILTER_LENGTH]
+                    && candidates.get(index).is_some()
+            {
+                let sum = self.differences.entry(index).or_default();
+                *sum = sum.wrapping_add(difference);
+            }
+            total.wrapping_add(difference)
+        };
+        let changes = new_lists.iter().flat_map(|list| list.iter());
+        self.total_difference = changes.fold(self.total_difference, read_change);
     }
 }
 

@@ -140,6 +140,11 @@ impl RankResults {
         }
     }
 
+    /// Returns the number of epochs whose changes [`Self::read_ranks`] undoes for `epoch`.
+    pub fn count_epochs_after(&self, epoch: Epoch) -> usize {
+        self.history.iterate_after(epoch).count()
+    }
+
     /// Fills `ranks` with the `rank_units` at the retired `epoch` of consecutive local indexes
     /// from `start_index`.
     pub fn read_ranks(&self, epoch: Epoch, start_index: u32, ranks: &mut [u64]) {

@@ -88,6 +88,11 @@ impl TopCandidates {
         self.candidates.get(&index).copied()
     }
 
+    /// Iterates over the indexes of the candidates.
+    pub fn iterate_indexes(&self) -> impl Iterator<Item = u32> {
+        self.candidates.keys().copied()
+    }
+
     /// Returns the rank that an account needs to become a candidate.
     pub fn threshold_units(&self) -> u64 {
         self.threshold.rank_units

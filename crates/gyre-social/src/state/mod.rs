@@ -5,6 +5,7 @@
 
 mod bitmap;
 mod epoch_log;
+mod key_index;
 mod memory;
 mod packed_list;
 mod rolling_snapshot;
@@ -15,6 +16,7 @@ pub use bitmap::Bitmap;
 pub use epoch_log::EpochLog;
 pub use gyre_dataflow::codec::{Decoder, write_ascending, write_signed, write_varint};
 pub use gyre_dataflow::prefetch::{Lookahead, PREFETCH_DISTANCE, prefetch};
+pub use key_index::KeyIndex;
 pub use memory::grow_to;
 pub use packed_list::{append_list, read_gaps, write_list};
 pub use rolling_snapshot::{LogScope, RollingSnapshot, SnapshotRecord};

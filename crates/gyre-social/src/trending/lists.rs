@@ -4,14 +4,15 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use gyre_dataflow::{
-    Context, DecodeError, History, Input, Iteration, Operator, Output, Partitioner, StateMap,
-    StateWriter, Stream, codec,
+    Context, DecodeError, Epoch, History, Input, Iteration, Operator, Output, Partitioner,
+    StateMap, StateWriter, Stream, codec,
 };
 use gyre_model::AccountId;
 use serde::{Deserialize, Serialize};
 
 use super::topic::{RankedTopic, keep_first};
 use crate::communities::CommunitySummary;
+use crate::state::KeyIndex;
 
 const CURRENT_TABLE: u8 = 0;
 const HISTORY_TABLE: u8 = 1;
@@ -40,6 +41,7 @@ pub(super) struct PartialList {
 pub(super) struct ListStore {
     pub current: StateMap<AccountId, Vec<RankedTopic>>,
     pub history: History<AccountId, Vec<RankedTopic>>,
+    pub names: KeyIndex<AccountId>,
 }
 
 /// Sorts `lists` by name and sender, and leaves one per large community.
@@ -139,10 +141,14 @@ impl Operator for Lists {
             let (community, topics) = (lists[0].community, self.replace_lists(lists, store));
             if store.current.get(&community).map_or(&[][..], Vec::as_slice) != topics {
                 let previous = if topics.is_empty() {
+                    store.names.remove(community, context.epoch());
                     store.current.remove(&community)
                 } else {
                     store.current.insert(community, topics)
                 };
+                if previous.is_none() {
+                    store.names.insert(community);
+                }
                 previous_lists.push((community, previous.unwrap_or_default()));
             }
         }
@@ -168,6 +174,14 @@ impl Operator for Lists {
             }
         }
         store.history.record(context.epoch(), previous_lists);
+        store.names.expire_keys(context.epoch());
+    }
+
+    fn finish_restore(&mut self, epoch: Epoch) {
+        let store = &mut *self.store.borrow_mut();
+        let current_names = store.current.iter().map(|(&name, _)| name);
+        let earlier_names = store.history.iterate_after(0).flatten().map(|it| it.0);
+        store.names = KeyIndex::from_keys(epoch, current_names, earlier_names);
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter<'_>) {

@@ -1,28 +1,30 @@
 //! Queries about trending topics: each worker's answers and the readers that ask for them.
 
 use std::cell::RefCell;
+use std::ops::Bound;
 use std::rc::Rc;
 
-use gyre_dataflow::{Epoch, QueryError, QueryHandler, QueryTransport, codec};
+use gyre_dataflow::{Epoch, QueryClass, QueryError, QueryHandler, QueryTransport, codec};
 use gyre_model::api::ExportLine;
 use gyre_model::{AccountId, TopicCount};
-use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::lists::{ListStore, TopicList};
-use super::topic::{RankedTopic, keep_first, to_topic_counts};
+use super::topic::{RankedTopic, to_topic_counts};
+use crate::accounts::Chunk;
 use crate::remote::query_worker;
 
 /// The number of communities in one page of an export.
-const EXPORT_PAGE_LENGTH: usize = 16_384;
+const EXPORT_PAGE_LENGTH: usize = if cfg!(test) { 4 } else { 512 };
 
 /// The bytes of topics at which a page ends early.
-const EXPORT_PAGE_BYTES: usize = 4 << 20;
+const EXPORT_PAGE_BYTES: usize = 256 << 10;
 
-/// Both requests are answered with a `Vec<TopicList>`.
 #[derive(Serialize, Deserialize)]
 enum Request {
+    /// Replies with at most one [`TopicList`].
     GetTopics(AccountId),
+    /// Replies with a [`Chunk`] of [`TopicList`]s.
     Export { after: Option<AccountId> },
 }
 
@@ -31,52 +33,66 @@ enum Request {
 pub struct TrendingHandler(pub(super) Rc<RefCell<ListStore>>);
 
 impl QueryHandler for TrendingHandler {
+    fn classify_request(&self, _: Epoch, request: &[u8]) -> QueryClass {
+        match codec::decode(request) {
+            Ok(Request::Export { .. }) => QueryClass::Export,
+            _ => QueryClass::Point,
+        }
+    }
+
     fn answer(&mut self, epoch: Option<Epoch>, request: &[u8]) -> Result<Vec<u8>, QueryError> {
         let epoch = epoch
             .ok_or_else(|| QueryError::Invalid("trending has no provisional results".to_owned()))?;
         let store = self.0.borrow();
-        let lists = match codec::decode(request)? {
+        Ok(match codec::decode(request)? {
             Request::GetTopics(name) => {
                 let topics = store
                     .history
                     .get(epoch, &name)
                     .or_else(|| store.current.get(&name));
-                Vec::from_iter(topics.map(|topics| (name, topics)))
+                codec::encode(&Vec::from_iter(topics.map(|topics| (name, topics))))
             }
-            Request::Export { after } => list_page(&store, epoch, after),
-        };
-        Ok(codec::encode(&lists))
+            Request::Export { after } => codec::encode(&list_page(&store, epoch, after)),
+        })
     }
 }
 
+/// Returns the lists at `epoch` of some communities after `after`, and the next value of `after`.
 fn list_page(
     store: &ListStore,
     epoch: Epoch,
     after: Option<AccountId>,
-) -> Vec<(AccountId, &Vec<RankedTopic>)> {
-    let mut lists: HashMap<&AccountId, _> = store.current.iter().collect();
-    for previous_lists in store.history.iterate_after(epoch).rev() {
-        lists.extend(previous_lists.iter().map(|(name, topics)| (name, topics)));
+) -> Chunk<(AccountId, &Vec<RankedTopic>), AccountId> {
+    let range = (
+        after.map_or(Bound::Unbounded, Bound::Excluded),
+        Bound::Unbounded,
+    );
+    let names = store.names.iterate_keys(range).take(EXPORT_PAGE_LENGTH);
+    let mut lists = Vec::from_iter(names.map(|name| (name, store.current.get(&name))));
+    let last_name = lists.last().map(|list| list.0);
+    for changes in store.history.iterate_after(epoch).rev() {
+        let [start, end] = [after, last_name.max(after)]
+            .map(|name| changes.partition_point(|it| Some(it.0) <= name));
+        for (name, topics) in &changes[start..end] {
+            if let Ok(index) = lists.binary_search_by_key(name, |list| list.0) {
+                lists[index].1 = Some(topics);
+            }
+        }
     }
-    let mut page: Vec<_> = (lists.into_iter())
-        .filter(|&(&name, topics)| after < Some(name) && !topics.is_empty())
-        .map(|(&name, topics)| (name, topics))
-        .collect();
-    keep_first(&mut page, EXPORT_PAGE_LENGTH);
-    if let Some(last_index) = find_page_end(page.iter().map(|(_, topics)| *topics)) {
-        page.truncate(last_index + 1);
-    }
-    page
-}
-
-/// Returns the index of the list that fills a page, if one of `lists` does.
-fn find_page_end<'a>(lists: impl Iterator<Item = &'a Vec<RankedTopic>>) -> Option<usize> {
-    let mut byte_count = 0;
-    lists.zip(1..).position(|(topics, list_count)| {
+    let next_after = last_name.filter(|_| lists.len() == EXPORT_PAGE_LENGTH);
+    let (mut page, mut byte_count) = (Vec::new(), 0);
+    for (name, topics) in lists {
+        let Some(topics) = topics.filter(|topics| !topics.is_empty()) else {
+            continue;
+        };
+        page.push((name, topics));
         let lengths = topics.iter().map(|entry| entry.topic.as_bytes().len());
         byte_count += lengths.sum::<usize>();
-        list_count == EXPORT_PAGE_LENGTH || byte_count >= EXPORT_PAGE_BYTES
-    })
+        if byte_count >= EXPORT_PAGE_BYTES {
+            return (page, Some(name));
+        }
+    }
+    (page, next_after)
 }
 
 /// Returns the top topics at `epoch` of the community whose name is `community`.
@@ -107,10 +123,8 @@ pub async fn export_page(
     worker: usize,
     after: Option<AccountId>,
 ) -> Result<(Vec<ExportLine>, Option<AccountId>), QueryError> {
-    let lists: Vec<TopicList> =
+    let (lists, next_after): Chunk<TopicList, AccountId> =
         query_worker(transport, worker, Some(epoch), &Request::Export { after }).await?;
-    let last_index = find_page_end(lists.iter().map(|list| &list.topics));
-    let next_after = last_index.map(|index| lists[index].community);
     let to_line = |list: &TopicList| ExportLine::Community {
         community: list.community,
         trending: to_topic_counts(&list.topics),

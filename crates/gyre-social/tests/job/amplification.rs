@@ -56,7 +56,7 @@ fn export_of_long_lists_has_pages_of_a_bounded_size() {
     fixture.complete_and_assert_summaries();
     fixture.assert_whole_results(epoch);
     let pages: Vec<_> = block_on(fixture.reader().export_results(epoch).try_collect()).unwrap();
-    assert_eq!(pages.iter().map(Vec::len).max(), Some(256));
+    assert_eq!(pages.iter().map(Vec::len).max(), Some(16));
 }
 
 #[test]

@@ -55,8 +55,8 @@ impl BulkReader {
         let members = format!("communities/{community}/members");
         match (self.index % 4, iteration % 4) {
             (0 | 1, _) => self.read_pages(epoch, &members).await,
-            (2, 0 | 2) => self.read_export(epoch, ExportFormat::Results).await,
-            (2, _) => self.read_export(epoch, ExportFormat::Edges).await,
+            (2, 0 | 2) => self.read_export(ExportFormat::Results).await,
+            (2, _) => self.read_export(ExportFormat::Edges).await,
             (_, 0) => self.read_pages(old_epoch, &members).await,
             (_, 1) => self.read_pages(old_epoch, "communities").await,
             (_, 2) => {
@@ -89,8 +89,8 @@ impl BulkReader {
         Ok(())
     }
 
-    async fn read_export(&self, epoch: Epoch, format: ExportFormat) -> Result<(), ClientError> {
-        let mut reader = self.client.export(epoch.into(), format).await?;
+    async fn read_export(&self, format: ExportFormat) -> Result<(), ClientError> {
+        let mut reader = self.client.export(EpochSelector::Latest, format).await?;
         let describe_error =
             |error| ClientError::InvalidReply(format!("the export is truncated: {error}"));
         while let byte_count @ 1.. = reader.fill_buf().await.map_err(describe_error)?.len() {

@@ -205,6 +205,17 @@ fn sharded_bench_outlasts_a_node_and_verifies_offline() {
 }
 
 #[test]
+fn bulk_readers_finish_pages_and_exports_during_a_bench() {
+    let cluster = start_loaded_cluster("");
+    let command = format!("bench {LOAD} --duration 4s --bulk-readers 16 --report report.json");
+    cluster.run_client(0, &command);
+    let report = read_json::<Value>(&cluster.path().join("report.json"));
+    assert_eq!(report["bulk_failures"].to_string(), "{}");
+    assert_ne!(report["counts"]["bulk_pages"], 0);
+    assert_ne!(report["counts"]["finished_exports"], 0);
+}
+
+#[test]
 fn closed_loop_bench_fills_each_epoch_and_verify_detects_a_wrong_digest() {
     let cluster = start_loaded_cluster(MANUAL_SEAL_JOB);
     cluster.run_client(

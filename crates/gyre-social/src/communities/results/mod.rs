@@ -18,7 +18,6 @@ use gyre_model::AccountId;
 pub(crate) use self::moves::{AccountMove, Transition};
 use self::provisional::Progress;
 pub(crate) use self::state::DEFAULT_GROUP;
-pub(super) use self::state::Page;
 use self::state::ResultState;
 pub use self::summary::CommunitySummary;
 use super::aggregate::Aggregate;
@@ -63,13 +62,23 @@ impl CommunityIndex {
         self.state.borrow().get_community(account, epoch)
     }
 
+    /// Like [`Self::get_community`], without the lookup of the local `index` of `account`.
+    pub fn get_community_at_index(
+        &self,
+        account: AccountId,
+        index: u32,
+        epoch: Epoch,
+    ) -> AccountId {
+        (self.state.borrow()).get_community_at_index(account, Some(index), epoch)
+    }
+
     /// Returns the community of `cluster` at the end of `epoch`, or `None` if it does not exist.
     pub fn get_cluster_community(&self, cluster: ClusterId, epoch: Epoch) -> Option<AccountId> {
         self.state.borrow().get_cluster_community(cluster, epoch)
     }
 
     /// Returns the clusters of `community` at the end of `epoch` in ascending order, or none if it
-    /// is a [`Group::Small`]. The time is proportional to the number of all clusters.
+    /// is a [`Group::Small`].
     pub fn list_clusters(&self, community: AccountId, epoch: Epoch) -> Vec<ClusterId> {
         self.state.borrow().list_clusters(community, epoch)
     }

@@ -15,9 +15,6 @@ use crate::graph::Direction;
 /// The most undo entries or local indexes that one page visits.
 const PAGE_LENGTH: usize = 8192;
 
-/// Up to this many labels are searched in one pass, which is faster than visiting all accounts.
-const MAX_SCANNED_LABEL_COUNT: usize = 1 << 18;
-
 /// The names of a community, or of some of its members, before and after an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Transition {
@@ -134,26 +131,23 @@ impl CommunityIndex {
     ) -> Chunk<(AccountId, Transition), usize> {
         let state = self.state.borrow();
         let graph = state.graph.borrow();
-        let names: hashbrown::HashSet<_> = transitions.iter().map(|it| it.current).collect();
-        let clusters: BTreeSet<_> = (state.names.iter(epoch))
-            .filter_map(|(cluster, name)| names.contains(&name).then_some(cluster))
-            .collect();
-        let is_candidate = |group| match group {
-            Group::Small(name) => names.contains(&name),
-            Group::Large(cluster) => clusters.contains(&cluster),
-        };
+        let names: BTreeSet<_> = transitions.iter().map(|it| it.current).collect();
+        let list_groups = |name| state.list_community_groups(name, epoch);
+        let groups: Vec<_> = names.into_iter().flat_map(list_groups).collect();
         let select_index = |index| {
             let account = graph.account_id(index);
             (graph.has_edges(index, epoch - 1) && graph.has_edges(index, epoch))
                 .then(|| (account, state.get_transition(account, epoch)))
                 .filter(|(_, transition)| transitions.contains(transition))
         };
-        let has_few_labels = state.groups.len() <= MAX_SCANNED_LABEL_COUNT;
-        if start == 0 && has_few_labels && !is_candidate(DEFAULT_GROUP) {
-            let accounts = (state.groups.iter(epoch))
-                .filter(|&(_, group)| is_candidate(group))
-                .filter_map(|(account, _)| select_index(graph.find_index(account)?));
-            return (accounts.collect(), None);
+        if start == 0 && !groups.contains(&DEFAULT_GROUP) {
+            let mut candidates = state.iterate_candidates(&groups, 0);
+            let accounts = (candidates.by_ref().take(PAGE_LENGTH))
+                .filter_map(|account| select_index(graph.find_index(account)?))
+                .collect();
+            if candidates.next().is_none() {
+                return (accounts, None);
+            }
         }
         let end = graph.index_count().min(start + PAGE_LENGTH);
         let accounts = (start as u32..end as u32).filter_map(select_index);

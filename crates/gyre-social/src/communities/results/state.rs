@@ -1,19 +1,20 @@
 //! One worker's part of the result, readable as of recent epochs.
 
-use std::collections::BinaryHeap;
 use std::ops::RangeInclusive;
 
 use gyre_dataflow::{DecodeError, Epoch, Partitioner, StateWriter};
 use gyre_model::AccountId;
 use gyre_model::api::CommunitySize;
-use serde::{Deserialize, Serialize};
+use itertools::Itertools;
 
 use super::CommunitySummary;
 use super::clusters::ClusterTable;
 use super::summary::Totals;
-use super::versioned_map::VersionedMap;
+use super::versioned_map::{Bucketed, VersionedMap};
+use crate::accounts::Chunk;
 use crate::communities::aggregate::Aggregate;
 use crate::communities::change::{Change, consolidate, iterate_replacements};
+use crate::communities::pages::Page;
 use crate::communities::reports::Reports;
 use crate::communities::{ClusterChange, ClusterId, Group, GroupChange, reject_table};
 use crate::graph::{Direction, SharedGraph};
@@ -29,33 +30,33 @@ const COMMUNITY_TABLES: u8 = 4;
 const SIZE_TABLES: u8 = 6;
 const CLUSTER_TABLE: u8 = 8;
 
-/// A request for the `limit` smallest ids above `after`.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(in crate::communities) struct Page {
-    pub after: Option<AccountId>,
-    pub limit: usize,
+impl Bucketed for Group {
+    type Bucket = Self;
+
+    fn get_bucket(self) -> Self {
+        self
+    }
 }
 
-impl Page {
-    /// Returns this page of the `items` that `is_included` accepts, in an arbitrary order.
-    /// `is_included` is called only for the items that could be on the page.
-    fn select<T: Ord>(
-        self,
-        items: impl Iterator<Item = (AccountId, T)>,
-        mut is_included: impl FnMut(AccountId, &T) -> bool,
-    ) -> impl Iterator<Item = (AccountId, T)> {
-        let mut page = BinaryHeap::new();
-        for item in items.filter(|(id, _)| Some(*id) > self.after) {
-            let has_room = page.len() < self.limit || page.peek().is_some_and(|last| item < *last);
-            if has_room && is_included(item.0, &item.1) {
-                page.push(item);
-                if page.len() > self.limit {
-                    page.pop();
-                }
-            }
-        }
-        page.into_iter()
+impl Bucketed for AccountId {
+    type Bucket = Self;
+
+    fn get_bucket(self) -> Self {
+        self
     }
+}
+
+impl Bucketed for Aggregate {
+    type Bucket = u32;
+
+    fn get_bucket(self) -> u32 {
+        get_size_bucket(self.size)
+    }
+}
+
+/// Sizes within a factor of two share a bucket, so that any range of sizes has few buckets.
+fn get_size_bucket(size: u64) -> u32 {
+    size.max(1).ilog2()
 }
 
 /// The groups of one worker's accounts, the names of all clusters and the sizes of communities.
@@ -111,12 +112,12 @@ impl ResultState {
 
         let mut cluster_changes = Vec::new();
         for (cluster, new) in table_changes.names {
-            let old = self.names.set(cluster, new);
+            let old = self.names.set(cluster, new, epoch);
             cluster_changes.extend((old != new).then_some(ClusterChange { cluster, old, new }));
         }
         self.names.commit(epoch);
         for (cluster, size) in table_changes.sizes {
-            self.cluster_sizes.set(cluster, size);
+            self.cluster_sizes.set(cluster, size, epoch);
         }
         self.cluster_sizes.commit(epoch);
         (self.update_groups(epoch, reports.groups), cluster_changes)
@@ -127,7 +128,7 @@ impl ResultState {
         let mut group_changes = Vec::new();
         for (account, old, new) in iterate_replacements(&changes) {
             self.groups
-                .set(account, new.filter(|&group| group != DEFAULT_GROUP));
+                .set(account, new.filter(|&group| group != DEFAULT_GROUP), epoch);
             let [old, new] = [old, new].map(|group| group.unwrap_or(Group::Small(account)));
             if old != new && epoch > 0 {
                 group_changes.push(GroupChange { account, old, new });
@@ -140,7 +141,7 @@ impl ResultState {
     fn update_communities(&mut self, epoch: Epoch, mut changes: Vec<Change<Aggregate>>) {
         consolidate(&mut changes);
         for (name, old, new) in iterate_replacements(&changes) {
-            self.communities.set(name, new);
+            self.communities.set(name, new, epoch);
             if self.is_local(name) {
                 old.inspect(|&members| self.totals.remove_community(name, members));
                 new.inspect(|&members| self.totals.add_community(name, members));
@@ -193,7 +194,18 @@ impl ResultState {
 
     /// Returns the name of the community of the local `account` at the end of `epoch`.
     pub fn get_community(&self, account: AccountId, epoch: Epoch) -> AccountId {
-        match self.get_group(account, epoch) {
+        let index = self.graph.borrow().find_index(account);
+        self.get_community_at_index(account, index, epoch)
+    }
+
+    /// Like [`Self::get_community`], given the local `index` of `account`, if it has one.
+    pub fn get_community_at_index(
+        &self,
+        account: AccountId,
+        index: Option<u32>,
+        epoch: Epoch,
+    ) -> AccountId {
+        match self.get_group_at_index(account, index, epoch) {
             Group::Small(name) => name,
             Group::Large(cluster) => (self.get_cluster_community(cluster, epoch))
                 .unwrap_or_else(|| panic!("{cluster:?} of account {account} has no community")),
@@ -202,11 +214,11 @@ impl ResultState {
 
     /// Returns the clusters of `community` at the end of `epoch`, in ascending order.
     pub fn list_clusters(&self, community: AccountId, epoch: Epoch) -> Vec<ClusterId> {
-        let mut clusters: Vec<ClusterId> = (self.names.iter(epoch))
-            .filter_map(|(cluster, name)| (name == community).then_some(cluster))
-            .collect();
-        clusters.sort_unstable();
-        clusters
+        (self
+            .names
+            .iterate_bucket(community, ClusterId::MIN, ClusterId::MAX))
+        .filter(|&cluster| self.names.get(cluster, epoch) == Some(community))
+        .collect()
     }
 
     /// Returns the size of `community` at the end of `epoch`, or `None` if only the worker of that
@@ -219,27 +231,50 @@ impl ResultState {
         size.or(self.is_local(community).then_some(1))
     }
 
-    /// Returns a `page` of the local members with edges of `community` at the end of `epoch`.
-    pub fn list_members(&self, community: AccountId, epoch: Epoch, page: Page) -> Vec<AccountId> {
-        let clusters = self.list_clusters(community, epoch);
-        let is_in_community = |group: Group| match group {
-            Group::Small(name) => name == community,
-            Group::Large(cluster) => clusters.binary_search(&cluster).is_ok(),
-        };
-        if !is_in_community(DEFAULT_GROUP) {
-            let members = page.select(self.groups.iter(epoch), |_, &group| is_in_community(group));
-            return members.map(|(account, _)| account).collect();
-        }
-        let graph = self.graph.borrow();
-        let accounts =
-            (0..graph.index_count() as u32).map(|index| (graph.account_id(index), index));
-        let is_member = |account, &index: &u32| {
-            graph.has_edges(index, epoch)
-                && self.groups.get(account, epoch).is_none_or(is_in_community)
-        };
-        page.select(accounts, is_member)
-            .map(|(account, _)| account)
+    /// Returns the groups that the members of `community` can have at `epoch`, in ascending order.
+    pub fn list_community_groups(&self, community: AccountId, epoch: Epoch) -> Vec<Group> {
+        let clusters = self.list_clusters(community, epoch).into_iter();
+        std::iter::once(Group::Small(community))
+            .chain(clusters.map(Group::Large))
             .collect()
+    }
+
+    /// Iterates in ascending order from `start` over the local accounts that had one of `groups`,
+    /// other than [`DEFAULT_GROUP`], in any retained epoch.
+    pub fn iterate_candidates(
+        &self,
+        groups: &[Group],
+        start: AccountId,
+    ) -> impl Iterator<Item = AccountId> {
+        let iterate_group = |&group| self.groups.iterate_bucket(group, start, AccountId::MAX);
+        groups.iter().map(iterate_group).kmerge().dedup()
+    }
+
+    /// Returns a `page` of the local members with edges of `community` at the end of `epoch`.
+    pub fn list_members(
+        &self,
+        community: AccountId,
+        epoch: Epoch,
+        page: Page,
+    ) -> Chunk<AccountId, AccountId> {
+        let groups = self.list_community_groups(community, epoch);
+        let select_member =
+            |account, group| groups.binary_search(&group).is_ok().then_some(account);
+        if groups.contains(&DEFAULT_GROUP) {
+            let graph = self.graph.borrow();
+            let (members, next_index) =
+                page.select_items(graph.iterate_by_id(page.start), |index| {
+                    let account = graph.account_id(index);
+                    select_member(
+                        account,
+                        self.get_group_at_index(account, Some(index), epoch),
+                    )
+                });
+            return (members, next_index.map(|index| graph.account_id(index)));
+        }
+        page.select_items(self.iterate_candidates(&groups, page.start), |account| {
+            select_member(account, self.groups.get(account, epoch)?)
+        })
     }
 
     /// Returns a `page` of the communities that are named by a local account and whose size at the
@@ -249,16 +284,14 @@ impl ResultState {
         sizes: &RangeInclusive<u64>,
         epoch: Epoch,
         page: Page,
-    ) -> Vec<CommunitySize> {
-        let communities = self
-            .communities
-            .iter(epoch)
-            .map(|(name, members)| (name, members.size));
-        page.select(communities, |name, size| {
-            sizes.contains(size) && self.is_local(name)
+    ) -> Chunk<CommunitySize, AccountId> {
+        let lists = (get_size_bucket(*sizes.start())..=get_size_bucket(*sizes.end()))
+            .map(|bucket| (self.communities).iterate_bucket(bucket, page.start, AccountId::MAX));
+        page.select_items(lists.kmerge().dedup(), |community| {
+            let size = self.communities.get(community, epoch)?.size;
+            (sizes.contains(&size) && self.is_local(community))
+                .then_some(CommunitySize { community, size })
         })
-        .map(|(community, size)| CommunitySize { community, size })
-        .collect()
     }
 
     pub(super) fn checkpoint(&mut self, writer: &mut StateWriter<'_>) {
@@ -293,7 +326,11 @@ impl ResultState {
     pub(super) fn finish_restore(&mut self, epoch: Epoch) {
         self.newest_epoch = Some(epoch);
         self.clusters.finish_restore();
-        for (name, members) in self.communities.iter(epoch) {
+        self.groups.finish_restore(epoch);
+        self.names.finish_restore(epoch);
+        self.cluster_sizes.finish_restore(epoch);
+        self.communities.finish_restore(epoch);
+        for (name, members) in self.communities.iterate_newest() {
             if self.is_local(name) {
                 self.totals.add_community(name, members);
             }
