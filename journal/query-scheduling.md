@@ -28,6 +28,7 @@ All runs: 20 million edges, 15,000 events/s, three nodes with one worker each, 2
 | Version | Load average | Freshness p99 without readers, ms | With 64 readers | Queries per worker, s |
 |---|---|---|---|---|
 | Unscheduled scans | 100 | 245 | 41,943 | 28.9 (wall clock) |
+| Unscheduled scans | 30 | 133 | 36,176 | 33.0 (wall clock) |
 | Shares and indexes; bulk reads run whenever the worker waits | 85 to 100 | 224, 487 | 1,368, 1,212, 356 | 5.0 to 6.0 |
 | Bulk reads also yield while an epoch exchanges batches; cheaper rows | 85 to 100 | 219, 253, 465 | 1,376, 582, 461 | 2.7 to 3.7 |
 | A refused export asks for `latest` again | 30 to 50 | 127, 125, 136 | 132, 143, 148 | 5.3 to 5.8 |
@@ -35,6 +36,10 @@ All runs: 20 million edges, 15,000 events/s, three nodes with one worker each, 2
 The load fell before the last row, so the table does not separate the gain of that change from the quieter machine.
 In that row, point query p99 was 2 to 10 ms without the readers and 7 to 10 ms with them. Each run served 15,000 to
 21,000 pages and 16 to 18 exports, and no read failed.
+The unscheduled figures are lower bounds, because those runs ended with incomplete events.
+
+With 1,200 readers at a load average of 19, p99 was 125 ms and queries took 6.1 s per worker. Of 14 sampled pages, 8 got
+429. The clients retried, 40 exports finished, and no read failed.
 
 ## Wrong guesses
 
