@@ -48,8 +48,9 @@ The former workers stay for a while. Without them, `latest` would need a rebuild
 ## Memory
 
 Reports reach the controller too late to stop a load before its node refuses input. So a candidate on a shared node pauses
-itself at 90% of that threshold, and the controller aborts it there. In the test with 256 MiB per node, resident memory was
-back at 145 MiB within a second of the abort, and the next batch was accepted.
+itself at 90% of that threshold, and the controller aborts it there. That alone failed its test: four new workers
+overshot from 184 to 209 of 256 MiB, and input was refused in the same view. So a shared node now starts no refusal until 3 s
+after the second deployment has left.
 
 ## Users' snapshots
 
@@ -61,6 +62,9 @@ is a function pointer, so it cannot capture a parameter, and a snapshot stays va
 
 - The status still expected the first deployment's copies, so redundancy never became full after `--copies 1` (simulator).
 - A replica of a user's job covered 300 further epochs, beyond the end of its job version (the test of a job that panics).
+- A bound of 4 epochs on the candidate's lag was never met with epochs of 20 ms, so it is also 400 ms (simulator).
+- On 150 simulated nodes, completions paused for 370 ms after a takeover, when the old and the new worker 0 changed their parents
+  in the tree. With each attached to the leader throughout, the gap is 163 ms.
 
 ## Measurements
 

@@ -155,6 +155,11 @@ impl ClusterView {
             .chain(other.map(|it| (it.generation, &it.workers[..])))
     }
 
+    /// Iterates over the placements of all running generations.
+    pub fn iterate_placements(&self) -> impl Iterator<Item = &WorkerPlacement> {
+        self.iterate_generations().flat_map(|(_, workers)| workers)
+    }
+
     /// Returns whether two deployments run workers on `node`.
     pub fn is_shared(&self, node: NodeId) -> bool {
         self.get_other_computation().is_some()

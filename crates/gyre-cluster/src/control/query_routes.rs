@@ -36,7 +36,7 @@ impl QueryRoutes {
                     view.is_up(member) && !view.metadata_replicas.contains(&member)
                 }),
             );
-            let placements = view.workers.iter().filter(|_| is_dedicated);
+            let placements = view.iterate_placements().filter(|_| is_dedicated);
             for compute_node in placements.flat_map(|it| it.instances()) {
                 if let Ok(index) = relays.binary_search(&compute_node) {
                     relays.remove(index);

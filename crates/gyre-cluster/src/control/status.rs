@@ -27,6 +27,8 @@ pub struct ClusterStatus {
     pub redundancy: Redundancy,
     /// Why `redundancy` is not full; a bounded sample in a large cluster.
     pub redundancy_issues: Vec<String>,
+    /// The worker groups that will soon need more memory.
+    pub capacity_issues: Vec<String>,
     /// Every member, by ascending id.
     pub nodes: Vec<NodeStatus>,
     /// What delays the next completion. Empty while epochs complete promptly.

@@ -242,7 +242,8 @@ impl ClusterView {
     pub fn has_placement_on(&self, node: NodeId) -> bool {
         self.metadata_replicas.contains(&node)
             || self.hosted_partitions(node).next().is_some()
-            || (self.iterate_generations().flat_map(|(_, workers)| workers))
+            || self
+                .iterate_placements()
                 .any(|worker| worker.checkpoint_holders.contains(&node))
     }
 }

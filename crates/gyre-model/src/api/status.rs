@@ -24,6 +24,9 @@ pub struct Status {
     pub redundancy: Redundancy,
     /// Why `redundancy` is not `full`. A large cluster lists a sample.
     pub redundancy_issues: Vec<String>,
+    /// The worker groups that will soon need more memory.
+    #[serde(default)]
+    pub capacity_issues: Vec<String>,
     /// The number of workers in all groups, without their copies.
     pub worker_count: u32,
     /// The groups, in the order of their workers' indexes.

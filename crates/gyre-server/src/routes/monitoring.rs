@@ -108,6 +108,7 @@ pub(super) async fn get_status(
             control::Redundancy::Unknown => Redundancy::Unknown,
         },
         redundancy_issues: status.redundancy_issues,
+        capacity_issues: status.capacity_issues,
         worker_count: layout.worker_count() as u32,
         worker_groups: describe_worker_groups(&layout, view.get_copy_count(cluster)),
         deployment,

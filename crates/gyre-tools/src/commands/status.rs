@@ -56,6 +56,7 @@ fn format_status(status: &Status) -> String {
         format!("{:?}", status.redundancy).to_lowercase(),
     )];
     sections.extend(status.deployment.iter().map(ToString::to_string));
+    sections.extend(status.capacity_issues.iter().map(|it| escape_text(it)));
     if !status.has_quorum {
         sections.push(format!(
             "Node {} cannot reach a quorum; this status may be stale.",

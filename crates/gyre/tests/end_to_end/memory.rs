@@ -122,6 +122,11 @@ fn flood_is_refused_while_queries_and_unfollows_continue() {
     let account = mix(2 * saved_indexes[0] * EDGES_PER_BATCH);
     let account = api.get_with_retries(&format!("/v1/epochs/latest/accounts/{account}"));
     assert_eq!(account.expect_json()["community_size"], 2);
+    wait_until("a capacity issue", || {
+        cluster
+            .run_client(0, "status")
+            .contains("group base needs more memory")
+    });
 
     let unfollows = build_batch("unfollow", saved_indexes[0]);
     let unfollow = unfollows.lines().next().unwrap();
@@ -224,8 +229,16 @@ fn deployment_that_does_not_fit_is_aborted_and_input_continues() {
     );
     let mut batches = (0..).map(|index| build_batch("follow", index));
     while read_process_bytes(pids[0], "VmRSS:") < LIMIT_BYTES * 6 / 10 {
-        api.wait_for_summary(send_batch(&api, &batches.next().unwrap()).unwrap());
+        let batch = batches.next().unwrap();
+        api.wait_for_summary(wait_for("an accepted batch", || {
+            send_batch(&api, &batch).ok()
+        }));
     }
+    // Fast growth is refused briefly, which must not be mistaken for an effect of the deployment.
+    api.wait_for_summary(select_future_epoch(&api) + 30);
+    wait_until("an accepted event", || {
+        send_batch(&api, r#"{"type":"follow","source":1,"target":2}"#).is_ok()
+    });
     let arguments = format!("deploy --copies 2 --url {}", api.url);
     let error = gyre_testing::run_program(
         env!("CARGO_BIN_EXE_gyre").as_ref(),

@@ -3,9 +3,15 @@
 //! A restore that does not fit waits inside an allocation. It can pause the node's other workers,
 //! and until it ends the node serves the checkpoint to no spare.
 
+use gyre_dataflow::{WorkerGroup, WorkerLayout};
+
 use super::draft::Draft;
 use super::scores::compute_median;
+use super::{Controller, LeaderState};
 use crate::NodeId;
+
+/// The percentage of the threshold for refusing input at which the status names a group.
+const WARNING_PERCENT: u64 = 85;
 
 /// Whether a worker fits in the memory of a node, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,4 +71,35 @@ pub(super) fn has_room_for_workers_of(
         let source_count = draft.get_load(source).instance_count() as u64;
         target_usage.can_grow_to(source_usage.resident_bytes / source_count * worker_count as u64)
     })
+}
+
+impl Controller {
+    /// Describes each group of `layout` that has a node near the memory at which input is refused.
+    pub(super) fn list_capacity_issues(
+        &self,
+        state: &LeaderState<'_>,
+        layout: &WorkerLayout,
+    ) -> Vec<String> {
+        let get_percent = |node| {
+            let usage = self.observations.get_report(state.now, node)?.memory?;
+            Some((
+                usage.resident_bytes * 100 / usage.threshold_bytes().max(1),
+                node,
+            ))
+        };
+        let describe_group = |group: WorkerGroup| {
+            let nodes = state.view.workers[group.workers()]
+                .iter()
+                .flat_map(|it| it.instances());
+            let (percent, node) = nodes.filter_map(get_percent).max()?;
+            (percent >= WARNING_PERCENT).then(|| {
+                format!(
+                    "group {} needs more memory: node {node} uses {percent}% of the amount at which \
+                     input is refused; add nodes, and enlarge the group with `gyre deploy`",
+                    layout.format_group_name(&group)
+                )
+            })
+        };
+        layout.groups().filter_map(describe_group).collect()
+    }
 }

@@ -90,7 +90,7 @@ impl<'a> Draft<'a> {
                 reference_times.map(|time| time.as_secs_f32()),
             ),
         };
-        for worker in view.iterate_generations().flat_map(|(_, workers)| workers) {
+        for worker in view.iterate_placements() {
             draft.get_load_mut(worker.primary).primary_count += 1;
             if let Some(copy) = worker.copy {
                 draft.get_load_mut(copy).copy_count += 1;

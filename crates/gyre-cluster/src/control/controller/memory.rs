@@ -2,8 +2,15 @@
 //!
 //! Any partition's events reach every worker, so the whole cluster refuses input for one node.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use super::draft::Draft;
 use crate::control::MemoryShortage;
+use crate::{Instant, NodeId};
+
+/// How long the reports of a node may still include the memory of a deployment that has left it.
+const RELEASE_DELAY: Duration = Duration::from_secs(3);
 
 /// The peak memory that an event needs once it is processed, in a typical graph.
 const BYTES_PER_PENDING_EVENT: u64 = 100;
@@ -15,8 +22,14 @@ const RESUME_PERCENT: u64 = 95;
 /// pairs or one long chain, take 2,400 bytes each.
 const MAX_BYTES_PER_INPUT_BYTE: u64 = 160;
 
-pub(super) fn plan_input_limits(draft: &mut Draft) {
-    update_shortage(draft);
+/// `shared_at` holds when each node last ran two deployments. The inactive one leaves before the
+/// node's memory is short, so its usage must not stop the input.
+pub(super) fn plan_input_limits(draft: &mut Draft, shared_at: &mut BTreeMap<NodeId, Instant>) {
+    let (now, view) = (draft.state.now, &draft.view);
+    shared_at
+        .extend((view.nodes.keys().filter(|&&node| view.is_shared(node))).map(|&node| (node, now)));
+    shared_at.retain(|_, time| now - *time < RELEASE_DELAY);
+    update_shortage(draft, shared_at);
     update_max_pending_bytes(draft);
     update_job_refusal(draft);
     if is_recovering(draft) {
@@ -85,7 +98,7 @@ fn update_max_pending_bytes(draft: &mut Draft) {
 
 /// Sets the view's shortage while some node's memory, plus its share of the input that is saved but
 /// not yet processed, exceeds its threshold. The initial load consists entirely of such input.
-fn update_shortage(draft: &mut Draft) {
+fn update_shortage(draft: &mut Draft, shared_at: &BTreeMap<NodeId, Instant>) {
     let now = draft.state.now;
     let reports = draft
         .observations
@@ -95,20 +108,9 @@ fn update_shortage(draft: &mut Draft) {
     let pending_bytes_per_worker =
         pending_event_count * BYTES_PER_PENDING_EVENT / draft.view.workers.len() as u64;
     let find_shortage = |node, threshold_percent: u64| {
-        let report = draft.observations.get_report(now, node)?;
-        let usage = report.memory?;
-        // Another deployment is stopped before its growth reaches the threshold.
-        let is_shared = report
-            .instances
-            .iter()
-            .any(|it| it.generation != draft.view.generation);
-        let used_bytes = if is_shared {
-            usage.resident_bytes
-        } else {
-            usage.projected_bytes()
-        };
+        let usage = draft.observations.get_report(now, node)?.memory?;
         let instance_count = draft.view.hosted_workers(node).count() as u64;
-        let needed_bytes = used_bytes + instance_count * pending_bytes_per_worker;
+        let needed_bytes = usage.projected_bytes() + instance_count * pending_bytes_per_worker;
         (instance_count > 0 && needed_bytes >= usage.threshold_bytes() / 100 * threshold_percent)
             .then_some(MemoryShortage {
                 node,
@@ -127,6 +129,7 @@ fn update_shortage(draft: &mut Draft) {
             .view
             .nodes
             .keys()
+            .filter(|node| !shared_at.contains_key(node))
             .find_map(|&node| find_shortage(node, 100))
     });
 }

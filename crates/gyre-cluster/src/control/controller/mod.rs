@@ -40,6 +40,7 @@ mod stragglers;
 mod tests;
 mod workers;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use self::checkpoints::CheckpointPlanner;
@@ -97,6 +98,8 @@ pub(super) struct Controller {
     memory_relief: MemoryReliefPlanner,
     checkpoints: CheckpointPlanner,
     rollouts: RolloutPlanner,
+    /// See [`memory::plan_input_limits`].
+    shared_at: BTreeMap<NodeId, Instant>,
     is_handover_requested: bool,
 }
 
@@ -124,6 +127,7 @@ impl Controller {
             memory_relief: MemoryReliefPlanner::default(),
             checkpoints: CheckpointPlanner::default(),
             rollouts: RolloutPlanner::new(now, 0),
+            shared_at: BTreeMap::new(),
             is_handover_requested: false,
         }
     }
@@ -170,7 +174,7 @@ impl Controller {
         }
         self.checkpoints.plan_checkpoints(&mut draft);
         replicas::place_groups(&mut draft, &self.liveness);
-        memory::plan_input_limits(&mut draft);
+        memory::plan_input_limits(&mut draft, &mut self.shared_at);
         if self.liveness.has_started() {
             self.rollouts.plan_rollout(&mut draft, &self.liveness);
         }

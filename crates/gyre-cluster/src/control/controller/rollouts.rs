@@ -17,7 +17,9 @@ use crate::control::{
 };
 use crate::{Epoch, Instant, NodeId};
 
-/// The most epochs by which a candidate may trail at its takeover, which bounds the gap in completions.
+/// How far a candidate may trail at its takeover, in time or else in epochs. That bounds the gap in
+/// completions.
+const MAX_TAKEOVER_DELAY: Duration = Duration::from_millis(400);
 const MAX_TAKEOVER_LAG: u64 = 4;
 
 /// How long a candidate may be short of memory on a node of its own. A load's peak ends sooner.
@@ -111,10 +113,14 @@ impl RolloutPlanner {
     /// Returns whether the candidate keeps up with the input, has compared the complete epochs,
     /// and would recover from a failure as quickly as the deployment with `active_checkpoint_epoch`.
     fn is_caught_up(&mut self, draft: &Draft, active_checkpoint_epoch: Option<Epoch>) -> bool {
+        let interval =
+            (draft.view.settings.as_ref()).map_or(Duration::ZERO, |it| it.get_epoch_interval());
+        let epoch_count = MAX_TAKEOVER_DELAY
+            .as_millis()
+            .checked_div(interval.as_millis());
+        let max_lag = MAX_TAKEOVER_LAG.max(epoch_count.unwrap_or(0) as u64);
         let instances = iterate_instances(draft).map(|(node, instance)| {
-            instance.filter(|it| {
-                draft.view.is_live(node) && !it.is_restoring && it.lag <= MAX_TAKEOVER_LAG
-            })
+            instance.filter(|it| draft.view.is_live(node) && !it.is_restoring && it.lag <= max_lag)
         });
         let Some(instances) = instances.collect::<Option<Vec<_>>>() else {
             return false;
@@ -214,6 +220,7 @@ fn place_candidate(draft: &mut Draft, start: Option<SnapshotStart>) {
             load.replica_count > 0,
             draft.is_measured_slow(node),
             draft.get_storage_cost(node),
+            (draft.get_slowdown(node) * 100.0) as u32,
         )
     });
     nodes.truncate(request.node_count.clamp(request.copy_count, instance_count));

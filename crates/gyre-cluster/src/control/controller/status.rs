@@ -31,6 +31,8 @@ impl Controller {
         let layout = self.layout.with_deployment(view);
         let mut status = describe_nodes(now, &layout, view, complete_epoch, &self.observations);
         status.metadata_leader = Some(state.leader);
+        status.capacity_issues = self.list_capacity_issues(state, &layout.workers);
+        status.capacity_issues.truncate(MAX_LIST_LENGTH);
         status.candidate_epoch = self.find_candidate_epoch(state);
         let witnessed_nodes: BTreeSet<_> =
             (self.observations.list_broken_links(now, view).into_iter())
@@ -264,8 +266,7 @@ fn describe_nodes(
     observations: &Observations,
 ) -> ClusterStatus {
     let hosts: BTreeSet<_> = view
-        .workers
-        .iter()
+        .iterate_placements()
         .flat_map(|worker| worker.instances().take(layout.copy_count))
         .collect();
     let mut nodes: BTreeMap<_, _> = (view.nodes.iter())
@@ -338,6 +339,7 @@ fn describe_nodes(
         oldest_epoch: view.oldest_epoch,
         checkpoint_epoch: view.checkpoint_epoch(),
         candidate_epoch: None,
+        capacity_issues: Vec::new(),
         redundancy: Redundancy::Unknown,
         redundancy_issues: Vec::new(),
         nodes: nodes.into_values().collect(),

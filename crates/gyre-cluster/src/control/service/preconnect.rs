@@ -81,9 +81,11 @@ impl ControlService {
         // Clients do not use the compute nodes.
         if !self.layout.has_dedicated_roles || view.hosted_workers(node).next().is_none() {
             let routes = QueryRoutes::new(&self.context.cluster, view, node);
-            let base_workers = &view.workers[..view.count_base_workers()];
-            let routes = base_workers.iter().flat_map(|it| routes.iterate_routes(it));
-            peers.extend(routes.map(|route| route.get_next_hop()));
+            for view in std::iter::once(&**view).chain(&view.project_other()) {
+                let base_workers = &view.workers[..view.count_base_workers()];
+                let routes = base_workers.iter().flat_map(|it| routes.iterate_routes(it));
+                peers.extend(routes.map(|route| route.get_next_hop()));
+            }
         }
         let mut seen_peers = BTreeSet::new();
         peers.retain(|&peer| seen_peers.insert(peer));

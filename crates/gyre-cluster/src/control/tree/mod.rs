@@ -54,7 +54,9 @@ impl<'a> Tree<'a> {
     /// 0, which offers the summaries, also attaches to the leader.
     pub fn list_ancestors(&self, node: NodeId) -> Vec<NodeId> {
         let (view, mut ancestors) = (self.view, Vec::new());
-        if view.metadata_replicas.contains(&node) || view.workers[0].is_hosted_on(node) {
+        if view.metadata_replicas.contains(&node)
+            || (view.iterate_generations()).any(|(_, workers)| workers[0].is_hosted_on(node))
+        {
             return ancestors;
         }
         let mut index = view.nodes.get(&node).map_or(self.members.len(), |info| {
