@@ -144,7 +144,9 @@ impl Publisher {
             subscription.advance_position(position);
             subscription.set_skipping(skips_large_batches);
             subscription.has_requested_credit = false;
-            return true;
+            // A batch may have been discarded while it was skipped.
+            return (subscription.get_first_unsent())
+                .is_none_or(|it| !self.retention.has_discarded(it));
         }
         if self.retention.has_discarded(position) {
             return false;
@@ -407,6 +409,19 @@ mod tests {
         assert_eq!(send_batches(&mut publisher, Tick::Always).0, [(0, 1)]);
         publisher.subscribe(SUBSCRIBER, 0, Position { epoch: 0, round: 2 }, false);
         assert_eq!(send_batches(&mut publisher, Tick::Always).0, [(0, 2)]);
+    }
+
+    #[test]
+    fn discarded_batch_that_was_skipped_needs_a_restart() {
+        let mut publisher = create_publisher();
+        publisher.retention = Retention::new(publisher.retention.log, 0);
+        publisher.subscribe(SUBSCRIBER, 0, Position::start_of(0), true);
+        publish(&mut publisher, 0, 0, 1 << 20);
+        assert_eq!(send_batches(&mut publisher, Tick::Always).0, []);
+        publisher
+            .reclaim_space(Position::start_of(1), true)
+            .unwrap();
+        assert!(!publisher.subscribe(SUBSCRIBER, 0, Position::start_of(0), false));
     }
 
     #[test]
