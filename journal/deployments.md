@@ -43,6 +43,9 @@ With another job, three rules make the boundary exact:
 - A node adopts a summary only after the views before it. It used to publish completions first, and to accept summaries
   after a lost update. Either would have let former workers answer a new epoch.
 
+A difference that first appears after the takeover is no longer an abort: it stops a node that sees both summaries, like any
+nondeterminism.
+
 The former workers stay for a while. Without them, `latest` would need a rebuild until the next epoch is complete.
 
 ## Memory
@@ -78,8 +81,8 @@ a window of 100 epochs, and `gyre deploy --group base=5` from 4 nodes onto 5 spa
 | Freshness p99 per reporting interval | 163 to 268 ms before, 213 to 270 ms during |
 | Refused events, failed queries | 0 of 330,000, 0 of 2,200 |
 
-In the simulator, the longest gap across six takeovers is 127 ms of virtual time, with epochs of 100 ms. Seeds 100 to 219
-pass with `--deploy`, under 1,303 faults.
+In the simulator, the longest gap across six takeovers is 127 ms of virtual time, with epochs of 100 ms. Seeds 0 to 199
+pass with `--deploy`, under 2,151 faults.
 
 ## Not built
 

@@ -160,3 +160,23 @@ fn wrong_clock_affects_neither_sealed_at_nor_max_age() {
         },
     );
 }
+
+#[test]
+fn deployments_between_failures_keep_every_promise() {
+    let layout = Layout {
+        spare_count: 1,
+        job: SHORT_WINDOW_JOB,
+        ..Layout::default()
+    };
+    assert_no_violation(layout, enable_pruning, |cluster| {
+        for (node, options) in ["--group=base=5", "--group=rank=2x1", "--copies=2"]
+            .into_iter()
+            .enumerate()
+        {
+            cluster.kill_nodes(&[node]);
+            cluster.run_client(&["deploy", options]);
+            cluster.start_node(node);
+            cluster.wait_for_redundancy();
+        }
+    });
+}

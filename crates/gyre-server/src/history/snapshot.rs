@@ -17,7 +17,7 @@ use super::protocol::ShardId;
 use crate::ApiError;
 use crate::log_scan::{BatchKind, LogScan};
 
-/// Limits a shard to about 5 MiB/s, which leaves the log and the network to the live job.
+/// Limits a partition to about 5 MiB/s, which leaves the log and the network to the live job.
 const PART_INTERVAL: Duration = Duration::from_millis(200);
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -25,12 +25,14 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The failed attempts at one part after which the cause is reported. A failover takes fewer.
 const STALLED_ATTEMPT_COUNT: usize = 5;
 
-/// Appends `batches` as the parts of `shard` in the snapshot of the epochs before `next_epoch`.
+/// Appends `batches` as the parts of `shard`, one of `shard_count`, in the snapshot of the epochs
+/// before `next_epoch`.
 ///
 /// Calls `report_stall` with the cause while a part cannot be saved, and then with `None`.
 pub(super) async fn write_parts(
     node: &NodeHandle,
     shard: ShardId,
+    shard_count: usize,
     next_epoch: Epoch,
     batches: Vec<InputBatch>,
     report_stall: impl Fn(Option<ApiError>),
@@ -40,6 +42,7 @@ pub(super) async fn write_parts(
         id: shard.rebuild,
         ..InputSnapshot::default()
     };
+    let shards_per_partition = shard_count.div_ceil(node.cluster().partition_count());
     for batch in batches {
         let payload = encode_snapshot_part(
             snapshot.id,
@@ -58,7 +61,7 @@ pub(super) async fn write_parts(
             ..snapshot
         };
         snapshot = merge_parts(snapshot, part);
-        sleep(PART_INTERVAL).await;
+        sleep(PART_INTERVAL * shards_per_partition as u32).await;
     }
     Ok(snapshot)
 }

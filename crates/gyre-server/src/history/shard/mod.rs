@@ -161,8 +161,15 @@ impl Shard {
                     self.status
                         .send_replace(cause.map_or(running.clone(), ShardStatus::Stalled));
                 };
-                let parts =
-                    write_parts(&environment.node, id, next_epoch, input, report_stall).await?;
+                let parts = write_parts(
+                    &environment.node,
+                    id,
+                    self.plan.hosts.len(),
+                    next_epoch,
+                    input,
+                    report_stall,
+                )
+                .await?;
                 self.status.send_replace(ShardStatus::Written(parts));
                 return Ok(());
             }
