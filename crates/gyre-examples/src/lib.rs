@@ -74,5 +74,6 @@ pub fn define_bot_ring() -> Application {
         });
         let recent = Collection::from(social.new_accounts()).window(max_age_epochs);
         job.publish("suspects", &Collection::from(unranked).semijoin(&recent));
+        social.enable_snapshots(job, max_age_epochs);
     })
 }

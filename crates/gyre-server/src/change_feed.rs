@@ -112,11 +112,11 @@ impl ChangeFeed {
         selection: ChangeSelection,
     ) -> Result<Lines, ApiError> {
         let (epoch, job, is_social) = (summary.epoch, Arc::clone(&self.job), self.is_social());
-        let previous_summary = match epoch.checked_sub(1) {
+        let previous_summary = match self.context.history.find_previous_epoch(epoch).await? {
             Some(previous_epoch) => Some(self.context.epochs.get_summary(previous_epoch).await?),
             None => None,
         };
-        let source = self.context.history.select_source(summary).await?;
+        let source = self.context.history.select_sequential_source(epoch).await?;
         let is_initial = previous_summary.is_none();
         let reset = (is_initial && epoch > 0).then_some(Change::Reset);
         let rescale = match is_social && selection.includes("rank") {

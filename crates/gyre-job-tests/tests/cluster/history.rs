@@ -27,6 +27,18 @@ fn old_epochs_are_replayed_after_a_prune_and_a_failure() {
     assert_eq!(get_values(first), create_rows(1));
     // The same replica has the following epochs.
     assert_eq!(get_status(second), 200);
+    let event = api
+        .subscribe("changes=true&key=values/kept", Some(first))
+        .next()
+        .unwrap();
+    let create_change =
+        |kind, value| json!({"type": kind, "result": "values", "key": "kept", "value": value});
+    let expected_changes = json!([
+        create_change("result_removed", 1),
+        create_change("result_added", 4)
+    ]);
+    assert_eq!(event.data["changes"], expected_changes);
+    assert_eq!(event.data["keys"][0]["values"], json!([4]));
     // Node 0 coordinates the rebuilds.
     cluster.kill_node(0);
     assert_eq!(get_values(second), create_rows(4));

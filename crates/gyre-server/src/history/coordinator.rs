@@ -11,9 +11,9 @@ use gyre_model::api::{ErrorCode, RebuildProgress};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::cache::Cache;
+use super::cache::{Cache, Key};
 use super::placement::find_coordinator;
-use super::protocol::{Goal, Plan, ShardStatus, Task};
+use super::protocol::{Goal, Plan, RebuildId, ShardStatus, Task};
 use super::runner::{Runner, Statuses};
 use super::snapshot::merge_parts;
 use super::{Environment, MAINTENANCE_INTERVAL, RECENT_EPOCH_COUNT};
@@ -69,42 +69,67 @@ impl Coordinator {
         let epoch = summary.epoch;
         self.get_view()?.check_retained(epoch)?;
         let mut cache = self.cache.lock();
-        cache.find_replica(epoch).unwrap_or_else(|| {
-            cache.enqueue_rebuild(epoch)?;
-            tokio::spawn(Arc::clone(self).rebuild_epoch(summary));
-            Err(ApiError::from_progress(RebuildProgress::new(epoch)))
-        })
+        (cache.find_replica(epoch))
+            .unwrap_or_else(|| self.queue_rebuild(&mut cache, Key::Epoch(epoch), summary))
     }
 
-    async fn rebuild_epoch(self: Arc<Self>, summary: Summary) {
+    /// Returns a replay that starts by the epoch of `summary` and is not `rejected`, and queues one if
+    /// there is none.
+    pub fn locate_replay(
+        self: &Arc<Self>,
+        summary: Summary,
+        rejected: &[RebuildId],
+    ) -> Result<Arc<Plan>, ApiError> {
+        let epoch = summary.epoch;
+        self.get_view()?.check_retained(epoch)?;
+        let mut cache = self.cache.lock();
+        (cache.find_replay(epoch, rejected))
+            .unwrap_or_else(|| self.queue_rebuild(&mut cache, Key::NewReplay(epoch), summary))
+    }
+
+    fn queue_rebuild(
+        self: &Arc<Self>,
+        cache: &mut Cache,
+        key: Key,
+        summary: Summary,
+    ) -> Result<Arc<Plan>, ApiError> {
+        let epoch = summary.epoch;
+        cache.enqueue_rebuild(key, epoch)?;
+        tokio::spawn(Arc::clone(self).rebuild_epoch(key, summary));
+        Err(ApiError::from_progress(RebuildProgress::new(epoch)))
+    }
+
+    async fn rebuild_epoch(self: Arc<Self>, key: Key, summary: Summary) {
         let epoch = summary.epoch;
         let mut runner = self.runner.lock().await;
-        if let Some(Ok(_)) = { self.cache.lock().find_replica(epoch) } {
-            return self.cache.lock().remove_epoch(epoch);
+        if key == Key::Epoch(epoch)
+            && let Some(Ok(_)) = { self.cache.lock().find_replica(epoch) }
+        {
+            return self.cache.lock().remove_entry(key);
         }
         let started_at = Instant::now();
-        let report_progress = |progress| self.cache.lock().record_progress(progress);
-        let task = self.create_replica_task(summary);
+        let report_progress = |progress| self.cache.lock().record_progress(key, progress);
+        let task = self.create_replica_task(key, summary);
         match self.run_task(&mut runner, task, report_progress).await {
             Ok((plan, _)) => {
                 let (duration, shard_count) = (started_at.elapsed(), plan.hosts.len());
-                self.cache.lock().record_outcome(epoch, Ok(plan));
+                self.cache.lock().record_outcome(key, Ok(plan));
                 tracing::info!(epoch, ?duration, shard_count, "rebuilt an epoch");
             }
             Err(error) if is_retryable(&error) => {
                 tracing::info!(epoch, %error, "a rebuild was interrupted");
                 sleep(MAINTENANCE_INTERVAL).await;
                 // The client's next attempt starts it again.
-                self.cache.lock().remove_epoch(epoch);
+                self.cache.lock().remove_entry(key);
             }
             Err(error) => {
                 tracing::warn!(epoch, %error, "cannot rebuild an epoch");
-                self.cache.lock().record_outcome(epoch, Err(error));
+                self.cache.lock().record_outcome(key, Err(error));
             }
         }
     }
 
-    fn create_replica_task(&self, summary: Summary) -> Task {
+    fn create_replica_task(&self, key: Key, summary: Summary) -> Task {
         let node = &self.environment.node;
         let last_epoch = match self.environment.is_folded() {
             true => summary.epoch,
@@ -118,7 +143,10 @@ impl Coordinator {
         Task {
             summary,
             base: view.input_snapshot,
-            goal: Goal::Replica { last_epoch },
+            goal: match key {
+                Key::Epoch(_) => Goal::Replica { last_epoch },
+                Key::NewReplay(_) | Key::Replay(_) => Goal::Replay,
+            },
         }
     }
 
@@ -223,11 +251,11 @@ impl Coordinator {
                 return Ok(has_evicted);
             }
             has_evicted = true;
-            for (used_at, epoch) in replicas {
+            for (used_at, key) in replicas {
                 if used_at.elapsed() >= MIN_EVICTION_IDLE_TIME
                     || started_at.elapsed() >= EVICTION_TIMEOUT
                 {
-                    self.cache.lock().remove_epoch(epoch);
+                    self.cache.lock().remove_entry(key);
                 }
             }
             self.renew_replicas(runner, None).await;
@@ -242,16 +270,16 @@ impl Coordinator {
         let statuses = runner.renew_shards(&plans).await;
         let mut cache = self.cache.lock();
         for plan in replicas {
-            let epoch = plan.task.summary.epoch;
+            let (epoch, key) = (plan.task.summary.epoch, Key::from_ready_plan(&plan));
             match statuses.list_shards(&plan) {
                 Ok(shards) => shards.into_iter().for_each(|status| {
                     if let ShardStatus::Ready { idle_time } = status {
-                        cache.record_use(epoch, idle_time);
+                        cache.record_use(key, idle_time);
                     }
                 }),
                 Err(error) => {
                     tracing::info!(epoch, %error, "lost a rebuilt epoch");
-                    cache.remove_epoch(epoch);
+                    cache.remove_entry(key);
                 }
             }
         }
@@ -264,7 +292,7 @@ impl Coordinator {
             let Ok(view) = self.get_view() else {
                 let mut cache = self.cache.lock();
                 for plan in cache.list_replicas() {
-                    cache.remove_epoch(plan.task.summary.epoch);
+                    cache.remove_entry(Key::from_ready_plan(&plan));
                 }
                 continue;
             };

@@ -1,10 +1,12 @@
 //! The shards that one node runs for the coordinator.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use gyre_dataflow::QueryError;
+use gyre_model::Epoch;
 use gyre_model::api::ErrorCode;
 use parking_lot::Mutex;
 
@@ -77,6 +79,17 @@ impl Host {
     ) -> Result<Result<Vec<u8>, QueryError>, ApiError> {
         let reply = self.use_shard(id, |shard| shard.submit_query(query))?;
         reply.await.map_err(|_| self.describe_missing_shard())
+    }
+
+    /// Answers [`Request::Advance`](super::protocol::Request::Advance).
+    pub async fn advance_replay(
+        &self,
+        rebuild: RebuildId,
+        epochs: RangeInclusive<Epoch>,
+    ) -> Result<bool, ApiError> {
+        let id = ShardId { rebuild, index: 0 };
+        let position = self.use_shard(id, |shard| shard.position.clone())?;
+        position.advance_to(epochs).await
     }
 
     fn use_shard<T>(

@@ -55,8 +55,11 @@ pub trait InputFolding: Send + Sync + 'static {
 
 /// Folds the input of epochs 0 to N, the window included, into one epoch with the results of epoch N.
 pub trait EpochFolding: InputFolding {
-    /// Returns a job whose epoch 0, given the compacted input, has the results of `summary`.
-    fn create_job(&self, summary: &Summary) -> Result<Arc<dyn Job>, ApiError>;
+    /// Returns the events of `batch` that expire, which are those that a snapshot omits.
+    fn select_expiring_events(&self, batch: &InputBatch) -> Result<InputBatch, ApiError>;
+
+    /// Returns a job whose `epoch`, given the compacted input by then, has the results of `summary`.
+    fn create_job(&self, epoch: Epoch, summary: &Summary) -> Result<Arc<dyn Job>, ApiError>;
 
     /// Returns whether that job's `output` agrees with the stored `summary`.
     fn is_output_expected(&self, summary: &Summary, output: &[u8]) -> bool;

@@ -12,6 +12,7 @@ mod memory;
 mod method;
 mod placement;
 mod protocol;
+mod replay;
 mod replica;
 mod retention;
 mod runner;
@@ -170,7 +171,7 @@ impl History {
     ///
     /// Returns a 202 reply until the replica is ready, and the rebuild's error if it failed.
     pub async fn get_replica(&self, summary: &Summary) -> Result<Replica, ApiError> {
-        let plan = match self.find_location(summary.epoch) {
+        let plan = match self.find_location(|plan| plan.covers(summary.epoch)) {
             Some(plan) => plan,
             None => {
                 let coordinator = self.locate_coordinator()?;
@@ -197,10 +198,10 @@ impl History {
         })
     }
 
-    fn find_location(&self, epoch: Epoch) -> Option<Arc<Plan>> {
+    fn find_location(&self, is_suitable: impl Fn(&Plan) -> bool) -> Option<Arc<Plan>> {
         let mut locations = self.locations.lock();
         locations.retain(|(located_at, _)| located_at.elapsed() < LOCATION_TIMEOUT);
-        let location = locations.iter().find(|(_, plan)| plan.covers(epoch));
+        let location = locations.iter().find(|(_, plan)| is_suitable(plan));
         location.map(|(_, plan)| Arc::clone(plan))
     }
 
@@ -208,6 +209,10 @@ impl History {
         let host = &self.host;
         match request {
             Request::Locate(summary) => encode(&self.coordinator.locate_replica(summary)),
+            Request::LocateReplay(summary, rejected) => {
+                encode(&self.coordinator.locate_replay(summary, &rejected))
+            }
+            Request::Advance(id, epochs) => encode(&host.advance_replay(id, epochs).await),
             Request::MeasureBudget => encode_success(memory::measure_budget(&self.node)),
             Request::Prepare(plan) => {
                 host.prepare_shards(plan);

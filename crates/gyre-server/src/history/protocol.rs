@@ -2,6 +2,7 @@
 //!
 //! Nothing here is stored or repeated: a lost call or node fails the rebuild, which starts again.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -45,12 +46,19 @@ pub(super) struct Task {
 pub(super) enum Goal {
     /// Answers the queries of the epochs from the summary's through `last_epoch`.
     Replica { last_epoch: Epoch },
+    /// Answers the queries of the summary's epoch, and moves forward as readers ask for later ones.
+    Replay,
     /// Appends a snapshot of the epochs before `next_epoch` to the log.
     Snapshot { next_epoch: Epoch },
 }
 
 impl Plan {
-    /// Returns whether the shards answer the queries of `epoch` once they are ready.
+    /// Returns whether this is a replay that starts at or before `epoch`.
+    pub fn replays(&self, epoch: Epoch) -> bool {
+        matches!(self.task.goal, Goal::Replay) && self.task.summary.epoch <= epoch
+    }
+
+    /// Returns whether the shards answer the queries of `epoch` for as long as they are ready.
     pub fn covers(&self, epoch: Epoch) -> bool {
         let first_epoch = self.task.summary.epoch;
         matches!(self.task.goal, Goal::Replica { last_epoch } if (first_epoch..=last_epoch).contains(&epoch))
@@ -104,6 +112,11 @@ pub(super) struct Query {
 pub(super) enum Request {
     /// Returns the [`Plan`] of the replica of an epoch, or starts one. It goes to the coordinator.
     Locate(Summary),
+    /// Like `Locate`, for a replay other than those with the given ids.
+    LocateReplay(Summary, Vec<RebuildId>),
+    /// Makes a replay compute the given epochs, and returns whether it answers them. It goes to the
+    /// host of shard 0.
+    Advance(RebuildId, RangeInclusive<Epoch>),
     /// Returns the bytes that a new rebuild may use on the node.
     MeasureBudget,
     /// Makes the node accept deliveries for its shards. They start at the next `Renew`.

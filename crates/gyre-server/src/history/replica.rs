@@ -40,7 +40,7 @@ impl QueryTransport for Replica {
     ) -> Result<Vec<u8>, QueryError> {
         let (Some(&host), Some(epoch)) = (
             self.plan.hosts.get(worker),
-            epoch.filter(|&epoch| self.plan.covers(epoch)),
+            epoch.filter(|&epoch| self.plan.covers(epoch) || self.plan.replays(epoch)),
         ) else {
             let message = format!("the replica has no worker {worker} at epoch {epoch:?}");
             return Err(QueryError::Invalid(message));

@@ -35,7 +35,7 @@ pub(super) struct KeyPath {
     pub key: String,
 }
 
-#[derive(Default, Deserialize, IntoParams)]
+#[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct PageParameters {
     /// The `next_after` of the previous page.
@@ -59,7 +59,7 @@ impl PageParameters {
 }
 
 impl Results {
-    pub(super) async fn get_values(
+    async fn get_values(
         &self,
         summary: &Summary,
         KeyPath { name, key }: &KeyPath,

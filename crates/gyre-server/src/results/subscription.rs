@@ -8,10 +8,11 @@ use futures::future::{BoxFuture, OptionFuture, join_all, try_join_all};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use gyre_cluster::control::Summary;
+use gyre_job::PageRequest;
 use gyre_model::Epoch;
 use tokio::time::Instant;
 
-use super::queries::{DEFAULT_LIMIT, KeyPath, PageParameters};
+use super::queries::{DEFAULT_LIMIT, KeyPath};
 use super::{Results, append_field, format_json};
 use crate::job::{pause_after_sample, sample_rows};
 use crate::{ApiError, ReplyBudget, Subscription};
@@ -65,8 +66,16 @@ impl ResultSubscription {
         if self.keys.is_empty() {
             return Ok(json);
         }
-        let page = PageParameters::default();
-        let lookups = (self.keys.iter()).map(|key| self.results.get_values(summary, key, &page));
+        let (epoch, history) = (summary.epoch, &self.results.context.history);
+        let source = history.select_sequential_source(epoch).await?;
+        let page = PageRequest {
+            after: None,
+            limit: DEFAULT_LIMIT,
+        };
+        let mut lookups = Vec::new();
+        for KeyPath { name, key } in &self.keys {
+            lookups.push((self.results.find_result(name)?).get_values(&source, epoch, key, page));
+        }
         Ok(append_field(&json, "keys", &try_join_all(lookups).await?))
     }
 }

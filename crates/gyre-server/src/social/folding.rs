@@ -87,9 +87,7 @@ impl InputFolding for SocialFolding {
         if epoch >= self.get_window_start(result_epoch) {
             for message in batch.messages() {
                 let source = message.source;
-                let topics = (message.topics)
-                    .map(|topic| str::from_utf8(topic).expect("a saved topic is UTF-8"))
-                    .collect();
+                let topics = message.topics.map(decode_topic).collect();
                 // Messages have no order, so the key also spreads those of one author.
                 emit_change(source ^ epoch, Change::Message { source, topics });
             }
@@ -103,8 +101,21 @@ impl InputFolding for SocialFolding {
 }
 
 impl EpochFolding for SocialFolding {
-    fn create_job(&self, summary: &Summary) -> Result<Arc<dyn Job>, ApiError> {
-        Ok(SocialJob::new(self.0.clone()).resume_from_snapshot(0, &summary.payload)?)
+    fn select_expiring_events(&self, batch: &InputBatch) -> Result<InputBatch, ApiError> {
+        let mut writer = BatchWriter::new();
+        for message in decode_batch(&batch.payload)?.messages() {
+            (writer.push_message(message.source, message.topics.map(decode_topic)))
+                .expect("a saved message is within the limits");
+        }
+        Ok(InputBatch::new(
+            batch.offset,
+            writer.event_count(),
+            writer.finish(),
+        ))
+    }
+
+    fn create_job(&self, epoch: Epoch, summary: &Summary) -> Result<Arc<dyn Job>, ApiError> {
+        Ok(SocialJob::new(self.0.clone()).resume_from_snapshot(epoch, &summary.payload)?)
     }
 
     fn is_output_expected(&self, summary: &Summary, output: &[u8]) -> bool {
@@ -118,6 +129,10 @@ impl EpochFolding for SocialFolding {
         let results = (decode_results(output), decode_results(&summary.payload));
         matches!(results, (Ok(actual), Ok(expected)) if actual == expected)
     }
+}
+
+fn decode_topic(topic: &[u8]) -> &str {
+    str::from_utf8(topic).expect("a saved topic is UTF-8")
 }
 
 #[derive(Default)]

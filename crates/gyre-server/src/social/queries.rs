@@ -80,7 +80,7 @@ impl PageParameters {
 
 impl Social {
     /// Returns the row of each of `accounts` at the epoch of `summary`.
-    pub(super) async fn get_account_rows(
+    async fn get_account_rows(
         &self,
         summary: &Summary,
         accounts: &[AccountId],

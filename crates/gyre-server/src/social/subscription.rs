@@ -38,27 +38,24 @@ impl SocialSubscription {
     }
 
     async fn create_complete_event(&self, summary: &Summary) -> Result<CompleteEvent, ApiError> {
-        let get_accounts = async {
-            if self.accounts.is_empty() {
-                return Ok(Vec::new());
-            }
-            self.social.get_account_rows(summary, &self.accounts).await
-        };
-        let get_communities = async {
-            if self.communities.is_empty() {
-                return Ok(Vec::new());
-            }
-            let reader = self.social.get_reader(summary).await?;
-            let get_community = |&member| reader.get_community(summary.epoch, member);
-            Ok(try_join_all(self.communities.iter().map(get_community)).await?)
-        };
-        let (accounts, communities) = try_join(get_accounts, get_communities).await?;
-        Ok(CompleteEvent {
+        let mut event = CompleteEvent {
             summary: decode_summary(summary)?,
-            accounts,
-            communities,
+            accounts: Vec::new(),
+            communities: Vec::new(),
             changes: None,
-        })
+        };
+        if !self.accounts.is_empty() || !self.communities.is_empty() {
+            let (epoch, history) = (summary.epoch, &self.social.context.history);
+            let reader = gyre_social::Reader::new(history.select_sequential_source(epoch).await?);
+            let total_rank_units = event.summary.content.total_rank_units;
+            let get_community = |&member| reader.get_community(epoch, member);
+            (event.accounts, event.communities) = try_join(
+                reader.get_accounts(epoch, &self.accounts, total_rank_units),
+                try_join_all(self.communities.iter().map(get_community)),
+            )
+            .await?;
+        }
+        Ok(event)
     }
 }
 

@@ -200,3 +200,73 @@ fn client_downloads_the_changes_that_exceed_an_event() {
     mirror.apply_event(&output.parse().unwrap());
     assert!(mirror == Mirror::export(&api, 0));
 }
+
+#[test]
+fn subscriber_that_is_far_behind_catches_up_from_one_replay() {
+    let job = format!("{MANUAL_SEAL_JOB}[trending]\nwindow_epochs = 30");
+    let options = "--job job.toml GYRE_LOG=warn,gyre_server::history=info";
+    let cluster = Cluster::start_with_files(3, &[("job.toml", &job)], options);
+    let count_rebuilds = || cluster.up.get_output().matches("rebuilt an epoch").count();
+    let api = cluster.get_api(2);
+    api.wait_until_healthy(3);
+    let query = "changes=true&min_rank_change=1&accounts=3,70&communities=5";
+    let normalize_event = |mut event: ServerEvent| {
+        event.data["changes"] = sort_rows(event.data["changes"].as_array().unwrap().clone()).into();
+        event.data
+    };
+    let mut live_events = api
+        .subscribe(&format!("{query}&from_epoch=0"), None)
+        .map(normalize_event);
+    let mut expected = Vec::new();
+    // The replay passes one of its checkpoints.
+    for round in 0..55 {
+        api.send_epoch((0..60).map(|index| generate_event(60 * round + index)));
+        let event_count = api.complete_epochs(19) as usize + 1 - expected.len();
+        expected.extend(live_events.by_ref().take(event_count));
+    }
+    drop(live_events);
+    api.complete_epochs(EXPIRY_EPOCH_COUNT);
+
+    let events = api.subscribe(query, Some(100)).map(normalize_event);
+    for (expected, actual) in expected[101..].iter().zip(events) {
+        assert_eq!(&actual, expected);
+    }
+    assert_eq!(count_rebuilds(), 1);
+
+    // That replay has moved on. The next one loses a shard and the coordinator.
+    let assert_changes = |epoch: usize| {
+        let rows = get_changes(&api, epoch as u64, "min_rank_change=1");
+        assert_eq!(Value::from(rows), expected[epoch]["changes"]);
+    };
+    [101, 121].into_iter().for_each(assert_changes);
+    assert_eq!(count_rebuilds(), 2);
+    cluster.kill_node(0);
+    [241, 0, 1].into_iter().for_each(assert_changes);
+}
+
+#[test]
+fn feed_stays_exact_across_deployments() {
+    let cluster = Cluster::start("");
+    let api = cluster.get_api(0);
+    let load = Load::start(vec![api.clone()]);
+    load.wait_for_progress(&api);
+    cluster.run_client(0, "deploy --workers-per-node 1");
+    std::fs::write(
+        cluster.path().join("next.toml"),
+        "[rank]\ndamping_percent = 50",
+    )
+    .unwrap();
+    cluster.run_client(0, "deploy --job next.toml");
+    load.wait_for_progress(&api);
+    let last_epoch = api.complete_epochs(1);
+    let (expected, mut mirror) = (Mirror::export(&api, last_epoch), Mirror::default());
+    let events = api.subscribe("changes=true&min_rank_change=1&from_epoch=0", None);
+    let events = (events.take(last_epoch as usize + 1)).inspect(|it| mirror.apply_event(&it.data));
+    assert_eq!(
+        events
+            .filter(|it| it.data["changes"][0]["type"] == "reset")
+            .count(),
+        1
+    );
+    assert_eq!(mirror, expected);
+}

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use gyre_dataflow::codec::{decode, encode};
-use gyre_dataflow::{EpochInput, InputBatch, Job, Worker, WorkerConfig, WorkerError, WorkerEvent};
+use gyre_dataflow::{
+    Batch, EpochInput, InputBatch, Job, Worker, WorkerConfig, WorkerError, WorkerEvent,
+};
 use gyre_model::Epoch;
 use gyre_model::api::{ErrorCode, RebuildPhase};
 
@@ -15,7 +17,7 @@ use crate::{ApiError, EpochFolding, InputFolding};
 /// until the next one.
 const CHECKPOINT_INTERVAL_EPOCHS: Epoch = 1024;
 
-fn describe_mismatch(epoch: Epoch) -> ApiError {
+pub(super) fn describe_mismatch(epoch: Epoch) -> ApiError {
     let message = format!("the rebuild of epoch {epoch} differs from its stored summary");
     ApiError::new(ErrorCode::Internal, message)
 }
@@ -32,7 +34,7 @@ impl Shard {
         batches: Vec<InputBatch>,
     ) -> Result<Worker, ApiError> {
         let summary = self.plan.task.summary.clone();
-        let mut worker = self.create_worker(&*folding.create_job(&summary)?);
+        let mut worker = self.create_worker(&*folding.create_job(0, &summary)?);
         worker.push_input(EpochInput {
             epoch: 0,
             batches,
@@ -46,19 +48,16 @@ impl Shard {
         Ok(worker)
     }
 
-    /// Runs `job` on this shard's partition through `last_epoch`. With `folding`, one epoch with the
-    /// compacted input replaces those before the window.
-    pub(super) async fn replay_epochs(
+    /// Returns a worker of `job` that needs the log from its next input epoch on. With `folding`, one
+    /// epoch with the compacted input replaces those before the window.
+    pub(super) async fn start_replay(
         &mut self,
         job: &dyn Job,
         folding: Option<&dyn InputFolding>,
-        last_epoch: Epoch,
     ) -> Result<Worker, ApiError> {
-        let node = self.environment.node.clone();
-        let max_epochs_in_flight = node.settings().max_epochs_in_flight as Epoch;
         let summary = self.plan.task.summary.clone();
         let first_epoch = folding.map_or(0, |it| it.get_window_start(summary.epoch));
-        let mut worker = match folding.zip(first_epoch.checked_sub(1)) {
+        Ok(match folding.zip(first_epoch.checked_sub(1)) {
             Some((folding, epoch)) => {
                 let batches = self.fold_input(folding, epoch).await?;
                 let mut worker = self
@@ -72,7 +71,20 @@ impl Shard {
                 worker
             }
             None => self.create_worker(job),
-        };
+        })
+    }
+
+    /// [Starts](Self::start_replay) `job`, and runs it on this shard's partition through `last_epoch`.
+    pub(super) async fn replay_epochs(
+        &mut self,
+        job: &dyn Job,
+        folding: Option<&dyn InputFolding>,
+        last_epoch: Epoch,
+    ) -> Result<Worker, ApiError> {
+        let node = self.environment.node.clone();
+        let max_epochs_in_flight = node.settings().max_epochs_in_flight as Epoch;
+        let mut worker = self.start_replay(job, folding).await?;
+        let first_epoch = worker.next_input_epoch();
         let mut scan = LogScan::open(
             node,
             vec![self.index],
@@ -94,7 +106,11 @@ impl Shard {
         Ok(worker)
     }
 
-    async fn read_epoch(&self, scan: &mut LogScan, epoch: Epoch) -> Result<EpochInput, ApiError> {
+    pub(super) async fn read_epoch(
+        &self,
+        scan: &mut LogScan,
+        epoch: Epoch,
+    ) -> Result<EpochInput, ApiError> {
         let mut batches = Vec::new();
         while scan.peek_epoch() == Some(epoch)
             && let Some((_, batch)) = scan.read_batch().await?
@@ -125,7 +141,7 @@ impl Shard {
         Ok(())
     }
 
-    fn create_worker(&self, job: &dyn Job) -> Worker {
+    pub(super) fn create_worker(&self, job: &dyn Job) -> Worker {
         self.update_progress(|progress| progress.phase = RebuildPhase::Computing);
         let node = &self.environment.node;
         let config = WorkerConfig {
@@ -145,26 +161,35 @@ impl Shard {
     ) -> Result<BTreeMap<Epoch, Vec<u8>>, ApiError> {
         let mut outputs = BTreeMap::new();
         while worker.oldest_unretired_epoch() <= epoch {
-            for message in self.exchange.take_messages()? {
-                worker
-                    .handle_batch(decode(&message)?)
-                    .map_err(convert_error)?;
-            }
-            let has_work = worker.step().map_err(convert_error)?;
-            while let Some(event) = worker.poll_event() {
-                match event {
-                    WorkerEvent::Send(batch) => {
-                        self.exchange.send_message(batch.receiver, encode(&batch))
-                    }
-                    WorkerEvent::Output { epoch, payload } => drop(outputs.insert(epoch, payload)),
-                    WorkerEvent::Retired(_) | WorkerEvent::Checkpoint(_) => {}
-                }
-            }
-            self.check_limits()?;
-            if !has_work {
+            if !self.step_worker(worker, &mut outputs)? {
                 self.exchange.wait_for_delivery().await?;
             }
         }
         Ok(outputs)
+    }
+
+    /// Exchanges the batches of `worker`, runs one step, and returns whether that had work.
+    pub(super) fn step_worker(
+        &mut self,
+        worker: &mut Worker,
+        outputs: &mut BTreeMap<Epoch, Vec<u8>>,
+    ) -> Result<bool, ApiError> {
+        for message in self.exchange.take_messages()? {
+            let batch: Batch = decode(&message)?;
+            self.last_received_epoch = self.last_received_epoch.max(batch.epoch);
+            worker.handle_batch(batch).map_err(convert_error)?;
+        }
+        let has_work = worker.step().map_err(convert_error)?;
+        while let Some(event) = worker.poll_event() {
+            match event {
+                WorkerEvent::Send(batch) => {
+                    self.exchange.send_message(batch.receiver, encode(&batch))
+                }
+                WorkerEvent::Output { epoch, payload } => drop(outputs.insert(epoch, payload)),
+                WorkerEvent::Retired(_) | WorkerEvent::Checkpoint(_) => {}
+            }
+        }
+        self.check_limits()?;
+        Ok(has_work)
     }
 }

@@ -3,6 +3,7 @@
 mod compute;
 mod exchange;
 mod fold;
+mod replay;
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -10,11 +11,13 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use gyre_dataflow::{QueryError, Worker};
+use gyre_model::Epoch;
 use gyre_model::api::{ErrorCode, RebuildPhase, RebuildProgress};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use self::exchange::{Exchange, InboxSender};
+use self::replay::ReplayPosition;
 use super::memory::MemoryGuard;
 use super::protocol::{Delivery, Goal, Plan, Query, ShardId, ShardStatus};
 use super::snapshot::write_parts;
@@ -33,6 +36,7 @@ pub(super) struct ShardHandle {
     queries: mpsc::UnboundedSender<PendingQuery>,
     status: watch::Receiver<ShardStatus>,
     queried_at: Instant,
+    pub position: ReplayPosition,
 }
 
 impl ShardHandle {
@@ -45,7 +49,10 @@ impl ShardHandle {
         };
         let (status_sender, status) = watch::channel(ShardStatus::Running(progress));
         let (queries, query_receiver) = mpsc::unbounded_channel();
+        let position = ReplayPosition::new(plan.task.summary.epoch);
         let shard = Shard {
+            position: position.clone(),
+            last_received_epoch: 0,
             memory: MemoryGuard::new(&environment.node),
             environment,
             plan,
@@ -59,6 +66,7 @@ impl ShardHandle {
             queries,
             status,
             queried_at: Instant::now(),
+            position,
         }
     }
 
@@ -112,6 +120,9 @@ struct Shard {
     exchange: Exchange,
     memory: MemoryGuard,
     status: watch::Sender<ShardStatus>,
+    position: ReplayPosition,
+    /// The greatest epoch of which another shard has sent a batch.
+    last_received_epoch: Epoch,
 }
 
 impl Shard {
@@ -138,6 +149,7 @@ impl Shard {
         let view = wait_for_view(&environment.node, 0).await?;
         let method = environment.select_method(&view, epoch)?;
         let worker = match (&method, self.plan.task.goal) {
+            (_, Goal::Replay) => return self.run_replay(&method, queries).await,
             (RebuildMethod::Fold(folding), Goal::Replica { .. }) => {
                 let last_epoch = self.plan.task.summary.epoch;
                 let input = self.fold_input(&**folding, last_epoch).await?;
@@ -183,9 +195,7 @@ impl Shard {
         mut worker: Worker,
         mut queries: mpsc::UnboundedReceiver<PendingQuery>,
     ) {
-        (self.environment.release_memory)();
-        let idle_time = Duration::ZERO;
-        self.status.send_replace(ShardStatus::Ready { idle_time });
+        self.report_ready();
         while let Some((query, reply)) = queries.recv().await {
             let epoch = match self.environment.is_folded() {
                 true => 0,
@@ -193,6 +203,12 @@ impl Shard {
             };
             _ = reply.send(worker.answer_query(Some(epoch), &query.request));
         }
+    }
+
+    fn report_ready(&self) {
+        (self.environment.release_memory)();
+        let idle_time = Duration::ZERO;
+        self.status.send_replace(ShardStatus::Ready { idle_time });
     }
 
     fn update_progress(&self, update: impl FnOnce(&mut RebuildProgress)) {
