@@ -117,6 +117,7 @@ class NodeStatus(Struct, frozen=True):
     state: str
     version: str | None
     workers: list[int]
+    zone: str | None = None
 
 
 class WorkerGroup(Struct, frozen=True):

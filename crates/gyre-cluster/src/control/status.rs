@@ -56,6 +56,8 @@ pub struct NodeStatus {
     pub id: NodeId,
     /// The `host:port` of the node's HTTP API.
     pub http_address: String,
+    /// The node's failure domain.
+    pub zone: Option<crate::Zone>,
     /// The process id, once the node has reported it.
     pub pid: Option<u32>,
     /// The software version, once the node has reported it.

@@ -62,6 +62,8 @@ pub struct NodeStatus {
     pub id: u32,
     /// The `host:port` of its HTTP API.
     pub http_address: String,
+    /// Its failure domain, or null if it has none.
+    pub zone: Option<String>,
     /// Its process id, or null if it has never started.
     pub pid: Option<u32>,
     /// One of `up`, `slow`, `draining`, `drained`, `down` and `removed`.

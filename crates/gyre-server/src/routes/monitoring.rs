@@ -167,6 +167,7 @@ fn convert_node_status(node: control::NodeStatus, is_drained: bool) -> NodeStatu
             .map(|worker| worker.restored_byte_count)
             .sum(),
         http_address: node.http_address,
+        zone: node.zone.map(|zone| zone.to_string()),
         pid: node.pid,
         version: node.version,
     }

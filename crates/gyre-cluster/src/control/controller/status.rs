@@ -275,6 +275,7 @@ fn describe_nodes(
             let status = NodeStatus {
                 id,
                 http_address: info.http_address.clone(),
+                zone: info.zone.clone(),
                 pid: report.map(|report| report.process_id),
                 version: report.map(|report| report.software_version.clone()),
                 state: info.state,
