@@ -37,3 +37,22 @@ cost is style, layout and paint of the live panels, and I did not break it down 
 - The provisional label was clipped at a width of 1,180 px, exactly at its iteration number. It now wraps.
 - Pause redrew once more, by which time the epoch in flight had completed, so the frame that the user wanted to keep
   was gone. Pause now keeps the frame.
+
+## What use as an analyst and an operator showed
+
+The page had been judged by watching it. Clicking through it, and failing nodes under it, showed these faults. I built
+only the chosen option of each.
+
+- **Rows changed id under the pointer,** because `setContent` reuses nodes by position. Freezing the table during a
+  hover would show an epoch that a click does not open, and would stop the table under a parked pointer. So the order
+  and the row heights are locked, and the values stay live.
+- **An arrow key on the slider fires `change` at every step,** so loading only summaries during a drag was not enough:
+  25 steps queued 25 rebuilds, and aborting a request does not cancel one. A debounce alone fails for slow steps. The
+  page now also polls its pending rebuild to the end before it requests another. The test's 25 steps request one epoch.
+- **A neighbor cursor expires** when its epoch moves from the workers to a replica, which lists in another order.
+  Continuing at the latest epoch would mix epochs in one list. The list restarts at the same epoch and drops duplicates.
+  It also fetches 1,000 rows while they are cheap, so that most clicks on More need no rebuild.
+- **The last status stayed green** after its node died. The subscription's heartbeat now decides reachability.
+
+On a local demo cluster of ten nodes with worker groups and two copies, on a busy machine, one run each: the alert for
+another killed node appeared after 0.7 s and 1.1 s, and the one for the page's own frozen node after 3.0 s.

@@ -36,6 +36,12 @@ interface Account extends RankRow {
   out_degree: number;
 }
 
+/** One page of a list, whose items are in a field named after it. */
+interface Page extends Record<string, unknown> {
+  epoch: number;
+  next_after: string | null;
+}
+
 interface EstimateLabel {
   status: "provisional";
   epoch: number;
@@ -49,6 +55,7 @@ type AccountEstimate = EstimateLabel &
 interface NodeStatus {
   id: number;
   http_address: string;
+  zone: string | null;
   state: string;
   role: "mixed" | "spare" | "compute" | "storage";
   version: string | null;
@@ -86,6 +93,7 @@ interface Status {
   redundancy: string;
   redundancy_issues: string[];
   worker_groups: WorkerGroup[];
+  deployment: { number: number; phase: string; replayed_epoch: number | null } | null;
   nodes: NodeStatus[];
   blocked_on: BlockedOn[];
 }

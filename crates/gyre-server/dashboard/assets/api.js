@@ -1,11 +1,31 @@
 // Requests to the node that served the page.
 
+import { formatRebuild } from "./format.js";
 import { getAuthorizationHeaders, requestToken } from "./token.js";
 
 const REQUEST_TIMEOUT_MS = 15_000;
 
 /** The node sends a heartbeat every second, so this much silence means a broken connection. */
-const SILENCE_TIMEOUT_MS = 8000;
+const SILENCE_TIMEOUT_MS = 3000;
+
+export const RETRY_DELAY_MS = 1000;
+
+const TRANSIENT_ERROR_CODES = new Set(["epoch_not_complete", "overloaded", "unavailable"]);
+
+/** Replace the API's messages, whose remedies are for programs. */
+const ERROR_MESSAGES = new Map([
+  ["epoch_not_complete", "This epoch is not complete yet. It will appear once it is."],
+  ["epoch_pruned", "This epoch was pruned. Select a later one."],
+]);
+
+/** A failure that the node reported. Any other failure of a request means that the node did not answer. */
+export class ApiError extends Error {
+  /** @param {{ code?: string, message: string }} error */
+  constructor({ code = "unavailable", message }) {
+    super(ERROR_MESSAGES.get(code) ?? message);
+    this.code = code;
+  }
+}
 
 let clockOffset = 0;
 
@@ -31,7 +51,7 @@ export function sleep(milliseconds) {
   return new Promise((resolve) => setTimeout(resolve, milliseconds));
 }
 
-/** Throws the API's message for an error reply. @param {string} path @param {AbortSignal} signal */
+/** Throws an `ApiError` for an error reply. @param {string} path @param {AbortSignal} signal */
 async function sendRequest(path, signal) {
   const startTime = Date.now();
   const response = await fetch(`v1/${path}`, { signal, headers: getAuthorizationHeaders(), cache: "no-store" });
@@ -39,36 +59,54 @@ async function sendRequest(path, signal) {
   if (response.ok) return response;
   if (response.status === 401) requestToken();
   const reply = await response.json().catch(() => null);
-  throw new Error(reply?.error?.message ?? `HTTP status ${response.status}`);
+  throw new ApiError(reply?.error ?? { message: `HTTP status ${response.status}` });
+}
+
+/** @param {string} path @param {string} name @param {string} value */
+export function addParameter(path, name, value) {
+  return `${path}${path.includes("?") ? "&" : "?"}${name}=${encodeURIComponent(value)}`;
+}
+
+/** Gets the JSON at `path` below `/v1/`. @param {string} path @param {AbortSignal} signal @returns {Promise<any>} */
+export async function fetchJson(path, signal) {
+  const response = await sendRequest(path, AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]));
+  const reply = await response.json();
+  signal.throwIfAborted();
+  return reply;
 }
 
 /**
- * Gets the JSON at `path` below `/v1/`, and polls while the node rebuilds the epoch.
+ * Gets the result of an epoch at `path`, and repeats the request during a rebuild or a transient failure.
  * @param {string} path
  * @param {AbortSignal} signal
- * @param {(rebuild: Rebuild) => void} [onRebuild] Receives the body of each 202 reply.
+ * @param {(message: string, isRebuild: boolean) => void} [onRetry] Receives the cause of each repetition.
  * @returns {Promise<any>}
  */
-export async function fetchJson(path, signal, onRebuild) {
+export async function pollJson(path, signal, onRetry) {
   for (;;) {
-    const response = await sendRequest(path, AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]));
-    const reply = await response.json();
-    signal.throwIfAborted();
-    if (response.status !== 202) return reply;
-    onRebuild?.(reply);
-    await sleep(1000 * (Number(response.headers.get("Retry-After")) || 1));
+    try {
+      const reply = await fetchJson(addParameter(path, "allow_stale", "true"), signal);
+      if (reply.status !== "rebuilding") return reply;
+      onRetry?.(formatRebuild(reply), true);
+    } catch (error) {
+      signal.throwIfAborted();
+      if (error instanceof ApiError && !TRANSIENT_ERROR_CODES.has(error.code)) throw error;
+      onRetry?.(error instanceof ApiError ? error.message : "The node does not answer. Retrying…", false);
+    }
+    do await sleep(RETRY_DELAY_MS);
+    while (document.hidden);
   }
 }
 
 /**
- * Passes each result to `onResult`, from the latest complete epoch on, until the stream fails.
+ * Passes results to `onResults`, from the latest complete epoch on, until the stream fails.
  * `EventSource` is not an option, because it cannot send a token.
  * @param {boolean} provisional
  * @param {AbortSignal} signal
- * @param {(result: Summary | Estimate) => void} onResult
+ * @param {(results: (Summary | Estimate)[]) => void} onResults Receives an empty list for a heartbeat.
  * @returns {Promise<never>}
  */
-export async function subscribe(provisional, signal, onResult) {
+export async function subscribe(provisional, signal, onResults) {
   const connection = new AbortController();
   const startTimer = () => setTimeout(() => connection.abort(new Error("the node is silent")), SILENCE_TIMEOUT_MS);
   let timer = startTimer();
@@ -78,17 +116,17 @@ export async function subscribe(provisional, signal, onResult) {
     const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
     for (let partialLine = ""; ;) {
       const chunk = (await reader?.read())?.value;
-      if (chunk === undefined) throw new Error("the node closed the subscription");
+      if (chunk === undefined) throw new ApiError({ message: "the node closed the subscription" });
       clearTimeout(timer);
       timer = startTimer();
       const lines = (partialLine + chunk).split("\n");
       partialLine = lines.pop() ?? "";
       // The data of each event is one line of JSON that identifies its own type.
-      for (const line of lines.filter((line) => line.startsWith("data:"))) {
-        const data = JSON.parse(line.slice("data:".length));
-        if (data.error) throw new Error(data.error.message);
-        onResult(data);
-      }
+      const events = lines
+        .filter((line) => line.startsWith("data:"))
+        .map((line) => JSON.parse(line.slice("data:".length)));
+      onResults(events.filter((event) => !event.error));
+      if (events.at(-1)?.error) throw new ApiError(events.at(-1).error);
     }
   } finally {
     clearTimeout(timer);

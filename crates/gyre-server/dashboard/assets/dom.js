@@ -4,6 +4,9 @@
 
 const SVG_TAGS = new Set(["svg", "path", "polygon", "polyline"]);
 
+let isTouchInput = false;
+addEventListener("pointerover", (event) => (isTouchInput = event.pointerType === "touch"));
+
 /**
  * Returns the element with `id`, which must be an instance of `type`.
  * @template {Element} T
@@ -84,7 +87,7 @@ export function createBadge(tone, text) {
   return createElement(`span.badge.${tone}`, text);
 }
 
-/** Creates the label that accompanies every result. @param {Summary | EstimateLabel | Account} result */
+/** Creates the label that accompanies every result. @param {{ epoch: number } | EstimateLabel} result */
 export function createResultLabel(result) {
   return "iteration" in result
     ? createBadge("provisional", `provisional · epoch ${result.epoch} · iteration ${result.iteration}`)
@@ -102,13 +105,25 @@ export function createTable(headings, rows) {
   const bodyRows = rows.map((cells) =>
     createElement(
       "tr",
-      cells.map((cell) => createElement("td", cell)),
+      cells.map((cell, index) => createElement("td", cell, { "data-heading": headingCells[index].textContent ?? "" })),
     ),
   );
   return createElement("table", [
     createElement("thead", createElement("tr", headingCells)),
     createElement("tbody", bodyRows),
   ]);
+}
+
+/**
+ * Returns the ids in the rows of the table in `containerId` while it has the pointer or the keyboard focus.
+ * The caller must then keep these rows in this order, so that the user activates the intended link.
+ * @param {string} containerId
+ */
+export function getLockedRowIds(containerId) {
+  const container = getElement(containerId, HTMLElement);
+  // On a touch screen, `:hover` persists after a tap.
+  const isLocked = container.querySelector(isTouchInput ? "a:focus-visible" : "a:focus-visible, tbody:hover") !== null;
+  return isLocked ? [...container.querySelectorAll("a")].map((link) => link.text) : undefined;
 }
 
 /** Creates the entries of a description list. @param {Record<string, Child>} facts */

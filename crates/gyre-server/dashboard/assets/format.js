@@ -1,5 +1,6 @@
 // Converts values to display text.
 
+const MAX_LISTED_IDS = 8;
 const COUNT_FORMAT = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 const COMPACT_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 4 });
 const RANK_FORMAT = new Intl.NumberFormat("en", {
@@ -30,7 +31,7 @@ export function formatDuration(milliseconds) {
   return `${formatCount(milliseconds / 60_000)} min`;
 }
 
-/** Returns the RFC 3339 `time` in the local zone, as `2027-01-31T12:00:00`. @param {string} time */
+/** Returns `time` in the local zone, as `2027-01-31T12:00:00`. @param {string | number} time */
 export function formatLocalTime(time) {
   const date = new Date(time);
   return new Date(date.getTime() - date.getTimezoneOffset() * 60_000).toISOString().slice(0, 19);
@@ -39,9 +40,22 @@ export function formatLocalTime(time) {
 /** Makes the characters visible that could hide or reorder text. @param {string} text */
 export function escapeControlCharacters(text) {
   return text.replace(
-    /[\p{Cc}\p{Bidi_Control}\p{Zl}\p{Zp}]/gu,
+    /[\p{Cc}\p{Bidi_Control}\p{Zl}\p{Zp}\u00ad\u200b\u2060\ufeff]/gu,
     (character) => `\\u{${character.charCodeAt(0).toString(16)}}`,
   );
+}
+
+/** @param {number[]} ids */
+export function formatIds(ids) {
+  const omittedCount = ids.length - MAX_LISTED_IDS;
+  return ids.slice(0, MAX_LISTED_IDS).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "") || "–";
+}
+
+/** @param {Rebuild} rebuild */
+export function formatRebuild({ epoch, phase, replayed_epoch, replayed_bytes }) {
+  const position = replayed_epoch === null ? "" : `, replayed to epoch ${replayed_epoch}`;
+  const volume = `, ${Math.round(replayed_bytes / 2 ** 20)} MiB read`;
+  return `Rebuilding epoch ${epoch} from the input log: ${phase}${volume}${position}`;
 }
 
 /** @param {unknown} error */

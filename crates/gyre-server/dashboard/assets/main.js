@@ -1,13 +1,14 @@
 // Connects the API to the views.
 
-import { bindAccountForm, loadAccount } from "./account.js";
-import { RequestSlot, fetchJson, getNodeTime, sleep, subscribe } from "./api.js";
+import { ApiError, RETRY_DELAY_MS, RequestSlot, fetchJson, getNodeTime, sleep, subscribe } from "./api.js";
 import { renderCommunities } from "./communities.js";
-import { createBadge, getElement, setContent } from "./dom.js";
+import { bindDetailsForms, loadDetails } from "./details.js";
+import { getElement } from "./dom.js";
 import { Feed } from "./feed.js";
 import { formatError } from "./format.js";
 import { renderFrontier } from "./frontier.js";
-import { bindNodeControls, renderHealth, renderNodes } from "./nodes.js";
+import { invalidateStatus, renderHealth } from "./health.js";
+import { bindNodeControls, renderNodes } from "./nodes.js";
 import { renderCharts, renderGraph } from "./overview.js";
 import { renderRanks } from "./ranks.js";
 import { renderNamedResults } from "./results.js";
@@ -15,7 +16,6 @@ import { readSelection } from "./selection.js";
 import { Timeline } from "./timeline.js";
 import { bindTokenControls } from "./token.js";
 
-const RETRY_DELAY_MS = 1000;
 const MIN_STATUS_INTERVAL_MS = 1000;
 const STATUS_INTERVAL_PER_NODE_MS = 3;
 /** Neither is a multiple of the default epoch interval, so that frames show different phases of an epoch. */
@@ -34,48 +34,60 @@ let status;
 let job;
 /** The last failure of each activity that has not succeeded since. @type {Map<Function, string>} */
 const errors = new Map();
+/** The latest summary as of the last frame, which a pause retains. @type {Summary | undefined} */
+let liveSummary;
+let isUnreachable = false;
 let isPaused = false;
 let isFrontierStale = false;
 
 function renderResults() {
-  const summary = timeline.isFollowingLatest ? feed.latest : timeline.summary;
+  if (!isPaused) liveSummary = feed.latest;
+  const summary = timeline.isFollowingLatest ? liveSummary : timeline.summary;
   timeline.render(summary, status?.oldest_epoch ?? 0, feed.latest?.epoch ?? 0);
   renderNamedResults(summary);
   if (!job?.rank) return;
   renderGraph(summary);
   renderRanks(summary, timeline.isFollowingLatest ? feed : undefined);
-  renderCommunities(summary);
+  renderCommunities(summary, timeline.isFollowingLatest);
 }
 
-function renderConnection() {
+function renderStatus() {
   const [error] = errors.values();
-  if (isPaused) setContent("connection", createBadge("info", "paused"));
-  else if (error) setContent("connection", createBadge("down", `disconnected: ${error}`));
-  else setContent("connection", status ? createBadge("up", `connected to node ${status.node}`) : "");
+  const isOutdated = isUnreachable || errors.has(pollStatus);
+  const shownStatus = status && isOutdated ? invalidateStatus(status, isUnreachable) : status;
+  renderHealth(shownStatus, { isPaused, isUnreachable, error });
+  if (shownStatus) renderNodes(shownStatus);
+}
+
+/** Records a reply to `activity`, and returns whether that ends a failure. @param {Function} activity */
+function clearFailure(activity) {
+  const hadFailure = errors.delete(activity) || isUnreachable;
+  isUnreachable = false;
+  return hadFailure;
 }
 
 /** @param {AbortSignal} signal */
 async function pollStatus(signal) {
-  job ??= await fetchJson("job", signal);
-  document.body.classList.toggle("own-events", !job?.rank);
   /** @type {Status} */
   const reply = await fetchJson("status", signal);
+  // A deployment may replace the job's settings.
+  if (!job || JSON.stringify(reply.deployment) !== JSON.stringify(status?.deployment))
+    job = await fetchJson("job", signal);
+  document.body.classList.toggle("own-events", !job?.rank);
   status = reply;
   isFrontierStale = true;
-  errors.delete(pollStatus);
-  renderConnection();
-  renderHealth(reply);
-  renderNodes(reply);
+  clearFailure(pollStatus);
+  renderStatus();
   await sleep(Math.max(MIN_STATUS_INTERVAL_MS, STATUS_INTERVAL_PER_NODE_MS * reply.nodes.length));
 }
 
 /** @param {AbortSignal} signal */
 async function receiveResults(signal) {
   feed.markGap();
-  await subscribe(provisionalCheckbox.checked, signal, (result) => {
-    feed.addResult(result, getNodeTime());
+  await subscribe(provisionalCheckbox.checked, signal, (results) => {
+    for (const result of results) feed.addResult(result, getNodeTime());
     isFrontierStale = true;
-    if (errors.delete(receiveResults)) renderConnection();
+    if (clearFailure(receiveResults)) renderStatus();
   });
 }
 
@@ -86,8 +98,9 @@ async function repeatUntilAborted(activity, signal) {
       await activity(signal);
     } catch (error) {
       if (signal.aborted) return;
+      isUnreachable = !(error instanceof ApiError);
       errors.set(activity, formatError(error));
-      renderConnection();
+      renderStatus();
       await sleep(RETRY_DELAY_MS);
     }
   }
@@ -101,21 +114,22 @@ function isActive() {
 function reconnect() {
   const signal = connection.renew();
   pauseButton.textContent = isPaused ? "Resume" : "Pause";
-  renderConnection();
+  renderStatus();
   if (!isActive()) return;
   void repeatUntilAborted(pollStatus, signal);
   void repeatUntilAborted(receiveResults, signal);
 }
 
 function loadSelection() {
-  const selection = readSelection();
-  void timeline.loadEpoch(selection.epoch);
-  void loadAccount(selection);
+  const { epoch, subject } = readSelection();
+  const pausedEpoch = isPaused && liveSummary ? String(liveSummary.epoch) : null;
+  void timeline.loadEpoch(epoch);
+  void loadDetails({ epoch: epoch ?? pausedEpoch, subject });
 }
 
 bindTokenControls();
-bindAccountForm();
-bindNodeControls(() => status && renderNodes(status));
+bindDetailsForms();
+bindNodeControls(renderStatus);
 pauseButton.addEventListener("click", () => {
   isPaused = !isPaused;
   reconnect();

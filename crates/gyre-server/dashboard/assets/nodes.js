@@ -1,15 +1,16 @@
-// The cluster's members, and the failures or stragglers that delay completion.
+// The cluster's members and worker groups.
 
 import { createBadge, createElement, createTable, getElement, setContent } from "./dom.js";
-import { formatCount, formatDuration } from "./format.js";
+import { formatCount, formatIds } from "./format.js";
+import { createAlerts } from "./health.js";
 
 const MAX_TABLE_ROWS = 12;
-const MAX_ALERTS = 4;
-const MAX_LISTED_IDS = 8;
 const RECOVERY_REASONS = new Set(["restoring", "replaying"]);
 
 /** The conditions of a node, most urgent first. */
 const CONDITIONS = [
+  "unreachable",
+  "unknown",
   "down",
   "recovering",
   "slow",
@@ -42,53 +43,9 @@ function getCondition(node, causes) {
   return node.role === "mixed" ? "up" : node.role;
 }
 
-/** @param {number[]} ids */
-function formatIds(ids) {
-  const omittedCount = ids.length - MAX_LISTED_IDS;
-  return ids.slice(0, MAX_LISTED_IDS).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "") || "–";
-}
-
 /** @param {BlockedOn[]} causes */
 function formatReasons(causes) {
   return [...new Set(causes.map(({ reason }) => reason.replaceAll("_", " ")))].join(", ") || "–";
-}
-
-/** @param {BlockedOn} cause */
-function describeCause({ node, worker, operator, epoch, iteration, reason, explanation, duration_ms }) {
-  const location = [
-    `node ${node}`,
-    ...(worker === null ? [] : [`worker ${worker}`]),
-    ...(operator === null ? [] : [operator]),
-    ...(iteration === null ? [] : [`iteration ${iteration}`]),
-  ];
-  const text = `Epoch ${epoch} has waited ${formatDuration(duration_ms)} for ${location.join(", ")}: ${reason.replaceAll("_", " ")}`;
-  return explanation ? `${text} (${explanation})` : text;
-}
-
-/** @param {string} tone @param {string[]} messages */
-function createAlerts(tone, messages) {
-  const omittedCount = messages.length - MAX_ALERTS;
-  const texts =
-    omittedCount > 0 ? [...messages.slice(0, MAX_ALERTS), `…and ${formatCount(omittedCount)} more`] : messages;
-  return texts.map((text) => createElement(`p.alert.${tone}`, text));
-}
-
-/** Shows `status` at the top of the page. @param {Status} status */
-export function renderHealth(status) {
-  setContent("redundancy", createBadge(status.redundancy, `redundancy: ${status.redundancy}`));
-  const causes = status.blocked_on.toSorted((first, second) => second.duration_ms - first.duration_ms);
-  const isLoading = status.complete_epoch === null && status.open_epoch === 0;
-  setContent("alerts", [
-    ...createAlerts(
-      "down",
-      status.has_quorum ? [] : [`Node ${status.node} cannot reach a quorum. This page may be out of date.`],
-    ),
-    ...createAlerts(
-      "info",
-      isLoading ? ["Epoch 0 is open for the initial load. Results appear once it is sealed."] : [],
-    ),
-    ...createAlerts("blocking", causes.map(describeCause)),
-  ]);
 }
 
 /** @param {WorkerGroup} group @param {Status} status */
@@ -99,20 +56,27 @@ function describeGroup({ name, first_worker, worker_count, copy_count }, status)
   const instanceNodes = status.nodes
     .filter((node) => node.state !== "down")
     .flatMap((node) => [...node.workers, ...node.worker_copies].filter(isMember).map(() => node.id));
-  return [
+  const causes = status.blocked_on.filter(({ worker }) => isMember(worker));
+  const instanceCount = `${status.redundancy === "unknown" ? "?" : instanceNodes.length} of ${worker_count * copy_count}`;
+  const isDegraded = instanceNodes.length < worker_count * copy_count;
+  const cells = [
     name,
     worker_count === 1 ? String(first_worker) : `${first_worker}–${lastWorker}`,
-    `${instanceNodes.length} of ${worker_count * copy_count}`,
+    isDegraded ? createBadge("degraded", instanceCount) : instanceCount,
     formatIds([...new Set(instanceNodes)]),
-    formatReasons(status.blocked_on.filter(({ worker }) => isMember(worker))),
+    formatReasons(causes),
   ];
+  return { cells, urgency: Number(isDegraded) + Number(causes.length > 0) };
 }
 
-/** Lists the worker groups, unless there is only one, with one copy. @param {Status} status */
+/** Lists the worker groups, urgent ones first, unless there is only one, with one copy. @param {Status} status */
 function renderWorkerGroups(status) {
   const groups = status.worker_groups;
   const isShown = groups.length > 1 || groups.some((group) => group.copy_count > 1);
-  const rows = groups.map((group) => describeGroup(group, status));
+  const rows = groups
+    .map((group) => describeGroup(group, status))
+    .sort((first, second) => second.urgency - first.urgency)
+    .map(({ cells }) => cells);
   setContent("worker-groups", isShown ? createTable(["Group", "Workers", "Instances", "Nodes", "Delay"], rows) : []);
 }
 
@@ -146,14 +110,16 @@ export function renderNodes(status) {
   const matches = entries.filter(({ node, condition }) =>
     /^\d+$/.test(filter)
       ? node.id === Number(filter)
-      : `${node.http_address} ${condition}`.toLowerCase().includes(filter),
+      : `${node.http_address} ${node.zone ?? ""} ${condition}`.toLowerCase().includes(filter),
   );
+  const hasZones = status.nodes.some((node) => node.zone);
   const rows = matches
     .slice(0, MAX_TABLE_ROWS)
     .map(({ node, causes, condition }) => [
       String(node.id),
       createBadge(condition, condition),
       createElement("span.id", node.http_address),
+      ...(hasZones ? [node.zone ?? "–"] : []),
       formatIds(node.workers),
       formatIds(node.worker_copies),
       formatIds(node.partitions) + (node.is_metadata_replica ? " + metadata" : ""),
@@ -161,7 +127,18 @@ export function renderNodes(status) {
       formatReasons(causes),
       node.version ?? "–",
     ]);
-  const headings = ["Node", "State", "Address", "Workers", "Copies", "Log replicas", "Restored", "Delay", "Version"];
+  const headings = [
+    "Node",
+    "State",
+    "Address",
+    ...(hasZones ? ["Zone"] : []),
+    "Workers",
+    "Copies",
+    "Log replicas",
+    "Restored",
+    "Delay",
+    "Version",
+  ];
   setContent("nodes", [
     ...createAlerts("degraded", status.redundancy_issues),
     createTable(headings, rows),

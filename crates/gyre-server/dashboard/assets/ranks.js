@@ -1,7 +1,16 @@
 // The top ranks of a complete epoch, next to the estimates of an epoch in flight.
 
 import { createSparkline } from "./charts.js";
-import { createBadge, createElement, createPlaceholder, createResultLabel, createTable, setContent } from "./dom.js";
+import {
+  createBadge,
+  createElement,
+  createPlaceholder,
+  createResultLabel,
+  createTable,
+  getElement,
+  getLockedRowIds,
+  setContent,
+} from "./dom.js";
 import { formatRank } from "./format.js";
 import { createAccountLink } from "./selection.js";
 
@@ -20,7 +29,10 @@ function indexRanks(result) {
 export function renderRanks(summary, feed) {
   const estimate = feed?.rankEstimate;
   const [ranks, estimatedRanks] = [indexRanks(summary), indexRanks(estimate)];
-  const accounts = [...new Set([...ranks.keys(), ...estimatedRanks.keys()])];
+  const rankedAccounts = [...ranks.keys()];
+  const lockedAccounts = feed && getLockedRowIds("ranks");
+  const accounts = lockedAccounts ?? [...new Set([...rankedAccounts, ...estimatedRanks.keys()])];
+  getElement("ranks-lock", HTMLElement).hidden = !lockedAccounts;
   if (accounts.length === 0) {
     return setContent(
       "ranks",
@@ -29,17 +41,17 @@ export function renderRanks(summary, feed) {
   }
   const history = (feed?.rankHistory ?? []).map((result) => ({ status: result.status, ranks: indexRanks(result) }));
   const maxRank = Math.max(...ranks.values());
-  const rows = accounts.map((account, index) => {
+  const rows = accounts.map((account) => {
     const [rank, estimatedRank] = [ranks.get(account), estimatedRanks.get(account)];
     const values = history.flatMap(({ status, ranks }) => {
       const value = ranks.get(account);
       return value === undefined ? [] : [{ status, value }];
     });
     return [
-      createElement("span.hint", rank === undefined ? "" : String(index + 1)),
+      createElement("span.hint", rank === undefined ? "" : String(rankedAccounts.indexOf(account) + 1)),
       createAccountLink(account),
       rank === undefined
-        ? ""
+        ? createElement("span.hint", "not in the list")
         : [formatRank(rank), createElement("span.bar", [], { "--length": `${(100 * rank) / maxRank}%` })],
       estimatedRank === undefined ? "" : formatEstimate(estimatedRank, rank),
       feed ? createSparkline(values) : "",
@@ -59,6 +71,7 @@ export function renderRanks(summary, feed) {
 /** @param {number} estimatedRank @param {number | undefined} completeRank */
 function formatEstimate(estimatedRank, completeRank) {
   const change = completeRank === undefined ? undefined : 100 * (estimatedRank / completeRank - 1);
-  const note = change === undefined ? "new in the list" : `${change < 0 ? "−" : "+"}${Math.abs(change).toFixed(3)}%`;
+  const note =
+    change === undefined ? "new in the list" : `${change <= -0.0005 ? "−" : "+"}${Math.abs(change).toFixed(3)}%`;
   return [createElement("span.estimate", formatRank(estimatedRank)), createElement("span.hint", ` (${note})`)];
 }

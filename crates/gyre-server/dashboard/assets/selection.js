@@ -1,21 +1,28 @@
-// The selected epoch and account. They live in the URL's fragment, so that a view can be shared.
+// The selected epoch and subject. They live in the URL's fragment, so that a view can be shared.
 
 import { createElement } from "./dom.js";
 
-/** @typedef {{ epoch: string | null, account: string | null }} Selection A null epoch follows the latest. */
+const SUBJECT_KINDS = /** @type {const} */ (["account", "community", "sizes"]);
+
+/**
+ * @typedef {object} Selection
+ * @property {string | null} epoch Null follows the latest.
+ * @property {{ kind: typeof SUBJECT_KINDS[number], value: string }} [subject] What the details panel shows.
+ */
 
 /** @returns {Selection} */
 export function readSelection() {
   const parameters = new URLSearchParams(location.hash.slice(1));
-  return { epoch: parameters.get("epoch"), account: parameters.get("account") };
+  const subjects = SUBJECT_KINDS.map((kind) => ({ kind, value: parameters.get(kind) ?? "" }));
+  return { epoch: parameters.get("epoch"), subject: subjects.find(({ value }) => value) };
 }
 
 /** Returns the fragment of the current selection with `change` applied. @param {Partial<Selection>} change */
 function createFragment(change) {
+  const { epoch, subject } = { ...readSelection(), ...change };
   const parameters = new URLSearchParams();
-  for (const [name, value] of Object.entries({ ...readSelection(), ...change })) {
-    if (value) parameters.set(name, value);
-  }
+  if (epoch) parameters.set("epoch", epoch);
+  if (subject?.value) parameters.set(subject.kind, subject.value);
   return `#${parameters}`;
 }
 
@@ -38,5 +45,12 @@ export function getEpochPath(epoch) {
 
 /** @param {string} account */
 export function createAccountLink(account) {
-  return createElement("a.id", account, { href: createFragment({ account }) });
+  return createElement("a.id", account, { href: createFragment({ subject: { kind: "account", value: account } }) });
+}
+
+/** @param {string} community */
+export function createCommunityLink(community) {
+  return createElement("a.id", community, {
+    href: createFragment({ subject: { kind: "community", value: community } }),
+  });
 }

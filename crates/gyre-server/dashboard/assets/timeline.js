@@ -1,6 +1,6 @@
 // The controls that select a past epoch, by slider, number or time.
 
-import { RequestSlot, fetchJson } from "./api.js";
+import { ApiError, RequestSlot, getNodeTime, pollJson } from "./api.js";
 import { getElement, setContent } from "./dom.js";
 import { formatError, formatLocalTime } from "./format.js";
 import { getEpochPath, updateSelection } from "./selection.js";
@@ -12,57 +12,76 @@ const latestButton = getElement("follow-latest", HTMLButtonElement);
 
 export class Timeline {
   isFollowingLatest = true;
-  /** The selected past epoch. @type {Summary | undefined} */
+  /** The selected past epoch, or the epoch shown before while it loads. @type {Summary | undefined} */
   summary;
 
   #requests = new RequestSlot();
+  #timeRequests = new RequestSlot();
   #onChange;
+  #message = "";
+  /** The time at which `#message` stops being true. */
+  #messageExpiry = Infinity;
 
   /** @param {() => void} onChange */
   constructor(onChange) {
     this.#onChange = onChange;
-    // Dragging loads only summaries. The account, which may need a rebuild, waits for the release.
+    // Dragging loads only summaries. The details, which may need a rebuild, wait for the release.
     slider.addEventListener("input", () => this.loadEpoch(slider.value));
     slider.addEventListener("change", () => updateSelection({ epoch: slider.value }));
     epochInput.addEventListener("change", () => updateSelection({ epoch: epochInput.value.trim() }));
     latestButton.addEventListener("click", () => updateSelection({ epoch: null }));
-    timeInput.addEventListener("change", async () => {
-      if (!timeInput.value) return;
-      // The control has no fractions, so it stands for the end of its second.
-      const time = new Date(new Date(timeInput.value).getTime() + 999).toISOString();
-      const summary = await this.#loadSummary(() => `epochs?at=${encodeURIComponent(time)}&allow_stale=true`);
-      if (summary) updateSelection({ epoch: String(summary.epoch) });
-    });
+    timeInput.addEventListener("change", () => timeInput.value && this.#selectTime(timeInput.value));
   }
 
   /** @param {string | null} epoch Null follows the latest epoch. */
   async loadEpoch(epoch) {
-    if (epoch !== null) return void (await this.#loadSummary(() => `${getEpochPath(epoch)}?allow_stale=true`));
-    this.#requests.renew();
-    this.isFollowingLatest = true;
-    setContent("timeline-message", []);
-    this.#onChange();
+    const signal = this.#requests.renew();
+    this.#timeRequests.renew();
+    this.isFollowingLatest = epoch === null;
+    if (epoch === null) return this.#showSummary(undefined);
+    epochInput.value = epoch;
+    try {
+      this.#showSummary(await pollJson(getEpochPath(epoch), signal, (cause) => this.#showSummary(undefined, cause)));
+    } catch (error) {
+      if (!signal.aborted) this.#showSummary(undefined, formatError(error));
+    }
   }
 
-  /** Shows the summary or the error. @param {() => string} getPath May throw for invalid input. */
-  async #loadSummary(getPath) {
-    const signal = this.#requests.renew();
-    this.isFollowingLatest = false;
+  /** Selects the last epoch sealed by `localTime`. Without one, the selection stays. @param {string} localTime */
+  async #selectTime(localTime) {
+    const signal = this.#timeRequests.renew();
+    const [time, label] = [Date.parse(localTime), localTime.replace("T", " ")];
+    if (time > getNodeTime()) return this.#showMessage(`${label} is in the future.`, time);
     try {
-      this.summary = await fetchJson(getPath(), signal);
-      setContent("timeline-message", []);
+      // The control has no fractions, so it stands for the end of its second.
+      const path = `epochs?at=${new Date(time + 999).toISOString()}`;
+      const { epoch } = await pollJson(path, signal, (cause) => this.#showMessage(cause));
+      updateSelection({ epoch: String(epoch) });
     } catch (error) {
-      if (signal.aborted) return undefined;
-      this.summary = undefined;
-      setContent("timeline-message", formatError(error));
+      const isTooEarly = error instanceof ApiError && error.code === "not_found";
+      if (!signal.aborted) this.#showMessage(isTooEarly ? `${label} is before the oldest epoch.` : formatError(error));
     }
+  }
+
+  /** @param {Summary | undefined} summary */
+  #showSummary(summary, message = "") {
+    this.summary = summary;
+    this.#showMessage(message);
+  }
+
+  /** @param {string} message */
+  #showMessage(message, expiry = Infinity) {
+    this.#message = message;
+    this.#messageExpiry = expiry;
     this.#onChange();
-    return this.summary;
   }
 
   /** @param {Summary | undefined} summary The one shown. @param {number} oldestEpoch @param {number} latestEpoch */
   render(summary, oldestEpoch, latestEpoch) {
-    latestButton.disabled = this.isFollowingLatest;
+    this.summary = summary;
+    if (getNodeTime() >= this.#messageExpiry) this.#message = "";
+    setContent("timeline-message", this.#message || []);
+    latestButton.disabled = this.isFollowingLatest && !this.#message;
     if (!slider.matches(":active")) {
       slider.min = String(oldestEpoch);
       slider.max = String(latestEpoch);

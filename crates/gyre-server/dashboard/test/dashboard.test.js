@@ -4,9 +4,20 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { after, before, describe, it } from "node:test";
+import { describe, it } from "node:test";
 
-import { Cluster, GYRE_BINARY, SKIP_REASON, createPage, launchBrowser, waitForText, waitUntil } from "./support.js";
+import {
+  browser,
+  cluster,
+  completeEpoch,
+  expireEpoch,
+  fetchJson,
+  openDashboard,
+  origin,
+  registerFixture,
+  startCluster,
+} from "./fixture.js";
+import { Cluster, GYRE_BINARY, SKIP_REASON, createPage, waitForText, waitUntil } from "./support.js";
 
 const MAX_ID = "18446744073709551615";
 const MARKUP_TOPICS = [
@@ -16,59 +27,17 @@ const MARKUP_TOPICS = [
   "W".repeat(256),
 ];
 
+/** @param {import("playwright-core").Page} page */
+async function waitUntilUnreachable(page) {
+  await waitForText(page, "#alerts", /^Node 0 is unreachable. The data on this page is stale/);
+  await waitForText(page, "#node-counts", /^1 unreachable(\s*\d (unknown|down))+$/);
+  await waitForText(page, "#redundancy", /unknown/);
+  const label = page.locator("#graph-label .badge");
+  assert.match(await label.evaluate((badge) => getComputedStyle(badge, "::after").content), /stale/);
+}
+
 describe("dashboard", { skip: SKIP_REASON }, () => {
-  /** @type {import("playwright-core").Browser} */
-  let browser;
-  /** @type {Cluster} */
-  let cluster;
-  let origin = "";
-
-  /** @param {string} path @param {RequestInit} [options] */
-  async function fetchJson(path, options) {
-    const response = await fetch(`${origin}/v1/${path}`, options);
-    assert.equal(response.status, 200, path);
-    return response.json();
-  }
-
-  /** Saves `events` in an epoch of their own, and returns its summary. @param {object[]} events @returns {Promise<Summary>} */
-  async function completeEpoch(events) {
-    await fetchJson("events", { method: "POST", body: events.map((event) => JSON.stringify(event)).join("\n") });
-    const { epoch } = await fetchJson("epochs/seal", { method: "POST" });
-    return fetchJson(`epochs/${epoch}?wait_ms=60000`);
-  }
-
-  async function startCluster() {
-    cluster.start(
-      `up --workers-per-node 1 --port ${cluster.port} --job job.toml --edges edges --seeds seeds`.split(" "),
-    );
-    await waitUntil(async () => assert.equal((await fetchJson("status")).redundancy, "full"));
-    await fetchJson("epochs/0?wait_ms=60000");
-  }
-
-  /** Opens a page that has received its first summary. @param {import("node:test").TestContext} test */
-  async function openDashboard(test) {
-    const page = await createPage(test, browser, origin);
-    await page.goto("/");
-    await waitForText(page, "#graph-label", /complete · epoch/);
-    return page;
-  }
-
-  before(async () => {
-    browser = await launchBrowser();
-    cluster = new Cluster();
-    await cluster.choosePort(3);
-    origin = `http://127.0.0.1:${cluster.port}`;
-    // The worked example of docs/results.md.
-    writeFileSync(join(cluster.directory, "job.toml"), "[epochs]\ninterval_ms = 0\n");
-    writeFileSync(join(cluster.directory, "edges"), "1 2\n2 3\n3 1\n1 3\n4 5\n");
-    writeFileSync(join(cluster.directory, "seeds"), "1\n");
-    await startCluster();
-  });
-
-  after(async () => {
-    await browser.close();
-    await cluster.remove();
-  });
+  registerFixture();
 
   it("follows new epochs and returns to past ones", async (test) => {
     const page = await openDashboard(test);
@@ -86,16 +55,16 @@ describe("dashboard", { skip: SKIP_REASON }, () => {
 
     await page.fill("#account-input", " 5 ");
     await page.keyboard.press("Enter");
-    await waitForText(page, "#account", /complete · epoch 1[^]*1,579,796[^]*Followers: 1\s+4\s+Following: 0/);
+    await waitForText(page, "#details", /complete · epoch 1[^]*1,579,796[^]*Followers: 1\s+4\s+Following: 0/);
     await page.fill("#epoch-slider", "0");
     await waitForText(page, "#ranks", /complete · epoch 0[^]*45\.257%/);
-    await waitForText(page, "#account", /complete · epoch 0[^]*Trending in community 4/);
+    await waitForText(page, "#details", /complete · epoch 0[^]*Trending in community 4/);
     await page.reload();
     await waitForText(page, "#graph-label", /epoch 0$/);
 
     const tokyoTime = new Date(Date.parse(summary.sealed_at) + 9 * 3_600_000).toISOString().slice(0, 19);
     await page.fill("#time-input", tokyoTime.replace(/:00$/, ""));
-    await waitForText(page, "#account", /complete · epoch 1/);
+    await waitForText(page, "#details", /complete · epoch 1/);
     await completeEpoch([]);
     await page.click("#follow-latest");
     await waitForText(page, "#graph-label", /epoch 2$/);
@@ -104,10 +73,11 @@ describe("dashboard", { skip: SKIP_REASON }, () => {
   it("names the cause of an invalid epoch or account", async (test) => {
     const page = await openDashboard(test);
     await page.goto("/#epoch=999999");
-    await waitForText(page, "#timeline-message", /999999/);
+    await waitForText(page, "#timeline-message", /^This epoch is not complete yet/);
+    assert.equal(await page.inputValue("#epoch-input"), "999999");
     await waitForText(page, "#ranks", /No results/);
     await page.goto("/#account=../status");
-    await waitForText(page, "#account", /account must be an unsigned 64-bit integer, got "..\/status"/);
+    await waitForText(page, "#details", /account must be an unsigned 64-bit integer, got "..\/status"/);
   });
 
   it("keeps hostile topics as text and large ids exact", async (test) => {
@@ -115,11 +85,11 @@ describe("dashboard", { skip: SKIP_REASON }, () => {
     const follows = Array.from({ length: 20 }, (_, index) => ({ type: "follow", source: 100 + index, target: MAX_ID }));
     await completeEpoch([...follows, { type: "message", source: MAX_ID, topics: [...MARKUP_TOPICS, "a\u202eb\n"] }]);
     await page.getByRole("link", { name: "100", exact: true }).click();
-    await page.locator("#account").getByRole("link", { name: MAX_ID }).click();
-    await waitForText(page, "#account", /Followers: 20/);
+    await page.locator("#details").getByRole("link", { name: MAX_ID }).click();
+    await waitForText(page, "#details", /Followers: 20/);
     const expectedTopics = [...MARKUP_TOPICS, "a\\u{202e}b\\u{a}"].sort();
-    for (const selector of ["#communities tbody tr:first-child bdi", "#account bdi"]) {
-      assert.deepEqual(await page.locator(selector).allTextContents(), expectedTopics);
+    for (const selector of ["#communities tbody tr:first-child bdi", "#details bdi"]) {
+      await waitUntil(async () => assert.deepEqual(await page.locator(selector).allTextContents(), expectedTopics));
     }
     assert.equal(await page.locator("main img, main script").count(), 0);
     assert.equal(await page.title(), "Gyre");
@@ -175,12 +145,11 @@ describe("dashboard", { skip: SKIP_REASON }, () => {
   });
 
   it("waits for the rebuild of an old epoch", async (test) => {
-    while ((await fetchJson("epochs/seal", { method: "POST" })).epoch < 400);
-    await completeEpoch([]);
+    await expireEpoch(0);
     const page = await createPage(test, browser, origin);
     const notice = page.getByText(/^Rebuilding epoch 0 from the input log: (queued|reading|computing)/);
     await Promise.all([notice.waitFor(), page.goto("/#epoch=0&account=1")]);
-    await waitForText(page, "#account", /12,572,804/);
+    await waitForText(page, "#details", /12,572,804/);
   });
 
   it("lists the urgent nodes first in a mocked status of 1,000 nodes", async (test) => {
@@ -206,7 +175,7 @@ describe("dashboard", { skip: SKIP_REASON }, () => {
     await waitForText(
       page,
       "#alerts",
-      /^Epoch 12 has waited 2.5 s for node 999, worker 700, rank, iteration 17: restoring[^]*97 more$/,
+      /^Node 700 is down.\s+Epoch 12 has waited 2.5 s for node 999, worker 700, rank, iteration 17: restoring[^]*97 more$/,
     );
     const nodeIds = page.locator("#nodes td:first-child");
     assert.deepEqual((await nodeIds.allTextContents()).slice(0, 3), ["700", "999", "800"]);
@@ -218,24 +187,63 @@ describe("dashboard", { skip: SKIP_REASON }, () => {
     assert.deepEqual(await nodeIds.allTextContents(), ["42"]);
   });
 
+  it("shows a deployment and the groups that lack instances in a mocked status", async (test) => {
+    const page = await createPage(test, browser, origin);
+    /** @type {Status} */
+    const status = await fetchJson("status");
+    status.worker_groups = [1, 2].map((copy_count, first_worker) => ({
+      name: `rank-${first_worker}`,
+      first_worker,
+      worker_count: 1,
+      copy_count,
+    }));
+    status.nodes = [{ ...status.nodes[0], state: "up", workers: [0, 1], worker_copies: [] }];
+    status.deployment = { number: 1, phase: "catching_up", replayed_epoch: 7 };
+    await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+    await page.goto("/");
+    await waitForText(page, "#alerts", /Deployment 1 is catching up at epoch 7/);
+    await waitForText(page, "#worker-groups tr:first-child .degraded", /^1 of 2$/);
+    await page.route("**/v1/job", (route) => route.fulfill({ json: { rank: { iterations: 9 } } }));
+    status.deployment.phase = "active";
+    await waitForText(page, "#frontier", /iterations 0–9/);
+    assert.doesNotMatch(await page.innerText("#alerts"), /Deployment/);
+  });
+
+  it("marks the data as stale while its node is frozen", async (test) => {
+    const page = await openDashboard(test);
+    await waitForText(page, "#connection", /^connected/);
+    const { nodes } = await fetchJson("status");
+    process.kill(nodes[0].pid, "SIGSTOP");
+    try {
+      await waitUntilUnreachable(page);
+      assert.equal(await page.getByText("Open node 1").getAttribute("href"), `//${nodes[1].http_address}/`);
+    } finally {
+      process.kill(nodes[0].pid, "SIGCONT");
+    }
+    await waitForText(page, "#redundancy", /full/);
+    await page.locator("body:not(.stale)").waitFor();
+  });
+
   it("reports a dead node, and reconnects after a restart", async (test) => {
     const page = await openDashboard(test);
     process.kill((await fetchJson("status")).nodes[2].pid, "SIGKILL");
     await waitForText(page, "#nodes tbody tr:first-child", /^2\s+down/);
+    await waitForText(page, "#alerts", /Node 2 is down/);
     await waitForText(page, "#redundancy", /degraded/);
     await cluster.stop();
     await waitForText(page, "#connection", /^disconnected/);
+    await waitUntilUnreachable(page);
     await startCluster();
     const { epoch } = await completeEpoch([]);
     await waitForText(page, "#graph-label", new RegExp(`epoch ${epoch}$`));
     await waitForText(page, "#connection", /^connected to node 0$/);
   });
 
-  it("asks for a token on a cluster with credentials", async (test) => {
+  it("asks for a token on a cluster with credentials and zones", async (test) => {
     const secured = new Cluster();
     test.after(() => secured.remove());
     await secured.choosePort(1);
-    writeFileSync(join(secured.directory, "hosts"), `127.0.0.1:${secured.port}\n`);
+    writeFileSync(join(secured.directory, "hosts"), `127.0.0.1:${secured.port} zone=rack-1\n`);
     execFileSync(GYRE_BINARY, "init --hosts hosts --workers-per-node 1 --output bundle".split(" "), {
       cwd: secured.directory,
     });
@@ -249,6 +257,8 @@ describe("dashboard", { skip: SKIP_REASON }, () => {
     await page.getByLabel("Token").fill(readFileSync(join(secured.directory, "bundle/client/read.token"), "utf8"));
     await page.keyboard.press("Enter");
     await waitForText(page, "#graph-label", /complete · epoch/);
+    await page.fill("#node-filter", "rack-1");
+    await waitForText(page, "#nodes", /Zone[^]*rack-1/);
     await page.click("#sign-out");
     await page.locator("#token-dialog").waitFor();
     assert.equal(await page.evaluate(() => sessionStorage.length), 0);

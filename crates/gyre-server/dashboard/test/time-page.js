@@ -31,11 +31,11 @@ for (let repetition = 0; repetition < REPETITION_COUNT; repetition++) {
   await page.fill("#account-input", summary.top_ranks[0].account);
   await timeAction("Look up an account", async () => {
     await page.keyboard.press("Enter");
-    await waitForText("#account", "Followers");
+    await waitForText("#details", "Followers");
   });
   await timeAction("Select a recent epoch", async () => {
     await page.fill("#epoch-slider", String(summary.epoch - 20));
-    await waitForText("#account", `epoch ${(summary.epoch - 20).toLocaleString("en-US")}`);
+    await waitForText("#details", `epoch ${(summary.epoch - 20).toLocaleString("en-US")}`);
   });
   await page.close();
 }

@@ -1,0 +1,92 @@
+// The panel that shows the selected account, community or list of communities.
+
+import { ACCOUNT_VIEW } from "./account.js";
+import { RequestSlot, pollJson, sleep } from "./api.js";
+import { COMMUNITY_LIST_VIEW, COMMUNITY_VIEW } from "./communities.js";
+import { createElement, createPlaceholder, getElement, setContent } from "./dom.js";
+import { formatError } from "./format.js";
+import { getEpochPath, updateSelection } from "./selection.js";
+
+/** @typedef {import("./selection.js").Selection} Selection */
+/**
+ * @typedef {object} View
+ * @property {string} title
+ * @property {(value: string) => string} getPath Returns the first request below the epoch, or throws for an invalid `value`.
+ * @property {(reply: any, context: ViewContext) => import("./dom.js").Child[]} createContent
+ */
+/** @typedef {{ value: string, isLatest: boolean, signal: AbortSignal }} ViewContext */
+
+const EPOCH_DEBOUNCE_MS = 500;
+const MIN_VISIBLE_HEIGHT = 120;
+const VIEWS = { account: ACCOUNT_VIEW, community: COMMUNITY_VIEW, sizes: COMMUNITY_LIST_VIEW };
+
+const container = getElement("details", HTMLElement);
+const accountInput = getElement("account-input", HTMLInputElement);
+const sizeInputs = ["min-size-input", "max-size-input"].map((id) => getElement(id, HTMLInputElement));
+const selections = new RequestSlot();
+/** The first request of a view. It outlives its selection, so that the end of its rebuild is known. */
+const firstRequests = new RequestSlot();
+
+/** @type {Selection | undefined} */
+let previousSelection;
+let isRebuilding = false;
+
+export function bindDetailsForms() {
+  getElement("account-form", HTMLFormElement).addEventListener("submit", (event) => {
+    event.preventDefault();
+    updateSelection({ subject: { kind: "account", value: accountInput.value.trim() } });
+  });
+  getElement("sizes-form", HTMLFormElement).addEventListener("submit", (event) => {
+    event.preventDefault();
+    updateSelection({ subject: { kind: "sizes", value: sizeInputs.map((input) => input.value.trim()).join("-") } });
+  });
+}
+
+/** @param {Selection} selection */
+export async function loadDetails(selection) {
+  const { epoch, subject } = selection;
+  const signal = selections.renew();
+  const isSameSubject = JSON.stringify(subject) === JSON.stringify(previousSelection?.subject);
+  const isEpochStep = isSameSubject && epoch !== null && epoch !== previousSelection?.epoch;
+  previousSelection = selection;
+  // The link that was activated is about to be removed.
+  if (container.contains(document.activeElement)) container.focus();
+  container.replaceChildren(createPlaceholder(subject ? "Loading…" : "Enter an account id, or click any id."));
+  if (!isSameSubject) showSubject(subject);
+
+  // The cluster cannot cancel a rebuild, so steps through the history request one at a time.
+  if (isEpochStep) {
+    do await sleep(EPOCH_DEBOUNCE_MS);
+    while (isRebuilding && !signal.aborted);
+    if (signal.aborted) return;
+  }
+  const requestSignal = firstRequests.renew();
+  isRebuilding = false;
+  if (!subject) return;
+  const { kind, value } = subject;
+  try {
+    const path = `${getEpochPath(epoch)}/${VIEWS[kind].getPath(value)}`;
+    const reply = await pollJson(path, requestSignal, (message, isRebuild) => {
+      isRebuilding = isRebuild;
+      container.replaceChildren(createPlaceholder(message));
+    });
+    signal.throwIfAborted();
+    container.replaceChildren(...VIEWS[kind].createContent(reply, { value, isLatest: epoch === null, signal }));
+  } catch (error) {
+    if (!signal.aborted) container.replaceChildren(createElement("p.error", formatError(error)));
+  } finally {
+    if (!requestSignal.aborted) isRebuilding = false;
+  }
+}
+
+/** Updates the title and the forms, and scrolls to the panel. @param {Selection["subject"]} subject */
+function showSubject(subject) {
+  setContent("details-title", VIEWS[subject?.kind ?? "account"].title);
+  accountInput.value = subject?.kind === "account" ? subject.value : "";
+  if (subject?.kind === "sizes")
+    sizeInputs.forEach((input, index) => (input.value = subject.value.split("-")[index] ?? ""));
+  // Scrolling moves another link under the pointer, so a panel that is partly visible stays.
+  const { top } = container.getBoundingClientRect();
+  const isVisible = top >= 0 && top + MIN_VISIBLE_HEIGHT <= innerHeight;
+  if (subject && !isVisible) getElement("details-panel", HTMLElement).scrollIntoView({ block: "nearest" });
+}
