@@ -7,7 +7,7 @@ use serde::de::IgnoredAny;
 use super::cursor::Fingerprint;
 
 /// A batch ends before the record that would take it beyond this length.
-const TARGET_BATCH_BYTES: usize = 1 << 20;
+pub(super) const TARGET_BATCH_BYTES: usize = 1 << 20;
 
 /// A Kafka record, or an offset that has none. An empty `value` holds no events.
 #[derive(Default)]
@@ -31,6 +31,31 @@ impl Record {
         (length >= MAX_BATCH_BYTES)
             .then(|| format!("the value has {length} bytes, but the limit is {MAX_BATCH_BYTES}"))
     }
+
+    /// Returns the schema id and the payload, if the value has the Schema Registry wire format.
+    fn split_schema_prefix(&self) -> Option<(u32, &[u8])> {
+        let (schema_id, payload) = self.value.strip_prefix(&[0])?.split_first_chunk()?;
+        Some((u32::from_be_bytes(*schema_id), payload))
+    }
+
+    /// Returns the value without the prefix that a JSON Schema serializer adds.
+    fn get_json_text(&self) -> &[u8] {
+        match self.split_schema_prefix() {
+            Some((_, payload @ [b'{', ..])) => payload,
+            _ => &self.value,
+        }
+    }
+
+    /// Extends `reason`, for which the record is invalid, with the likely cause.
+    pub fn explain_rejection(&self, reason: &mut String) {
+        if let Some((schema_id, payload)) = self.split_schema_prefix()
+            && serde_json::from_slice::<IgnoredAny>(payload).is_err()
+        {
+            *reason = format!(
+                "the value has a Schema Registry prefix (schema id {schema_id}) and its payload is not JSON ({reason}); convert Avro or Protobuf to JSON"
+            );
+        }
+    }
 }
 
 /// The values of consecutive records.
@@ -44,7 +69,7 @@ impl Batch {
     /// Joins the values of a prefix of `records`, which is not empty unless `records` is.
     pub fn new<'a>(records: impl IntoIterator<Item = &'a Record>) -> Self {
         let (mut body, mut last_lines, mut line_count) = (Vec::new(), Vec::new(), 0);
-        for Record { value, .. } in records {
+        for value in records.into_iter().map(Record::get_json_text) {
             if !last_lines.is_empty() && body.len() + value.len() >= TARGET_BATCH_BYTES {
                 break;
             }

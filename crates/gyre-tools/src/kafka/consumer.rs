@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
+use rdkafka::bindings::rd_kafka_position;
 use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::consumer::{Consumer, ConsumerContext, StreamConsumer};
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode as Code};
@@ -89,40 +90,55 @@ impl TopicConsumer {
         }
     }
 
-    /// Returns the offset at `position` in each of `partitions`.
+    /// Returns the offset at `position` in each of `partitions`. It outlasts an outage.
     pub async fn fetch_offsets(
         self,
         partitions: impl IntoIterator<Item = i32>,
         position: StartPosition,
     ) -> Result<Offsets> {
-        let positions = partitions.into_iter().map(|index| (index, position));
-        self.resolve_positions(positions.collect()).await
+        fetch_offsets(self.consumer, self.topic, partitions, position).await
     }
 
-    /// Returns the offset of each partition's position in `positions`. It outlasts an outage.
-    pub async fn resolve_positions(self, positions: Vec<(i32, StartPosition)>) -> Result<Offsets> {
-        resolve_positions(self.consumer, self.topic, positions).await
+    /// Asks once for the offset of each partition's position in `positions`.
+    pub async fn request_offsets(
+        self,
+        positions: Vec<(i32, StartPosition)>,
+    ) -> KafkaResult<Offsets> {
+        request_offsets(self.consumer, self.topic, positions).await
     }
 
-    /// Starts reading each partition at its offset, and stops reading all others.
+    /// Starts reading each partition at its offset. None of them may be assigned already.
     pub fn assign_partitions(self, offsets: &Offsets) -> KafkaResult<()> {
-        self.consumer.assign(&convert_offsets(self.topic, offsets)?)
+        (self.consumer).incremental_assign(&convert_offsets(self.topic, offsets)?)
+    }
+
+    /// Stops reading `partitions`, which must be assigned, and discards their queued events.
+    pub fn unassign_partitions(self, partitions: &[i32]) -> KafkaResult<()> {
+        let offsets = partitions.iter().map(|&index| (index, Offset::Invalid));
+        (self.consumer).incremental_unassign(&build_list(self.topic, offsets)?)
+    }
+
+    pub fn unassign_all_partitions(self) -> KafkaResult<()> {
+        self.consumer.unassign()
     }
 
     /// Returns the offset after the last record or transaction marker that `partition` has yielded.
     pub fn get_position(self, partition: i32) -> KafkaResult<Option<i64>> {
-        let list = self.consumer.position()?;
+        // `Consumer::position` waits for another thread to list all assigned partitions.
+        let list = build_list(self.topic, [(partition, Offset::Invalid)].into_iter())?;
+        // SAFETY: both pointers outlive the call, which reports errors in the elements of `list`.
+        unsafe { rd_kafka_position(self.consumer.client().native_ptr(), list.ptr()) };
         let element = list.find_partition(self.topic, partition);
         Ok(element.and_then(|element| get_absolute_offset(element.offset())))
     }
 }
 
-/// Implements [`TopicConsumer::resolve_positions`] with the isolation level of `client`.
-pub(super) async fn resolve_positions<Context: ConsumerContext>(
+/// Implements [`TopicConsumer::request_offsets`] with the isolation level of `client`.
+pub(super) async fn request_offsets<Context: ConsumerContext>(
     client: &'static (impl Consumer<Context> + Sync),
     topic: &'static str,
     positions: Vec<(i32, StartPosition)>,
-) -> Result<Offsets> {
+) -> KafkaResult<Offsets> {
     if positions.is_empty() {
         return Ok(Offsets::new());
     }
@@ -133,12 +149,20 @@ pub(super) async fn resolve_positions<Context: ConsumerContext>(
         StartPosition::Time(time) => (index, Offset::Offset(time.as_millisecond().max(0))),
     };
     let list = build_list(topic, positions.into_iter().map(convert_position))?;
+    run_blocking(move || read_list(&client.offsets_for_times(list, REQUEST_TIMEOUT)?)).await
+}
+
+/// Implements [`TopicConsumer::fetch_offsets`] with the isolation level of `client`.
+pub(super) async fn fetch_offsets<Context: ConsumerContext>(
+    client: &'static (impl Consumer<Context> + Sync),
+    topic: &'static str,
+    partitions: impl IntoIterator<Item = i32>,
+    position: StartPosition,
+) -> Result<Offsets> {
+    let positions = Vec::from_iter(partitions.into_iter().map(|index| (index, position)));
     let mut unknown_topic_count = 0;
     loop {
-        let list = list.clone();
-        let request =
-            run_blocking(move || read_list(&client.offsets_for_times(list, REQUEST_TIMEOUT)?));
-        let error = match request.await {
+        let error = match request_offsets(client, topic, positions.clone()).await {
             Ok(offsets) => return Ok(offsets),
             Err(error) => error,
         };

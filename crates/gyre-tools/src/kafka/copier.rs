@@ -9,14 +9,16 @@ use anyhow::Result;
 use futures::future::try_join_all;
 use jiff::Timestamp;
 use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use super::consumer::{Offsets, TopicConsumer};
 use super::cursor::Cursor;
+use super::lookup::OffsetLookups;
 use super::merge::{MergeConfig, MergeStep, RecordMerger};
-use super::merge_state::{begin_merge, finish_merge};
-use super::messages::print_message;
+use super::merge_state::{begin_merge, finish_merge, wait_for_merge};
+use super::messages::{print_message, print_warning};
 use super::partition::{Destination, PartitionWriter};
+use super::shard::Shard;
 use super::topic::{TopicReader, get_offset};
 use super::writers::Writers;
 use super::{KafkaArgs, StartPosition};
@@ -52,14 +54,32 @@ impl<'a> Copier<'a> {
         destination: Arc<Destination>,
         partition_count: i32,
     ) -> Result<Self> {
+        destination.progress.retain_cursors(|_| false);
+        // A merge needs all partitions in one process. The bridge of shard 0 may have exited before
+        // one with `--until-end` starts, so that one does not wait for it.
+        if args.shard.index > 0 && !args.ignore_keys && !args.until_end {
+            wait_for_merge(&destination, partition_count, args.shard.count).await?;
+        }
         let open_writer = |index| PartitionWriter::open(Arc::clone(&destination), index);
         let mut writers = try_join_all((0..partition_count).map(open_writer)).await?;
-        let has_new_partitions = writers[0].get_cursor()?.is_some()
-            && writers[writers.len() - 1].get_cursor()?.is_none();
+        let is_first_run = writers[0].get_cursor()?.is_none();
+        let has_new_partitions =
+            !is_first_run && writers[writers.len() - 1].get_cursor()?.is_none();
         let merge = begin_merge(&destination, partition_count, has_new_partitions).await?;
         let merge = merge.filter(|_| !args.ignore_keys);
-        let cursors = initialize_cursors(&mut writers, consumer, args.start).await?;
-        let writers = Writers::spawn(Arc::clone(&destination), writers);
+        if is_first_run || merge.is_some() {
+            report_leaderless_partitions(&destination, partition_count)?;
+        }
+        let mut cursors = initialize_cursors(&mut writers, consumer, args.start).await?;
+        let next_offsets: Vec<_> = cursors.values().map(|cursor| cursor.next_offset).collect();
+
+        let shard = merge.map_or(args.shard, |_| Shard::WHOLE_TOPIC);
+        let is_copied = |index| shard.contains_partition(index);
+        cursors.retain(|&index, _| is_copied(index));
+        destination.progress.retain_cursors(is_copied);
+        let writers = (0..).zip(writers).filter(|&(index, _)| is_copied(index));
+        let mut writers =
+            Writers::spawn(Arc::clone(&destination), writers.collect(), partition_count);
         if merge.is_some_and(|merge| merge.needs_barrier) {
             // No writer can have stopped, because none has received a record.
             writers.pass_barrier().await?;
@@ -75,27 +95,26 @@ impl<'a> Copier<'a> {
                 _ => usize::MAX,
             },
         };
-        let next_offsets = cursors.values().map(|cursor| cursor.next_offset);
+        let lookups = OffsetLookups::new(consumer, Arc::clone(&destination));
         let mut copier = Self {
             args,
             destination,
             partition_count,
-            reader: TopicReader::open(args, consumer, &cursors).await?,
+            reader: TopicReader::open(args, consumer, lookups, &cursors)?,
             merger: (merge.is_some() || args.until_end)
-                .then(|| RecordMerger::new(config, next_offsets)),
+                .then(|| RecordMerger::new(config, next_offsets.into_iter())),
             merge_deadline: merge.map(|merge| merge.deadline),
             drops_later_records: config.drops_later_records,
             writers,
         };
         copier.refresh_end_offsets().await?;
-        let topic = &args.topic;
-        print_message(format_args!(
-            "reading {partition_count} partitions of {topic}"
-        ));
+        let (topic, copied_count) = (&args.topic, cursors.len());
+        print_message(format_args!("reading {copied_count} partitions of {topic}"));
         Ok(copier)
     }
 
-    /// Copies records until the topic gains partitions, or with `--until-end` until all have ended.
+    /// Copies records until the topic gains partitions, until a merge returns partitions to the
+    /// other shards, or with `--until-end` until all have ended.
     pub async fn run(mut self) -> Result<()> {
         let mut discovery = JoinSet::new();
         let destination = Arc::clone(&self.destination);
@@ -105,11 +124,11 @@ impl<'a> Copier<'a> {
         end_offsets_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
 
         while self.forward_records().await?.is_continue() {
+            self.writers.flush_records().await?;
             let merger = self.merger.as_ref();
             if self.args.until_end && merger.is_none() && self.reader.has_reached_end() {
                 break;
             }
-            let consumer = self.reader.consumer();
             tokio::select! {
                 biased;
                 result = self.writers.wait_for_stop() => {
@@ -130,7 +149,7 @@ impl<'a> Copier<'a> {
                     // A slow check must leave time for the consumer's events.
                     stall_timer.reset();
                 }
-                event = consumer.receive_event() => self.reader.handle_event(event?).await?,
+                event = self.reader.receive_event() => self.reader.handle_events(event?).await?,
             }
         }
         self.writers.close().await
@@ -143,7 +162,7 @@ impl<'a> Copier<'a> {
         let is_final = self.args.until_end
             || (self.merge_deadline).is_none_or(|time| time <= Timestamp::now());
         let monitor = &self.destination.monitor;
-        let end_offsets = (monitor.fetch_high_watermarks(0..self.partition_count)).await?;
+        let end_offsets = (monitor.fetch_high_watermarks(self.reader.partition_indexes())).await?;
         merger.set_end_offsets(&end_offsets, is_final);
         Ok(())
     }
@@ -166,7 +185,7 @@ impl<'a> Copier<'a> {
                 MergeStep::Barrier => return Ok(ControlFlow::Break(())),
                 _ if merger.take_pausing_change() => {
                     let is_paused = |index| merger.is_paused(index);
-                    self.reader.pause_partitions(is_paused).await?;
+                    self.reader.pause_partitions(is_paused)?;
                 }
                 MergeStep::Wait => return Ok(ControlFlow::Continue(())),
                 MergeStep::Finish => break,
@@ -176,11 +195,31 @@ impl<'a> Copier<'a> {
             return Ok(ControlFlow::Break(()));
         }
         self.merger = None;
-        if self.merge_deadline.is_some() {
-            finish_merge(&self.destination, self.partition_count).await?;
+        if self.merge_deadline.is_none() {
+            return Ok(ControlFlow::Continue(()));
         }
-        Ok(ControlFlow::Continue(()))
+        // The other shards resume at once, and must not overtake the merged records.
+        let is_sharded = self.args.shard != Shard::WHOLE_TOPIC;
+        if is_sharded && !self.writers.pass_barrier().await? {
+            return Ok(ControlFlow::Break(()));
+        }
+        finish_merge(&self.destination, self.partition_count).await?;
+        Ok(match is_sharded && !self.args.until_end {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(()),
+        })
     }
+}
+
+fn report_leaderless_partitions(destination: &Destination, partition_count: i32) -> Result<()> {
+    let observation = destination.monitor.get_observation()?;
+    if let Some(group) = observation.group_by_leader(0..partition_count).get(&None) {
+        print_warning(format_args!(
+            "{} partitions {group:?} have no leader; a first run or a merge waits for all partitions",
+            destination.topic
+        ));
+    }
+    Ok(())
 }
 
 /// Gives a cursor to each of `writers` that has none, and returns all cursors.
@@ -198,18 +237,22 @@ async fn initialize_cursors(
         start_offsets = fetch_offsets(StartPosition::Latest).await?;
         start_offsets.extend(fetch_offsets(start).await?);
     }
-    let mut cursors = BTreeMap::new();
-    for (index, writer) in indexes.zip(writers).rev() {
+    let initialize_cursor = async |(index, writer): (i32, &mut PartitionWriter)| {
         let start_offset = *get_offset(&start_offsets, index)?;
-        cursors.insert(index, writer.initialize_cursor(start_offset).await?);
-    }
+        anyhow::Ok((index, writer.initialize_cursor(start_offset).await?))
+    };
+    let later_writers = indexes.zip(&mut *writers).skip(1);
+    let mut cursors =
+        BTreeMap::from_iter(try_join_all(later_writers.map(&initialize_cursor)).await?);
+    cursors.extend([initialize_cursor((0, &mut writers[0])).await?]);
     Ok(cursors)
 }
 
 async fn wait_for_more_partitions(destination: Arc<Destination>, known_count: i32) -> Result<()> {
     loop {
         tokio::time::sleep(DISCOVERY_INTERVAL).await;
-        if destination.monitor.confirm_topic().await? > known_count {
+        let observation = destination.monitor.confirm_topic(Instant::now()).await?;
+        if observation.partition_count() > known_count {
             return Ok(());
         }
     }

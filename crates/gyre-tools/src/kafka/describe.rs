@@ -10,7 +10,8 @@ use rdkafka::error::{IsError, RDKafkaErrorCode};
 pub(super) struct TopicDescription {
     /// 32 hexadecimal digits. Brokers before Kafka 2.8 have none.
     pub id: Option<String>,
-    pub partition_count: i32,
+    /// The broker that leads each partition.
+    pub leader_ids: Vec<Option<i32>>,
 }
 
 /// An object of librdkafka, and its destructor.
@@ -63,13 +64,18 @@ pub(super) fn describe_topic(
         }
         let error = rd_kafka_TopicDescription_error(*descriptions);
         check_code(rd_kafka_error_code(error))?;
-        rd_kafka_TopicDescription_partitions(*descriptions, &mut partition_count);
+        let partitions = rd_kafka_TopicDescription_partitions(*descriptions, &mut partition_count);
+        let get_leader_id = |index| {
+            let leader = rd_kafka_TopicPartitionInfo_leader(*partitions.add(index));
+            let leader_id = (!leader.is_null()).then(|| rd_kafka_Node_id(leader));
+            leader_id.filter(|&leader_id| leader_id >= 0)
+        };
         let id = rd_kafka_TopicDescription_topic_id(*descriptions);
         let high_bits = rd_kafka_Uuid_most_significant_bits(id);
         let low_bits = rd_kafka_Uuid_least_significant_bits(id);
         Ok(TopicDescription {
             id: (high_bits | low_bits != 0).then(|| format!("{high_bits:016x}{low_bits:016x}")),
-            partition_count: partition_count as i32,
+            leader_ids: (0..partition_count).map(get_leader_id).collect(),
         })
     }
 }

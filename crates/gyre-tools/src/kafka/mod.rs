@@ -10,6 +10,7 @@ mod copier;
 mod cursor;
 mod dead_letters;
 mod describe;
+mod lookup;
 mod merge;
 mod merge_state;
 mod messages;
@@ -17,6 +18,7 @@ mod monitor;
 mod partition;
 mod progress;
 mod properties;
+mod shard;
 pub(crate) mod sink;
 mod topic;
 mod writers;
@@ -28,6 +30,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::Instant;
 
 use self::consumer::TopicConsumer;
 use self::copier::Copier;
@@ -35,6 +38,7 @@ use self::dead_letters::DeadLetterFile;
 use self::monitor::TopicMonitor;
 use self::partition::Destination;
 use self::progress::Progress;
+use self::shard::Shard;
 use crate::connection::ConnectionArgs;
 use crate::output::print_report;
 
@@ -49,6 +53,7 @@ const MAX_UNKNOWN_TOPIC_REPLIES: usize = 6;
 #[command(after_help = "Examples:
   gyre kafka --brokers kafka:9092 --topic events --dead-letter invalid.jsonl
   gyre kafka --brokers kafka:9093 --topic events --config client.properties --start latest
+  gyre kafka --brokers kafka:9092 --topic events --shard 0/3
   gyre kafka --brokers kafka:9092 --topic backfill --until-end")]
 pub struct KafkaArgs {
     /// Bootstrap brokers as HOST:PORT, separated by commas
@@ -63,6 +68,9 @@ pub struct KafkaArgs {
     /// Where the first run starts: earliest, latest or an RFC 3339 time
     #[arg(long, value_name = "POSITION", default_value = "earliest")]
     start: StartPosition,
+    /// Copy only the partitions whose number modulo COUNT is INDEX. Run one bridge for each INDEX
+    #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
+    shard: Shard,
     /// Append invalid records to this file and continue [default: stop at the first one]
     #[arg(long, value_name = "FILE")]
     dead_letter: Option<PathBuf>,
@@ -149,7 +157,7 @@ impl KafkaArgs {
             progress,
         });
         if !self.skip_deleted {
-            let broker_id = destination.monitor.get_broker_id().await;
+            let broker_id = destination.monitor.get_observation()?.broker_id;
             compaction::check_cleanup_policy(&config, broker_id, topic).await?;
         }
         let reporter = Arc::clone(&destination);
@@ -162,8 +170,9 @@ impl KafkaArgs {
 
         let mut copied_partition_count = 0;
         loop {
-            let partition_count = destination.monitor.confirm_topic().await?;
-            if partition_count == copied_partition_count {
+            let observation = destination.monitor.confirm_topic(Instant::now()).await?;
+            let partition_count = observation.partition_count();
+            if self.until_end && partition_count == copied_partition_count {
                 return Ok(());
             }
             let copier = Copier::open(self, consumer, Arc::clone(&destination), partition_count);

@@ -1,19 +1,22 @@
-//! Follows the id and the partition count of a topic.
+//! Follows the id, the partition count and the partition leaders of a topic.
 //!
 //! If a topic is recreated, librdkafka fetches from the new one at the old offsets and reports
 //! nothing. So a record is saved only once a request made after its arrival has confirmed the id.
 
+use std::collections::BTreeMap;
 use std::ffi::CString;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures::future::{join_all, select_ok};
 use rdkafka::ClientConfig;
 use rdkafka::consumer::{BaseConsumer, CommitMode, Consumer};
 use rdkafka::error::{KafkaResult, RDKafkaErrorCode};
-use tokio::sync::Mutex;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::consumer::{Offsets, convert_offsets, resolve_positions};
+use super::consumer::{Offsets, convert_offsets, fetch_offsets, request_offsets};
 use super::cursor::check_topic_id;
 use super::describe::{TopicDescription, describe_topic};
 use super::messages::print_warning;
@@ -23,6 +26,8 @@ use crate::parallel::run_blocking;
 /// The least time between two requests, and so between two batches of a partition that are not
 /// full. The log's cost follows the batch count.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
+/// Each time that this passes without a reply, twice as many further brokers are asked.
+const HEDGE_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 struct MetadataClient {
@@ -32,16 +37,41 @@ struct MetadataClient {
     topic: &'static str,
 }
 
-struct Observation {
-    requested_at: Instant,
-    broker_id: i32,
+/// One broker's description of the topic.
+pub(super) struct Observation {
+    pub requested_at: Instant,
+    pub broker_id: i32,
     description: TopicDescription,
 }
+
+impl Observation {
+    pub fn partition_count(&self) -> i32 {
+        self.description.leader_ids.len() as i32
+    }
+
+    /// Groups `partitions` by their leader's id. A request for offsets fails as a whole if one
+    /// leader is missing or does not answer, so each group needs its own.
+    pub fn group_by_leader(
+        &self,
+        partitions: impl IntoIterator<Item = i32>,
+    ) -> BTreeMap<Option<i32>, Vec<i32>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for index in partitions {
+            let leader_id = self.description.leader_ids[index as usize];
+            groups.entry(leader_id).or_default().push(index);
+        }
+        groups
+    }
+}
+
+/// The last observation, or why the topic can no longer be copied.
+type TopicState = Result<Arc<Observation>>;
 
 pub(super) struct TopicMonitor {
     client: MetadataClient,
     topic_id: Option<String>,
-    last_observation: Mutex<Observation>,
+    state: watch::Receiver<TopicState>,
+    refresh_request: Arc<Notify>,
 }
 
 impl TopicMonitor {
@@ -51,13 +81,29 @@ impl TopicMonitor {
         let mut config = config.clone();
         config.set("isolation.level", "read_uncommitted");
         let client = Box::leak(Box::new(config.create()?));
-        let client = MetadataClient { client, topic };
-        let observation = run_blocking(move || client.observe_topic(None)).await?;
-        Ok(Self {
+        let (client, mut broker_ids) = (MetadataClient { client, topic }, Vec::new());
+        let mut last = Arc::new(client.observe_topic(&mut broker_ids).await?);
+        let (sender, state) = watch::channel(Ok(Arc::clone(&last)));
+        let refresh_request = Arc::new(Notify::new());
+        let monitor = Self {
             client,
-            topic_id: observation.description.id.clone(),
-            last_observation: Mutex::new(observation),
-        })
+            topic_id: last.description.id.clone(),
+            state,
+            refresh_request: Arc::clone(&refresh_request),
+        };
+        tokio::spawn(async move {
+            let error = loop {
+                refresh_request.notified().await;
+                sleep_until(last.requested_at + REQUEST_INTERVAL).await;
+                match client.refresh_observation(&last, &mut broker_ids).await {
+                    Ok(observation) => last = Arc::new(observation),
+                    Err(error) => break error,
+                }
+                _ = sender.send(Ok(Arc::clone(&last)));
+            };
+            _ = sender.send(Err(error));
+        });
+        Ok(monitor)
     }
 
     /// Returns the id that the topic had at the start.
@@ -65,9 +111,25 @@ impl TopicMonitor {
         self.topic_id.as_deref()
     }
 
-    /// Returns the broker that answered the last request.
-    pub async fn get_broker_id(&self) -> i32 {
-        self.last_observation.lock().await.broker_id
+    /// Returns the last observation. It fails only if the topic was deleted or recreated.
+    pub fn get_observation(&self) -> Result<Arc<Observation>> {
+        let state = self.state.borrow();
+        state.as_ref().cloned().map_err(|error| anyhow!("{error}"))
+    }
+
+    /// Waits until a request made after `time` confirms the topic's id. Concurrent calls share a
+    /// request. It fails only if the topic was deleted or recreated.
+    pub async fn confirm_topic(&self, time: Instant) -> Result<Arc<Observation>> {
+        let mut state = self.state.clone();
+        loop {
+            state.mark_unchanged();
+            let observation = self.get_observation()?;
+            if observation.requested_at > time {
+                return Ok(observation);
+            }
+            self.refresh_request.notify_one();
+            state.changed().await?;
+        }
     }
 
     /// Returns the offset after the last record, committed or not, of each of `partitions`.
@@ -76,8 +138,19 @@ impl TopicMonitor {
         partitions: impl Iterator<Item = i32>,
     ) -> Result<Offsets> {
         let MetadataClient { client, topic } = self.client;
-        let positions = partitions.map(|index| (index, StartPosition::Latest));
-        resolve_positions(client, topic, positions.collect()).await
+        fetch_offsets(client, topic, partitions, StartPosition::Latest).await
+    }
+
+    /// Like [`Self::fetch_high_watermarks`], but omits the partitions whose leader does not answer.
+    pub async fn fetch_available_high_watermarks(&self, partitions: Vec<i32>) -> Result<Offsets> {
+        let MetadataClient { client, topic } = self.client;
+        let mut groups = self.get_observation()?.group_by_leader(partitions);
+        groups.remove(&None);
+        let replies = join_all(groups.into_values().map(|group| {
+            let positions = group.iter().map(|&index| (index, StartPosition::Latest));
+            request_offsets(client, topic, positions.collect())
+        }));
+        Ok(replies.await.into_iter().flatten().flatten().collect())
     }
 
     /// Commits `offsets` to the consumer group in the background, for tools that monitor lag. The
@@ -86,26 +159,28 @@ impl TopicMonitor {
         let MetadataClient { client, topic } = self.client;
         client.commit(&convert_offsets(topic, offsets)?, CommitMode::Async)
     }
+}
 
-    /// Waits until a request made after this call confirms the topic's id, and returns the partition
-    /// count. Concurrent calls share a request. It fails only if the topic was deleted or recreated.
-    pub async fn confirm_topic(&self) -> Result<i32> {
-        let (called_at, client) = (Instant::now(), self.client);
-        let mut last = self.last_observation.lock().await;
-        let (mut broker_id, mut unknown_topic_count) = (Some(last.broker_id), 0);
-        while last.requested_at <= called_at {
-            sleep_until(last.requested_at + REQUEST_INTERVAL).await;
-            match run_blocking(move || client.observe_topic(broker_id)).await {
+impl MetadataClient {
+    /// Returns the observation that follows `last`. It outlasts an outage.
+    async fn refresh_observation(
+        self,
+        last: &Observation,
+        broker_ids: &mut Vec<i32>,
+    ) -> Result<Observation> {
+        let (topic, known, mut unknown_topic_count) = (self.topic, &last.description, 0);
+        loop {
+            let refreshes_cache = broker_ids.is_empty();
+            match self.observe_topic(broker_ids).await {
                 Ok(mut observation) => {
-                    let actual_id = observation.description.id.as_deref();
-                    check_topic_id(client.topic, self.topic_id(), actual_id)?;
-                    // A broker with older metadata must not undo an increase.
-                    let known_count = last.description.partition_count;
-                    let partition_count = &mut observation.description.partition_count;
-                    *partition_count = known_count.max(*partition_count);
-                    // Without `broker_id`, the next request caches the new partitions' leaders.
-                    if *partition_count == known_count || broker_id.take().is_none() {
-                        *last = observation;
+                    let TopicDescription { id, leader_ids } = &mut observation.description;
+                    check_topic_id(topic, known.id.as_deref(), id.as_deref())?;
+                    // A broker with older metadata must not remove the id or a partition.
+                    id.clone_from(&known.id);
+                    leader_ids.extend(known.leader_ids.iter().skip(leader_ids.len()));
+                    // Requests for offsets need the new partitions in librdkafka's cache.
+                    if leader_ids.len() == known.leader_ids.len() || refreshes_cache {
+                        return Ok(observation);
                     }
                 }
                 Err(error) => {
@@ -114,25 +189,38 @@ impl TopicMonitor {
                     }
                     ensure!(
                         unknown_topic_count < MAX_UNKNOWN_TOPIC_REPLIES,
-                        "topic {} was deleted",
-                        client.topic
+                        "topic {topic} was deleted"
                     );
                     print_warning(format_args!("{error:#}; retrying"));
-                    broker_id = None;
                     sleep(RETRY_DELAY).await;
                 }
             }
+            broker_ids.clear();
         }
-        Ok(last.description.partition_count)
     }
-}
 
-impl MetadataClient {
-    /// Asks `broker_id`, or else the leader of some partition.
-    fn observe_topic(self, broker_id: Option<i32>) -> Result<Observation> {
+    /// Sends hedged requests to `broker_ids`, and moves the broker that answers to the front. If
+    /// the list is empty, it is filled first.
+    async fn observe_topic(self, broker_ids: &mut Vec<i32>) -> Result<Observation> {
         // The consumer prints the same connection errors, but they must leave this client's queue.
         while self.client.poll(Duration::ZERO).is_some() {}
-        let broker_id = broker_id.map_or_else(|| self.find_leader(), Ok)?;
+        if broker_ids.is_empty() {
+            *broker_ids = run_blocking(move || self.list_brokers()).await?;
+        }
+        let requests = (1_u32..).zip(broker_ids.clone()).map(|(rank, broker_id)| {
+            Box::pin(async move {
+                if rank > 1 {
+                    sleep(HEDGE_DELAY * rank.ilog2()).await;
+                }
+                run_blocking(move || self.query_broker(broker_id)).await
+            })
+        });
+        let (observation, _) = select_ok(requests).await?;
+        broker_ids.sort_by_key(|&broker_id| broker_id != observation.broker_id);
+        Ok(observation)
+    }
+
+    fn query_broker(self, broker_id: i32) -> Result<Observation> {
         let (requested_at, topic) = (Instant::now(), CString::new(self.topic)?);
         let description = describe_topic(self.client, broker_id, &topic, REQUEST_TIMEOUT)
             .with_context(|| format!("cannot open topic {}", self.topic))?;
@@ -143,18 +231,20 @@ impl MetadataClient {
         })
     }
 
-    fn find_leader(self) -> Result<i32> {
+    /// Returns at least one broker id. The topic's leaders come first.
+    fn list_brokers(self) -> Result<Vec<i32>> {
         let topic = self.topic;
         let metadata = (self.client.fetch_metadata(Some(topic), REQUEST_TIMEOUT))
             .context("no Kafka broker answers; check --brokers and --config")?;
-        let [entry] = metadata.topics() else {
+        let ([entry], brokers @ [_, ..]) = (metadata.topics(), metadata.brokers()) else {
             bail!("Kafka reported no metadata for topic {topic}");
         };
         if let Some(code) = entry.error() {
             return Err(RDKafkaErrorCode::from(code)).context(format!("cannot open topic {topic}"));
         }
-        let mut leaders = entry.partitions().iter().map(|entry| entry.leader());
-        (leaders.find(|&broker_id| broker_id >= 0))
-            .with_context(|| format!("no partition of topic {topic} has a leader"))
+        let mut broker_ids: Vec<_> = brokers.iter().map(|broker| broker.id()).collect();
+        let partitions = entry.partitions();
+        broker_ids.sort_by_cached_key(|&id| partitions.iter().all(|entry| entry.leader() != id));
+        Ok(broker_ids)
     }
 }

@@ -8,10 +8,10 @@ use anyhow::{Context, Result, bail};
 use gyre_client::{ClientError, EventBatch, Producer};
 use gyre_model::api::ErrorCode;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::RETRY_DELAY;
-use super::batch::{Batch, Record};
+use super::batch::{Batch, Record, TARGET_BATCH_BYTES};
 use super::cursor::{Cursor, Fingerprint, check_topic_id};
 use super::dead_letters::{DeadLetter, DeadLetterFile};
 use super::messages::print_warning;
@@ -20,8 +20,17 @@ use super::progress::Progress;
 use crate::connection::Cluster;
 use crate::output::escape_text;
 
-/// A record, and its share of the memory for records that are not saved yet.
-pub(super) type QueuedRecord = (Record, OwnedSemaphorePermit);
+/// A writer releases the memory of its records at the latest after saving this much of it.
+const MAX_UNRELEASED_BYTES: usize = 8 * TARGET_BATCH_BYTES;
+
+/// Consecutive records of one partition.
+pub(super) struct RecordChunk {
+    pub records: Vec<Record>,
+    /// A time after the arrival of the last record.
+    pub queued_at: Instant,
+    /// The chunk's share of the memory for records that are not saved yet.
+    pub permit: OwnedSemaphorePermit,
+}
 
 /// Where the records of a topic go.
 pub(super) struct Destination {
@@ -41,7 +50,9 @@ pub(super) struct PartitionWriter {
     partition: i32,
     producer: Producer,
     /// The records that follow the cursor, in order of offset.
-    pending: VecDeque<QueuedRecord>,
+    pending: VecDeque<Record>,
+    /// The chunks that are not saved. The records of the first ones have moved to `pending`.
+    chunks: VecDeque<RecordChunk>,
 }
 
 /// Evaluates a request until its result is not a transient error. An outage must not end the bridge.
@@ -69,6 +80,7 @@ impl PartitionWriter {
             partition,
             producer,
             pending: VecDeque::new(),
+            chunks: VecDeque::new(),
         };
         writer.publish_cursor()?;
         Ok(writer)
@@ -111,21 +123,43 @@ impl PartitionWriter {
     /// Saves the records from `queue` until it is closed or the topic exceeds `partition_count`.
     pub async fn save_records(
         &mut self,
-        mut queue: mpsc::UnboundedReceiver<QueuedRecord>,
+        mut queue: mpsc::UnboundedReceiver<RecordChunk>,
         partition_count: i32,
     ) -> Result<()> {
-        while let Some(record) = queue.recv().await {
-            self.pending.push_back(record);
-            self.pending
-                .extend(std::iter::from_fn(|| queue.try_recv().ok()));
+        loop {
+            if self.chunks.is_empty() {
+                self.chunks.extend(queue.recv().await);
+            }
+            let Some(&RecordChunk { queued_at, .. }) = self.chunks.front() else {
+                return Ok(());
+            };
+            let observation = self.destination.monitor.confirm_topic(queued_at).await?;
             // A record that was read after the topic grew may have overtaken one with its key.
-            if self.destination.monitor.confirm_topic().await? > partition_count {
+            if observation.partition_count() > partition_count {
+                return Ok(());
+            }
+            (self.chunks).extend(std::iter::from_fn(|| queue.try_recv().ok()));
+            self.save_chunks(observation.requested_at).await?;
+        }
+    }
+
+    /// Saves the first chunks that were queued before `confirmed_at`.
+    async fn save_chunks(&mut self, confirmed_at: Instant) -> Result<()> {
+        let (mut chunk_count, mut byte_count) = (0, 0);
+        for chunk in &mut self.chunks {
+            if chunk.queued_at >= confirmed_at || byte_count >= MAX_UNRELEASED_BYTES {
                 break;
             }
-            while self.discard_saved_records()? {
-                self.save_prefix().await?;
-            }
+            self.pending.extend(std::mem::take(&mut chunk.records));
+            byte_count += chunk.permit.num_permits();
+            chunk_count += 1;
         }
+        while self.discard_saved_records()? {
+            self.save_prefix().await?;
+        }
+        // Otherwise every partition would keep the capacity of its longest backlog.
+        self.pending.shrink_to_fit();
+        self.chunks.drain(..chunk_count);
         Ok(())
     }
 
@@ -137,18 +171,18 @@ impl PartitionWriter {
     /// Returns whether any record remains.
     fn discard_saved_records(&mut self) -> Result<bool> {
         let next_offset = self.require_cursor()?.next_offset;
-        let saved_count = (self.pending).partition_point(|(record, _)| record.offset < next_offset);
+        let saved_count = (self.pending).partition_point(|record| record.offset < next_offset);
         self.pending.drain(..saved_count);
         Ok(!self.pending.is_empty())
     }
 
     /// Saves a batch of the first pending records, or rejects those of them that are invalid.
     async fn save_prefix(&mut self) -> Result<()> {
-        if let Some(reason) = self.pending[0].0.check_length() {
+        if let Some(reason) = self.pending[0].check_length() {
             return self.reject_records(vec![(0, reason)]).await;
         }
-        let mut batch = Batch::new(self.pending.iter().map(|(record, _)| record));
-        let (last, _) = &self.pending[batch.record_count() - 1];
+        let mut batch = Batch::new(&self.pending);
+        let last = &self.pending[batch.record_count() - 1];
         let body = std::mem::take(&mut batch.body);
         let events = self.create_event_batch(body, last.offset + 1, last.fingerprint)?;
         match self.send_batch(&events).await {
@@ -206,20 +240,23 @@ impl PartitionWriter {
     }
 
     /// Moves the contents of the pending records with the given indexes to the dead-letter file.
-    async fn reject_records(&mut self, reasons: Vec<(usize, String)>) -> Result<()> {
+    async fn reject_records(&mut self, mut reasons: Vec<(usize, String)>) -> Result<()> {
+        for (index, reason) in &mut reasons {
+            self.pending[*index].explain_rejection(reason);
+        }
         let destination = Arc::clone(&self.destination);
         let (topic, partition) = (destination.topic, self.partition);
         let Some(file) = &destination.dead_letters else {
             let (index, reason) = &reasons[0];
             bail!(
                 "offset {} of {topic} partition {partition} is invalid: {}; pass --dead-letter FILE to continue past such records",
-                self.pending[*index].0.offset,
+                self.pending[*index].offset,
                 escape_text(reason),
             );
         };
         destination.progress.record_invalid_records(reasons.len());
         let take_entry = |(index, reason): (usize, String)| {
-            let record = &mut self.pending[index].0;
+            let record = &mut self.pending[index];
             let placeholder = Record {
                 offset: record.offset,
                 fingerprint: record.fingerprint,

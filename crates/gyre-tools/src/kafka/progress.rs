@@ -53,6 +53,11 @@ impl Progress {
         self.lock().1.insert(partition, offset);
     }
 
+    /// Stops reporting the partitions for which `is_copied` is false.
+    pub fn retain_cursors(&self, is_copied: impl Fn(i32) -> bool) {
+        self.lock().1.retain(|&partition, _| is_copied(partition));
+    }
+
     pub fn record_receipt(&self, receipt: Receipt) {
         let totals = &mut self.lock().0;
         if receipt.event_count > 0 {
@@ -72,18 +77,24 @@ impl Progress {
             tokio::time::sleep(REPORT_INTERVAL).await;
             let (totals, cursors) = self.lock().clone();
             let elapsed = std::mem::replace(&mut previous_at, Instant::now()).elapsed();
-            let ends = monitor.fetch_high_watermarks(cursors.keys().copied());
+            let ends = monitor.fetch_available_high_watermarks(cursors.keys().copied().collect());
             let Ok(ends) = ends.await else { continue };
+            let unavailable_count = cursors.len() - ends.len();
             let count_lag = |(partition, end): (_, i64)| (end - cursors[&partition]).max(0) as u64;
             let lag = ends.into_iter().map(count_lag).sum();
-            if previous != (totals, Some(lag)) {
+            let report = (totals, Some((lag, unavailable_count)));
+            if previous != report && !cursors.is_empty() {
                 let event_count = totals.saved_event_count - previous.0.saved_event_count;
                 let rate = HumanCount((event_count as f64 / elapsed.as_secs_f64()) as u64);
                 let lag_text = HumanCount(lag);
+                let suffix = match unavailable_count {
+                    0 => String::new(),
+                    _ => format!(" in the available partitions; {unavailable_count} unavailable"),
+                };
                 print_message(format_args!(
-                    "{totals}; {rate} events/s; lag {lag_text} records"
+                    "{totals}; {rate} events/s; lag {lag_text} records{suffix}"
                 ));
-                previous = (totals, Some(lag));
+                previous = report;
                 _ = monitor.commit_offsets(&cursors);
             }
         }

@@ -18,6 +18,20 @@ const DEFAULT_PROPERTIES: [(&str, &str); 4] = [
     ("topic.metadata.refresh.interval.ms", "5000"),
 ];
 
+const MAX_MESSAGE_BYTES_KEY: &str = "message.max.bytes";
+const MAX_FETCH_BYTES_KEY: &str = "fetch.max.bytes";
+
+/// Further defaults of the consumer that copies a topic.
+const SOURCE_PROPERTIES: [(&str, &str); 3] = [
+    // A partition that was left out of a fetch, because the queue was full, waits for its reply.
+    ("fetch.wait.max.ms", "50"),
+    // A metadata request to a hung broker can delay the discovery of new leaders for this long.
+    ("socket.timeout.ms", "10000"),
+    // It is also the default of `fetch.max.bytes`. librdkafka decompresses a whole reply from each
+    // broker, whatever the limits of its queue. A longer record batch is still delivered.
+    (MAX_MESSAGE_BYTES_KEY, "524288"),
+];
+
 /// The properties that correctness depends on.
 const FIXED_PROPERTIES: [(&str, &str); 4] = [
     ("auto.offset.reset", "error"),
@@ -29,6 +43,9 @@ const FIXED_PROPERTIES: [(&str, &str); 4] = [
 pub(super) fn build_client_config(args: &KafkaArgs) -> Result<ClientConfig> {
     let mut config = create_base_config(&args.brokers);
     add_consumer_properties(&mut config, &args.name);
+    for (key, value) in SOURCE_PROPERTIES {
+        config.set(key, value);
+    }
     let check_key = |key: &str| {
         ensure!(
             FIXED_PROPERTIES.iter().all(|fixed| fixed.0 != key),
@@ -42,6 +59,11 @@ pub(super) fn build_client_config(args: &KafkaArgs) -> Result<ClientConfig> {
         &args.properties,
         check_key,
     )?;
+    // librdkafka refuses a fetch limit below the message limit.
+    let max_fetch_bytes = (config.get(MAX_FETCH_BYTES_KEY)).or(config.get(MAX_MESSAGE_BYTES_KEY));
+    if let Some(max_fetch_bytes) = max_fetch_bytes.map(str::to_owned) {
+        config.set(MAX_FETCH_BYTES_KEY, max_fetch_bytes);
+    }
     Ok(config)
 }
 

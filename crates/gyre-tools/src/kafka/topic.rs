@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::FutureExt;
 use rdkafka::Message;
 
-use super::batch::Record;
+use super::batch::{Record, TARGET_BATCH_BYTES};
 use super::consumer::{ConsumerEvent, Offsets, TopicConsumer};
 use super::cursor::{Cursor, Fingerprint};
+use super::lookup::{LookupReply, LookupRequest, OffsetLookups};
 use super::messages::{print_message, print_warning};
 use super::{KafkaArgs, StartPosition};
 
@@ -16,10 +18,28 @@ use super::{KafkaArgs, StartPosition};
 const MAX_REREAD_RECORDS: i64 = 10_000;
 /// It limits the rate of requests to a broker that keeps rejecting an offset.
 const REASSIGN_DELAY: Duration = Duration::from_millis(100);
+/// The most consumer events whose records are passed on together.
+const MAX_EVENTS_PER_POLL: usize = 4096;
 const REUSED_OFFSETS_REMEDY: &str = "if the topic was recreated or truncated, pass another --name, and --start to choose a position";
+
+pub(super) enum ReaderEvent {
+    Consumer(ConsumerEvent),
+    Lookup(LookupReply),
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum FetchState {
+    #[default]
+    Unassigned,
+    AwaitingLookup,
+    Assigned,
+}
 
 #[derive(Default)]
 struct Partition {
+    state: FetchState,
+    /// Whether a broker may have rejected `next_offset` since the last lookup.
+    may_be_out_of_range: bool,
     /// The offset after the last queued record.
     next_offset: i64,
     /// The last queued record that came from Kafka.
@@ -38,6 +58,7 @@ struct Partition {
 pub(super) struct TopicReader<'a> {
     args: &'a KafkaArgs,
     consumer: TopicConsumer,
+    lookups: OffsetLookups,
     partitions: BTreeMap<i32, Partition>,
     /// The records that the caller has not taken, each with its partition.
     records: Vec<(i32, Record)>,
@@ -45,9 +66,10 @@ pub(super) struct TopicReader<'a> {
 
 impl<'a> TopicReader<'a> {
     /// Starts reading each partition of `cursors`.
-    pub async fn open(
+    pub fn open(
         args: &'a KafkaArgs,
         consumer: TopicConsumer,
+        lookups: OffsetLookups,
         cursors: &BTreeMap<i32, Cursor>,
     ) -> Result<Self> {
         let partitions = cursors.iter().map(|(&index, cursor)| {
@@ -61,15 +83,17 @@ impl<'a> TopicReader<'a> {
         let mut reader = Self {
             args,
             consumer,
+            lookups,
             partitions: partitions.collect(),
             records: Vec::new(),
         };
-        reader.assign_partitions().await?;
+        consumer.unassign_all_partitions()?;
+        reader.start_lookups(Duration::ZERO)?;
         Ok(reader)
     }
 
-    pub fn consumer(&self) -> TopicConsumer {
-        self.consumer
+    pub fn partition_indexes(&self) -> impl Iterator<Item = i32> {
+        self.partitions.keys().copied()
     }
 
     /// Removes and returns the new records, each with its partition.
@@ -83,12 +107,12 @@ impl<'a> TopicReader<'a> {
     }
 
     /// Fetches only the partitions for which `is_paused` is false.
-    pub async fn pause_partitions(&mut self, is_paused: impl Fn(i32) -> bool) -> Result<()> {
+    pub fn pause_partitions(&mut self, is_paused: impl Fn(i32) -> bool) -> Result<()> {
         for (&index, partition) in &mut self.partitions {
             partition.is_paused = is_paused(index);
         }
         // Unlike librdkafka's own resumption, an assignment proves that no record is skipped.
-        self.assign_partitions().await
+        self.reassign_partitions(is_paused, Duration::ZERO)
     }
 
     /// Finds out why partition `index` yields no record, although it is below its high watermark.
@@ -104,7 +128,7 @@ impl<'a> TopicReader<'a> {
         if stable_offset > partition.next_offset {
             // The consumer's position does not pass a record batch that compaction has emptied.
             partition.stable_offset = stable_offset;
-            self.assign_partitions().await?;
+            self.reassign_partitions(|other_index| other_index == index, Duration::ZERO)?;
         } else if stall_count == 2 {
             print_message(format_args!(
                 "waiting for the open transaction at offset {stable_offset} of {} partition {index}",
@@ -114,7 +138,39 @@ impl<'a> TopicReader<'a> {
         Ok(())
     }
 
-    pub async fn handle_event(&mut self, event: ConsumerEvent) -> Result<()> {
+    /// Waits for the argument of [`Self::handle_events`]. Cancelling it loses nothing.
+    pub async fn receive_event(&mut self) -> Result<ReaderEvent> {
+        tokio::select! {
+            biased;
+            reply = self.lookups.receive_reply() => reply.map(ReaderEvent::Lookup),
+            event = self.consumer.receive_event() => event.map(ReaderEvent::Consumer),
+        }
+    }
+
+    /// Handles `first_event`, and the consumer events that are ready.
+    pub async fn handle_events(&mut self, first_event: ReaderEvent) -> Result<()> {
+        match first_event {
+            ReaderEvent::Lookup(reply) => return self.assign_partitions(&reply),
+            ReaderEvent::Consumer(event) => self.handle_consumer_event(event).await?,
+        }
+        let mut byte_count = 0;
+        for _ in 1..MAX_EVENTS_PER_POLL {
+            // An end of a partition must be handled before a later event advances the position.
+            let Some(event) = self.consumer.receive_event().now_or_never() else {
+                break;
+            };
+            let record_index = self.records.len();
+            self.handle_consumer_event(event?).await?;
+            let record = self.records.get(record_index);
+            byte_count += record.map_or(0, |(_, record)| record.count_bytes());
+            if byte_count >= TARGET_BATCH_BYTES {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn handle_consumer_event(&mut self, event: ConsumerEvent) -> Result<()> {
         match event {
             ConsumerEvent::Record(message) => {
                 let (index, offset) = (message.partition(), message.offset());
@@ -134,7 +190,8 @@ impl<'a> TopicReader<'a> {
             }
             ConsumerEvent::EndOfPartition(index) => {
                 if let Some(expected) = self.get_partition(index)?.expected_record.take() {
-                    self.check_partition_lengths().await?;
+                    let end_offsets = self.consumer.fetch_offsets([index], StartPosition::Latest);
+                    self.check_partition_length(index, &end_offsets.await?)?;
                     self.report_missing_record(index, expected.offset)?;
                 }
                 // If the cursor stayed before a last transaction marker, deleting the marker would
@@ -146,9 +203,11 @@ impl<'a> TopicReader<'a> {
                 self.skip_to_offset(index, next_offset)?;
             }
             ConsumerEvent::OffsetOutOfRange => {
-                self.check_partition_lengths().await?;
-                tokio::time::sleep(REASSIGN_DELAY).await;
-                self.assign_partitions().await?;
+                // The event does not name its partition.
+                for partition in self.partitions.values_mut() {
+                    partition.may_be_out_of_range |= partition.state == FetchState::Assigned;
+                }
+                self.reassign_partitions(|_| true, REASSIGN_DELAY)?;
             }
         }
         Ok(())
@@ -212,39 +271,57 @@ impl<'a> TopicReader<'a> {
         self.queue_record(index, record)
     }
 
-    /// Fails if a partition ends before its next offset.
-    async fn check_partition_lengths(&self) -> Result<()> {
-        let (topic, indexes) = (&self.args.topic, self.partitions.keys().copied());
-        let end_offsets = (self.consumer.fetch_offsets(indexes, StartPosition::Latest)).await?;
-        for (&index, Partition { next_offset, .. }) in &self.partitions {
-            let end_offset = get_offset(&end_offsets, index)?;
-            ensure!(
-                next_offset <= end_offset,
-                "{topic} partition {index} ends at offset {end_offset}, but offset {next_offset} is next; {REUSED_OFFSETS_REMEDY}"
-            );
-        }
+    /// Fails if partition `index` ends before its next offset.
+    fn check_partition_length(&mut self, index: i32, end_offsets: &Offsets) -> Result<()> {
+        let next_offset = self.get_partition(index)?.next_offset;
+        let (topic, end_offset) = (&self.args.topic, *get_offset(end_offsets, index)?);
+        ensure!(
+            next_offset <= end_offset,
+            "{topic} partition {index} ends at offset {end_offset}, but offset {next_offset} is next; {REUSED_OFFSETS_REMEDY}"
+        );
         Ok(())
     }
 
-    /// Checks that Kafka still has each partition's next offset, and fetches from its last record.
-    async fn assign_partitions(&mut self) -> Result<()> {
-        let (consumer, indexes) = (self.consumer, 0..self.partitions.len() as i32);
-        let first_offsets = consumer.fetch_offsets(indexes.clone(), StartPosition::Earliest);
-        let first_offsets = first_offsets.await?;
-        // Tansu omits a record batch unless the fetch starts at its first offset or earlier. Looking
-        // up the record's time yields such an offset.
-        let get_position = |(&index, partition): (_, &Partition)| {
-            Some((
-                index,
-                StartPosition::Time(partition.last_record?.get_time()?),
-            ))
-        };
-        let positions = self.partitions.iter().filter_map(get_position).collect();
-        let batch_offsets = consumer.resolve_positions(positions).await?;
+    /// Unassigns the partitions for which `is_selected` is true. After `delay`, it assigns every
+    /// unassigned partition that is not paused.
+    fn reassign_partitions(
+        &mut self,
+        is_selected: impl Fn(i32) -> bool,
+        delay: Duration,
+    ) -> Result<()> {
+        let mut indexes = Vec::new();
+        for (&index, partition) in &mut self.partitions {
+            if partition.state == FetchState::Assigned && is_selected(index) {
+                partition.state = FetchState::Unassigned;
+                partition.stall_count = None;
+                indexes.push(index);
+            }
+        }
+        self.consumer.unassign_partitions(&indexes)?;
+        self.start_lookups(delay)
+    }
+
+    fn start_lookups(&mut self, delay: Duration) -> Result<()> {
+        let mut request = LookupRequest::new();
+        for (&index, partition) in &mut self.partitions {
+            if partition.state == FetchState::Unassigned && !partition.is_paused {
+                partition.state = FetchState::AwaitingLookup;
+                request.insert(index, partition.last_record.and_then(Fingerprint::get_time));
+            }
+        }
+        self.lookups.start_lookups(&request, delay)
+    }
+
+    /// Checks that Kafka still has the next offset of each partition of `reply`, and fetches from
+    /// its last record.
+    fn assign_partitions(&mut self, reply: &LookupReply) -> Result<()> {
         let mut fetch_offsets = Offsets::new();
-        for index in indexes {
+        for &index in &reply.partitions {
+            if std::mem::take(&mut self.get_partition(index)?.may_be_out_of_range) {
+                self.check_partition_length(index, &reply.end_offsets)?;
+            }
             let next_offset = self.get_partition(index)?.next_offset;
-            let first_offset = *get_offset(&first_offsets, index)?;
+            let first_offset = *get_offset(&reply.first_offsets, index)?;
             if next_offset < first_offset {
                 self.report_loss(format!(
                     "Kafka deleted offsets {next_offset} to {} of {} partition {index} before they were read",
@@ -257,15 +334,16 @@ impl<'a> TopicReader<'a> {
             partition.expected_record =
                 (partition.last_record).filter(|record| record.offset >= first_offset);
             let offset = partition.expected_record.map_or(next_offset, |record| {
-                let batch_offset = batch_offsets.get(&index).unwrap_or(&record.offset);
+                let batch_offset = reply.batch_offsets.get(&index).unwrap_or(&record.offset);
                 (*batch_offset).clamp(record.offset - MAX_REREAD_RECORDS, record.offset)
             });
-            partition.stall_count = None;
+            partition.state = FetchState::Unassigned;
             if !partition.is_paused {
+                partition.state = FetchState::Assigned;
                 fetch_offsets.insert(index, offset.max(first_offset));
             }
         }
-        Ok(consumer.assign_partitions(&fetch_offsets)?)
+        Ok(self.consumer.assign_partitions(&fetch_offsets)?)
     }
 }
 

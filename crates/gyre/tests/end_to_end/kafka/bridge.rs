@@ -12,6 +12,12 @@ pub fn spawn_bridge(cluster: &Cluster, source: &str, options: &str) -> Process {
     Process::spawn(cluster.path(), &format_command(cluster, source, options))
 }
 
+pub fn spawn_shards(cluster: &Cluster, source: &str, shard_count: usize) -> Vec<Process> {
+    (0..shard_count)
+        .map(|index| spawn_bridge(cluster, source, &format!("--shard {index}/{shard_count}")))
+        .collect()
+}
+
 pub fn run_to_end(cluster: &Cluster, source: &str, options: &str) -> Result<String, String> {
     let options = format!("--until-end {options}");
     run_gyre(cluster.path(), &format_command(cluster, source, &options))

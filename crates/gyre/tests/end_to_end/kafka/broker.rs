@@ -22,7 +22,11 @@ pub const TOPIC: &str = "events";
 pub type MockBroker = MockCluster<'static, DefaultProducerContext>;
 
 pub fn start_mock_broker(partition_count: i32) -> (MockBroker, Topic) {
-    let broker = MockCluster::new(1).unwrap();
+    start_mock_brokers(1, partition_count)
+}
+
+pub fn start_mock_brokers(broker_count: i32, partition_count: i32) -> (MockBroker, Topic) {
+    let broker = MockCluster::new(broker_count).unwrap();
     broker.create_topic(TOPIC, partition_count, 1).unwrap();
     let topic = Topic::new(broker.bootstrap_servers(), Vec::new());
     (broker, topic)

@@ -52,10 +52,22 @@ fn backlog_that_spans_new_partitions_applies_in_order() {
 
 #[test]
 fn running_bridge_keeps_the_order_if_producers_use_new_partitions_late() {
+    check_order_under_running_bridges(1);
+}
+
+#[test]
+fn keys_that_move_between_shards_keep_their_order() {
+    check_order_under_running_bridges(3);
+}
+
+fn check_order_under_running_bridges(shard_count: usize) {
     let broker = FakeBroker::start();
     let cluster = Cluster::start("[epochs]\ninterval_ms = 500\n");
     produce_round(&mut broker.lock_state(), 2, 0);
-    let _bridge = spawn_bridge(&cluster, &broker.format_options(), "");
+    let mut bridges = spawn_shards(&cluster, &broker.format_options(), shard_count);
+    for bridge in &mut bridges {
+        bridge.wait_for_output("reading ");
+    }
     wait_until_saved(&broker, &cluster);
     {
         let mut state = broker.lock_state();

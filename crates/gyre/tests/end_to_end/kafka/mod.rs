@@ -2,8 +2,10 @@
 
 mod bridge;
 mod broker;
+mod broker_failures;
 mod fake_broker;
 mod key_order;
+mod shards;
 mod sink;
 mod topic_changes;
 
@@ -137,6 +139,23 @@ fn invalid_records_stop_the_bridge_or_become_dead_letters() {
             "{error}"
         );
     }
+}
+
+#[test]
+fn schema_registry_prefix_is_removed_from_json_and_named_otherwise() {
+    let (_broker, topic) = start_mock_broker(1);
+    let cluster = Cluster::start("");
+    // The last byte of the schema id is a newline.
+    let add_prefix = |payload: &[u8]| [b"\0\0\0\x01\n", payload].concat();
+    let event = format_event(0, 1);
+    topic.produce(0, [b"\x02\x54", event.as_bytes()].map(add_prefix));
+    let expected = "Schema Registry prefix (schema id 266)";
+    let error = run_to_end(&cluster, &topic.options, "").unwrap_err();
+    assert!(error.contains(expected), "{error}");
+    run_to_end(&cluster, &topic.options, "--dead-letter dead").unwrap();
+    let entries = read_dead_letters(&cluster, "dead");
+    assert!(entries.len() == 1 && entries[0]["reason"].to_string().contains(expected));
+    assert_eq!(read_saved_offsets(&cluster)[&0], [1]);
 }
 
 #[test]
