@@ -1,9 +1,10 @@
 //! Reads records and offsets through librdkafka.
 
 use std::collections::BTreeMap;
+use std::ffi::CString;
 
 use anyhow::{Result, bail, ensure};
-use rdkafka::bindings::rd_kafka_position;
+use rdkafka::bindings::{rd_kafka_get_watermark_offsets, rd_kafka_position};
 use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::consumer::{Consumer, ConsumerContext, StreamConsumer};
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode as Code};
@@ -120,6 +121,20 @@ impl TopicConsumer {
 
     pub fn unassign_all_partitions(self) -> KafkaResult<()> {
         self.consumer.unassign()
+    }
+
+    /// Returns the high watermark of `partition` in the last reply to a fetch.
+    pub fn get_high_watermark(self, partition: i32) -> Option<i64> {
+        let (client, topic) = (
+            self.consumer.client().native_ptr(),
+            CString::new(self.topic).ok()?,
+        );
+        let (mut low, mut high) = (-1, -1);
+        // SAFETY: all pointers outlive the call, which leaves `high` negative if it is unknown.
+        unsafe {
+            rd_kafka_get_watermark_offsets(client, topic.as_ptr(), partition, &mut low, &mut high)
+        };
+        (high >= 0).then_some(high)
     }
 
     /// Returns the offset after the last record or transaction marker that `partition` has yielded.

@@ -18,6 +18,7 @@ use super::merge::{MergeConfig, MergeStep, RecordMerger};
 use super::merge_state::{begin_merge, finish_merge, wait_for_merge};
 use super::messages::{print_message, print_warning};
 use super::partition::{Destination, PartitionWriter};
+use super::scheduler::{PartitionScheduler, SCHEDULER_INTERVAL};
 use super::shard::Shard;
 use super::topic::{TopicReader, get_offset};
 use super::writers::Writers;
@@ -40,6 +41,8 @@ pub(super) struct Copier<'a> {
     partition_count: i32,
     reader: TopicReader<'a>,
     merger: Option<RecordMerger>,
+    /// It pauses partitions only while no merge does.
+    scheduler: PartitionScheduler,
     /// The time after which no key moves, if the saved state has an unfinished merge.
     merge_deadline: Option<Timestamp>,
     /// See [`MergeConfig::drops_later_records`]. Copying then ends with the merge.
@@ -103,6 +106,7 @@ impl<'a> Copier<'a> {
             reader: TopicReader::open(args, consumer, lookups, &cursors)?,
             merger: (merge.is_some() || args.until_end)
                 .then(|| RecordMerger::new(config, next_offsets.into_iter())),
+            scheduler: PartitionScheduler::new(Instant::now()),
             merge_deadline: merge.map(|merge| merge.deadline),
             drops_later_records: config.drops_later_records,
             writers,
@@ -119,9 +123,14 @@ impl<'a> Copier<'a> {
         let mut discovery = JoinSet::new();
         let destination = Arc::clone(&self.destination);
         discovery.spawn(wait_for_more_partitions(destination, self.partition_count));
-        let [mut end_offsets_timer, mut stall_timer] =
-            [END_OFFSETS_INTERVAL, STALL_CHECK_INTERVAL].map(interval);
+        let [mut end_offsets_timer, mut stall_timer, mut scheduler_timer] = [
+            END_OFFSETS_INTERVAL,
+            STALL_CHECK_INTERVAL,
+            SCHEDULER_INTERVAL,
+        ]
+        .map(interval);
         end_offsets_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        scheduler_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
 
         while self.forward_records().await?.is_continue() {
             self.writers.flush_records().await?;
@@ -129,6 +138,7 @@ impl<'a> Copier<'a> {
             if self.args.until_end && merger.is_none() && self.reader.has_reached_end() {
                 break;
             }
+            let idle_since = Instant::now();
             tokio::select! {
                 biased;
                 result = self.writers.wait_for_stop() => {
@@ -149,10 +159,25 @@ impl<'a> Copier<'a> {
                     // A slow check must leave time for the consumer's events.
                     stall_timer.reset();
                 }
-                event = self.reader.receive_event() => self.reader.handle_events(event?).await?,
+                _ = scheduler_timer.tick(), if merger.is_none() => {
+                    self.scheduler.add_idle_time(idle_since.elapsed());
+                    self.schedule_partitions()?;
+                }
+                event = self.reader.receive_event() => {
+                    self.scheduler.add_idle_time(idle_since.elapsed());
+                    self.reader.handle_events(event?).await?;
+                }
             }
         }
         self.writers.close().await
+    }
+
+    fn schedule_partitions(&mut self) -> Result<()> {
+        let (scheduler, reader) = (&mut self.scheduler, &mut self.reader);
+        if scheduler.advance_time(Instant::now(), reader.list_lagging_partitions()) {
+            reader.pause_partitions(|index| scheduler.is_suspended(index))?;
+        }
+        Ok(())
     }
 
     async fn refresh_end_offsets(&mut self) -> Result<()> {
@@ -171,6 +196,7 @@ impl<'a> Copier<'a> {
     async fn forward_records(&mut self) -> Result<ControlFlow<()>> {
         let Some(merger) = &mut self.merger else {
             for (index, record) in self.reader.drain_records() {
+                self.scheduler.mark_served(index);
                 self.writers.queue_record(index, record).await?;
             }
             return Ok(ControlFlow::Continue(()));

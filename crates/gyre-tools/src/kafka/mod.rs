@@ -18,6 +18,7 @@ mod monitor;
 mod partition;
 mod progress;
 mod properties;
+mod scheduler;
 mod shard;
 pub(crate) mod sink;
 mod topic;

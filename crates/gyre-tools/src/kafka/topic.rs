@@ -96,6 +96,15 @@ impl<'a> TopicReader<'a> {
         self.partitions.keys().copied()
     }
 
+    /// Returns the partitions that are fetched and have unread offsets.
+    pub fn list_lagging_partitions(&self) -> impl Iterator<Item = i32> {
+        self.partition_indexes().filter(|index| {
+            let partition = &self.partitions[index];
+            partition.state == FetchState::Assigned
+                && self.consumer.get_high_watermark(*index) > Some(partition.next_offset)
+        })
+    }
+
     /// Removes and returns the new records, each with its partition.
     pub fn drain_records(&mut self) -> impl Iterator<Item = (i32, Record)> {
         self.records.drain(..)
