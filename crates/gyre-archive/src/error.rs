@@ -31,7 +31,7 @@ impl From<object_store::Error> for ArchiveError {
         match error {
             // The client reports every 404 as a missing object.
             object_store::Error::NotFound { .. } if message.ends_with("NoSuchBucket") => {
-                Self::Store("the bucket of archive_url does not exist".to_owned())
+                Self::Store("the S3 bucket does not exist".to_owned())
             }
             object_store::Error::NotFound { path, .. } => Self::Missing(path),
             _ => Self::Store(message),

@@ -7,6 +7,7 @@
 //! No method blocks: each starts a [`Task`] that a sans-I/O service can poll.
 
 mod error;
+mod location;
 mod markers;
 mod object;
 mod partition;
@@ -27,6 +28,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
 pub use self::error::ArchiveError;
+pub use self::location::Location;
 pub use self::markers::DirectoryMarker;
 use self::markers::Markers;
 pub use self::object::MAX_OBJECT_BYTES;

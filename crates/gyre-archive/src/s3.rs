@@ -37,7 +37,7 @@ fn configure_builder(
 ) -> Result<(AmazonS3Builder, Path), ArchiveError> {
     let create_error = |message: &str| ArchiveError::InvalidConfig(message.to_owned());
     let (bucket, prefix) = parse_url(url)
-        .ok_or_else(|| create_error("archive_url must have the form s3://BUCKET[/PREFIX]"))?;
+        .ok_or_else(|| create_error("an S3 URL must have the form s3://BUCKET[/PREFIX]"))?;
     let get_value = |key| builder.get_config_value(key);
     let is_complete = |keys: &&[Key]| {
         keys.iter()
@@ -45,7 +45,7 @@ fn configure_builder(
     };
     if !CREDENTIAL_SOURCES.iter().any(is_complete) {
         return Err(create_error(
-            "archive_url needs credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or \
+            "an S3 URL needs credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or \
              AWS_METADATA_ENDPOINT to use an instance role",
         ));
     }

@@ -41,6 +41,7 @@ fn read_seal(archive: &Archive, head: ObjectId, epoch: Epoch) -> Result<u64, Arc
         to_epoch: epoch,
         cursor: None,
         is_blocking: false,
+        is_raw: false,
     };
     loop {
         let page = finish_task(archive.read_page(0, head, range))?;

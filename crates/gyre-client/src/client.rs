@@ -189,6 +189,16 @@ impl Client {
             .await
     }
 
+    /// Like [`Self::request`] with GET, for a reply that is not JSON.
+    ///
+    /// # Errors
+    ///
+    /// As for [`Self::request`].
+    pub async fn get_bytes(&self, path: &str) -> Result<Vec<u8>, ClientError> {
+        let read_body = async |response: Response| Ok(Ok(response.bytes().await?.into()));
+        (self.execute(Method::GET, path, OverloadPolicy::Wait, |it| it, read_body)).await
+    }
+
     /// Sends a GET request and returns the response as soon as its headers have arrived.
     pub(crate) async fn open_stream(&self, path: &str) -> Result<Response, ClientError> {
         let accept_response = |response| std::future::ready(Ok(Ok(response)));

@@ -54,6 +54,9 @@ pub struct ClusterConfig {
     /// The number of instances of each worker that run permanently: 1 or 2.
     #[serde(default = "get_default_copy_count")]
     pub copy_count: usize,
+    /// The number of log partitions of the backup from which the cluster was restored.
+    #[serde(default)]
+    pub restored_partition_count: Option<usize>,
     /// The job's name and the settings that determine its results.
     pub job_identity: Vec<(String, String)>,
     /// The initial members, in order of id from 0. They determine the first view.
@@ -98,6 +101,7 @@ impl ClusterConfig {
             grid,
             regions: Vec::new(),
             copy_count: 1,
+            restored_partition_count: None,
             job_identity,
             founders,
         }
@@ -124,9 +128,11 @@ impl ClusterConfig {
         self.grid.worker_count()
     }
 
-    /// Returns the number of log partitions: one per base worker of the first deployment.
+    /// Returns the number of log partitions: one per base worker of the first deployment, unless
+    /// the log comes from a backup.
     pub fn partition_count(&self) -> usize {
-        self.grid.worker_count()
+        self.restored_partition_count
+            .unwrap_or(self.grid.worker_count())
     }
 
     /// Returns the number of founders that start without workers.

@@ -59,8 +59,8 @@ pub mod planted_bugs;
 mod storage;
 
 pub use group::{
-    GroupEvent, GroupMessage, GroupStatus, Groups, GroupsConfig, NotLeader, Placement, ReadError,
-    StateMachine,
+    GroupEvent, GroupImporter, GroupMessage, GroupStatus, Groups, GroupsConfig, ImportedLog,
+    NotLeader, Placement, ReadError, StateMachine,
 };
 #[cfg(feature = "fuzzing")]
 pub use storage::fuzzing;

@@ -11,7 +11,7 @@ use gyre_job::Application;
 use gyre_model::EventFormat;
 use gyre_tools::{JobCommand, SocialCommand, print_outcome};
 
-use crate::{deploy, init, logging, membership, node, process, prune, settings, up};
+use crate::{backup, deploy, init, logging, membership, node, process, prune, settings, up};
 
 /// The options of `up` and `init` that load the social job's graph.
 const SOCIAL_OPTIONS: [&str; 9] = [
@@ -63,6 +63,8 @@ enum Command<Tool: Subcommand> {
     Drain(membership::DrainCommand),
     Remove(membership::RemoveCommand),
     Prune(prune::PruneCommand),
+    Backup(backup::BackupCommand),
+    Restore(backup::RestoreCommand),
     Settings(settings::SettingsCommand),
     Token(settings::TokenCommand),
     #[command(flatten)]
@@ -105,7 +107,7 @@ fn run_command<Tool: Subcommand, F: Future<Output = Result<()>>>(
     let command_line = CommandLine::<Tool>::from_arg_matches(&definition.get_matches_mut())?;
     match command_line.command {
         Command::Up(command) => process::run_async(None, command.run(application)),
-        Command::Init(command) => command.run(application),
+        Command::Init(command) => command.run(application, None),
         Command::Node(command) => {
             process::run_async(Some(node::MAX_SERVER_THREADS), command.run(application))
         }
@@ -113,6 +115,8 @@ fn run_command<Tool: Subcommand, F: Future<Output = Result<()>>>(
         Command::Drain(command) => process::run_async(Some(1), command.run()),
         Command::Remove(command) => process::run_async(Some(1), command.run()),
         Command::Prune(command) => process::run_async(Some(1), command.run()),
+        Command::Backup(command) => process::run_async(None, command.run()),
+        Command::Restore(command) => process::run_async(None, command.run(application)),
         Command::Settings(command) => process::run_async(Some(1), command.run()),
         Command::Token(command) => process::run_async(Some(1), command.run()),
         Command::Tool(command) => process::run_async(None, run_tool(command)),

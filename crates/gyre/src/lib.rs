@@ -53,6 +53,7 @@
 
 mod address;
 mod allocator;
+mod backup;
 mod bundle;
 mod command_line;
 mod deploy;

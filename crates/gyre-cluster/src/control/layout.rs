@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use gyre_dataflow::WorkerLayout;
 
 use super::{ClusterView, NodeInfo, NodeState, PartitionPlacement, WorkerPlacement};
+use crate::input::PartitionAssignment;
 use crate::{ClusterConfig, NodeId, Zone, interleave_zones};
 
 /// The number of replicas of each log partition and of the metadata group.
@@ -162,8 +163,13 @@ pub fn build_initial_view(cluster: &ClusterConfig) -> ClusterView {
         }
     };
     let workers = storage.iter().enumerate().map(place_worker).collect();
-    let partitions = (storage.into_iter().take(cluster.partition_count()))
-        .map(|WorkerStorage { replicas, .. }| PartitionPlacement {
+    let assignment = PartitionAssignment {
+        partition_count: cluster.partition_count(),
+        base_worker_count: cluster.base_worker_count(),
+    };
+    let partitions = (0..assignment.partition_count)
+        .map(|partition| storage[assignment.get_reader(partition)].replicas.clone())
+        .map(|replicas| PartitionPlacement {
             preferred_leader: replicas[0],
             replicas,
         })

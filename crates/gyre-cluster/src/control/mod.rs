@@ -57,6 +57,7 @@ pub use message::{
     MAX_SUMMARIES_PER_REPLY, MAX_SUMMARY_BYTES, MAX_SUMMARY_LIST_BYTES, Summary, SummaryOffer,
     limit_summaries,
 };
+pub use metadata::import::{NodeImporter, RetainedHistory, SummaryImporter};
 pub(crate) use query_routes::{QueryRoute, QueryRoutes};
 pub use report::{
     LogReport, NeighborWait, PartitionReport, StoreReport, StoredCheckpoints, WaitCause,

@@ -15,6 +15,7 @@ pub fn build_cluster(active_count: u32, spare_count: u32, worker_count: usize) -
         cluster_id: ClusterId(1),
         regions: Vec::new(),
         copy_count: 1,
+        restored_partition_count: None,
         seed: 1,
         grid: gyre_dataflow::Grid::for_worker_count(worker_count),
         job_identity: Vec::new(),

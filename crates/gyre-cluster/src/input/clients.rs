@@ -11,7 +11,7 @@ use gyre_log::partition::{
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::router::PartitionResult;
-use super::{LogError, LogReply, LogRequest, LogResponse, REQUEST_TIMEOUT, ReadPage};
+use super::{LogError, LogReply, LogRequest, LogResponse, REQUEST_TIMEOUT, ReadPage, ReadRequest};
 use crate::control::ClusterView;
 use crate::{Address, ClusterConfig, Epoch, Instant, NodeId, RequestId};
 
@@ -163,18 +163,23 @@ impl Clients {
                 let request = PartitionRequest::ListProducers(range);
                 return Ok(repeat_request(partition_count, &request));
             }
-            LogRequest::Read(read) if read.partition >= partition_count => {
+            LogRequest::Read(ReadRequest { partition, .. })
+            | LogRequest::ReadCommands(ReadRequest { partition, .. })
+            | LogRequest::CaptureState { partition }
+                if partition >= partition_count =>
+            {
                 return Err(LogError::Invalid(format!(
-                    "partition {} must be less than partition_count {partition_count}",
-                    read.partition
+                    "partition {partition} must be less than partition_count {partition_count}"
                 )));
             }
-            LogRequest::Read(read) => {
+            LogRequest::CaptureState { partition } => (partition, PartitionRequest::CaptureState),
+            LogRequest::Read(read) | LogRequest::ReadCommands(read) => {
                 let range = RecordRange {
                     from_epoch: read.from_epoch,
                     to_epoch: read.to_epoch,
                     cursor: read.cursor,
                     is_blocking: false,
+                    is_raw: matches!(request, LogRequest::ReadCommands(_)),
                 };
                 (read.partition, PartitionRequest::Read(range))
             }
@@ -201,6 +206,10 @@ impl Clients {
             }
             Ok(PartitionResponse::Producer(status)) => {
                 Action::Reply(Ok(LogResponse::Producer(status)))
+            }
+            Ok(PartitionResponse::State(state)) => Action::Reply(Ok(LogResponse::State(state))),
+            Ok(PartitionResponse::Records(page)) if page.commands.is_some() => {
+                Action::Reply(Ok(LogResponse::Commands(page)))
             }
             Ok(PartitionResponse::Records(page)) => {
                 let batches = page.records.into_iter().filter_map(|record| match record {

@@ -64,6 +64,7 @@ impl Feed {
             to_epoch,
             cursor: self.cursor,
             is_blocking: true,
+            is_raw: false,
         })
     }
 

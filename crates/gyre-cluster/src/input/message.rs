@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use gyre_log::partition::{CapturedState, RecordPage};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -92,6 +93,13 @@ pub enum LogRequest {
     Read(ReadRequest),
     /// Returns [`LogResponse::SealedEpochCount`].
     CountSealedEpochs,
+    /// Returns [`LogResponse::State`].
+    CaptureState {
+        /// The partition.
+        partition: usize,
+    },
+    /// Returns [`LogResponse::Commands`]. The read may include the open epoch.
+    ReadCommands(ReadRequest),
 }
 
 /// Asks for one page of the batches in a range of sealed epochs of one partition.
@@ -138,6 +146,10 @@ pub enum LogResponse {
     Page(ReadPage),
     /// The number of epochs that every partition has sealed.
     SealedEpochCount(u64),
+    /// A partition's state.
+    State(CapturedState),
+    /// A page with [`RecordPage::commands`].
+    Commands(RecordPage),
 }
 
 /// One committed, sealed epoch of a partition, for a worker that has subscribed to it.

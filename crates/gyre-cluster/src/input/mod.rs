@@ -32,3 +32,6 @@ pub use peer::PeerMessage;
 pub use sealer::list_seal_relays;
 pub use service::LogService;
 pub use snapshot_part::{SnapshotPartDecoder, encode_snapshot_part};
+
+/// The subdirectory of a data directory that holds the replicas.
+pub(crate) const DIRECTORY: &str = "log";

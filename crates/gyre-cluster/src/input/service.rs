@@ -74,7 +74,7 @@ impl LogService {
             node: node.0,
             incarnation: context.incarnation,
             file_system: Arc::clone(&context.file_system),
-            directory: "log".into(),
+            directory: super::DIRECTORY.into(),
             initial_placements: view.partitions.iter().map(convert_placement).collect(),
             heartbeat_interval: settings.heartbeat_interval,
             // A new leader is then in place by the time that the old one's workers are replaced.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_dataflow::Epoch;
+use gyre_log::partition::{CapturedState, RecordPage};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -176,6 +177,25 @@ impl NodeHandle {
         match self.request_log(LogRequest::Read(request)).await? {
             LogResponse::Page(page) => Ok(page),
             response => unreachable!("a read was answered with {response:?}"),
+        }
+    }
+
+    /// Returns the state with which a backup of `partition` starts.
+    pub async fn capture_state(&self, partition: usize) -> Result<CapturedState, LogError> {
+        match self
+            .request_log(LogRequest::CaptureState { partition })
+            .await?
+        {
+            LogResponse::State(state) => Ok(state),
+            response => unreachable!("a capture was answered with {response:?}"),
+        }
+    }
+
+    /// Returns one page of the stored commands of one partition.
+    pub async fn read_commands(&self, request: ReadRequest) -> Result<RecordPage, LogError> {
+        match self.request_log(LogRequest::ReadCommands(request)).await? {
+            LogResponse::Commands(page) => Ok(page),
+            response => unreachable!("a raw read was answered with {response:?}"),
         }
     }
 

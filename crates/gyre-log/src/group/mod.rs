@@ -3,6 +3,7 @@
 mod api;
 mod directories;
 mod driver;
+mod import;
 mod maintenance;
 mod message;
 mod raft_adapter;
@@ -24,6 +25,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use driver::Groups;
+pub use import::{GroupImporter, ImportedLog};
 pub use message::GroupMessage;
 pub use reconfiguration::Placement;
 

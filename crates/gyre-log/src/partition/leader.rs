@@ -9,10 +9,10 @@ use super::admission::{Environment, Load, PartitionsConfig, admit_batch};
 use super::reader::read_page;
 use super::record::{Header, Source};
 use super::{
-    AppendRequest, LogError, ObjectId, Outcome, PartitionRequest, PartitionResponse,
+    AppendRequest, CapturedState, LogError, ObjectId, Outcome, PartitionRequest, PartitionResponse,
     PartitionState, ProducerRange, Receipt, RecordRange, RequestOrigin, Seal,
 };
-use crate::{Epoch, Groups, ReadError};
+use crate::{Epoch, Groups, ReadError, StateMachine};
 
 /// The time after which a blocking read returns an empty page.
 const BLOCKING_READ_TIMEOUT: Duration = Duration::from_secs(4);
@@ -33,6 +33,7 @@ pub(super) struct Context<Ticket> {
 
 /// An answer that is valid only once a quorum has confirmed the leadership.
 enum Query {
+    State,
     OpenEpoch,
     Producer(String),
     Producers(ProducerRange),
@@ -167,6 +168,7 @@ impl<Ticket> Leader<Ticket> {
                 self.seal_through(epoch, context);
                 self.answer_after_commit(ticket, Ok(PartitionResponse::Sealed), context);
             }
+            PartitionRequest::CaptureState => self.start_query(ticket, Query::State, context),
             PartitionRequest::GetOpenEpoch => self.start_query(ticket, Query::OpenEpoch, context),
             PartitionRequest::GetProducer(name) => {
                 self.start_query(ticket, Query::Producer(name), context);
@@ -430,6 +432,11 @@ impl<Ticket> Leader<Ticket> {
             return;
         };
         let response = match query {
+            Query::State => PartitionResponse::State(CapturedState {
+                open_epoch: state.open_epoch(),
+                index: (context.groups.get_status(self.partition)).map_or(0, |it| it.applied_index),
+                state: state.encode_state().into(),
+            }),
             Query::OpenEpoch => PartitionResponse::OpenEpoch(state.open_epoch()),
             Query::Producer(name) => {
                 PartitionResponse::Producer(state.producers().get_status(&name).unwrap_or_default())

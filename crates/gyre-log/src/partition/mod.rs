@@ -7,6 +7,7 @@
 //! can be read from anywhere without replaying the deduplication.
 
 mod admission;
+mod copy;
 mod leader;
 mod offload;
 mod partitions;
@@ -20,6 +21,7 @@ mod types;
 pub use admission::{
     DiskShortage, Environment, MemoryBudget, PartitionsConfig, validate_producer_name,
 };
+pub use copy::{CapturedState, PartitionCopy};
 pub use offload::{ArchivePage, LogPosition, ObjectBuilder, ObjectId};
 pub use partitions::Partitions;
 pub use producers::{PRODUCER_PAGE_LENGTH, ProducerRange, TEMPORARY_PRODUCER_PREFIX};

@@ -82,7 +82,7 @@ impl ArchivePage {
             return Ok(None);
         };
         commands.retain(|&(index, _)| index >= first_index);
-        build_page(first_index, commands, range.to_epoch).map(Some)
+        build_page(first_index, commands, range).map(Some)
     }
 }
 

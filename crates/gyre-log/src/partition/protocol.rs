@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AppendRequest, LogError, ObjectId, ProducerRange, ProducerStatus, Receipt, SavedBatch,
+    AppendRequest, CapturedState, LogError, ObjectId, ProducerRange, ProducerStatus, Receipt,
+    SavedBatch,
 };
 use crate::{Epoch, NodeId};
 
@@ -30,6 +32,8 @@ pub enum PartitionRequest {
     DeleteProducers(String),
     /// Returns [`PartitionResponse::Records`] or [`PartitionResponse::Archived`].
     Read(RecordRange),
+    /// Returns [`PartitionResponse::State`].
+    CaptureState,
 }
 
 /// Identifies a request across its retries, which deduplicates anonymous batches.
@@ -56,6 +60,8 @@ pub struct RecordRange {
     pub cursor: Option<u64>,
     /// Whether to wait for a few seconds if `from_epoch` is not sealed yet.
     pub is_blocking: bool,
+    /// Whether to return [`RecordPage::commands`], including the committed ones of the open epoch.
+    pub is_raw: bool,
 }
 
 /// A read whose first page is no longer on the replicas.
@@ -91,10 +97,12 @@ pub enum SavedRecord {
 }
 
 /// Consecutive records of sealed epochs.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordPage {
     /// The records, in log order.
     pub records: Vec<SavedRecord>,
+    /// Replaces `records` in a raw read: every command as it is stored, with its Raft index.
+    pub commands: Option<Vec<(u64, Bytes)>>,
     /// The position after the records.
     pub cursor: Option<u64>,
     /// Whether no further sealed record is in the range.
@@ -120,6 +128,8 @@ pub enum PartitionResponse {
     Records(RecordPage),
     /// The caller must read the page from the archive.
     Archived(ArchivedRange),
+    /// The partition's state.
+    State(CapturedState),
 }
 
 /// How a request ended on the node that it was sent to.

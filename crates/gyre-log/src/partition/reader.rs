@@ -36,10 +36,12 @@ pub(super) fn read_page(
     mut range: RecordRange,
 ) -> Result<PartitionResponse, ReadError> {
     let state = groups.get_state(partition).ok_or(ReadError::Unavailable)?;
-    let end_epoch = state.open_epoch().min(range.to_epoch.saturating_add(1));
+    let end_epoch =
+        (state.open_epoch() + u64::from(range.is_raw)).min(range.to_epoch.saturating_add(1));
     if range.from_epoch >= end_epoch {
         return Ok(PartitionResponse::Records(RecordPage {
             records: Vec::new(),
+            commands: range.is_raw.then(Vec::new),
             cursor: range.cursor,
             is_last: true,
         }));
@@ -71,17 +73,18 @@ fn read_local_page(
         (None, from_epoch) => find_seal(groups, partition, from_epoch - 1)? + 1,
     };
     let commands = groups.read_entries(partition, first_index, PAGE_BYTES)?;
-    build_page(first_index, commands, range.to_epoch).map_err(|_| ReadError::Unavailable)
+    build_page(first_index, commands, range).map_err(|_| ReadError::Unavailable)
 }
 
 /// Decodes `commands`, which are the log from `first_index` on, up to the seal of `to_epoch`.
 pub(super) fn build_page(
     first_index: u64,
     commands: Vec<(u64, Bytes)>,
-    to_epoch: Epoch,
+    range @ RecordRange { to_epoch, .. }: RecordRange,
 ) -> io::Result<RecordPage> {
     let mut page = RecordPage {
         records: Vec::new(),
+        commands: range.is_raw.then(Vec::new),
         cursor: Some(first_index),
         is_last: false,
     };
@@ -92,7 +95,10 @@ pub(super) fn build_page(
             break;
         }
         page.is_last = matches!(header, Header::Seal(seal) if seal.epoch == to_epoch);
-        page.records.extend(header.into_saved_record(payload));
+        match &mut page.commands {
+            Some(commands) => commands.push((index, command)),
+            None => page.records.extend(header.into_saved_record(payload)),
+        }
         page.cursor = Some(index.saturating_add(1));
     }
     Ok(page)

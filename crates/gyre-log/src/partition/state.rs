@@ -80,6 +80,13 @@ impl PartitionState {
         self.archive_head
     }
 
+    pub(super) fn without_archive(self) -> Self {
+        Self {
+            archive_head: None,
+            ..self
+        }
+    }
+
     /// Returns the charged bytes of the stream epochs from `epoch` on.
     pub fn count_bytes_from(&self, epoch: Epoch) -> u64 {
         let sizes = self.epoch_sizes.iter().rev();

@@ -57,6 +57,7 @@ pub fn read_archive_page(data: &[u8]) {
             to_epoch: 5,
             cursor,
             is_blocking: false,
+            is_raw: false,
         });
     }
 }

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::segment::{BLOCK_BYTES, BLOCK_ENTRIES, Block, find_block_length};
 use super::segment_store::{SegmentManifest, SegmentStore};
-use super::{Entry, Position};
+use super::{Entry, HardState, Position, Record, Snapshot};
+use crate::GroupId;
 
 /// What a checkpoint records about a log, apart from its unflushed entries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,6 +86,30 @@ impl ReplicaLog {
             term_starts: self.term_starts.clone(),
             store: self.store.manifest(),
         }
+    }
+
+    /// Returns the records that describe the replica of `group` that has this log.
+    pub fn build_checkpoint(
+        &self,
+        group: GroupId,
+        hard_state: HardState,
+        applied_index: u64,
+        snapshot: Snapshot,
+    ) -> [Record; 2] {
+        [
+            Record::Open {
+                group,
+                log: self.capture_image(),
+                applied_index: applied_index.max(self.base.index),
+                snapshot,
+            },
+            Record::Append {
+                group,
+                hard_state,
+                first_index: self.first_tail_index(),
+                entries: self.tail().iter().cloned().collect(),
+            },
+        ]
     }
 
     pub fn directory_name(&self) -> &str {

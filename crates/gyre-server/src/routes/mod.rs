@@ -1,5 +1,6 @@
 //! The routes that do not depend on the job, and the assembly of the router.
 
+mod backup;
 mod changes;
 mod deployments;
 mod input;
@@ -28,6 +29,7 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub use self::backup::HistoryDescription;
 pub use self::deployments::{convert_regions, describe_regions};
 pub use self::membership::ClusterDescription;
 use crate::body::BodyBudget;
@@ -166,6 +168,10 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
             .routes(routes!(settings::revoke_token))
             .routes(routes!(monitoring::get_status))
             .routes(routes!(monitoring::get_metrics))
+            .routes(routes!(backup::describe_history))
+            .routes(routes!(backup::capture_state))
+            .routes(routes!(backup::read_commands))
+            .routes(routes!(backup::read_summaries))
             .routes(routes!(membership::describe_cluster))
             .routes(routes!(membership::admit_node))
             .routes(routes!(membership::remove_node))

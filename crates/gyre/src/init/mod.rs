@@ -15,6 +15,7 @@ use gyre_tools::{print_diagnostic, print_outcome, read_text};
 
 use self::sizing::{choose_compute_node_count, find_cheaper_node_count};
 use crate::address::NodeAddress;
+use crate::backup::Backup;
 use crate::bundle::{BootstrapConfig, Bundle};
 use crate::files::write_text;
 use crate::group_options::GroupOptions;
@@ -73,7 +74,8 @@ pub struct InitCommand {
 }
 
 impl InitCommand {
-    pub fn run(self, application: &Application) -> Result<()> {
+    /// Creates the bundle of an empty cluster, or of one that starts from `backup`.
+    pub fn run(self, application: &Application, backup: Option<&Backup>) -> Result<()> {
         let bundle = Bundle(&self.output);
         ensure!(
             !bundle.bootstrap_config_path().exists(),
@@ -86,6 +88,7 @@ impl InitCommand {
         check_load_options(application, self.await_load)?;
         let job = configure_job(application, self.job.as_deref())?;
         check_new_job(&job)?;
+        let job = backup.map_or(Ok(job), |backup| backup.configure_job(application))?;
 
         let workers_per_node = self.workers_per_node.map_or_else(
             || {
@@ -120,8 +123,12 @@ impl InitCommand {
                 access: AccessConfig::with_tokens(&tokens),
                 awaits_load: self.await_load,
                 is_insecure: self.insecure,
+                pending_import: None,
             },
         };
+        if let Some(backup) = backup {
+            backup.configure_cluster(&mut bootstrap_config);
+        }
 
         if !self.grid.is_empty() {
             let product = self

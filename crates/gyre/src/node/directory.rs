@@ -10,6 +10,7 @@ use gyre_server::AccessConfig;
 use serde::{Deserialize, Serialize};
 
 use crate::address::RESOLUTION_RETRY_DELAY;
+use crate::backup::PendingImport;
 use crate::bundle::Bundle;
 use crate::files::{read_json, write_json};
 
@@ -28,6 +29,9 @@ pub struct ServerFile {
     pub awaits_load: bool,
     /// Whether the cluster was created with `--insecure`.
     pub is_insecure: bool,
+    /// The backup that the node has yet to import.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pending_import: Option<PendingImport>,
 }
 
 /// Returns the name of the data directory of node `index` of `gyre up`.
@@ -131,6 +135,20 @@ pub async fn open_data_directory(path: &Path) -> Result<(DataDirectory, ServerFi
             result => return Ok((result?, read_json(&path.join(SERVER_FILE))?)),
         }
     }
+}
+
+/// Imports the backup that `server` names, if any, from `location` or else from its original one.
+/// An interrupted call can be repeated.
+pub async fn complete_import(
+    directory: &DataDirectory,
+    server: &mut ServerFile,
+    location: Option<&str>,
+) -> Result<()> {
+    if let Some(import) = server.pending_import.take() {
+        import.import_replicas(directory, location).await?;
+        write_json(&directory.path().join(SERVER_FILE), server)?;
+    }
+    Ok(())
 }
 
 /// Rewrites the files that release 0.1.0 stored without checksums. A full disk only postpones that.

@@ -104,6 +104,7 @@ impl JoinOptions {
             access: description.access,
             awaits_load: true,
             is_insecure,
+            pending_import: None,
         };
         create_data_directory(
             path,

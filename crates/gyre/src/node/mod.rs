@@ -19,8 +19,8 @@ use gyre_job::Application;
 use gyre_server::{ServerConfig, create_router, create_tls_acceptor, serve};
 
 pub use self::directory::{
-    ServerFile, create_data_directory, format_directory_name, is_in_use, open_data_directory,
-    parse_directory_index,
+    ServerFile, complete_import, create_data_directory, format_directory_name, is_in_use,
+    open_data_directory, parse_directory_index,
 };
 use self::growth_record::GrowthRecord;
 use crate::address::bind_listener;
@@ -59,6 +59,13 @@ pub struct NodeCommand {
     /// of this machine]
     #[arg(long, value_name = "N", requires = "bundle", conflicts_with = "join")]
     id: Option<usize>,
+    /// Where this host finds the backup of a bundle from `gyre restore` [default: the location
+    /// that was given to that command]
+    #[arg(long, value_name = "LOCATION")]
+    backup: Option<String>,
+    /// Create the data directory, import the backup if there is one, and exit
+    #[arg(long, conflicts_with = "join")]
+    prepare: bool,
     #[command(flatten)]
     join: join::JoinOptions,
     /// Listen on this IP address, such as 0.0.0.0 [default: the address of the node's host]
@@ -116,7 +123,11 @@ impl NodeCommand {
                 directory::create_from_bundle(&self.data_dir, &bundle, id)?;
             }
         }
-        let (directory, server) = open_data_directory(&self.data_dir).await?;
+        let (directory, mut server) = open_data_directory(&self.data_dir).await?;
+        complete_import(&directory, &mut server, self.backup.as_deref()).await?;
+        if self.prepare {
+            return Ok(());
+        }
         let cluster = &directory.config().cluster;
         let job = configure_stored_job(application, cluster, directory.job_file())?;
         let token_path = self.admin_token_file.as_deref();

@@ -6,16 +6,19 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use gyre_cluster::{ClusterConfig, DataDirectory};
 use gyre_dataflow::Job;
-use gyre_job::ConfiguredJob;
-use gyre_tools::print_diagnostic;
+use gyre_job::{Application, ConfiguredJob};
+use gyre_tools::{print_diagnostic, print_outcome};
 use serde::{Deserialize, Serialize};
 
 use crate::address::NodeAddress;
+use crate::backup::Backup;
 use crate::bundle::BootstrapConfig;
 use crate::files::{read_json, write_json};
 use crate::group_options::GroupOptions;
 use crate::layout_plan::SizingOptions;
-use crate::node::{ServerFile, format_directory_name, open_data_directory, parse_directory_index};
+use crate::node::{
+    ServerFile, complete_import, format_directory_name, open_data_directory, parse_directory_index,
+};
 
 const STATE_FILE: &str = "up.json";
 const LOCK_FILE: &str = "up.lock";
@@ -123,6 +126,7 @@ impl ClusterDirectory {
         groups: &GroupOptions,
         sizing: SizingOptions,
         job: &ConfiguredJob,
+        backup: Option<&Backup>,
     ) -> Result<()> {
         let describe_founder =
             |index| Ok(layout.get_address(index)?.describe_founder(index, false));
@@ -134,15 +138,19 @@ impl ClusterDirectory {
         if !(groups.groups.is_empty() && sizing.plan_cluster(&mut cluster, job, 0, groups.copies)) {
             groups.configure_cluster(&mut cluster, job)?;
         }
-        let bootstrap_config = BootstrapConfig {
+        let mut bootstrap_config = BootstrapConfig {
             job_file: job.settings().to_toml(),
             cluster,
             server: ServerFile {
                 access: Default::default(),
                 awaits_load: true,
                 is_insecure: false,
+                pending_import: None,
             },
         };
+        if let Some(backup) = backup {
+            backup.configure_cluster(&mut bootstrap_config);
+        }
         write_json(
             &self.path.join(STATE_FILE),
             &State {
@@ -154,6 +162,34 @@ impl ClusterDirectory {
             bootstrap_config.create_founder(&self.get_node_path(index), founder, None)?;
         }
         Ok(())
+    }
+
+    /// Creates the data directories from the backup at `location`, unless there are any.
+    pub async fn restore_cluster(
+        &self,
+        application: &Application,
+        layout: Layout,
+        groups: &GroupOptions,
+        sizing: SizingOptions,
+        location: &str,
+    ) -> Result<()> {
+        if !self.list_node_indexes(0)?.is_empty() {
+            return Ok(());
+        }
+        let backup = Backup::open_and_verify(location).await?;
+        print_outcome(format_args!("Restoring {backup}."))?;
+        self.create_cluster(
+            layout,
+            groups,
+            sizing,
+            &*backup.configure_job(application)?,
+            Some(&backup),
+        )?;
+        for index in 0..layout.node_count {
+            let (directory, mut server) = open_data_directory(&self.get_node_path(index)).await?;
+            complete_import(&directory, &mut server, None).await?;
+        }
+        self.mark_loaded(layout)
     }
 
     /// Records that the input files are saved in full. It must precede the seal of epoch 0.

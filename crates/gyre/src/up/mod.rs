@@ -65,6 +65,9 @@ pub struct UpCommand {
     /// Keep epoch 0 open for `gyre load --initial` until `gyre load --finish`
     #[arg(long, conflicts_with = "demo")]
     await_load: bool,
+    /// Create the cluster from the backup in this directory or s3://BUCKET/PREFIX. A restart ignores it
+    #[arg(long, value_name = "LOCATION", conflicts_with_all = ["edges", "seeds", "demo", "await_load", "job"])]
+    restore: Option<String>,
     #[command(flatten)]
     groups: crate::group_options::GroupOptions,
     #[command(flatten)]
@@ -86,10 +89,10 @@ impl UpCommand {
         let directory = ClusterDirectory::lock(&self.data_dir)?;
         let stored_layout = directory.recover_layout().await?;
         let layout = self.choose_layout(stored_layout)?;
-        let is_new = stored_layout.is_none();
+        let is_new = stored_layout.is_none() && self.restore.is_none();
         if is_new {
             check_new_job(&job)?;
-            directory.create_cluster(layout, &self.groups, self.sizing, &job)?;
+            directory.create_cluster(layout, &self.groups, self.sizing, &job, None)?;
         }
 
         let mut processes = NodeProcesses::default();
@@ -150,6 +153,11 @@ impl UpCommand {
         is_new: bool,
         processes: &mut NodeProcesses,
     ) -> Result<()> {
+        if let Some(location) = &self.restore {
+            directory
+                .restore_cluster(application, layout, &self.groups, self.sizing, location)
+                .await?;
+        }
         let indexes = directory.list_node_indexes(layout.node_count)?;
         let urls: Vec<_> = indexes
             .iter()

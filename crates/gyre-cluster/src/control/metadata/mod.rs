@@ -1,5 +1,6 @@
 //! The metadata group: one Raft group that orders views and summaries.
 
+pub(super) mod import;
 pub(super) mod release_0_1;
 mod state;
 mod summary_reader;

@@ -116,6 +116,28 @@ impl SummaryTail {
         }
     }
 
+    /// Appends `summary` of another cluster, and returns its record. The first may have any epoch.
+    ///
+    /// Its time counts as unconfirmed, so that `max_age` does not prune an old backup at once.
+    pub(super) fn import_summary(&mut self, summary: Summary) -> SummaryRecord {
+        let is_repeated = (self.latest.as_ref()).is_some_and(|it| it.payload == summary.payload);
+        let payload = if is_repeated {
+            StoredPayload::SameAs(self.payload_epoch)
+        } else {
+            self.payload_epoch = summary.epoch;
+            StoredPayload::Inline(summary.payload.clone())
+        };
+        let &mut Summary {
+            epoch, sealed_at, ..
+        } = self.latest.insert(summary);
+        SummaryRecord {
+            epoch,
+            sealed_at,
+            is_time_confirmed: false,
+            payload,
+        }
+    }
+
     /// Appends `record` and returns its summary.
     ///
     /// # Panics

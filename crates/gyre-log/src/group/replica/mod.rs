@@ -332,21 +332,8 @@ impl<S: StateMachine> Replica<S> {
 
     /// Returns the records that describe the replica as of the last processed `Ready`.
     pub fn build_checkpoint(&self) -> [Record; 2] {
-        let (group, log) = (self.group, self.log());
-        [
-            Record::Open {
-                group,
-                log: log.capture_image(),
-                applied_index: self.applied_index().max(log.base().index),
-                snapshot: self.capture_snapshot(),
-            },
-            Record::Append {
-                group,
-                hard_state: self.hard_state,
-                first_index: log.first_tail_index(),
-                entries: log.tail().iter().cloned().collect(),
-            },
-        ]
+        let snapshot = self.capture_snapshot();
+        (self.log()).build_checkpoint(self.group, self.hard_state, self.applied_index(), snapshot)
     }
 
     fn stage_checkpoint(&self, shared: &mut Shared<S::Output>) {

@@ -1,0 +1,208 @@
+//! Copies a running cluster into a backup.
+//!
+//! The cluster keeps no state for it: every request names its position, so any node can continue.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+use futures::future::{try_join, try_join_all};
+use gyre_client::{Client, ClientError, Method};
+use gyre_cluster::control::Summary;
+use gyre_log::partition::{CapturedState, PartitionCopy};
+use gyre_model::api::ErrorCode;
+use gyre_server::{ClusterDescription, HistoryDescription};
+use indicatif::ProgressBar;
+use serde::de::DeserializeOwned;
+use tokio::sync::{Mutex, Semaphore};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::files::{Backup, Manifest, Stream, StreamWriter, create_progress_bar};
+
+/// The number of times that a backup starts over because the cluster has pruned what it needs.
+const MAX_ATTEMPT_COUNT: usize = 8;
+const MAX_CONCURRENT_REQUESTS: usize = 16;
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a partition may lack a seal that another one has.
+const SEAL_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Writes and verifies a backup at `location`, reading at most `max_bytes_per_second`.
+pub(super) async fn create_backup(
+    client: &Client,
+    location: &str,
+    max_bytes_per_second: u64,
+) -> Result<Backup> {
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let download = Download {
+            client,
+            permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
+            max_bytes_per_second,
+            next_request_at: Mutex::new(Instant::now()),
+            bar: create_progress_bar("Copying"),
+        };
+        let Some((manifest, states)) = download.capture_cluster().await? else {
+            continue;
+        };
+        let mut backup = Backup::create(location, manifest).await?;
+        // Pruning deletes the oldest data, so all streams start at once and then stay ahead of it.
+        let partitions = (states.iter().enumerate())
+            .map(|(partition, state)| download.copy_partition(&backup, partition, state));
+        let (summaries, partitions) =
+            match try_join(download.copy_summaries(&backup), try_join_all(partitions)).await {
+                Err(error)
+                    if error.downcast_ref().and_then(ClientError::code)
+                        == Some(ErrorCode::EpochPruned) =>
+                {
+                    continue;
+                }
+                result => result?,
+            };
+        backup.manifest.file_counts = [&[summaries], partitions.as_flattened()].concat();
+        backup.manifest.byte_count = download.bar.position();
+        drop(download);
+        backup.commit().await?;
+        return Ok(backup);
+    }
+    bail!(
+        "the cluster pruned its history during each of {MAX_ATTEMPT_COUNT} attempts; raise --max-rate or \
+         retention.max_age, or pin the oldest epoch during the backup"
+    )
+}
+
+struct Download<'a> {
+    client: &'a Client,
+    permits: Semaphore,
+    max_bytes_per_second: u64,
+    next_request_at: Mutex<Instant>,
+    bar: ProgressBar,
+}
+
+impl Download<'_> {
+    /// Chooses where the backup ends. Returns `None` if the retained history has changed meanwhile.
+    async fn capture_cluster(&self) -> Result<Option<(Manifest, Vec<CapturedState>)>> {
+        let ClusterDescription {
+            cluster, job_file, ..
+        } = self.client.request(Method::GET, "/v1/cluster").await?;
+        let capture_state = async |partition| {
+            let path = format!("/v1/backup/partitions/{partition}/state");
+            self.fetch_value::<CapturedState>(self.client, &path).await
+        };
+        let states = try_join_all((0..cluster.partition_count()).map(capture_state)).await?;
+        let open_epoch = states.iter().map(|it| it.open_epoch).max().unwrap_or(0);
+        ensure!(
+            open_epoch > 0,
+            "epoch 0 is still open; run `gyre load --finish` before the first backup"
+        );
+
+        let path = format!("/v1/backup/history?epoch={}", open_epoch - 1);
+        let description: HistoryDescription = self.client.request(Method::GET, &path).await?;
+        ensure!(
+            description.software_version == env!("CARGO_PKG_VERSION"),
+            "the cluster runs release {:?}; make the backup with that release",
+            description.software_version
+        );
+        let complete_epoch = description.complete_epoch.min(open_epoch - 1);
+        let history =
+            (description.history.truncate(complete_epoch, open_epoch)).filter(|history| {
+                states
+                    .iter()
+                    .all(|it| it.open_epoch >= history.first_log_epoch)
+            });
+        let manifest = history.map(|history| Manifest {
+            backup_id: rand::random(),
+            cluster,
+            job_file,
+            settings: description.settings,
+            history,
+            complete_epoch,
+            open_epoch,
+            file_counts: Vec::new(),
+            byte_count: 0,
+        });
+        Ok(manifest.map(|manifest| (manifest, states)))
+    }
+
+    async fn copy_summaries(&self, backup: &Backup) -> Result<(Stream, u64)> {
+        let mut writer = backup.create_writer(Stream::Summaries);
+        let (mut epoch, last_epoch) = (
+            backup.manifest.history.first_summary_epoch,
+            backup.manifest.complete_epoch,
+        );
+        while epoch <= last_epoch {
+            let path = format!("/v1/backup/summaries?from_epoch={epoch}&to_epoch={last_epoch}");
+            let summaries: Vec<Summary> = self.fetch_value(self.client, &path).await?;
+            ensure!(
+                !summaries.is_empty(),
+                "the cluster lacks the summary of the complete epoch {epoch}"
+            );
+            epoch += summaries.len() as u64;
+            let items = (summaries.iter())
+                .map(|it| Ok(postcard::to_vec(&(it.epoch, it.sealed_at, &it.payload))?.into()));
+            self.write_items(&mut writer, items.collect::<Result<_>>()?)
+                .await?;
+        }
+        writer.finish().await
+    }
+
+    async fn copy_partition(
+        &self,
+        backup: &Backup,
+        partition: usize,
+        captured: &CapturedState,
+    ) -> Result<[(Stream, u64); 2]> {
+        let (first_epoch, open_epoch) = (
+            backup.manifest.history.first_log_epoch,
+            backup.manifest.open_epoch,
+        );
+        let client = self.client.with_first_node(partition);
+        let path = format!(
+            "/v1/backup/partitions/{partition}/records?from_epoch={first_epoch}&to_epoch={open_epoch}"
+        );
+        let mut copy = PartitionCopy::new(captured, first_epoch, open_epoch)?;
+        let mut writer = backup.create_writer(Stream::Records(partition));
+        let mut idle_time = Duration::ZERO;
+        let state = loop {
+            let cursor = copy.cursor();
+            let parameter = cursor.map_or_else(String::new, |it| format!("&cursor={it}"));
+            let page = self
+                .fetch_value(&client, &format!("{path}{parameter}"))
+                .await?;
+            self.write_items(&mut writer, copy.consume_page(page)?)
+                .await?;
+            if let Some(state) = copy.encode_final_state() {
+                break state;
+            }
+            if copy.cursor() == cursor {
+                ensure!(
+                    idle_time < SEAL_TIMEOUT,
+                    "partition {partition} has not opened epoch {open_epoch}; see `gyre status`"
+                );
+                sleep(POLL_INTERVAL).await;
+                idle_time += POLL_INTERVAL;
+            }
+        };
+        let mut state_writer = backup.create_writer(Stream::State(partition));
+        self.write_items(&mut state_writer, vec![state]).await?;
+        Ok([writer.finish().await?, state_writer.finish().await?])
+    }
+
+    async fn write_items(&self, writer: &mut StreamWriter<'_>, items: Vec<Bytes>) -> Result<()> {
+        self.bar
+            .inc(items.iter().map(|item| item.len() as u64).sum());
+        writer.append_items(items).await
+    }
+
+    async fn fetch_value<T: DeserializeOwned>(&self, client: &Client, path: &str) -> Result<T> {
+        let _permit = self.permits.acquire().await?;
+        let bytes = client.get_bytes(path).await?;
+        let duration =
+            Duration::from_secs_f64(bytes.len() as f64 / self.max_bytes_per_second as f64);
+        let deadline = {
+            let mut next_request_at = self.next_request_at.lock().await;
+            *next_request_at = Instant::now().max(*next_request_at) + duration;
+            *next_request_at
+        };
+        sleep_until(deadline).await;
+        Ok(postcard::from_bytes(&bytes)?)
+    }
+}

@@ -1,0 +1,293 @@
+//! The files of a backup.
+//!
+//! Each is one checksummed frame: the format's header, and LZ4-compressed content. A stream is a
+//! directory of numbered files whose content starts with the backup's id and the file's own path.
+//! The manifest counts them. It is written last, so a backup without one is unfinished.
+
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use gyre_archive::{ArchiveError, Location};
+use gyre_cluster::ClusterConfig;
+use gyre_cluster::control::{RetainedHistory, SettingValues};
+use gyre_model::Epoch;
+use gyre_storage::FileFormat;
+use gyre_storage::frame::{append_frame_with, split_frame};
+use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
+use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
+
+const FORMAT: FileFormat = FileFormat {
+    magic: *b"GYRE_BAK",
+    version: 1,
+};
+const MANIFEST_PATH: &str = "manifest";
+const MAX_CONCURRENT_READS: usize = 8;
+
+/// The delays in seconds before a request to the store is repeated. The S3 client itself gives up
+/// within a second, which would end a backup of hours for a short outage.
+const RETRY_DELAYS: [u64; 4] = [1, 2, 4, 8];
+
+/// The description of a backup. It is stored as JSON.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Manifest {
+    /// A random number that every other file repeats.
+    pub backup_id: u64,
+    /// The configuration of the original cluster.
+    pub cluster: ClusterConfig,
+    /// The job file with which that was created.
+    pub job_file: String,
+    pub settings: SettingValues,
+    pub history: RetainedHistory,
+    /// The epoch of the last summary.
+    pub complete_epoch: Epoch,
+    /// The epoch that is open in every partition.
+    pub open_epoch: Epoch,
+    /// The number of files of each stream.
+    pub file_counts: Vec<(Stream, u64)>,
+    /// The length of all items, before compression.
+    pub byte_count: u64,
+}
+
+/// A sequence of byte strings in a backup.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Stream {
+    /// Consecutive summaries, each as (epoch, `sealed_at`, payload).
+    Summaries,
+    /// The records of a partition.
+    Records(usize),
+    /// One item: the state of a partition after its records.
+    State(usize),
+}
+
+impl Stream {
+    fn format_path(self, file_index: u64) -> String {
+        match self {
+            Self::Summaries => format!("summaries/{file_index:08}"),
+            Self::Records(partition) => format!("partition-{partition}/records-{file_index:08}"),
+            Self::State(partition) => format!("partition-{partition}/state-{file_index:08}"),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct StreamFile {
+    backup_id: u64,
+    path: String,
+    items: Vec<Bytes>,
+}
+
+async fn retry_request<T>(send_request: impl AsyncFn() -> Result<T, ArchiveError>) -> Result<T> {
+    for seconds in RETRY_DELAYS {
+        match send_request().await {
+            Err(ArchiveError::Store(_)) => tokio::time::sleep(Duration::from_secs(seconds)).await,
+            result => return Ok(result?),
+        }
+    }
+    Ok(send_request().await?)
+}
+
+async fn write_file(location: &Location, path: &str, content: Vec<u8>) -> Result<()> {
+    let encode_file = move || {
+        let mut bytes = Vec::new();
+        append_frame_with(&mut bytes, |buffer| {
+            FORMAT.append_header(buffer);
+            buffer.extend(lz4_flex::block::compress_prepend_size(&content));
+        });
+        Bytes::from(bytes)
+    };
+    let bytes = spawn_blocking(encode_file).await?;
+    let result = retry_request(async || location.write_file(path, bytes.clone()).await).await;
+    result.with_context(|| format!("cannot write {}/{path}", location.name()))
+}
+
+async fn read_file(location: &Location, path: &str) -> Result<Option<Vec<u8>>> {
+    let name = format!("{}/{path}", location.name());
+    let result = retry_request(async || location.read_file(path).await).await;
+    let Some(bytes) = result.with_context(|| format!("cannot read {name}"))? else {
+        return Ok(None);
+    };
+    let decode_file = move || {
+        let description = format!("{name} is damaged; copy it again, or use another backup");
+        let (payload, rest) = split_frame(&bytes).context(description.clone())?;
+        ensure!(rest.is_empty(), "{description}: it has trailing bytes");
+        let content = FORMAT.strip_header(name.as_ref(), payload)?;
+        lz4_flex::block::decompress_size_prepended(content).context(description)
+    };
+    spawn_blocking(decode_file).await?.map(Some)
+}
+
+/// Returns a bar that counts bytes on standard error, if that is a terminal.
+pub(super) fn create_progress_bar(activity: &'static str) -> ProgressBar {
+    let style = ProgressStyle::with_template("{spinner} {msg} {bytes}, {bytes_per_sec}");
+    (ProgressBar::no_length().with_style(style.expect("the template is valid")))
+        .with_message(activity)
+        .with_finish(ProgressFinish::AndClear)
+}
+
+/// Divides the items of a stream into files.
+pub(super) struct StreamWriter<'a> {
+    backup: &'a Backup,
+    stream: Stream,
+    items: Vec<Bytes>,
+    buffered_bytes: usize,
+    file_count: u64,
+}
+
+impl StreamWriter<'_> {
+    pub async fn append_items(&mut self, items: Vec<Bytes>) -> Result<()> {
+        self.buffered_bytes += items
+            .iter()
+            .map(|item| size_of::<Bytes>() + item.len())
+            .sum::<usize>();
+        self.items.extend(items);
+        // All partitions are written at once, so they share this much memory.
+        let partition_count = self.backup.manifest.cluster.partition_count();
+        if self.buffered_bytes >= ((256 << 20) / partition_count).clamp(1 << 20, 8 << 20) {
+            self.flush_items().await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the stream's entry of [`Manifest::file_counts`].
+    pub async fn finish(mut self) -> Result<(Stream, u64)> {
+        self.flush_items().await?;
+        Ok((self.stream, self.file_count))
+    }
+
+    async fn flush_items(&mut self) -> Result<()> {
+        let file = StreamFile {
+            backup_id: self.backup.manifest.backup_id,
+            path: self.stream.format_path(self.file_count),
+            items: std::mem::take(&mut self.items),
+        };
+        (self.file_count, self.buffered_bytes) = (self.file_count + 1, 0);
+        write_file(&self.backup.location, &file.path, postcard::to_vec(&file)?).await
+    }
+}
+
+/// A backup and its location.
+pub struct Backup {
+    pub(super) location: Location,
+    pub(super) manifest: Manifest,
+}
+
+impl Backup {
+    /// Prepares the location `text` for the files of `manifest`.
+    pub(super) async fn create(text: &str, manifest: Manifest) -> Result<Self> {
+        let location = Location::create(text).context("cannot create the backup's location")?;
+        ensure!(
+            location.read_file(MANIFEST_PATH).await?.is_none(),
+            "{} already holds a backup; choose another location",
+            location.name()
+        );
+        Ok(Self { location, manifest })
+    }
+
+    /// Reads the files back, and then marks the backup as finished.
+    pub(super) async fn commit(&self) -> Result<()> {
+        self.verify_files().await?;
+        write_file(
+            &self.location,
+            MANIFEST_PATH,
+            serde_json::to_vec(&self.manifest)?,
+        )
+        .await
+    }
+
+    /// Reads the manifest at the location `text`.
+    pub(super) async fn open(text: &str) -> Result<Self> {
+        let location = Location::open(text).context("cannot open the backup's location")?;
+        let name = location.name();
+        let content = read_file(&location, MANIFEST_PATH).await?.with_context(|| {
+            format!("{name} has no {MANIFEST_PATH}, so it holds no backup or an unfinished one; check the location, or run `gyre backup` again")
+        })?;
+        let manifest = serde_json::from_slice(&content)
+            .with_context(|| format!("{name}/{MANIFEST_PATH} is invalid"))?;
+        Ok(Self { location, manifest })
+    }
+
+    /// Opens the backup at the location `text`, and checks all of its files.
+    pub async fn open_and_verify(text: &str) -> Result<Self> {
+        let backup = Self::open(text).await?;
+        backup.verify_files().await?;
+        Ok(backup)
+    }
+
+    pub(super) fn create_writer(&self, stream: Stream) -> StreamWriter<'_> {
+        StreamWriter {
+            backup: self,
+            stream,
+            items: Vec::new(),
+            buffered_bytes: 0,
+            file_count: 0,
+        }
+    }
+
+    /// Passes each item of `stream` to `consume_item`, in order.
+    pub(super) async fn read_stream(
+        &self,
+        stream: Stream,
+        consume_item: impl FnMut(Bytes) -> Result<()>,
+    ) -> Result<()> {
+        self.read_streams(|other| other == stream, consume_item)
+            .await
+    }
+
+    async fn verify_files(&self) -> Result<()> {
+        let bar = create_progress_bar("Verifying");
+        let count_item = |item: Bytes| {
+            bar.inc(item.len() as u64);
+            Ok(())
+        };
+        self.read_streams(|_| true, count_item).await
+    }
+
+    async fn read_streams(
+        &self,
+        is_selected: impl Fn(Stream) -> bool,
+        mut consume_item: impl FnMut(Bytes) -> Result<()>,
+    ) -> Result<()> {
+        let paths = (self.manifest.file_counts.iter())
+            .filter(|(stream, _)| is_selected(*stream))
+            .flat_map(|&(stream, count)| (0..count).map(move |index| stream.format_path(index)));
+        let mut files = stream::iter(paths)
+            .map(|path| self.read_items(path))
+            .buffered(MAX_CONCURRENT_READS);
+        while let Some(items) = files.try_next().await? {
+            items.into_iter().try_for_each(&mut consume_item)?;
+        }
+        Ok(())
+    }
+
+    async fn read_items(&self, path: String) -> Result<Vec<Bytes>> {
+        let name = self.location.name();
+        let content = read_file(&self.location, &path).await?.with_context(|| {
+            format!("{name}/{path} is missing; copy it again, or use another backup")
+        })?;
+        let file = postcard::from_bytes::<StreamFile>(&content).ok();
+        let file = file.filter(|it| it.backup_id == self.manifest.backup_id && it.path == path);
+        file.map(|it| it.items).with_context(|| {
+            format!("{name}/{path} belongs to another backup or path; copy it again, or use another backup")
+        })
+    }
+}
+
+impl fmt::Display for Backup {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let manifest = &self.manifest;
+        write!(
+            formatter,
+            "the backup in {}: complete epochs {} to {}, open epoch {}, {} before compression",
+            self.location.name(),
+            manifest.history.oldest_epoch,
+            manifest.complete_epoch,
+            manifest.open_epoch,
+            HumanBytes(manifest.byte_count)
+        )
+    }
+}
