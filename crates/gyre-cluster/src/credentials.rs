@@ -7,7 +7,7 @@ use rcgen::{
     KeyUsagePurpose,
 };
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
 use serde::{Deserialize, Serialize};
@@ -91,12 +91,43 @@ fn create_authority_parameters() -> CertificateParams {
 /// One node's proof of membership.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Credentials {
-    /// The certificate of the cluster's authority, as PEM.
+    /// The certificates of the trusted authorities, as PEM. There are two while one replaces another.
     pub authority_certificate: String,
     /// The node's certificate, as PEM.
     pub certificate: String,
     /// The node's key, as PEM.
     pub private_key: String,
+}
+
+/// Returns whether a node that trusts the PEM `authorities` accepts a peer with the PEM `certificate`.
+pub fn is_certificate_trusted(
+    certificate: &str,
+    authorities: &str,
+) -> Result<bool, CredentialsError> {
+    let verifier =
+        WebPkiClientVerifier::builder_with_provider(parse_roots(authorities)?, create_provider())
+            .build()?;
+    let certificate = CertificateDer::from_pem_slice(certificate.as_bytes())?;
+    Ok(verifier
+        .verify_client_cert(&certificate, &[], UnixTime::now())
+        .is_ok())
+}
+
+fn parse_roots(authorities: &str) -> Result<Arc<RootCertStore>, CredentialsError> {
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_slice_iter(authorities.as_bytes()) {
+        roots.add(certificate?)?;
+    }
+    Ok(Arc::new(roots))
+}
+
+fn create_provider() -> Arc<rustls::crypto::CryptoProvider> {
+    #[allow(deprecated, reason = "ring lacks only post-quantum key exchange")]
+    let mut provider = rustls::crypto::ring::default_provider();
+    // AES-128 takes 10 rounds per block, and the default, AES-256, takes 14.
+    let preferred_suite = rustls::CipherSuite::TLS13_AES_128_GCM_SHA256;
+    (provider.cipher_suites).sort_by_key(|suite| suite.suite() != preferred_suite);
+    Arc::new(provider)
 }
 
 /// The TLS configuration of both ends of a connection between nodes.
@@ -106,19 +137,10 @@ pub(crate) struct PeerTls {
 }
 
 impl PeerTls {
-    /// Configures TLS 1.3 such that each end requires a certificate from the cluster's authority.
+    /// Configures TLS 1.3 such that each end requires a certificate from a trusted authority.
     pub fn new(credentials: &Credentials) -> Result<Self, CredentialsError> {
-        #[allow(deprecated, reason = "ring lacks only post-quantum key exchange")]
-        let mut provider = rustls::crypto::ring::default_provider();
-        // AES-128 takes 10 rounds per block, and the default, AES-256, takes 14.
-        let preferred_suite = rustls::CipherSuite::TLS13_AES_128_GCM_SHA256;
-        (provider.cipher_suites).sort_by_key(|suite| suite.suite() != preferred_suite);
-        let provider = Arc::new(provider);
-        let mut roots = RootCertStore::empty();
-        roots.add(CertificateDer::from_pem_slice(
-            credentials.authority_certificate.as_bytes(),
-        )?)?;
-        let roots = Arc::new(roots);
+        let provider = create_provider();
+        let roots = parse_roots(&credentials.authority_certificate)?;
         let chain = vec![CertificateDer::from_pem_slice(
             credentials.certificate.as_bytes(),
         )?];

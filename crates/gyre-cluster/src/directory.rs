@@ -5,6 +5,7 @@
 //! | `node.json` | The node's identity, the cluster's fixed configuration and the checksums of the other files |
 //! | `job.toml` | The job file with which the node was created |
 //! | `tls/` | `authority.pem`, `certificate.pem` and `private-key.pem`, if the cluster uses TLS |
+//! | `tls/next.json` | Credentials that replace those at the next start |
 //! | `archive-marker` | Random text by which the archive recognizes copies of the directory |
 //! | `lock` | Locked while a process uses the directory |
 //!
@@ -20,6 +21,7 @@ use std::time::UNIX_EPOCH;
 
 use gyre_archive::DirectoryMarker;
 use gyre_storage::OsFileSystem;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::config_file::{
@@ -27,7 +29,7 @@ use crate::config_file::{
 };
 use crate::control::{ClusterView, save_view};
 use crate::control::{Deployments, load_view};
-use crate::{ClusterConfig, Credentials, NodeDescriptor};
+use crate::{ClusterConfig, Credentials, NodeDescriptor, NodeId};
 
 const CONFIG_FILE: &str = "node.json";
 const JOB_FILE: &str = "job.toml";
@@ -36,6 +38,7 @@ const TLS_DIRECTORY: &str = "tls";
 const AUTHORITY_FILE: &str = "authority.pem";
 const CERTIFICATE_FILE: &str = "certificate.pem";
 const PRIVATE_KEY_FILE: &str = "private-key.pem";
+const NEXT_CREDENTIALS_FILE: &str = "tls/next.json";
 
 /// A node's identity, which never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,7 +103,10 @@ pub struct DataDirectory {
 }
 
 fn read_config_file(directory: &Path) -> Result<ConfigFile, DirectoryError> {
-    let path = directory.join(CONFIG_FILE);
+    read_json(directory.join(CONFIG_FILE))
+}
+
+fn read_json<T: DeserializeOwned>(path: PathBuf) -> Result<T, DirectoryError> {
     decode_json(&read_file(&path)?).map_err(|error| DirectoryError::Invalid {
         path,
         reason: error.to_string(),
@@ -134,14 +140,7 @@ impl DataDirectory {
             return Err(DirectoryError::AlreadyInitialized(path.to_owned()));
         }
         if let Some(credentials) = credentials {
-            let directory = path.join(TLS_DIRECTORY);
-            write_file(
-                &directory,
-                AUTHORITY_FILE,
-                &credentials.authority_certificate,
-            )?;
-            write_file(&directory, CERTIFICATE_FILE, &credentials.certificate)?;
-            write_file(&directory, PRIVATE_KEY_FILE, &credentials.private_key)?;
+            write_credentials(path, credentials)?;
         }
         if let Some(view) = &config.join_view {
             save_view(&file_system, view).map_err(attach_path(path))?;
@@ -166,36 +165,49 @@ impl DataDirectory {
             cluster,
             file_checksums,
         } = read_config_file(path)?;
+        let next_path = path.join(NEXT_CREDENTIALS_FILE);
+        let next_credentials = next_path
+            .exists()
+            .then(|| read_json(next_path.clone()))
+            .transpose()?;
+        // An interrupted replacement leaves a mix of old and new credentials.
+        let is_replaced =
+            |name: &Path| next_credentials.is_some() && name.starts_with(TLS_DIRECTORY);
         for (name, expected_checksum) in &file_checksums {
             let path = path.join(name);
-            if compute_checksum(&read_file(&path)?) != *expected_checksum {
+            if !is_replaced(name) && compute_checksum(&read_file(&path)?) != *expected_checksum {
                 let reason = CHECKSUM_MISMATCH.to_owned();
                 return Err(DirectoryError::Invalid { path, reason });
             }
         }
-        let tls_directory = path.join(TLS_DIRECTORY);
-        let credentials = if tls_directory.exists() {
-            Some(Credentials {
-                authority_certificate: read_file(&tls_directory.join(AUTHORITY_FILE))?,
-                certificate: read_file(&tls_directory.join(CERTIFICATE_FILE))?,
-                private_key: read_file(&tls_directory.join(PRIVATE_KEY_FILE))?,
-            })
-        } else {
-            None
+        let config = NodeConfig {
+            node,
+            cluster,
+            join_view: None,
         };
-        let job_file = read_file(&path.join(JOB_FILE))?;
+        if let Some(credentials) = &next_credentials {
+            write_credentials(path, credentials)?;
+            write_config_file(path, &config, true)?;
+            fs::remove_file(&next_path).map_err(attach_path(&next_path))?;
+        }
         Ok(Self {
             path: path.to_owned(),
-            config: NodeConfig {
-                node,
-                cluster,
-                join_view: None,
-            },
+            config,
             has_checksums: !file_checksums.is_empty(),
-            job_file,
-            credentials,
+            job_file: read_file(&path.join(JOB_FILE))?,
+            credentials: read_credentials(path)?,
             _lock: lock,
         })
+    }
+
+    /// Reads the node's id and credentials from the directory at `path`, which may be in use.
+    pub fn read_identity(path: &Path) -> Result<(NodeId, Option<Credentials>), DirectoryError> {
+        Ok((read_config_file(path)?.node.id, read_credentials(path)?))
+    }
+
+    /// Stores the `credentials` that the node at `path`, which may be running, uses from its next start.
+    pub fn stage_credentials(path: &Path, credentials: &Credentials) -> Result<(), DirectoryError> {
+        write_file(path, NEXT_CREDENTIALS_FILE, &encode_json(credentials))
     }
 
     /// Returns the directory's path.
@@ -251,6 +263,29 @@ impl DataDirectory {
     }
 }
 
+fn read_credentials(path: &Path) -> Result<Option<Credentials>, DirectoryError> {
+    let directory = path.join(TLS_DIRECTORY);
+    if !directory.exists() {
+        return Ok(None);
+    }
+    Ok(Some(Credentials {
+        authority_certificate: read_file(&directory.join(AUTHORITY_FILE))?,
+        certificate: read_file(&directory.join(CERTIFICATE_FILE))?,
+        private_key: read_file(&directory.join(PRIVATE_KEY_FILE))?,
+    }))
+}
+
+fn write_credentials(path: &Path, credentials: &Credentials) -> Result<(), DirectoryError> {
+    let directory = path.join(TLS_DIRECTORY);
+    write_file(
+        &directory,
+        AUTHORITY_FILE,
+        &credentials.authority_certificate,
+    )?;
+    write_file(&directory, CERTIFICATE_FILE, &credentials.certificate)?;
+    write_file(&directory, PRIVATE_KEY_FILE, &credentials.private_key)
+}
+
 /// Writes `config` with the checksums of the other files in `directory`.
 fn write_config_file(
     directory: &Path,
@@ -302,7 +337,7 @@ fn write_file(directory: &Path, name: &str, text: &str) -> Result<(), DirectoryE
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{CertificateAuthority, NodeId};
+    use crate::CertificateAuthority;
 
     fn create_config() -> NodeConfig {
         let node = NodeDescriptor {
@@ -339,6 +374,23 @@ mod tests {
             directory.credentials().unwrap().private_key,
             credentials.private_key
         );
+    }
+
+    #[test]
+    fn interrupted_replacement_of_credentials_is_finished() {
+        let parent = tempfile::tempdir().unwrap();
+        let (path, authority) = (parent.path(), CertificateAuthority::generate().unwrap());
+        let [old, new] = [(); 2].map(|()| authority.issue_credentials(&[]).unwrap());
+        DataDirectory::create(path, &create_config(), "", Some(&old)).unwrap();
+        DataDirectory::stage_credentials(path, &new).unwrap();
+        fs::write(path.join("tls/certificate.pem"), &new.certificate).unwrap();
+        for _ in 0..2 {
+            let directory = DataDirectory::open(path).unwrap();
+            assert_eq!(
+                encode_json(directory.credentials().unwrap()),
+                encode_json(&new)
+            );
+        }
     }
 
     #[test]

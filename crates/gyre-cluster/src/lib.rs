@@ -28,7 +28,9 @@ mod zone;
 
 pub use address::{Address, NodeId, ServiceId, WorkerId};
 pub use config::{ClusterConfig, ClusterId, JobMismatch, NodeDescriptor};
-pub use credentials::{CertificateAuthority, Credentials, CredentialsError};
+pub use credentials::{
+    CertificateAuthority, Credentials, CredentialsError, is_certificate_trusted,
+};
 pub use descriptors::DescriptorShares;
 pub use directory::{DataDirectory, DirectoryError, NodeConfig};
 pub use factory::{PERMANENT_SERVICES, create_service};

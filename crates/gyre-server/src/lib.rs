@@ -36,8 +36,8 @@ pub use history::{
 };
 pub use job::{EncodedBatch, JobApi, JobContext, Subscription};
 pub use routes::{
-    ClusterDescription, HistoryDescription, ServerConfig, convert_regions, create_router,
-    describe_regions,
+    ClusterDescription, HistoryDescription, NodeCertificates, ServerConfig, convert_regions,
+    create_router, describe_regions,
 };
 pub use settings::{list_job_values, parse_setting};
 pub use social::SocialApi;

@@ -97,7 +97,8 @@ impl Api {
     pub fn new(url: String, authority: Option<&[u8]>) -> Self {
         #[allow(deprecated, reason = "ring lacks only post-quantum key exchange")]
         let _ = rustls::crypto::ring::default_provider().install_default();
-        let roots = authority.map(|pem| reqwest::Certificate::from_pem(pem).unwrap());
+        let roots = (authority.into_iter())
+            .flat_map(|pem| reqwest::Certificate::from_pem_bundle(pem).unwrap());
         let builder = Client::builder()
             .no_proxy()
             .timeout(TIMEOUT)

@@ -11,13 +11,13 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use gyre_cluster::{
-    CertificateAuthority, ClusterConfig, Credentials, NodeConfig, NodeDescriptor, NodeId,
-};
+use gyre_cluster::{ClusterConfig, Credentials, NodeConfig, NodeDescriptor, NodeId};
 use gyre_server::Scope;
 use serde::{Deserialize, Serialize};
 
-use crate::files::{read_json, write_json};
+use crate::address::NodeAddress;
+use crate::certificate::Authorities;
+use crate::files::{read_json, write_json, write_text};
 use crate::node::{ServerFile, create_data_directory};
 
 /// Everything that a founder needs, except for its credentials.
@@ -61,16 +61,25 @@ impl Bundle<'_> {
         read_json(&self.credentials_path(node))
     }
 
-    pub fn write_credentials(&self, node: NodeId, credentials: &Credentials) -> Result<()> {
-        write_json(&self.credentials_path(node), credentials)
-    }
-
-    pub fn read_authority(&self) -> Result<CertificateAuthority> {
+    pub fn read_authorities(&self) -> Result<Authorities> {
         read_json(&self.authority_path())
     }
 
-    pub fn write_authority(&self, authority: &CertificateAuthority) -> Result<()> {
-        write_json(&self.authority_path(), authority)
+    /// Stores `authorities`, and new credentials from them for the host of each of `nodes`.
+    pub fn write_certificates<'a>(
+        &self,
+        authorities: &Authorities,
+        nodes: impl IntoIterator<Item = (NodeId, &'a NodeAddress)>,
+    ) -> Result<()> {
+        write_json(&self.authority_path(), authorities)?;
+        write_text(&self.certificate_path(), &authorities.join_certificates())?;
+        for (node, address) in nodes {
+            write_json(
+                &self.credentials_path(node),
+                &authorities.issue_credentials(&address.host)?,
+            )?;
+        }
+        Ok(())
     }
 
     /// Returns the path of the authority's certificate, with which clients verify nodes.

@@ -11,7 +11,9 @@ use gyre_job::Application;
 use gyre_model::EventFormat;
 use gyre_tools::{JobCommand, SocialCommand, print_outcome};
 
-use crate::{backup, deploy, init, logging, membership, node, process, prune, settings, up};
+use crate::{
+    backup, certificate, deploy, init, logging, membership, node, process, prune, settings, up,
+};
 
 /// The options of `up` and `init` that load the social job's graph.
 const SOCIAL_OPTIONS: [&str; 9] = [
@@ -67,6 +69,7 @@ enum Command<Tool: Subcommand> {
     Restore(backup::RestoreCommand),
     Settings(settings::SettingsCommand),
     Token(settings::TokenCommand),
+    Certificate(certificate::CertificateCommand),
     #[command(flatten)]
     Tool(Tool),
     /// Print a shell completion script
@@ -119,6 +122,7 @@ fn run_command<Tool: Subcommand, F: Future<Output = Result<()>>>(
         Command::Restore(command) => process::run_async(None, command.run(application)),
         Command::Settings(command) => process::run_async(Some(1), command.run()),
         Command::Token(command) => process::run_async(Some(1), command.run()),
+        Command::Certificate(command) => process::run_async(Some(1), command.run()),
         Command::Tool(command) => process::run_async(None, run_tool(command)),
         Command::Completions { shell } => {
             let mut script = Vec::new();

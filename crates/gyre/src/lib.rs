@@ -55,6 +55,7 @@ mod address;
 mod allocator;
 mod backup;
 mod bundle;
+mod certificate;
 mod command_line;
 mod deploy;
 mod files;

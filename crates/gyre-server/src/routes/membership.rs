@@ -23,6 +23,17 @@ pub struct ClusterDescription {
     pub access: AccessConfig,
     /// The text of the job file.
     pub job_file: String,
+    /// The certificates of the replying node, if it uses TLS.
+    pub certificates: Option<NodeCertificates>,
+}
+
+/// What a running node presents and trusts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeCertificates {
+    /// The node's certificate, as PEM.
+    pub certificate: String,
+    /// The certificates of the authorities that it trusts, as PEM.
+    pub authorities: String,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -46,6 +57,7 @@ pub(super) async fn describe_cluster(
         cluster: server.node.cluster().clone(),
         access: server.config.access.clone(),
         job_file: server.config.job_file.clone(),
+        certificates: server.config.certificates.clone(),
     }))
 }
 

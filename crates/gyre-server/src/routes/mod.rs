@@ -31,7 +31,7 @@ use utoipa_axum::routes;
 
 pub use self::backup::HistoryDescription;
 pub use self::deployments::{convert_regions, describe_regions};
-pub use self::membership::ClusterDescription;
+pub use self::membership::{ClusterDescription, NodeCertificates};
 use crate::body::BodyBudget;
 use crate::calls::CallRouter;
 use crate::change_feed::ChangeFeed;
@@ -51,6 +51,8 @@ pub struct ServerConfig {
     pub access: AccessConfig,
     /// The text of the job file, which is passed on to joining nodes.
     pub job_file: String,
+    /// The public part of the credentials with which the node runs, if it uses TLS.
+    pub certificates: Option<NodeCertificates>,
     /// Returns the allocator's free memory to the operating system. It is called after a rebuild.
     pub release_memory: fn(),
 }

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use gyre_cluster::control::build_initial_view;
-use gyre_cluster::{CertificateAuthority, ClusterConfig, NodeDescriptor, NodeId, interleave_zones};
+use gyre_cluster::{ClusterConfig, NodeDescriptor, NodeId, interleave_zones};
 use gyre_dataflow::{Grid, Job};
 use gyre_job::Application;
 use gyre_server::{AccessConfig, Scope, Tokens};
@@ -164,7 +164,8 @@ impl InitCommand {
             (cluster.worker_count(), node_count - cluster.count_spares());
         let layout = describe_layout(cluster);
         if !self.insecure {
-            write_certificates(&bundle, &addresses)?;
+            bundle
+                .write_certificates(&Authorities::generate()?, (0..).map(NodeId).zip(&addresses))?;
         }
         for (scope, token) in &tokens.0 {
             write_text(&bundle.token_path(*scope), &format!("{token}\n"))?;
@@ -234,15 +235,6 @@ fn list_client_nodes(cluster: &ClusterConfig) -> Vec<NodeId> {
         !cluster.has_dedicated_roles() || view.hosted_partitions(node).next().is_some()
     };
     view.nodes.keys().copied().filter(is_listed).collect()
-}
-
-fn write_certificates(bundle: &Bundle, addresses: &[NodeAddress]) -> Result<()> {
-    let authority = CertificateAuthority::generate()?;
-    for (address, id) in addresses.iter().zip(0..) {
-        bundle.write_credentials(NodeId(id), &authority.issue_credentials(&[&address.host])?)?;
-    }
-    write_text(&bundle.certificate_path(), &authority.certificate)?;
-    bundle.write_authority(&authority)
 }
 
 /// Returns the options that give the groups and copies of `cluster`, unless it has one of each.

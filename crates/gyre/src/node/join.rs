@@ -52,11 +52,11 @@ impl JoinOptions {
         if let Some(bundle) = bundle {
             is_insecure = bundle.read_bootstrap_config()?.server.is_insecure;
             authority = (!is_insecure)
-                .then(|| bundle.read_authority())
+                .then(|| bundle.read_authorities())
                 .transpose()?;
             client_config.ca_certificate = authority
                 .as_ref()
-                .map(|authority| authority.certificate.clone().into());
+                .map(|authority| authority.join_certificates().into());
             client_config.token = Some(read_text(&bundle.token_path(Scope::Admin))?);
         }
         let client = Client::new(client_config)?;
@@ -87,7 +87,7 @@ impl JoinOptions {
         );
         drop(listeners);
         let credentials = authority
-            .map(|authority| authority.issue_credentials(&[&address.host]))
+            .map(|authority| authority.issue_credentials(&address.host))
             .transpose()?;
 
         let (join_token, is_spare) = (rand::random::<u64>(), self.spare);

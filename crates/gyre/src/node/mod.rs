@@ -16,7 +16,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use gyre_cluster::{DataDirectory, Node, NodeHandle, Settings};
 use gyre_job::Application;
-use gyre_server::{ServerConfig, create_router, create_tls_acceptor, serve};
+use gyre_server::{NodeCertificates, ServerConfig, create_router, create_tls_acceptor, serve};
 
 pub use self::directory::{
     ServerFile, complete_import, create_data_directory, format_directory_name, is_in_use,
@@ -150,6 +150,10 @@ impl NodeCommand {
         let config = ServerConfig {
             access: server.access,
             job_file: directory.job_file().to_owned(),
+            certificates: directory.credentials().map(|it| NodeCertificates {
+                certificate: it.certificate.clone(),
+                authorities: it.authority_certificate.clone(),
+            }),
             release_memory: || mimalloc::collect(true),
         };
 

@@ -60,6 +60,14 @@ impl Deployment {
         Api::new(url, Some(&authority)).with_token(&token)
     }
 
+    /// Runs `gyre` with `arguments` as an admin of the cluster, and returns its output.
+    pub fn run_client(&self, arguments: &str) -> Result<String, String> {
+        let [urls, token] = ["urls", "admin.token"]
+            .map(|name| fs::read_to_string(self.get_path("bundle/client").join(name)).unwrap());
+        let variables = format!("GYRE_URL={urls} GYRE_TOKEN={token} GYRE_CA=bundle/client/ca.pem");
+        run_gyre(self.directory.path(), &format!("{arguments} {variables}"))
+    }
+
     /// Returns a client of each of the first `node_count` nodes.
     pub fn list_apis(&self, node_count: usize) -> Vec<Api> {
         (0..node_count).map(|index| self.get_api(index)).collect()
