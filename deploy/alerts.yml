@@ -52,6 +52,39 @@ groups:
         annotations:
           summary: Epochs complete, but no checkpoint has been committed for two minutes.
 
+      # Each disk alert also has a floor, because a sudden burst has no trend.
+      - alert: GyreDiskFilling
+        expr: predict_linear(gyre_disk_usable_bytes[6h], 3 * 86400) < 0 or gyre_disk_usable_bytes / gyre_disk_size_bytes < 0.2
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: The disk of {{ $labels.instance }} is 80% full, or will refuse input within three days.
+
+      - alert: GyreDiskNearlyFull
+        expr: predict_linear(gyre_disk_usable_bytes[30m], 4 * 3600) < 0 or gyre_disk_usable_bytes / gyre_disk_size_bytes < 0.05
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: The disk of {{ $labels.instance }} is 95% full, or will refuse input within four hours.
+
+      # Memory grows quickly after a start, so its trend counts only from half of the threshold on.
+      - alert: GyreMemoryFilling
+        expr: >
+          gyre_memory_resident_bytes / gyre_memory_refusal_bytes > 0.85
+          or predict_linear(gyre_memory_resident_bytes[6h], 86400) > gyre_memory_refusal_bytes
+          and min_over_time(gyre_memory_resident_bytes[6h]) > gyre_memory_refusal_bytes / 2
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} uses 85% of the memory at which input is refused, or will reach it within a day."
+
+      - alert: GyreMemoryNearlyFull
+        expr: gyre_memory_resident_bytes / gyre_memory_refusal_bytes > 0.95
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} uses 95% of the memory at which input is refused."
+
       - alert: GyreInputRefused
         expr: sum by (job) (rate(gyre_http_requests_total{route="POST /v1/events", status=~"429|503"}[2m])) > 0
         for: 5m

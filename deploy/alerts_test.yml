@@ -42,3 +42,16 @@ tests:
       - { series: 'gyre_checkpoint_corrupt_runs_total{job="gyre", instance="a"}', values: 0x10 1x20 }
     promql_expr_test:
       - { expr: 'count(ALERTS{alertstate="firing", severity="warning"})', eval_time: 30m, exp_samples: [{ value: 7 }] }
+
+  - name: disk and memory that run out after 100 hours raise alerts long before
+    interval: 5m
+    input_series:
+      - { series: 'gyre_disk_usable_bytes{job="gyre", instance="a"}', values: 1200-1x1200 }
+      - { series: 'gyre_disk_size_bytes{job="gyre", instance="a"}', values: 1200x1200 }
+      - { series: 'gyre_memory_resident_bytes{job="gyre", instance="a"}', values: 0+1x1200 }
+      - { series: 'gyre_memory_refusal_bytes{job="gyre", instance="a"}', values: 1200x1200 }
+    promql_expr_test:
+      - { expr: count(ALERTS), eval_time: 24h, exp_samples: [] }
+      - { expr: 'count(ALERTS{alertstate="firing", alertname="GyreDiskFilling"})', eval_time: 30h, exp_samples: [{ value: 1 }] }
+      - { expr: 'count by (severity) (ALERTS{alertstate="firing"})', eval_time: 78h, exp_samples: [{ labels: '{severity="warning"}', value: 2 }] }
+      - { expr: 'count(ALERTS{alertstate="firing", severity="critical"})', eval_time: 96h, exp_samples: [{ value: 2 }] }

@@ -12,6 +12,7 @@ pub mod control;
 mod credentials;
 mod descriptors;
 mod directory;
+mod disk_forecast;
 pub mod execution;
 mod factory;
 pub mod input;
@@ -33,6 +34,7 @@ pub use credentials::{
 };
 pub use descriptors::DescriptorShares;
 pub use directory::{DataDirectory, DirectoryError, NodeConfig};
+pub use disk_forecast::DiskForecast;
 pub use factory::{PERMANENT_SERVICES, create_service};
 pub use memory::{GuardedAllocator, MemoryReading, set_release_hook};
 pub use message::{Message, Notice, Reply, RequestId};

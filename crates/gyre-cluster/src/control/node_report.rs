@@ -46,6 +46,7 @@ pub struct NodeReport {
     pub backlog_epoch_count: u64,
     /// See [`LogReport::pending_event_count`].
     pub pending_event_count: u64,
+    pub disk: Option<crate::DiskForecast>,
     pub memory: Option<MemoryUsage>,
     /// How long the reference computation took when the node last had nothing else to do.
     pub reference_time: Option<Duration>,
@@ -316,6 +317,7 @@ impl Reporter {
                 .map(|instance| instance.report.clone())
                 .collect(),
             pending_event_count: self.log.pending_event_count,
+            disk: self.log.disk,
             stuck_workers: self.stuck_workers.clone(),
             is_disk_full: self.is_disk_full,
             memory: self.memory,

@@ -135,6 +135,8 @@ pub struct LogReport {
     pub open_epoch: Option<Epoch>,
     /// The approximate number of events of incomplete epochs in the led partitions.
     pub pending_event_count: u64,
+    /// The space on the node's disk.
+    pub disk: Option<crate::DiskForecast>,
 }
 
 /// The health of one partition, according to its leader.

@@ -62,6 +62,8 @@ pub struct NodeStatus {
     pub pid: Option<u32>,
     /// The software version, once the node has reported it.
     pub version: Option<String>,
+    /// The space on its disk, as last reported.
+    pub disk: Option<crate::DiskForecast>,
     /// The controller's classification.
     pub state: NodeState,
     /// What the node is used for.

@@ -5,9 +5,11 @@ use gyre_log::partition::Partitions;
 
 use super::{LogError, LogReply, LogResponse};
 use crate::control::{LogReport, PartitionReport};
+use crate::disk_forecast::DiskForecaster;
 use crate::metrics::{Metric, Registry};
 
 pub(super) struct Health {
+    pub disk: DiskForecaster,
     last_report: Option<LogReport>,
     last_activity: DiskActivity,
     saved_events: Metric,
@@ -24,6 +26,7 @@ impl Health {
         let register_counter = |name, help| registry.register_counter(name, help, &[]);
         let register_gauge = |name, help| registry.register_gauge(name, help, &[]);
         Self {
+            disk: DiskForecaster::new(registry),
             last_report: None,
             last_activity: DiskActivity::default(),
             saved_events: register_counter(
@@ -67,6 +70,7 @@ impl Health {
     pub fn update_report<Ticket>(&mut self, partitions: &Partitions<Ticket>) -> Option<LogReport> {
         let groups = partitions.groups();
         let mut report = LogReport {
+            disk: self.disk.forecast(),
             led_partitions: Vec::new(),
             open_epoch: partitions.get_highest_open_epoch(),
             pending_event_count: partitions.estimate_pending_event_count(),

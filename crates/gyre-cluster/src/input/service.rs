@@ -357,9 +357,11 @@ impl LogService {
 
     fn run_housekeeping(&mut self, now: Instant, outbox: &mut Outbox) -> Result<(), Fatal> {
         self.next_housekeeping_at = now + HOUSEKEEPING_INTERVAL;
-        let available_bytes = self.context.file_system.get_disk_space()?.available_bytes;
-        self.disk_shortage =
-            DiskShortage::from_space(available_bytes, self.context.settings.min_free_disk_bytes);
+        let space = self.context.file_system.get_disk_space()?;
+        let min_free_bytes = self.context.settings.min_free_disk_bytes;
+        let usable_bytes = space.available_bytes.saturating_sub(min_free_bytes);
+        (self.health.disk).record_space(now, usable_bytes, space.total_bytes);
+        self.disk_shortage = DiskShortage::from_space(space.available_bytes, min_free_bytes);
         self.record_disk_state(self.context.node_id, self.disk_shortage);
 
         for key in self.reservations.expire_requests(now) {

@@ -84,6 +84,11 @@ pub struct NodeStatus {
     pub is_metadata_replica: bool,
     /// The bytes of checkpoint that its current workers loaded when they started.
     pub restored_bytes: u64,
+    /// The disk space that is left before it refuses input, or null if it has not reported that.
+    pub disk_usable_bytes: Option<u64>,
+    /// How long that lasts at the trend of the last hour. It is null if the space is not decreasing,
+    /// and in the node's first minute.
+    pub disk_remaining_seconds: Option<u64>,
 }
 
 /// A cause of delayed completion.

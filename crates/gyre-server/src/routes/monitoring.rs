@@ -166,6 +166,8 @@ fn convert_node_status(node: control::NodeStatus, is_drained: bool) -> NodeStatu
             .iter()
             .map(|worker| worker.restored_byte_count)
             .sum(),
+        disk_usable_bytes: node.disk.map(|disk| disk.usable_bytes),
+        disk_remaining_seconds: node.disk.and_then(|disk| disk.remaining_seconds),
         http_address: node.http_address,
         zone: node.zone.map(|zone| zone.to_string()),
         pid: node.pid,
@@ -203,6 +205,10 @@ pub(super) async fn get_metrics(State(server): State<Arc<Server>>) -> impl IntoR
     }
     if let Some(summary) = server.epochs.get_last_announced() {
         exposition.add_last_announcement(&summary);
+    }
+    let node = server.node.clone();
+    if let Ok(Some(usage)) = tokio::task::spawn_blocking(move || node.measure_memory()).await {
+        exposition.add_memory_usage(usage);
     }
     // The status grows with the cluster, so only the few metadata replicas request it per scrape.
     let view = server.node.get_view();

@@ -1,7 +1,10 @@
 //! `gyre status`.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use gyre_model::api::{Status, WorkerGroupStatus};
+use indicatif::{HumanBytes, HumanDuration};
 
 use crate::connection::ConnectionArgs;
 use crate::output::{escape_text, format_optional, format_table, print_report};
@@ -46,6 +49,30 @@ fn format_group(status: &Status, group: &WorkerGroupStatus) -> [String; 4] {
     ]
 }
 
+/// Describes the disk that fills up first or, if none is filling up, the one with the least space.
+fn format_disk_forecast(status: &Status) -> Option<String> {
+    let nodes =
+        (status.nodes.iter()).filter(|node| !["down", "removed"].contains(&node.state.as_str()));
+    let disks = nodes.filter_map(|node| {
+        Some((
+            node.disk_remaining_seconds,
+            node.disk_usable_bytes?,
+            node.id,
+        ))
+    });
+    let (seconds, bytes, node) =
+        disks.min_by_key(|&(seconds, bytes, _)| (bytes > 0, seconds.unwrap_or(u64::MAX), bytes))?;
+    let forecast = match seconds.map(Duration::from_secs) {
+        _ if bytes == 0 => "and refuses input".to_owned(),
+        Some(duration) => format!("for about {} at the recent rate", HumanDuration(duration)),
+        None => "and no disk has been seen to fill up".to_owned(),
+    };
+    Some(format!(
+        "\ndisk: node {node} has {} left, {forecast}",
+        HumanBytes(bytes)
+    ))
+}
+
 fn format_status(status: &Status) -> String {
     let mut sections = vec![format!(
         "open epoch {}, complete epoch {}, checkpoint epoch {}, oldest epoch {}\nredundancy {}",
@@ -56,6 +83,7 @@ fn format_status(status: &Status) -> String {
         format!("{:?}", status.redundancy).to_lowercase(),
     )];
     sections.extend(status.deployment.iter().map(ToString::to_string));
+    sections[0].extend(format_disk_forecast(status));
     sections.extend(status.capacity_issues.iter().map(|it| escape_text(it)));
     if !status.has_quorum {
         sections.push(format!(

@@ -1,5 +1,6 @@
 //! `gyre init`.
 
+mod disk;
 mod sizing;
 
 use std::num::NonZero;
@@ -186,6 +187,10 @@ impl InitCommand {
         };
         print_outcome(format_args!(
             "Created {output}: {roles}, workers {worker_count}{layout}. It holds secrets.\n"
+        ))?;
+        print_outcome(disk::describe_disk_lifetime(
+            &bootstrap_config.cluster,
+            application.event_format(),
         ))?;
         print_outcome(format_args!(
             "Copy it to each host, and run there:\n  {} node --bundle {output} --data-dir DIR\n",

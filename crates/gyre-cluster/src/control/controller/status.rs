@@ -278,6 +278,7 @@ fn describe_nodes(
                 zone: info.zone.clone(),
                 pid: report.map(|report| report.process_id),
                 version: report.map(|report| report.software_version.clone()),
+                disk: report.and_then(|report| report.disk),
                 state: info.state,
                 role: match (layout.has_dedicated_roles, hosts.contains(&id)) {
                     (true, true) => NodeRole::Compute,

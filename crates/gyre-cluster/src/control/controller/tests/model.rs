@@ -485,6 +485,7 @@ impl Model {
                 .or(self.awaits_load.then_some(0)),
             backlog_epoch_count: self.backlog_epoch_count,
             pending_event_count: self.pending_event_count,
+            disk: None,
             memory: Some(MemoryUsage {
                 resident_bytes: self.resident_bytes.get(&node).copied().unwrap_or(0),
                 growth_bytes: 0,
