@@ -46,7 +46,7 @@ fn manual_lists_the_version_of_every_format() {
 }
 
 /// Sets the version after `magic` to 99, if the first frame of the file at `path` has it.
-fn write_unknown_version(path: &Path, magic: &str) -> Option<()> {
+pub fn write_unknown_version(path: &Path, magic: &str) -> Option<()> {
     let contents = fs::read(path).unwrap();
     let (payload, rest) = split_frame(&contents).ok()?;
     let offset = payload

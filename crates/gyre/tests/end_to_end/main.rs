@@ -3,6 +3,7 @@
 mod access;
 mod archive;
 mod changes;
+mod backups;
 mod certificates;
 mod closed_output;
 mod command_line;

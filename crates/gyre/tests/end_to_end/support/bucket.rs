@@ -24,6 +24,8 @@ const OBJECT_HEADERS: [(&str, &str); 2] = [
 pub struct Bucket {
     /// The options of `gyre up` that archive to this bucket.
     pub up_options: String,
+    /// The environment variables that lead `s3://logs` to this bucket.
+    pub variables: String,
     _runtime: Runtime,
 }
 
@@ -32,8 +34,8 @@ impl Bucket {
     pub fn serve(directory: PathBuf) -> Self {
         let runtime = Runtime::new().unwrap();
         let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
-        let up_options = format!(
-            "--set archive_url=s3://logs AWS_ENDPOINT_URL=http://{} AWS_ALLOW_HTTP=true \
+        let variables = format!(
+            "AWS_ENDPOINT_URL=http://{} AWS_ALLOW_HTTP=true \
              AWS_ACCESS_KEY_ID=unused AWS_SECRET_ACCESS_KEY=unused",
             listener.local_addr().unwrap()
         );
@@ -43,7 +45,8 @@ impl Bucket {
             .with_state(directory);
         runtime.spawn(axum::serve(listener, router).into_future());
         Self {
-            up_options,
+            up_options: format!("--set archive_url=s3://logs {variables}"),
+            variables,
             _runtime: runtime,
         }
     }

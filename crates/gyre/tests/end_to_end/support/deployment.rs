@@ -30,10 +30,15 @@ impl Deployment {
         options: &str,
         node_options: &str,
     ) -> Self {
+        Self::start_with_command(founder_count, &format!("init {options}"), node_options)
+    }
+
+    /// Like [`Self::start_with_node_options`], with another `command` that creates the bundle.
+    pub fn start_with_command(founder_count: usize, command: &str, node_options: &str) -> Self {
         let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
         let hosts = (0..founder_count).map(|index| ports.get_address(index) + "\n");
         fs::write(directory.path().join("hosts"), hosts.collect::<String>()).unwrap();
-        let arguments = format!("init --hosts hosts --workers-per-node 1 -o bundle {options}");
+        let arguments = format!("{command} --hosts hosts --workers-per-node 1 -o bundle");
         run_gyre(directory.path(), &arguments).unwrap();
         let mut deployment = Self {
             processes: BTreeMap::new(),
