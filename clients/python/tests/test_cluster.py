@@ -127,3 +127,21 @@ def test_status_lists_the_worker_groups(timed_urls: list[str]) -> None:
         status = client.get_status()
     assert status.worker_groups == [gyre.WorkerGroup("base", 0, status.worker_count, 1)]
     assert status.partition_count == status.worker_count
+
+
+def test_every_authority_in_ca_file_is_trusted(tmp_path: Path) -> None:
+    def run_command(arguments: str) -> None:
+        subprocess.run([GYRE_BINARY, *arguments.split()], cwd=tmp_path, check=True)
+
+    (tmp_path / "hosts").write_text(f"127.0.0.1:{find_free_port()}")
+    run_command("init --hosts hosts --workers-per-node 1")
+    directory = tmp_path / "gyre-bundle/client"
+    urls, token = (directory / "urls").read_text(), (directory / "admin.token").read_text()
+    for step in ("add-authority", "switch-authority", "retire-authority"):
+        with (
+            run_gyre(tmp_path, "node --bundle gyre-bundle --id 0 --data-dir data"),
+            gyre.Client(urls, token=token, ca_file=directory / "ca.pem") as client,
+        ):
+            assert client.wait_for_epoch(0).summary.edge_count == 0
+            run_command(f"certificate {step} --url {urls} --token {token} --ca {directory}/ca.pem")
+            run_command("certificate install --data-dir data")

@@ -15,9 +15,9 @@ use gyre_server::{AccessConfig, Scope, Tokens};
 use gyre_tools::{print_diagnostic, print_outcome, read_text};
 
 use self::sizing::{choose_compute_node_count, find_cheaper_node_count};
-use crate::address::NodeAddress;
 use crate::backup::Backup;
 use crate::bundle::{BootstrapConfig, Bundle};
+use crate::certificate::Authorities;
 use crate::files::write_text;
 use crate::group_options::GroupOptions;
 use crate::hosts::parse_hosts;
