@@ -147,6 +147,7 @@ impl LogService {
         // The control service announces the last complete epoch before its first view.
         let environment = self.partitions.environment_mut();
         environment.is_completion_known = true;
+        environment.first_log_epoch = view.get_first_log_epoch();
         let memory_reason = view.memory_shortage.map(|shortage| shortage.to_string());
         environment.refusal_reason = memory_reason.or_else(|| view.job_refusal_reason.clone());
         environment.memory_budget = view.max_pending_bytes.map(|partition_bytes| MemoryBudget {

@@ -46,6 +46,8 @@ pub struct Environment {
     /// Whether `first_incomplete_epoch` has been confirmed since the process started. Until then
     /// the node serves no partition, because it could not tell that one has lost its records.
     pub is_completion_known: bool,
+    /// The first epoch that no committed snapshot covers. It is confirmed together with that.
+    pub first_log_epoch: Epoch,
     /// The nodes whose disks are nearly full.
     pub full_nodes: Vec<(NodeId, DiskShortage)>,
     /// Why the cluster takes only batches that remove data, if it does.

@@ -54,6 +54,8 @@ struct EarlyBatch<Ticket> {
 pub(super) struct Leader<Ticket> {
     partition: usize,
     term: u64,
+    /// The epoch before which the log had been pruned when the term started.
+    pruned_epoch: Epoch,
     /// The state after all proposals so far.
     projected_state: PartitionState,
     /// The index and length of each proposal that has not been applied.
@@ -70,10 +72,11 @@ pub(super) struct Leader<Ticket> {
 
 impl<Ticket> Leader<Ticket> {
     /// `state` must reflect the whole log.
-    pub fn new(partition: usize, term: u64, state: PartitionState) -> Self {
+    pub fn new(partition: usize, term: u64, state: PartitionState, pruned_epoch: Epoch) -> Self {
         Self {
             partition,
             term,
+            pruned_epoch,
             projected_state: state,
             proposals: VecDeque::new(),
             uncommitted_bytes: 0,
@@ -99,9 +102,9 @@ impl<Ticket> Leader<Ticket> {
         state.map_or(0, PartitionState::open_epoch)
     }
 
-    /// Fails if the log lacks the seal of a complete epoch.
+    /// Fails if the log lacks the seal of a complete epoch, or input that no snapshot covers.
     ///
-    /// Unless this leader has been deposed, every replica has then lost its disk or been rolled
+    /// Unless this node is out of date, all replicas or the metadata have then been lost or rolled
     /// back, which the replicas cannot notice among themselves. The leader never seals in that
     /// state, so it cannot cover the loss with empty epochs.
     pub fn check_completeness(&self, context: &Context<Ticket>) -> Result<(), LogError> {
@@ -109,14 +112,20 @@ impl<Ticket> Leader<Ticket> {
             self.open_epoch(),
             context.environment.first_incomplete_epoch,
         );
-        if open_epoch >= first_incomplete_epoch {
+        let (pruned_epoch, first_log_epoch) =
+            (self.pruned_epoch, context.environment.first_log_epoch);
+        let evidence = if open_epoch < first_incomplete_epoch {
+            let epoch = first_incomplete_epoch - 1;
+            format!("its open_epoch is {open_epoch}, but epoch {epoch} is complete")
+        } else if context.environment.is_completion_known && pruned_epoch > first_log_epoch {
+            format!("it starts at epoch {pruned_epoch}, but first_log_epoch is {first_log_epoch}")
+        } else {
             return Ok(());
-        }
+        };
         Err(LogError::Refused(format!(
-            "log partition {} has lost saved input: its open_epoch is {open_epoch}, but epoch {} is complete; \
-             restore the data directories of its replicas, or create a new cluster",
-            self.partition,
-            first_incomplete_epoch - 1
+            "log partition {} has lost saved input: {evidence}; restore the data directories of its \
+             replicas or a backup, or create a new cluster",
+            self.partition
         )))
     }
 

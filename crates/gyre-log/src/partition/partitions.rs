@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use super::leader::{Context, Leader};
-use super::reader::find_seal;
+use super::reader::{find_pruned_epoch, find_seal};
 use super::{
     Environment, ObjectId, Outcome, PartitionRequest, PartitionState, PartitionsConfig,
     RequestOrigin,
@@ -245,8 +245,9 @@ impl<Ticket> Partitions<Ticket> {
                 && status.applied_index == status.last_index
                 && let Some(state) = groups.get_state(partition)
             {
-                self.leaders
-                    .insert(partition, Leader::new(partition, term, state.clone()));
+                let pruned_epoch = find_pruned_epoch(groups, partition).unwrap_or(0);
+                let leader = Leader::new(partition, term, state.clone(), pruned_epoch);
+                self.leaders.insert(partition, leader);
             }
         }
     }

@@ -29,6 +29,20 @@ pub(super) fn find_seal(
     seal.map(|(index, _)| index).ok_or(ReadError::Pruned)
 }
 
+/// Returns the first whole epoch of the local log, if earlier records were deleted without an archive.
+pub(super) fn find_pruned_epoch(
+    groups: &Groups<PartitionState>,
+    partition: usize,
+) -> Option<Epoch> {
+    let first_index = groups.get_status(partition)?.first_index;
+    if first_index == FIRST_RECORD_INDEX || groups.get_state(partition)?.archive_head().is_some() {
+        return None;
+    }
+    let commands = groups.read_entries(partition, first_index, 1).ok()?;
+    // Pruning keeps the seal before the first whole epoch.
+    Some(Header::decode(&commands.first()?.1).ok()?.0.epoch() + 1)
+}
+
 /// Returns the first page of `range`, or where it is in the archive.
 pub(super) fn read_page(
     groups: &Groups<PartitionState>,

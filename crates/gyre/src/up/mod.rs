@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures::FutureExt;
-use gyre_client::{Client, ClientConfig, EpochSelector};
+use gyre_client::{Client, ClientConfig, EpochSelector, Method};
 use gyre_cluster::DataDirectory;
 use gyre_job::Application;
 use gyre_model::EventFormat;
+use gyre_model::api::LogEpochs;
 
 use self::directory::{ClusterDirectory, Layout};
 use self::processes::{Exit, NodeProcesses};
@@ -25,6 +26,7 @@ use crate::options::{RuntimeOptions, check_load_options, choose_workers_per_node
 use crate::process::{get_program_name, listen_for_stop_signal};
 
 const DEFAULT_NODE_COUNT: usize = 3;
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const DEMO_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Prints a line. Unlike `println!` it ignores a closed pipe, which must not stop the cluster.
@@ -215,10 +217,23 @@ impl UpCommand {
                     urls[0]
                 );
             }
-            describe_latest_epoch(&client, application).await
+            let description = describe_latest_epoch(&client, application).await?;
+            // Every partition answers this, and only if its log is whole.
+            client.request::<LogEpochs>(Method::GET, "/v1/log").await?;
+            anyhow::Ok(description)
         });
+        let mut input_loss = pin!(wait_for_input_loss(&client));
         let latest_epoch = loop {
             tokio::select! {
+                result = &mut input_loss => {
+                    result?;
+                    bail!(
+                        "the input log in {} does not fit the cluster's summaries, so no epoch can complete; \
+                         this happens if the directories of running nodes are copied. Stop the original \
+                         cluster and copy it again, or use `gyre backup` and `gyre up --restore`",
+                        self.data_dir.display()
+                    );
+                }
                 latest_epoch = &mut startup => break latest_epoch?,
                 exit = processes.wait_for_exit() => {
                     let exit = exit?;
@@ -259,6 +274,13 @@ impl UpCommand {
             path.display()
         );
     }
+}
+
+async fn wait_for_input_loss(client: &Client) -> Result<()> {
+    while !(client.get_status().await?.blocked_on.iter()).any(|it| it.reason == "input_lost") {
+        tokio::time::sleep(STATUS_POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 /// Waits until an epoch is complete, and describes the latest.

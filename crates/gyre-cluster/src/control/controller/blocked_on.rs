@@ -176,11 +176,10 @@ pub(super) fn list_blocking_workers(
         let is_computing = own_wait.is_some_and(|wait| wait.cause == WaitCause::Computation);
         let is_suspect = is_suspect(node) && !is_computing;
         let reason = match (instance, own_wait.map(|wait| &wait.cause)) {
-            _ if partitions
-                .get(worker)
-                .copied()
+            _ if partitions[view.get_partition_assignment().get_partitions(worker)]
+                .iter()
                 .flatten()
-                .is_some_and(|report| report.has_lost_records) =>
+                .any(|report| report.has_lost_records) =>
             {
                 BlockReason::InputLost
             }
