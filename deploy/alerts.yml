@@ -67,23 +67,23 @@ groups:
         annotations:
           summary: The disk of {{ $labels.instance }} is 95% full, or will refuse input within four hours.
 
-      # Memory grows quickly after a start, so its trend counts only from half of the threshold on.
+      # Memory grows quickly after a start, so its trend counts only from 40% on.
       - alert: GyreMemoryFilling
         expr: >
-          gyre_memory_resident_bytes / gyre_memory_refusal_bytes > 0.85
-          or predict_linear(gyre_memory_resident_bytes[6h], 86400) > gyre_memory_refusal_bytes
-          and min_over_time(gyre_memory_resident_bytes[6h]) > gyre_memory_refusal_bytes / 2
+          gyre_memory_resident_bytes / gyre_memory_limit_bytes > 0.7
+          or predict_linear(gyre_memory_resident_bytes[6h], 86400) > 0.8 * gyre_memory_limit_bytes
+          and min_over_time(gyre_memory_resident_bytes[6h]) > 0.4 * gyre_memory_limit_bytes
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} uses 85% of the memory at which input is refused, or will reach it within a day."
+          summary: "{{ $labels.instance }} uses 70% of its memory limit, or will refuse input within a day."
 
       - alert: GyreMemoryNearlyFull
-        expr: gyre_memory_resident_bytes / gyre_memory_refusal_bytes > 0.95
+        expr: gyre_memory_resident_bytes / gyre_memory_limit_bytes > 0.76
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} uses 95% of the memory at which input is refused."
+          summary: "{{ $labels.instance }} uses 76% of its memory limit. Input is refused at 80%."
 
       - alert: GyreInputRefused
         expr: sum by (job) (rate(gyre_http_requests_total{route="POST /v1/events", status=~"429|503"}[2m])) > 0

@@ -49,7 +49,7 @@ tests:
       - { series: 'gyre_disk_usable_bytes{job="gyre", instance="a"}', values: 1200-1x1200 }
       - { series: 'gyre_disk_size_bytes{job="gyre", instance="a"}', values: 1200x1200 }
       - { series: 'gyre_memory_resident_bytes{job="gyre", instance="a"}', values: 0+1x1200 }
-      - { series: 'gyre_memory_refusal_bytes{job="gyre", instance="a"}', values: 1200x1200 }
+      - { series: 'gyre_memory_limit_bytes{job="gyre", instance="a"}', values: 1500x1200 }
     promql_expr_test:
       - { expr: count(ALERTS), eval_time: 24h, exp_samples: [] }
       - { expr: 'count(ALERTS{alertstate="firing", alertname="GyreDiskFilling"})', eval_time: 30h, exp_samples: [{ value: 1 }] }

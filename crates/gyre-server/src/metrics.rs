@@ -157,14 +157,6 @@ impl Exposition {
         self.add_gauge("freshness_seconds", help, get_age_seconds(summary));
     }
 
-    /// Adds the gauges of this node's memory.
-    pub fn add_memory_usage(&self, usage: gyre_cluster::control::MemoryUsage) {
-        let help = "The resident memory of this node.";
-        self.add_gauge("memory_resident_bytes", help, usage.resident_bytes as f64);
-        let help = "The resident memory at which this node makes the cluster refuse input.";
-        self.add_gauge("memory_refusal_bytes", help, usage.threshold_bytes() as f64);
-    }
-
     /// Adds the age of the committed checkpoint, whose epoch has `summary`.
     pub fn add_checkpoint_age(&self, summary: &Summary) {
         let help = "Time since the seal of the epoch of the committed checkpoint.";

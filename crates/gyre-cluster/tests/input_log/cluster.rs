@@ -102,6 +102,7 @@ impl Cluster {
             zone: None,
         });
         let config = ClusterConfig {
+            restored_partition_count: None,
             cluster_id: ClusterId(seed),
             regions: Vec::new(),
             copy_count: 1,

@@ -85,6 +85,7 @@ impl Cluster {
             zone: None,
         };
         let config = ClusterConfig {
+            restored_partition_count: None,
             cluster_id: ClusterId(0),
             regions: Vec::new(),
             copy_count: 1,

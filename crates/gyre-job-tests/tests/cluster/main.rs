@@ -1,5 +1,6 @@
 //! Runs users' binaries as clusters of real processes.
 
+mod backups;
 mod deploy;
 mod failures;
 mod history;

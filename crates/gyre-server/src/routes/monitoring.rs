@@ -206,10 +206,6 @@ pub(super) async fn get_metrics(State(server): State<Arc<Server>>) -> impl IntoR
     if let Some(summary) = server.epochs.get_last_announced() {
         exposition.add_last_announcement(&summary);
     }
-    let node = server.node.clone();
-    if let Ok(Some(usage)) = tokio::task::spawn_blocking(move || node.measure_memory()).await {
-        exposition.add_memory_usage(usage);
-    }
     // The status grows with the cluster, so only the few metadata replicas request it per scrape.
     let view = server.node.get_view();
     if view.is_some_and(|view| view.metadata_replicas.contains(&server.node.node_id()))

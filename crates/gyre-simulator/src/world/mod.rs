@@ -107,6 +107,7 @@ impl World {
             Arc::new(SocialJob::new(scenario.job.clone()).with_part_bytes(scenario.part_bytes));
         let active_count = scenario.node_count - scenario.spare_count;
         let cluster = ClusterConfig {
+            restored_partition_count: None,
             cluster_id: ClusterId(scheduler.random.random()),
             regions: scenario.layout.regions()[1..].to_vec(),
             copy_count: scenario.copy_count,

@@ -10,11 +10,10 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures::FutureExt;
-use gyre_client::{Client, ClientConfig, EpochSelector, Method};
+use gyre_client::{Client, ClientConfig, EpochSelector};
 use gyre_cluster::DataDirectory;
 use gyre_job::Application;
 use gyre_model::EventFormat;
-use gyre_model::api::LogEpochs;
 
 use self::directory::{ClusterDirectory, Layout};
 use self::processes::{Exit, NodeProcesses};
@@ -219,7 +218,7 @@ impl UpCommand {
             }
             let description = describe_latest_epoch(&client, application).await?;
             // Every partition answers this, and only if its log is whole.
-            client.request::<LogEpochs>(Method::GET, "/v1/log").await?;
+            client.get_log_epochs().await?;
             anyhow::Ok(description)
         });
         let mut input_loss = pin!(wait_for_input_loss(&client));
