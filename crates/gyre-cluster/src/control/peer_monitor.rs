@@ -14,7 +14,7 @@ use crate::{Instant, NodeId, Outbox, Settings};
 
 /// A node to which there is no connection yet gets this many failure timeouts to accept one. On
 /// some networks the first packet between two machines takes seconds.
-const FIRST_CONTACT_GRACE_IN_TIMEOUTS: u32 = 5;
+pub(super) const FIRST_CONTACT_GRACE_IN_TIMEOUTS: u32 = 5;
 
 /// Connections that fail in closer succession were refused. The transport needs longer to time out.
 const MAX_REFUSAL_INTERVAL: Duration = Duration::from_secs(2);

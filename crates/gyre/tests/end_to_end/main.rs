@@ -2,9 +2,9 @@
 
 mod access;
 mod archive;
-mod changes;
 mod backups;
 mod certificates;
+mod changes;
 mod closed_output;
 mod command_line;
 mod deploy;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::draft::Draft;
 use crate::control::NodeState;
+use crate::control::peer_monitor::FIRST_CONTACT_GRACE_IN_TIMEOUTS;
 use crate::control::tree::get_max_silence;
 use crate::{Instant, NodeId};
 
@@ -58,6 +59,8 @@ struct NodeHistory {
 
 pub(super) struct LivenessPlanner {
     has_started: bool,
+    /// Until then, nodes that have just started may still be making their first connections.
+    first_contact_deadline: Instant,
     /// The leader of the previous term, until [`LINK_HISTORY_WINDOW`] into this one.
     previous_leader: Option<NodeId>,
     histories: BTreeMap<NodeId, NodeHistory>,
@@ -73,6 +76,7 @@ impl LivenessPlanner {
     pub fn new(has_started: bool, previous_leader: Option<NodeId>) -> Self {
         Self {
             has_started,
+            first_contact_deadline: Instant::ZERO,
             previous_leader,
             histories: BTreeMap::new(),
             broken_since: BTreeMap::new(),
@@ -102,13 +106,21 @@ impl LivenessPlanner {
         self.has_started |= is_startup_over(draft);
         let suspects = list_suspects(draft, &links);
         if !self.has_started {
+            self.first_contact_deadline =
+                draft.state.now + draft.settings.failure_timeout * FIRST_CONTACT_GRACE_IN_TIMEOUTS;
             return LivenessVerdict {
                 probe_targets: suspects,
                 is_leader_isolated: false,
             };
         }
         let (is_series, is_leader_lossy) = (self.is_failure_series(), self.is_leader_lossy(draft));
-        evict_unresponsive_nodes(draft, &suspects, &links, is_series, is_leader_lossy);
+        // Right after startup, a witness's probe may date from before the suspect's process ran.
+        let (now, monitor, mut candidates) =
+            (draft.state.now, draft.state.monitor, suspects.clone());
+        candidates.retain(|&node| {
+            now >= self.first_contact_deadline || monitor.is_link_broken(now, node)
+        });
+        evict_unresponsive_nodes(draft, &candidates, &links, is_series, is_leader_lossy);
         let is_leader_isolated = self.resolve_partial_partition(draft, &links);
         self.record_transitions(draft);
         let reference_nodes = list_reference_nodes(draft, &suspects);
