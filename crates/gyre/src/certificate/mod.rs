@@ -173,7 +173,7 @@ async fn list_members(connection: &ConnectionArgs) -> Result<Vec<Member>> {
             certificates: description.certificates.context(WITHOUT_TLS)?,
         })
     };
-    let members = stream::iter(nodes).map(|node| describe_member(node));
+    let members = stream::iter(nodes).map(describe_member);
     members
         .buffered(MAX_CONCURRENT_REQUESTS)
         .try_collect()

@@ -52,7 +52,7 @@ fn every_flipped_bit_of_a_bundle_or_a_data_directory_is_detected() {
         format!("--output={}", bundle_path.display()),
     ];
     let command = InitArguments::parse_from(arguments).command;
-    command.run(&Application::social()).unwrap();
+    command.run(&Application::social(), None).unwrap();
     let bundle = Bundle(&bundle_path);
     create_from_bundle(&node_path, &bundle, 0).unwrap();
 
@@ -70,7 +70,7 @@ fn every_flipped_bit_of_a_bundle_or_a_data_directory_is_detected() {
     for name in ["cluster.json", "authority.json", "nodes/0.json"] {
         assert_every_flip_is_detected(&bundle_path.join(name), || {
             bundle.read_bootstrap_config()?;
-            bundle.read_authority()?;
+            bundle.read_authorities()?;
             bundle.read_credentials(NodeId(0)).map(drop)
         });
     }
