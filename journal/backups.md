@@ -42,6 +42,12 @@ to an empty state. It starts one index later, so such a member receives the stat
 
 The partition count and the hash seed stay, because receipts, event order and each producer's partition depend on them.
 
+## Measurement
+
+One run of a development build on one shared machine: three nodes with 10 million edges, 30,000 events/s, a window of 50 epochs and
+`max_age = "5s"`, so that it pruned throughout. Three backups of 105 to 181 MiB took 0.8 to 1.0 s each, and no event was refused.
+The last was restored from six workers in one group onto ten nodes with `base=2` and `rank=1x2`, which completed a new epoch after 8 s.
+
 ## Not done
 
 Backups are not incremental, and a restore replays the whole retained log.

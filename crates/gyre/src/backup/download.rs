@@ -32,6 +32,7 @@ pub(super) async fn create_backup(
     location: &str,
     max_bytes_per_second: u64,
 ) -> Result<Backup> {
+    let mut is_reserved = false;
     for _ in 0..MAX_ATTEMPT_COUNT {
         let download = Download {
             client,
@@ -43,7 +44,10 @@ pub(super) async fn create_backup(
         let Some((manifest, states)) = download.capture_cluster().await? else {
             continue;
         };
-        let mut backup = Backup::create(location, manifest).await?;
+        let mut backup = Backup::create(location, manifest)?;
+        if !std::mem::replace(&mut is_reserved, true) {
+            backup.reserve_location().await?;
+        }
         // Pruning deletes the oldest data, so all streams start at once and then stay ahead of it.
         let partitions = (states.iter().enumerate())
             .map(|(partition, state)| download.copy_partition(&backup, partition, state));

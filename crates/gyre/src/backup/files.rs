@@ -25,6 +25,8 @@ const FORMAT: FileFormat = FileFormat {
     version: 1,
 };
 const MANIFEST_PATH: &str = "manifest";
+/// An empty file that keeps a second command from overwriting the files of a running one.
+const MARKER_PATH: &str = "started";
 const MAX_CONCURRENT_READS: usize = 8;
 
 /// The delays in seconds before a request to the store is repeated. The S3 client itself gives up
@@ -178,14 +180,23 @@ pub struct Backup {
 
 impl Backup {
     /// Prepares the location `text` for the files of `manifest`.
-    pub(super) async fn create(text: &str, manifest: Manifest) -> Result<Self> {
+    pub(super) fn create(text: &str, manifest: Manifest) -> Result<Self> {
         let location = Location::create(text).context("cannot create the backup's location")?;
+        Ok(Self { location, manifest })
+    }
+
+    /// Marks the location as used, and fails if it already is.
+    pub(super) async fn reserve_location(&self) -> Result<()> {
+        let (location, name) = (&self.location, self.location.name());
         ensure!(
             location.read_file(MANIFEST_PATH).await?.is_none(),
-            "{} already holds a backup; choose another location",
-            location.name()
+            "{name} already holds a backup; choose another location"
         );
-        Ok(Self { location, manifest })
+        ensure!(
+            location.read_file(MARKER_PATH).await?.is_none(),
+            "{name} holds a backup that is running or was interrupted; delete it, or choose another location"
+        );
+        Ok(location.write_file(MARKER_PATH, Bytes::new()).await?)
     }
 
     /// Reads the files back, and then marks the backup as finished.

@@ -14,7 +14,7 @@ const EVENT_RATES: [u64; 3] = [10_000, 100_000, 1_000_000];
 pub fn describe_disk_lifetime(cluster: &ClusterConfig, format: EventFormat) -> String {
     // The first is measured in `journal/log-compression.md`. Users' events are stored as sent.
     let event_bytes = match format {
-        EventFormat::Social => 17,
+        EventFormat::Social => 20,
         EventFormat::Json(_) => 100,
     };
     let view = build_initial_view(cluster);

@@ -263,6 +263,9 @@ fn incomplete_or_damaged_backup_is_refused() {
         fs::write(&path, contents).unwrap();
     }
     run_gyre(cluster.path(), "backup --verify first").unwrap();
+    fs::remove_file(cluster.path().join("first/manifest")).unwrap();
+    let message = run_gyre(cluster.path(), &arguments).unwrap_err();
+    assert!(message.contains("running or was interrupted"), "{message}");
 }
 
 /// A copy of running nodes' directories has subdirectories from different times.
