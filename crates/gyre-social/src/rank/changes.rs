@@ -158,18 +158,28 @@ pub(super) fn decode_changes(
 ) -> Result<(), DecodeError> {
     let mut reader = BitReader::new(bytes);
     while !reader.is_empty() {
-        let length = reader.read_code(0)?;
-        let gap_order = read_bounded(&mut reader, MAX_ORDER)?;
-        let mut next_index = reader.read_code(FIRST_INDEX_ORDER)?;
-        for _ in 0..length {
-            let index = next_index.saturating_add(reader.read_code(gap_order)?);
-            let index = u32::try_from(index).map_err(DecodeError::new)?;
-            let zigzag = reader.read_code(1)?.wrapping_add(1);
-            visit(index, (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64));
-            next_index = u64::from(index) + 1;
-        }
-        reader.skip_padding();
+        decode_chunk(&mut reader, &mut visit)?;
     }
+    Ok(())
+}
+
+/// Passes each change that one call of [`encode_chunk`] wrote to `visit`.
+#[inline(always)]
+pub(super) fn decode_chunk(
+    reader: &mut BitReader,
+    mut visit: impl FnMut(u32, i64),
+) -> Result<(), DecodeError> {
+    let length = reader.read_code(0)?;
+    let gap_order = read_bounded(reader, MAX_ORDER)?;
+    let mut next_index = reader.read_code(FIRST_INDEX_ORDER)?;
+    for _ in 0..length {
+        let index = next_index.saturating_add(reader.read_code(gap_order)?);
+        let index = u32::try_from(index).map_err(DecodeError::new)?;
+        let zigzag = reader.read_code(1)?.wrapping_add(1);
+        visit(index, (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64));
+        next_index = u64::from(index) + 1;
+    }
+    reader.skip_padding();
     Ok(())
 }
 

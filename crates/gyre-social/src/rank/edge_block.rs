@@ -71,6 +71,30 @@ impl EdgeBlock {
             .map(move |&length| (length != LONG).then(|| targets.split_off(..length.into()))?)
     }
 
+    /// Returns a function like [`Self::get_list`] that is faster for many slots. It returns all targets
+    /// from the start of a list, and the length of that list.
+    #[inline]
+    pub fn index_lists<'a>(&'a self) -> impl Fn(usize) -> Option<(&'a [u32], usize)> {
+        let (targets, mut offsets, mut end) = (self.get_targets(), [0; SOURCES_PER_BLOCK], 0);
+        for (offset, &length) in offsets.iter_mut().zip(&self.lengths) {
+            *offset = end;
+            end += u16::from(if length == LONG { 0 } else { length });
+        }
+        move |slot| {
+            let length = self.lengths[slot];
+            (length != LONG).then(|| (&targets[usize::from(offsets[slot])..], length.into()))
+        }
+    }
+
+    /// Prefetches the first kilobyte of targets, which is usually all of them.
+    #[inline]
+    pub fn prefetch_lists(&self) {
+        let targets = self.get_targets();
+        for position in (0..targets.len().min(256)).step_by(16) {
+            prefetch(targets, position);
+        }
+    }
+
     /// Prefetches what an edit of the list at `slot` reads first.
     #[inline]
     pub fn prefetch_edit(&self, slot: usize) {

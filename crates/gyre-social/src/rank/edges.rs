@@ -94,6 +94,45 @@ impl EdgeIndex {
         )
     }
 
+    /// Prefetches what [`Self::visit_lists`] reads.
+    #[inline]
+    pub fn prefetch_lists(&self, block_number: usize) {
+        prefetch(&self.blocks, block_number + PREFETCH_DISTANCE);
+        if let Some(block) = self.blocks.get(block_number) {
+            block.prefetch_lists();
+        }
+    }
+
+    /// Calls `visit` for the slots of a block whose bits are set in `slot_mask`, with the slot, a slice
+    /// that starts with its list at the end of `epoch`, and the length of that list.
+    #[inline]
+    pub fn visit_lists(
+        &self,
+        block_number: usize,
+        mut slot_mask: u64,
+        epoch: Epoch,
+        mut visit: impl FnMut(usize, &[u32], usize),
+    ) {
+        let Some(block) = self.blocks.get(block_number) else {
+            return;
+        };
+        let locate_list = block.index_lists();
+        while slot_mask != 0 {
+            let slot = slot_mask.trailing_zeros() as usize;
+            slot_mask &= slot_mask - 1;
+            if let Some((targets, length)) = locate_list(slot)
+                && !block.may_be_edited_after(slot, epoch, MAX_EPOCHS_IN_FLIGHT as u64)
+            {
+                visit(slot, targets, length);
+            } else {
+                let source = Vertex((block_number * SOURCES_PER_BLOCK + slot) as u32);
+                let (newest_targets, _) = self.get_newest_targets(source, epoch);
+                let targets = self.undo_later_toggles(source, newest_targets, epoch);
+                visit(slot, &targets, targets.len());
+            }
+        }
+    }
+
     /// Turns the newest `list` of `source` into that at the end of `epoch`.
     #[inline(never)]
     pub fn undo_later_toggles<'a>(

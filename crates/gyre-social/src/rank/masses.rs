@@ -183,16 +183,29 @@ impl MassColumn {
         mass
     }
 
+    /// Extends the column with masses of 0 to at least `index_count`.
+    pub fn grow_to(&mut self, index_count: usize) {
+        grow_to(&mut self.cells.cells, index_count);
+    }
+
     /// Keeps all `changes` of one epoch for the next checkpoint.
     pub fn log_changes(&mut self, changes: &Arc<ChangeList>) {
-        if self
-            .snapshot
-            .count_changes(changes.len(), self.cells.cells.len())
-        {
-            self.log.push(changes.clone());
-        } else if changes.len() > 0 {
+        if self.count_changes(changes.len()) {
+            self.append_to_log(changes.clone());
+        }
+    }
+
+    /// Counts the changes of one epoch, and returns whether [`Self::append_to_log`] must follow.
+    pub fn count_changes(&mut self, change_count: usize) -> bool {
+        let is_logged = (self.snapshot).count_changes(change_count, self.cells.cells.len());
+        if !is_logged && change_count > 0 {
             self.log.clear();
         }
+        is_logged
+    }
+
+    pub fn append_to_log(&mut self, changes: Arc<ChangeList>) {
+        self.log.push(changes);
     }
 
     /// Records how far the mass at `index` can move without changing the share.
@@ -267,7 +280,7 @@ fn pack_slack(slack: Slack) -> u8 {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use std::collections::BTreeMap;
 
     use gyre_dataflow::{Iteration, TableId};
@@ -295,6 +308,33 @@ mod tests {
         fits
     }
 
+    /// Adds a checkpoint of `masses` to `records`, and returns the column that they restore.
+    pub fn restore_column(
+        masses: &mut MassColumn,
+        records: &mut BTreeMap<Vec<u8>, Vec<u8>>,
+    ) -> MassColumn {
+        let mut table = TableDelta::new(TableId {
+            operator: String::new(),
+            iteration: Iteration::ROOT,
+            table: 0,
+        });
+        masses.write(&mut table);
+        table.write_all_deferred();
+        for (key, value) in table.entries() {
+            match value {
+                Some(value) => records.insert(key.to_vec(), value.to_vec()),
+                None => records.remove(key),
+            };
+        }
+        let mut restored = MassColumn::default();
+        for (key, value) in records {
+            restored
+                .restore(key, value, masses.cells.cells.len())
+                .unwrap();
+        }
+        restored
+    }
+
     /// Every checkpoint is restored, and the run continues from every seventh restored column.
     #[test]
     fn every_checkpoint_of_a_growing_column_restores_exactly() {
@@ -315,30 +355,13 @@ mod tests {
                 let difference = mass.wrapping_sub(std::mem::replace(&mut expected[index], mass));
                 add_mass(&mut masses, index as u32, difference as i64);
             }
-            let (operator, iteration) = (String::new(), Iteration::ROOT);
-            let mut table = TableDelta::new(TableId {
-                operator,
-                iteration,
-                table: 0,
-            });
-            masses.write(&mut table);
-            table.write_all_deferred();
-            for (key, value) in table.entries() {
-                match value {
-                    Some(value) => records.insert(key.to_vec(), value.to_vec()),
-                    None => records.remove(key),
-                };
-            }
+            let restored = restore_column(&mut masses, &mut records);
             assert!(
                 records.len() < 60,
                 "step {step} leaves {} records",
                 records.len()
             );
 
-            let mut restored = MassColumn::default();
-            for (key, value) in &records {
-                restored.restore(key, value, expected.len()).unwrap();
-            }
             let actual =
                 Vec::from_iter((0..expected.len()).map(|index| restored.get(index as u32)));
             assert!(actual == expected, "step {step}");

@@ -49,27 +49,53 @@ pub(super) struct MassReport {
     /// The last of those iterations.
     pub iteration: u32,
     /// By local index. Only their sums are deterministic, because a restore forgets the slack.
-    pub changes: Arc<ChangeList>,
+    pub changes: ReportedChanges,
+}
+
+/// The changes of a [`MassReport`], in the form in which they were produced.
+#[derive(Clone, Debug)]
+pub(super) enum ReportedChanges {
+    List(Arc<ChangeList>),
+    /// What [`encode_lists`] would write for the list.
+    Encoded(bytes::Bytes),
+}
+
+impl ReportedChanges {
+    pub fn to_list(&self) -> Arc<ChangeList> {
+        match self {
+            Self::List(list) => list.clone(),
+            Self::Encoded(bytes) => {
+                decode_list(bytes).expect("rank.propagate writes valid changes")
+            }
+        }
+    }
+}
+
+fn decode_list(bytes: &[u8]) -> Result<Arc<ChangeList>, DecodeError> {
+    let mut list = ChangeList::with_capacity(bytes.len());
+    decode_changes(bytes, |index, difference| list.push(index, difference))?;
+    Ok(Arc::new(list))
 }
 
 impl Message for MassReport {
     fn encode(&self, bytes: &mut Vec<u8>) {
-        let mut changes = Vec::new();
-        encode_lists(&[&self.changes], &mut changes);
-        let changes = bytes::Bytes::from(changes);
+        let changes = match &self.changes {
+            ReportedChanges::List(list) => {
+                let mut changes = Vec::new();
+                encode_lists(&[list], &mut changes);
+                changes.into()
+            }
+            ReportedChanges::Encoded(changes) => changes.clone(),
+        };
         codec::encode_into(&(self.base_worker, self.iteration, changes), bytes);
     }
 
     fn decode(bytes: &mut &[u8]) -> Result<Self, DecodeError> {
-        let (base_worker, iteration, encoded_changes): (_, _, &[u8]) = codec::decode_next(bytes)?;
-        let mut changes = ChangeList::with_capacity(encoded_changes.len());
-        decode_changes(encoded_changes, |index, difference| {
-            changes.push(index, difference)
-        })?;
+        let (base_worker, iteration, changes): (_, _, &[u8]) = codec::decode_next(bytes)?;
         Ok(Self {
             base_worker,
             iteration,
-            changes: Arc::new(changes),
+            changes: ReportedChanges::List(decode_list(changes)?),
         })
     }
 }

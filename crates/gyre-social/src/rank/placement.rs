@@ -41,7 +41,10 @@ pub(super) struct Placement {
 
 impl Placement {
     pub fn new(dataflow: &Dataflow, region: &Scope) -> Self {
-        let (base_width, width) = (dataflow.worker_count(), region.partitioner().worker_count());
+        Self::from_widths(dataflow.worker_count(), region.partitioner().worker_count())
+    }
+
+    pub fn from_widths(base_width: usize, width: usize) -> Self {
         assert!(
             width <= base_width,
             "a rank group of width {width} exceeds base_width {base_width}"

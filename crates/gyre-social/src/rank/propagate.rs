@@ -12,8 +12,10 @@ use gyre_model::RankSettings;
 use super::changes::{ChangeList, consolidate_lists};
 use super::edit::SharedRankGraph;
 use super::masses::MassColumn;
-use super::messages::{MassReport, ShareBatch};
+use super::message_sums::MessageSums;
+use super::messages::{MassReport, ReportedChanges, ShareBatch};
 use super::placement::Placement;
+use super::report_writer::ReportWriter;
 use super::share_writer::ShareWriter;
 use super::sources::EpochEdits;
 use super::step::{Step, StepBuffers};
@@ -22,11 +24,18 @@ use super::step::{Step, StepBuffers};
 /// report costs a packet per base worker.
 const REPORT_INTERVAL: usize = 4;
 
-/// The mass changes of one worker up to `iteration` that it has not reported before.
+/// A large iteration is dense if it receives a byte of shares for this many accounts, or more.
+const MAX_DENSE_ACCOUNTS_PER_BYTE: usize = 8;
+
+/// The mass changes of one worker that it has not reported before.
 #[derive(Clone)]
-struct UnsplitReport {
-    iteration: u32,
-    lists: Vec<Arc<ChangeList>>,
+enum Report {
+    /// Those up to `iteration`, which are split outside the loop.
+    Unsplit {
+        iteration: u32,
+        lists: Vec<Arc<ChangeList>>,
+    },
+    Split(Vec<MassReport>),
 }
 
 /// Builds the body of `rank_loop` in `region`, and returns the changes of all masses.
@@ -76,48 +85,43 @@ pub(super) fn build(
             .enumerate()
             .map(create_stage)
             .collect(),
-        min_reported_share_bytes: region.part_bytes() / 4,
+        min_large_share_bytes: region.part_bytes().div_ceil(4),
         unreported_lists: BTreeMap::new(),
         buffers: StepBuffers::default(),
+        message_sums: None,
+        newest_dense_epoch: 0,
         share_writer: ShareWriter::new(region.partitioner().worker_count()),
     };
     builder.build(operator);
 
     share_feedback.connect(&shares, Route::to(|batch: &ShareBatch| batch.worker));
-    (reports.leave()).flat_map(move |report| split_report(report, placement, worker))
+    reports.leave().flat_map(move |report| match report {
+        Report::Unsplit { iteration, lists } => split_report(iteration, &lists, placement, worker),
+        Report::Split(reports) => reports,
+    })
 }
 
-/// Returns one report for each base worker of `rank_worker`.
-fn split_report(
-    report: UnsplitReport,
+/// Returns one report of the sums of `lists` for each base worker of `rank_worker`.
+pub(super) fn split_report(
+    iteration: u32,
+    lists: &[Arc<ChangeList>],
     placement: Placement,
     rank_worker: usize,
 ) -> Vec<MassReport> {
-    let UnsplitReport {
-        iteration,
-        mut lists,
-    } = report;
-    let base_workers = placement.list_base_workers(rank_worker);
-    if lists.len() > 1 || !placement.has_equal_widths() {
-        let capacity = lists.iter().map(|list| list.len()).sum::<usize>() / base_workers.len();
-        let create_part = |_| ChangeList::with_capacity(capacity);
-        let mut parts = Vec::from_iter((0..base_workers.len()).map(create_part));
-        // The parts are then sorted, which their encoding detects.
-        consolidate_lists(&Vec::from_iter(lists.iter().map(Arc::as_ref)), |changes| {
-            for change in changes {
-                let (position, index) = placement.split_index(change.index);
-                parts[position].push(index, change.difference);
-            }
-        });
-        lists = parts.into_iter().map(Arc::new).collect();
-    }
-    (base_workers.zip(lists))
-        .map(|(base_worker, changes)| MassReport {
-            base_worker,
+    if let [list] = lists
+        && placement.has_equal_widths()
+    {
+        return vec![MassReport {
+            base_worker: rank_worker,
             iteration,
-            changes,
-        })
-        .collect()
+            changes: ReportedChanges::List(list.clone()),
+        }];
+    }
+    let change_count = lists.iter().map(|list| list.len()).sum();
+    let mut writer = ReportWriter::new(placement, rank_worker, change_count);
+    let lists = Vec::from_iter(lists.iter().map(Arc::as_ref));
+    consolidate_lists(&lists, |changes| writer.extend(changes));
+    writer.finish(iteration)
 }
 
 /// The state of one iteration.
@@ -135,13 +139,17 @@ struct Propagate {
     seed_masses: Input<(u32, u64)>,
     shares: Input<ShareBatch>,
     share_output: Output<ShareBatch>,
-    report_output: Output<UnsplitReport>,
+    report_output: Output<Report>,
     /// The iterations of this worker's group.
     stages: BTreeMap<u32, Stage>,
-    /// An iteration that receives this many bytes of shares is reported at once, to bound the memory.
-    min_reported_share_bytes: usize,
+    /// An iteration that receives this many bytes of shares is *large*. It is reported at once, to bound
+    /// the memory, and by itself, so that the reports do not depend on whether it is dense.
+    min_large_share_bytes: usize,
     unreported_lists: BTreeMap<Epoch, Vec<Arc<ChangeList>>>,
     buffers: StepBuffers,
+    /// The working memory of dense iterations, which is kept through `newest_dense_epoch`.
+    message_sums: Option<MessageSums>,
+    newest_dense_epoch: Epoch,
     share_writer: ShareWriter,
 }
 
@@ -154,6 +162,12 @@ impl Operator for Propagate {
             .sources
             .get_edits(epoch)
             .filter(|_| !is_last_iteration);
+        if self.message_sums.is_some()
+            && epoch > self.newest_dense_epoch
+            && self.stages.keys().next_back() == Some(&iteration)
+        {
+            self.message_sums = None;
+        }
         let stage = (self.stages.get_mut(&iteration)).expect("the group runs this iteration");
         let mut step = Step {
             graph,
@@ -171,27 +185,32 @@ impl Operator for Propagate {
             buffers: &mut self.buffers,
             share_writer: &mut self.share_writer,
         };
-        step.touch_edited_accounts();
-        for (index, mass) in self.seed_masses.take(context) {
-            step.assign_mass(index, mass);
-        }
-        let shares = self.shares.take(context);
-        step.receive_batches(&shares);
-        step.compare_shares();
-        self.share_output.send_all(self.share_writer.take_batches());
-
-        let mass_changes = &mut self.buffers.mass_changes;
-        let changes = Arc::new(mass_changes.clone());
-        mass_changes.clear();
-        stage.masses.log_changes(&changes);
-        let mut lists = self.unreported_lists.remove(&epoch).unwrap_or_default();
-        lists.push(changes);
+        let (seed_masses, shares) = (self.seed_masses.take(context), self.shares.take(context));
         let share_byte_count: usize = shares.iter().map(|batch| batch.bytes.len()).sum();
-        if stage.is_reported || share_byte_count >= self.min_reported_share_bytes {
-            self.report_output.send(UnsplitReport { iteration, lists });
-        } else {
-            self.unreported_lists.insert(epoch, lists);
+        let is_large = share_byte_count >= self.min_large_share_bytes;
+        let mut lists = self.unreported_lists.remove(&epoch).unwrap_or_default();
+        if is_large && !lists.is_empty() {
+            let lists = std::mem::take(&mut lists);
+            self.report_output
+                .send(Report::Unsplit { iteration, lists });
         }
+        let index_count = graph.sources.index_count();
+        // Only iteration 0 has seed masses, and it has no shares.
+        if is_large && share_byte_count >= index_count / MAX_DENSE_ACCOUNTS_PER_BYTE {
+            self.newest_dense_epoch = self.newest_dense_epoch.max(epoch);
+            let sums = (self.message_sums).get_or_insert_with(|| MessageSums::new(index_count));
+            self.report_output
+                .send(Report::Split(step.run_dense(&shares, sums)));
+        } else {
+            lists.push(step.run_sparse(&seed_masses, &shares));
+            if stage.is_reported || is_large {
+                self.report_output
+                    .send(Report::Unsplit { iteration, lists });
+            } else {
+                self.unreported_lists.insert(epoch, lists);
+            }
+        }
+        self.share_output.send_all(self.share_writer.take_batches());
     }
 
     fn checkpoint(&mut self, iteration: Iteration, writer: &mut StateWriter) {

@@ -160,8 +160,9 @@ impl RankResults {
     pub(super) fn add_report(&mut self, epoch: Epoch, report: &MassReport) {
         let pending = self.pending_epochs.entry(epoch).or_default();
         pending.iteration = pending.iteration.max(report.iteration);
-        pending.changes.push(report.changes.clone());
-        pending.change_count += report.changes.len();
+        let changes = report.changes.to_list();
+        pending.change_count += changes.len();
+        pending.changes.push(changes);
         if pending.change_count > MIN_SUMMED_CHANGE_COUNT.max(2 * pending.changes[0].len()) {
             let mut sums = ChangeList::default();
             pending.consolidate(|changes| {

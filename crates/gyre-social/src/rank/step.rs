@@ -2,6 +2,12 @@
 //!
 //! The work is split into passes over short lists, so that each pass can prefetch what the next reads.
 
+mod dense;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
 use gyre_dataflow::Epoch;
 use gyre_model::AccountId;
 
@@ -54,7 +60,7 @@ pub(super) struct StepBuffers {
     /// The messages that have not been added to the masses.
     messages: Vec<SmallChange>,
     /// The changes that a step made to the masses, by rank index.
-    pub mass_changes: ChangeList,
+    mass_changes: ChangeList,
 }
 
 /// The state that one iteration of one epoch reads and writes.
@@ -73,8 +79,27 @@ pub(super) struct Step<'a> {
 }
 
 impl<'a> Step<'a> {
+    /// Runs the whole iteration at a cost proportional to its messages, and logs and returns its mass
+    /// changes.
+    pub fn run_sparse(
+        &mut self,
+        seed_masses: &[(u32, u64)],
+        batches: &[ShareBatch],
+    ) -> Arc<ChangeList> {
+        self.touch_edited_accounts();
+        for &(index, mass) in seed_masses {
+            self.assign_mass(index, mass);
+        }
+        self.receive_batches(batches);
+        self.compare_shares();
+        let changes = Arc::new(self.buffers.mass_changes.clone());
+        self.buffers.mass_changes.clear();
+        self.masses.log_changes(&changes);
+        changes
+    }
+
     /// Starts the iteration. Its accounts with changed out-edges need no message to be visited.
-    pub fn touch_edited_accounts(&mut self) {
+    fn touch_edited_accounts(&mut self) {
         let mut lookahead = Lookahead::new(&self.edits.sources);
         for edit in &self.edits.sources {
             lookahead.advance(|later| self.masses.prefetch(later.index));
@@ -85,13 +110,13 @@ impl<'a> Step<'a> {
     }
 
     /// Sets the mass of the account at `index`.
-    pub fn assign_mass(&mut self, index: u32, mass: u64) {
+    fn assign_mass(&mut self, index: u32, mass: u64) {
         self.add_large_message(index, mass.wrapping_sub(self.masses.get(index)) as i64);
     }
 
     /// Adds the corrections of `batches` to the masses, and each changed share to the masses of the
     /// local accounts that its source follows.
-    pub fn receive_batches(&mut self, batches: &[ShareBatch]) {
+    fn receive_batches(&mut self, batches: &[ShareBatch]) {
         let mut shares = Vec::with_capacity(2 * SHARE_CHUNK_LENGTH);
         let mut lists = Vec::with_capacity(SHARE_CHUNK_LENGTH);
         for batch in batches {
@@ -204,7 +229,7 @@ impl<'a> Step<'a> {
     ///
     /// An added edge gets the previous share by a correction, and a removed edge loses it.
     /// After that, every edge of the account's current list needs the same difference.
-    pub fn compare_shares(&mut self) {
+    fn compare_shares(&mut self) {
         self.add_messages();
         self.finish_edited_accounts();
         self.share_writer.encode_shares();
@@ -279,11 +304,24 @@ impl<'a> Step<'a> {
     ) {
         self.buffers.touched_indexes.remove(index);
         let mass = self.masses.get(index);
-        let (share, slack) = function.evaluate(mass);
-        self.masses.set_slack(index, slack);
         if mass != previous_mass {
             (self.buffers.mass_changes).push(index, mass.wrapping_sub(previous_mass) as i64);
         }
+        self.update_share(index, mass, previous_share, function, fan_out);
+    }
+
+    /// Stores the slack of the final `mass` at `index`, and passes its share on if that changed.
+    #[inline(always)]
+    fn update_share(
+        &mut self,
+        index: u32,
+        mass: u64,
+        previous_share: u64,
+        function: ShareFunction,
+        fan_out: FanOut,
+    ) {
+        let (share, slack) = function.evaluate(mass);
+        self.masses.set_slack(index, slack);
         if share != previous_share {
             let vertex = self.placement.get_vertex(self.worker, index);
             let difference = share.wrapping_sub(previous_share) as i64;

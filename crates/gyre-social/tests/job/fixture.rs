@@ -1,6 +1,7 @@
 //! A test cluster paired with the reference.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZero;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
@@ -49,11 +50,21 @@ impl Fixture {
     }
 
     pub fn with_layout(settings: &JobSettings, layout: WorkerLayout, schedule_seed: u64) -> Self {
+        Self::with_part_bytes(settings, layout, schedule_seed, None)
+    }
+
+    /// With few `part_bytes`, small epochs are split into parts and run dense rank iterations.
+    pub fn with_part_bytes(
+        settings: &JobSettings,
+        layout: WorkerLayout,
+        schedule_seed: u64,
+        part_bytes: Option<NonZero<usize>>,
+    ) -> Self {
         Self {
             worker_count: layout.worker_count(),
             used_partition_count: layout.base_worker_count(),
             cluster: TestCluster::new(
-                Arc::new(SocialJob::new(settings.clone())),
+                Arc::new(SocialJob::new(settings.clone()).with_part_bytes(part_bytes)),
                 layout,
                 schedule_seed,
             ),

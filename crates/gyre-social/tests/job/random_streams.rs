@@ -1,5 +1,7 @@
 //! Random streams, settings, layouts, schedules and failures.
 
+use std::num::NonZero;
+
 use gyre_dataflow::{Grid, WorkerLayout};
 use gyre_model::{AccountId, Event, JobSettings};
 use gyre_social::{communities, rank};
@@ -12,6 +14,7 @@ const GRIDS: [&[usize]; 6] = [&[1], &[2], &[3], &[5], &[3, 2], &[2, 2, 2]];
 
 struct Case {
     settings: JobSettings,
+    part_bytes: Option<NonZero<usize>>,
     accounts: Vec<AccountId>,
     epochs: Vec<Vec<Event>>,
 }
@@ -55,6 +58,7 @@ fn generate_case(random: &mut StdRng) -> Case {
     });
     Case {
         epochs: epochs.collect(),
+        part_bytes: NonZero::new(*[0, 0, 1, 40].choose(random).unwrap()),
         settings,
         accounts,
     }
@@ -78,7 +82,12 @@ fn run_case(
     has_failures: bool,
     random: &mut StdRng,
 ) -> Fixture {
-    let mut fixture = Fixture::with_layout(&case.settings, layout.clone(), random.random());
+    let mut fixture = Fixture::with_part_bytes(
+        &case.settings,
+        layout.clone(),
+        random.random(),
+        case.part_bytes,
+    );
     fixture.cluster.set_checkpoint_interval(2);
     for events in &case.epochs {
         fixture.push_epoch(events);

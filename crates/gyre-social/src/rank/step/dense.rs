@@ -1,0 +1,166 @@
+//! An iteration that reaches a large part of the accounts, as in a load or a rescale.
+//!
+//! It reads the edges once in the order of their sources and sums the messages in an array. One
+//! ascending scan of that array then updates the masses and encodes the output, so nothing is sorted.
+//! The output has the same bytes as that of a sparse iteration.
+
+use std::sync::Arc;
+
+use gyre_dataflow::codec::BitReader;
+
+use super::Step;
+use crate::rank::changes::{Change, ChangeList, decode_chunk};
+use crate::rank::edge_block::SOURCES_PER_BLOCK;
+use crate::rank::message_sums::MessageSums;
+use crate::rank::messages::{MassReport, ShareBatch};
+use crate::rank::report_writer::ReportWriter;
+use crate::state::Lookahead;
+
+/// The number of consecutive edge blocks whose shares are gathered from all batches together.
+const BLOCKS_PER_WINDOW: usize = 256;
+const SOURCES_PER_WINDOW: usize = BLOCKS_PER_WINDOW * SOURCES_PER_BLOCK;
+
+/// The number of blocks by which the prefetch of their targets leads.
+const BLOCK_PREFETCH_DISTANCE: usize = 4;
+
+/// A position in the changed shares of a batch.
+struct ShareCursor<'a> {
+    reader: BitReader<'a>,
+    chunk: Vec<Change>,
+    position: usize,
+}
+
+impl<'a> ShareCursor<'a> {
+    fn new(batch: &'a ShareBatch) -> Self {
+        Self {
+            reader: BitReader::new(&batch.bytes[batch.share_offset..]),
+            chunk: Vec::new(),
+            position: 0,
+        }
+    }
+
+    #[inline]
+    fn peek_share(&mut self) -> Option<Change> {
+        if self.position == self.chunk.len() {
+            self.read_chunk();
+        }
+        self.chunk.get(self.position).copied()
+    }
+
+    #[inline(never)]
+    fn read_chunk(&mut self) {
+        self.chunk.clear();
+        self.position = 0;
+        if !self.reader.is_empty() {
+            let push_share = |index, difference| self.chunk.push(Change { index, difference });
+            decode_chunk(&mut self.reader, push_share)
+                .expect("rank.propagate writes valid changes");
+        }
+    }
+}
+
+impl Step<'_> {
+    /// Runs the whole iteration on `batches`, logs its mass changes, and returns their reports.
+    /// All `sums` are 0 before and after.
+    pub fn run_dense(&mut self, batches: &[ShareBatch], sums: &mut MessageSums) -> Vec<MassReport> {
+        for batch in batches {
+            batch
+                .read_corrections(|index, difference| sums.push_messages(&[index], 1, difference))
+                .expect("rank.propagate writes valid corrections");
+        }
+        self.sum_shares(batches, sums);
+        sums.flush_messages();
+        self.masses.grow_to(sums.index_count());
+
+        self.touch_edited_accounts();
+        for edit in &self.edits.sources {
+            (self.masses).add_beyond_slack(edit.index, sums.get(edit.index));
+        }
+        self.compare_shares();
+        // `sums` still has the changes of the edited accounts.
+        self.buffers.mass_changes.clear();
+        self.apply_sums(sums)
+    }
+
+    /// Adds each changed share of `batches` to the `sums` of the accounts that its source follows.
+    #[inline(never)]
+    fn sum_shares(&self, batches: &[ShareBatch], sums: &mut MessageSums) {
+        let edges = &self.graph.edges;
+        let mut cursors = Vec::from_iter(batches.iter().map(ShareCursor::new));
+        let (mut differences, mut start) = (vec![0; SOURCES_PER_WINDOW], 0);
+        // A batch has two ascending runs. A cursor that starts its second waits for the next pass.
+        while let Some(source) = (cursors.iter_mut())
+            .filter_map(|cursor| Some(cursor.peek_share()?.index as usize))
+            .min_by_key(|source| source.wrapping_sub(start))
+        {
+            let first_block = source / SOURCES_PER_BLOCK;
+            start = first_block * SOURCES_PER_BLOCK;
+            let mut slot_masks = [0_u64; BLOCKS_PER_WINDOW];
+            for cursor in &mut cursors {
+                while let Some(share) = cursor.peek_share()
+                    && let offset = (share.index as usize).wrapping_sub(start)
+                    && offset < SOURCES_PER_WINDOW
+                {
+                    // No source occurs twice in the batches of one iteration.
+                    differences[offset] = share.difference;
+                    slot_masks[offset / SOURCES_PER_BLOCK] |= 1 << (offset % SOURCES_PER_BLOCK);
+                    cursor.position += 1;
+                }
+            }
+            let blocks = (0..BLOCKS_PER_WINDOW).filter(|&block| slot_masks[block] != 0);
+            let mut lookahead = Lookahead::with_distance(blocks.clone(), BLOCK_PREFETCH_DISTANCE);
+            for block in blocks {
+                lookahead.advance(|later| edges.prefetch_lists(first_block + later));
+                let differences = &differences[block * SOURCES_PER_BLOCK..];
+                edges.visit_lists(
+                    first_block + block,
+                    slot_masks[block],
+                    self.epoch,
+                    #[inline(always)]
+                    |slot, targets, length| sums.push_messages(targets, length, differences[slot]),
+                );
+            }
+        }
+    }
+
+    /// Finishes the accounts whose out-edges did not change, and logs and reports all `sums`.
+    #[inline(never)]
+    fn apply_sums(&mut self, sums: &mut MessageSums) -> Vec<MassReport> {
+        let change_count = sums.count_changes();
+        let mut report_writer = ReportWriter::new(self.placement, self.worker, change_count);
+        let mut logged_changes = (self.masses.count_changes(change_count))
+            .then(|| ChangeList::with_capacity(change_count));
+        let mut edited_indexes = self.edits.sources.iter().map(|edit| edit.index).peekable();
+        sums.drain_changes(|changes| {
+            let mut lookahead = Lookahead::new(changes);
+            for &change in changes {
+                lookahead.advance(|later| self.graph.sources.prefetch(later.index));
+                while edited_indexes.next_if(|&it| it < change.index).is_some() {}
+                if edited_indexes.peek() != Some(&change.index) {
+                    self.apply_sum(change);
+                }
+            }
+            report_writer.extend(changes);
+            if let Some(list) = &mut logged_changes {
+                (changes.iter()).for_each(|change| list.push(change.index, change.difference));
+            }
+        });
+        if let Some(list) = logged_changes {
+            self.masses.append_to_log(Arc::new(list));
+        }
+        report_writer.finish(self.iteration)
+    }
+
+    #[inline(always)]
+    fn apply_sum(&mut self, Change { index, difference }: Change) {
+        let (id, fan_out) = self.graph.sources.get(index, self.epoch);
+        let function = self.create_share_function(id, fan_out);
+        let previous_mass = self.masses.add_beyond_slack(index, difference);
+        let previous_share = match previous_mass {
+            0 => 0,
+            mass => function.evaluate(mass).0,
+        };
+        let mass = previous_mass.wrapping_add_signed(difference);
+        self.update_share(index, mass, previous_share, function, fan_out);
+    }
+}
