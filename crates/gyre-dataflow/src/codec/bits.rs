@@ -9,9 +9,17 @@ use super::DecodeError;
 /// The number of bits that one unaligned 64-bit access covers at any bit offset.
 const WORD_BITS: u32 = 56;
 
-#[inline]
-fn keep_low_bits(word: u64, bit_count: u32) -> u64 {
-    word & ((1 << bit_count) - 1)
+/// Returns the value and the length of the code at the start of `word`. The value is valid if the
+/// length is at most [`WORD_BITS`].
+#[inline(always)]
+fn parse_code(word: u64, order: u32) -> (u64, u32) {
+    let zero_count = word.trailing_zeros();
+    let leading_bit = 1_u64.wrapping_shl(zero_count + order);
+    let suffix = word.wrapping_shr(zero_count + 1) & (leading_bit - 1);
+    (
+        (suffix | leading_bit).wrapping_sub(1 << order),
+        2 * zero_count + 1 + order,
+    )
 }
 
 /// Returns the bits and the length of a code. The bits are valid if the length is at most [`WORD_BITS`].
@@ -142,6 +150,7 @@ impl Drop for BitWriter<'_> {
 }
 
 /// Reads the codes of a [`BitWriter`].
+#[derive(Clone)]
 pub struct BitReader<'a> {
     bytes: &'a [u8],
     bit_position: usize,
@@ -172,10 +181,7 @@ impl<'a> BitReader<'a> {
     /// Reads a code that was written at `order`.
     #[inline(always)]
     pub fn read_code(&mut self, order: u32) -> Result<u64, DecodeError> {
-        let word = self.peek_word();
-        let zero_count = word.trailing_zeros();
-        let suffix_length = zero_count + order;
-        let bit_count = zero_count + 1 + suffix_length;
+        let (value, bit_count) = parse_code(self.peek_word(), order);
         let end_position = self.bit_position + bit_count as usize;
         if bit_count > WORD_BITS || end_position > 8 * self.bytes.len() {
             let value;
@@ -183,8 +189,23 @@ impl<'a> BitReader<'a> {
             return Ok(value);
         }
         self.bit_position = end_position;
-        let suffix = keep_low_bits(word >> (zero_count + 1), suffix_length);
-        Ok((suffix | 1 << suffix_length) - (1 << order))
+        Ok(value)
+    }
+
+    /// Reads two codes that were written at `orders`, usually with one load.
+    #[inline(always)]
+    pub fn read_code_pair(&mut self, orders: [u32; 2]) -> Result<[u64; 2], DecodeError> {
+        let word = self.peek_word();
+        let (first, first_count) = parse_code(word, orders[0]);
+        let (second, second_count) = parse_code(word.wrapping_shr(first_count), orders[1]);
+        let bit_count = first_count + second_count;
+        let end_position = self.bit_position + bit_count as usize;
+        if bit_count > WORD_BITS || end_position > 8 * self.bytes.len() {
+            std::hint::cold_path();
+            return Ok([self.read_code(orders[0])?, self.read_code(orders[1])?]);
+        }
+        self.bit_position = end_position;
+        Ok([first, second])
     }
 
     /// Returns at least the next [`WORD_BITS`] bits, with zeros beyond the end.
@@ -253,6 +274,8 @@ mod tests {
             pair.iter().for_each(|&(value, order)| writer.write_code(value, order));
             values.iter().for_each(|&value| writer.write_code(value.into(), order));
             drop(writer);
+            let orders = pair.map(|(_, order)| order);
+            prop_assert_eq!(BitReader::new(&actual).read_code_pair(orders), Ok(pair.map(|(value, _)| value)));
             prop_assert_eq!(actual, expected);
         }
 

@@ -173,9 +173,9 @@ pub(super) fn decode_chunk(
     let gap_order = read_bounded(reader, MAX_ORDER)?;
     let mut next_index = reader.read_code(FIRST_INDEX_ORDER)?;
     for _ in 0..length {
-        let index = next_index.saturating_add(reader.read_code(gap_order)?);
-        let index = u32::try_from(index).map_err(DecodeError::new)?;
-        let zigzag = reader.read_code(1)?.wrapping_add(1);
+        let [gap, code] = reader.read_code_pair([gap_order, 1])?;
+        let index = u32::try_from(next_index.saturating_add(gap)).map_err(DecodeError::new)?;
+        let zigzag = code.wrapping_add(1);
         visit(index, (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64));
         next_index = u64::from(index) + 1;
     }

@@ -86,11 +86,11 @@ impl EdgeBlock {
         }
     }
 
-    /// Prefetches the first kilobyte of targets, which is usually all of them.
+    /// Prefetches the first two kilobytes of targets, which is usually all of them.
     #[inline]
     pub fn prefetch_lists(&self) {
         let targets = self.get_targets();
-        for position in (0..targets.len().min(256)).step_by(16) {
+        for position in (0..targets.len().min(512) + 15).step_by(16) {
             prefetch(targets, position);
         }
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use gyre_dataflow::codec::BitReader;
 
 use super::Step;
-use crate::rank::changes::{Change, ChangeList, decode_chunk};
+use crate::rank::changes::{CHUNK_LENGTH, Change, ChangeList, decode_chunk};
 use crate::rank::edge_block::SOURCES_PER_BLOCK;
 use crate::rank::message_sums::MessageSums;
 use crate::rank::messages::{MassReport, ShareBatch};
@@ -21,7 +21,7 @@ const BLOCKS_PER_WINDOW: usize = 256;
 const SOURCES_PER_WINDOW: usize = BLOCKS_PER_WINDOW * SOURCES_PER_BLOCK;
 
 /// The number of blocks by which the prefetch of their targets leads.
-const BLOCK_PREFETCH_DISTANCE: usize = 4;
+const BLOCK_PREFETCH_DISTANCE: usize = 6;
 
 /// A position in the changed shares of a batch.
 struct ShareCursor<'a> {
@@ -47,15 +47,38 @@ impl<'a> ShareCursor<'a> {
         self.chunk.get(self.position).copied()
     }
 
+    /// Passes the next shares to `visit` while their sources are in the window at `start`, each with
+    /// the offset of its source from `start`.
+    #[inline]
+    fn read_window(&mut self, start: usize, mut visit: impl FnMut(usize, i64)) {
+        while self.peek_share().is_some() {
+            for (position, share) in self.chunk.iter().enumerate().skip(self.position) {
+                let offset = (share.index as usize).wrapping_sub(start);
+                if offset >= SOURCES_PER_WINDOW {
+                    self.position = position;
+                    return;
+                }
+                visit(offset, share.difference);
+            }
+            self.read_chunk();
+        }
+    }
+
     #[inline(never)]
     fn read_chunk(&mut self) {
-        self.chunk.clear();
-        self.position = 0;
-        if !self.reader.is_empty() {
-            let push_share = |index, difference| self.chunk.push(Change { index, difference });
-            decode_chunk(&mut self.reader, push_share)
-                .expect("rank.propagate writes valid changes");
+        // Local variables stay in registers, where fields would be stored after each code.
+        let (mut reader, mut length) = (self.reader.clone(), 0);
+        if !reader.is_empty() {
+            self.chunk.resize(CHUNK_LENGTH, Change::default());
+            let chunk = &mut self.chunk[..];
+            let push_share = |index, difference| {
+                chunk[length] = Change { index, difference };
+                length += 1;
+            };
+            decode_chunk(&mut reader, push_share).expect("rank.propagate writes valid changes");
         }
+        self.chunk.truncate(length);
+        (self.reader, self.position) = (reader, 0);
     }
 }
 
@@ -97,15 +120,11 @@ impl Step<'_> {
             start = first_block * SOURCES_PER_BLOCK;
             let mut slot_masks = [0_u64; BLOCKS_PER_WINDOW];
             for cursor in &mut cursors {
-                while let Some(share) = cursor.peek_share()
-                    && let offset = (share.index as usize).wrapping_sub(start)
-                    && offset < SOURCES_PER_WINDOW
-                {
+                cursor.read_window(start, |offset, difference| {
                     // No source occurs twice in the batches of one iteration.
-                    differences[offset] = share.difference;
+                    differences[offset] = difference;
                     slot_masks[offset / SOURCES_PER_BLOCK] |= 1 << (offset % SOURCES_PER_BLOCK);
-                    cursor.position += 1;
-                }
+                });
             }
             let blocks = (0..BLOCKS_PER_WINDOW).filter(|&block| slot_masks[block] != 0);
             let mut lookahead = Lookahead::with_distance(blocks.clone(), BLOCK_PREFETCH_DISTANCE);
