@@ -9,7 +9,7 @@ use hashbrown::HashMap;
 
 use super::delta::read_toggled_edges;
 use super::edge_block::{BlockEditor, EdgeBlock, SOURCES_PER_BLOCK};
-use super::radix_sort::sort_by_radix;
+use super::radix_sort::sort_with_buffer;
 use crate::graph::{Direction, Graph, Vertex};
 use crate::state::{
     Decoder, Lookahead, PREFETCH_DISTANCE, RollingSnapshot, SnapshotRecord, append_list,
@@ -34,8 +34,8 @@ fn get_source(toggle: Toggle) -> u32 {
     (toggle >> u32::BITS) as u32
 }
 
-fn sort_by_source(toggles: &mut Vec<Toggle>) {
-    sort_by_radix(toggles, |&toggle| get_source(toggle));
+fn sort_by_source(toggles: &mut Vec<Toggle>, buffer: &mut Vec<Toggle>) {
+    sort_with_buffer(toggles, buffer, |&toggle| get_source(toggle));
 }
 
 /// Returns the block and the slot of `source`.
@@ -54,6 +54,8 @@ pub(super) struct EdgeIndex {
     long_lists: HashMap<u32, Arc<[u32]>>,
     /// The toggles of the current epoch that have not been applied.
     buffered_toggles: Vec<Toggle>,
+    /// Working memory that the parts of a large epoch reuse, because new pages are expensive.
+    sort_buffer: Vec<Toggle>,
     /// The toggles of each epoch after `oldest_epoch`, sorted by source. The oldest epoch is first.
     recent_toggles: VecDeque<(Epoch, Vec<Toggle>)>,
     /// The oldest epoch that may still be read.
@@ -68,6 +70,7 @@ impl EdgeIndex {
             blocks: Vec::new(),
             long_lists: HashMap::new(),
             buffered_toggles: Vec::new(),
+            sort_buffer: Vec::new(),
             recent_toggles: VecDeque::new(),
             oldest_epoch: None,
             snapshot: is_checkpointed.then(|| RollingSnapshot::new(4)),
@@ -171,19 +174,27 @@ impl EdgeIndex {
             );
         }
         if toggles.len() >= MAX_BUFFERED_TOGGLES {
-            self.apply_buffered_toggles(epoch);
+            self.apply_part(epoch);
         }
     }
 
     pub fn apply_buffered_toggles(&mut self, epoch: Epoch) {
+        self.apply_part(epoch);
+        (self.buffered_toggles, self.sort_buffer) = (Vec::new(), Vec::new());
+    }
+
+    fn apply_part(&mut self, epoch: Epoch) {
         let mut toggles = std::mem::take(&mut self.buffered_toggles);
-        sort_by_source(&mut toggles);
+        sort_by_source(&mut toggles, &mut self.sort_buffer);
         let reader_count = epoch - *self.oldest_epoch.get_or_insert(epoch);
         self.edit_blocks(&toggles, |block, slot| {
             block.record_edit(slot, epoch, reader_count)
         });
         if reader_count > 0 {
             self.recent_toggles.push_back((epoch, toggles));
+        } else {
+            toggles.clear();
+            self.buffered_toggles = toggles;
         }
     }
 
@@ -191,11 +202,12 @@ impl EdgeIndex {
     /// worker's rank indexes.
     pub fn load_graph(&mut self, graph: &Graph, epoch: Epoch) {
         let (mut toggles, index_count) = (Vec::new(), graph.index_count() as u32);
+        let mut sort_buffer = Vec::new();
         for target in 0..index_count {
             let sources = graph.neighbors(Direction::In, target, epoch);
             toggles.extend(sources.iter().map(|source| create_toggle(source.0, target)));
             if toggles.len() >= MAX_BUFFERED_TOGGLES || target + 1 == index_count {
-                sort_by_source(&mut toggles);
+                sort_by_source(&mut toggles, &mut sort_buffer);
                 self.edit_blocks(&toggles, |_, _| {});
                 toggles.clear();
             }
@@ -298,7 +310,7 @@ impl EdgeIndex {
                         toggles.push(create_toggle(source.0, target));
                     }
                 })?;
-                sort_by_source(&mut toggles);
+                sort_by_source(&mut toggles, &mut Vec::new());
             }
         }
         self.edit_blocks(&toggles, |_, _| {});

@@ -71,7 +71,14 @@ impl Operator for Edit {
         let (graph, epoch) = (&mut *self.graph.borrow_mut(), context.epoch());
         for delta in self.deltas.take(context) {
             graph.edges.buffer_toggles(epoch, &delta.toggled_edges);
-            self.source_changes.extend_from_slice(&delta.source_changes);
+            if self.has_run {
+                self.source_changes.extend_from_slice(&delta.source_changes);
+            } else {
+                // Nothing undoes the first epoch, so its parts need no buffer.
+                graph
+                    .sources
+                    .apply_changes(epoch, &delta.source_changes, None);
+            }
             self.seed_masses.send_all(delta.seed_masses);
         }
         if context.is_complete() {

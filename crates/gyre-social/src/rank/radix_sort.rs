@@ -8,6 +8,15 @@ const MAX_DIGIT_BITS: u32 = 12;
 
 /// Sorts `elements` by `get_key`. The order of equal keys is unspecified.
 pub(super) fn sort_by_radix<T: Copy>(elements: &mut Vec<T>, get_key: impl Fn(&T) -> u32) {
+    sort_with_buffer(elements, &mut Vec::new(), get_key);
+}
+
+/// Like [`sort_by_radix`], with `buffer` as working memory. The two may exchange their allocations.
+pub(super) fn sort_with_buffer<T: Copy>(
+    elements: &mut Vec<T>,
+    buffer: &mut Vec<T>,
+    get_key: impl Fn(&T) -> u32,
+) {
     if elements.len() < MIN_LENGTH {
         return elements.sort_unstable_by_key(get_key);
     }
@@ -18,7 +27,8 @@ pub(super) fn sort_by_radix<T: Copy>(elements: &mut Vec<T>, get_key: impl Fn(&T)
     let key_bits = key_union.ilog2() + 1;
     let pass_count = key_bits.div_ceil(MAX_DIGIT_BITS.min(elements.len().ilog2() + 1));
     let digit_bits = key_bits.div_ceil(pass_count);
-    let (mut sorted, mut positions) = (elements.clone(), vec![0_u32; 1 << digit_bits]);
+    buffer.clone_from(elements);
+    let mut positions = vec![0_u32; 1 << digit_bits];
     let digit_mask = positions.len() - 1;
     for shift in (0..key_bits).step_by(digit_bits as usize) {
         let get_digit = |element: &T| (get_key(element) >> shift) as usize & digit_mask;
@@ -28,11 +38,11 @@ pub(super) fn sort_by_radix<T: Copy>(elements: &mut Vec<T>, get_key: impl Fn(&T)
         for count in &mut positions {
             start += std::mem::replace(count, start);
         }
-        let destination = &mut sorted[..];
+        let destination = &mut buffer[..];
         for element in &*elements {
             let position = &mut positions[get_digit(element)];
             destination[std::mem::replace(position, *position + 1) as usize] = *element;
         }
-        std::mem::swap(elements, &mut sorted);
+        std::mem::swap(elements, buffer);
     }
 }

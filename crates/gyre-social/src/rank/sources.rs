@@ -105,7 +105,8 @@ impl Sources {
     }
 
     /// Applies all `source_changes` of the deltas of `epoch`. They are kept until the epoch is
-    /// retired if `placement` is given, which is needless before any account has a mass.
+    /// retired if `placement` is given, which is needless before any account has a mass. Without it,
+    /// the changes may be split over several calls.
     pub fn apply_changes(
         &mut self,
         epoch: Epoch,
