@@ -20,16 +20,17 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use gyre_archive::DirectoryMarker;
+use gyre_control::{load_view, save_view};
+use gyre_service::control::{ClusterView, Deployments};
+use gyre_service::{ClusterConfig, NodeDescriptor, NodeId};
 use gyre_storage::OsFileSystem;
+use gyre_transport::Credentials;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::config_file::{
     CHECKSUM_MISMATCH, compute_checksum, decode_json, encode_json, write_private_file,
 };
-use crate::control::{ClusterView, save_view};
-use crate::control::{Deployments, load_view};
-use crate::{ClusterConfig, Credentials, NodeDescriptor, NodeId};
 
 const CONFIG_FILE: &str = "node.json";
 const JOB_FILE: &str = "job.toml";
@@ -336,8 +337,9 @@ fn write_file(directory: &Path, name: &str, text: &str) -> Result<(), DirectoryE
 
 #[cfg(test)]
 mod tests {
+    use gyre_transport::CertificateAuthority;
+
     use super::*;
-    use crate::CertificateAuthority;
 
     fn create_config() -> NodeConfig {
         let node = NodeDescriptor {

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
+use gyre_checkpoint::StoreService;
+use gyre_control::ControlService;
 use gyre_dataflow::Job;
-
-use crate::checkpoint::StoreService;
-use crate::control::ControlService;
-use crate::execution::{WorkerService, remove_spill_files};
-use crate::input::LogService;
-use crate::{Fatal, Service, ServiceContext, ServiceId};
+use gyre_execution::{WorkerService, remove_spill_files};
+use gyre_input::LogService;
+use gyre_service::{Fatal, Service, ServiceContext, ServiceId};
 
 /// The services that run on every node. Workers run where the view places them.
 pub const PERMANENT_SERVICES: [ServiceId; 3] =

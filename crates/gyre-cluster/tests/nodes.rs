@@ -4,16 +4,15 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_cluster::control::Redundancy;
-use gyre_cluster::input::{AppendRequest, ProducerSequence, ReadRequest, Receipt};
-use gyre_cluster::{
-    CertificateAuthority, ClusterConfig, DataDirectory, JoinRequest, Node, NodeConfig,
-    NodeDescriptor, NodeHandle, NodeId, Settings, StartError,
-};
+use gyre_cluster::{DataDirectory, JoinRequest, Node, NodeConfig, NodeHandle, StartError};
 use gyre_dataflow::{
     Context, Dataflow, DecodeError, Epoch, Input, Iteration, Job, Operator, Output, QueryError,
     QueryHandler, QueryTransport, StateMap, StateWriter, codec,
 };
+use gyre_service::control::Redundancy;
+use gyre_service::input::{AppendRequest, ProducerSequence, ReadRequest, Receipt};
+use gyre_service::{ClusterConfig, NodeDescriptor, NodeId, Settings};
+use gyre_transport::CertificateAuthority;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 

@@ -12,8 +12,8 @@ use axum::middleware::Next;
 use axum::response::Response;
 use futures::StreamExt;
 use gyre_cluster::NodeHandle;
-use gyre_cluster::control::{ClusterSettings, SettingsSource};
 use gyre_model::api::ErrorCode;
+use gyre_service::control::{ClusterSettings, SettingsSource};
 use tower_http::cors::{AllowHeaders, AllowMethods, AllowOrigin, CorsLayer};
 
 use crate::{AccessConfig, ApiError, Scope, format_token_key, hash_token};

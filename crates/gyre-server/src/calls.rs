@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use gyre_cluster::{Lane, NodeHandle, NodeId};
+use gyre_cluster::NodeHandle;
 use gyre_dataflow::DecodeError;
 use gyre_dataflow::codec::{decode, decode_next, encode};
 use gyre_model::api::ErrorCode;
+use gyre_service::{Lane, NodeId};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

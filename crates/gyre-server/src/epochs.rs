@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_cluster::NodeHandle;
-use gyre_cluster::control::{Summary, limit_summaries};
 use gyre_model::Epoch;
 use gyre_model::api::ErrorCode;
+use gyre_service::control::{Summary, limit_summaries};
 use jiff::Timestamp;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};

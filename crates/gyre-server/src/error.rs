@@ -5,10 +5,10 @@ use std::time::Duration;
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use gyre_cluster::control::ControlError;
-use gyre_cluster::input::LogError;
 use gyre_dataflow::{DecodeError, QueryError};
 use gyre_model::api::{ErrorCode, ErrorDetail, ErrorReply, RebuildProgress};
+use gyre_service::control::ControlError;
+use gyre_service::input::LogError;
 use serde::{Deserialize, Serialize};
 
 /// A request without a result. Its code determines the HTTP status, except during a rebuild.

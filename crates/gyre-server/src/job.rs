@@ -1,17 +1,16 @@
 //! The interface between the job-independent routes and one job.
 
-use std::time::Duration;
-
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::http::Uri;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use gyre_cluster::NodeHandle;
-use gyre_cluster::control::Summary;
 use gyre_model::Epoch;
 use gyre_model::api::ErrorCode;
+use gyre_service::control::Summary;
 use jiff::Timestamp;
 use serde_json::value::RawValue;
 use tokio::time::{Instant, sleep};

@@ -5,9 +5,10 @@ use std::collections::BinaryHeap;
 use std::ops::RangeInclusive;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use gyre_cluster::input::{ReadRequest, SavedBatch};
-use gyre_cluster::{NodeHandle, NodeId};
+use gyre_cluster::NodeHandle;
 use gyre_model::Epoch;
+use gyre_service::NodeId;
+use gyre_service::input::{ReadRequest, SavedBatch};
 
 use crate::{ApiError, JobContext};
 

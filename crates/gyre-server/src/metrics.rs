@@ -6,8 +6,8 @@ use std::time::{Instant, SystemTime};
 use axum::extract::{MatchedPath, Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
-use gyre_cluster::control::{ClusterStatus, NodeState, Redundancy, Summary};
-use gyre_cluster::metrics::{MetricFamily, MetricKind};
+use gyre_service::control::{ClusterStatus, NodeState, Redundancy, Summary};
+use gyre_service::metrics::{MetricFamily, MetricKind};
 use prometheus::core::Collector;
 use prometheus::{
     CounterVec, Gauge, GaugeVec, Histogram, HistogramOpts, HistogramVec, IntCounterVec, Opts,

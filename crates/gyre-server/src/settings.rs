@@ -7,10 +7,10 @@ use std::time::Duration;
 use axum::http::uri::Authority;
 use gyre_archive::Archive;
 use gyre_cluster::NodeHandle;
-use gyre_cluster::control::{ClusterSettings, ClusterView, SettingValues};
 use gyre_job::ConfiguredJob;
 use gyre_model::api::ErrorCode;
 use gyre_model::{Epoch, JobSettings};
+use gyre_service::control::{ClusterSettings, ClusterView, SettingValues};
 use serde::Deserialize;
 use utoipa::IntoParams;
 

@@ -1,7 +1,7 @@
 //! Bearer tokens and their scopes. A cluster stores only their hashes, as settings.
 
-use gyre_cluster::control::{ClusterSettings, SettingValues};
 use gyre_model::api::ErrorCode;
+use gyre_service::control::{ClusterSettings, SettingValues};
 use serde::{Deserialize, Serialize};
 
 use crate::ApiError;

@@ -1,7 +1,7 @@
 //! Faults that involve several machines in a fixed order.
 
-use gyre_cluster::NodeId;
-use gyre_cluster::control::ClusterView;
+use gyre_service::NodeId;
+use gyre_service::control::ClusterView;
 use rand::seq::SliceRandom;
 
 use crate::Violation;

@@ -3,9 +3,9 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use gyre_cluster::control::{AdminCommand, ClusterView, DeploymentRequest, RolloutPhase};
 use gyre_dataflow::testing::draw_layout;
 use gyre_model::JobSettings;
+use gyre_service::control::{AdminCommand, ClusterView, DeploymentRequest, RolloutPhase};
 use gyre_social::SocialJob;
 
 use crate::Violation;

@@ -11,13 +11,13 @@ use std::time::Duration;
 use futures::channel::{mpsc, oneshot};
 use futures::future::{Either, select};
 use futures::{FutureExt, StreamExt};
-use gyre_cluster::control::{
+use gyre_dataflow::{Epoch, Partitioner, QueryError, QueryTransport};
+use gyre_service::control::{
     ClusterView, ControlError, ControlMessage, ControlRequest, ControlResult,
 };
-use gyre_cluster::execution::WorkerMessage;
-use gyre_cluster::input::{LogError, LogMessage, LogReply, LogRequest};
-use gyre_cluster::{Address, Message, Reply, RequestId};
-use gyre_dataflow::{Epoch, Partitioner, QueryError, QueryTransport};
+use gyre_service::execution::WorkerMessage;
+use gyre_service::input::{LogError, LogMessage, LogReply, LogRequest};
+use gyre_service::{Address, Message, Reply, RequestId};
 use gyre_social::Reader;
 use rand::Rng;
 use rand::rngs::SmallRng;

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use gyre_cluster::control::{
-    AdminCommand, ClusterStatus, ControlReply, ControlRequest, ControlResult, Redundancy, save_view,
+use gyre_control::save_view;
+use gyre_service::control::{
+    AdminCommand, ClusterStatus, ControlReply, ControlRequest, ControlResult, Redundancy,
 };
 use gyre_storage::SimulatedFileSystem;
 

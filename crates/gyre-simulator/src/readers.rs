@@ -2,10 +2,10 @@
 
 use std::convert::Infallible;
 
-use gyre_cluster::control::{ControlReply, ControlRequest};
-use gyre_cluster::input::{LogRequest, LogResponse, ReadRequest};
 use gyre_dataflow::{Epoch, HISTORY_EPOCHS, QueryError};
 use gyre_model::api::ResultStatus;
+use gyre_service::control::{ControlReply, ControlRequest};
+use gyre_service::input::{LogRequest, LogResponse, ReadRequest};
 
 use crate::Violation;
 use crate::handle::WorldHandle;

@@ -3,10 +3,10 @@
 use std::num::NonZero;
 use std::time::Duration;
 
-use gyre_cluster::Settings;
 use gyre_dataflow::testing::draw_layout;
 use gyre_dataflow::{Grid, WorkerLayout};
 use gyre_model::JobSettings;
+use gyre_service::Settings;
 use gyre_social::SocialJob;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_cluster::control::{
+use gyre_service::control::{
     AdminCommand, ClusterSettings, ControlReply, SettingValues, SettingsProposal,
 };
 

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use gyre_cluster::control::{AdminCommand, InputSnapshot};
-use gyre_cluster::input::{AppendRequest, LogRequest, LogResponse, encode_snapshot_part};
 use gyre_dataflow::Epoch;
 use gyre_model::{Batch, BatchWriter, GraphEvent};
+use gyre_service::control::{AdminCommand, InputSnapshot};
+use gyre_service::input::{AppendRequest, LogRequest, LogResponse, encode_snapshot_part};
 
 use crate::Violation;
 use crate::handle::WorldHandle;

@@ -2,8 +2,7 @@
 
 use std::convert::Infallible;
 
-use gyre_cluster::input::{AppendRequest, LogError, LogRequest, LogResponse, ProducerSequence};
-
+use gyre_service::input::{AppendRequest, LogError, LogRequest, LogResponse, ProducerSequence};
 use rand::Rng;
 
 use crate::Violation;

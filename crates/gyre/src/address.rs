@@ -6,7 +6,8 @@ use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use gyre_cluster::{NodeDescriptor, NodeId, resolve_address};
+use gyre_service::{NodeDescriptor, NodeId};
+use gyre_transport::resolve_address;
 use tokio::net::{TcpListener, TcpSocket};
 
 /// The HTTP port of a node unless another is given.

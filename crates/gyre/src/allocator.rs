@@ -7,8 +7,8 @@
 use std::time::{Duration, Instant};
 
 use gyre_cluster::NodeHandle;
-use gyre_cluster::control::MemoryUsage;
 use gyre_dataflow::growth::{MIN_HOOKED_BYTES, set_reallocation_hook};
+use gyre_service::control::MemoryUsage;
 use mimalloc::sys::{
     mi_option_arena_purge_min_size, mi_option_purge_delay, mi_option_remap_threshold,
 };
@@ -157,7 +157,7 @@ pub async fn manage_pages(node: NodeHandle) {
     );
     if !is_address_space_limited() {
         set_reallocation_hook(remap_array);
-        gyre_cluster::set_release_hook(|| mimalloc::collect(true));
+        gyre_service::set_release_hook(|| mimalloc::collect(true));
     }
     let mut policy = PurgePolicy::new(Instant::now());
     let mut complete_epoch = node.watch_complete();

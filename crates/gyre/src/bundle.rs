@@ -11,8 +11,10 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use gyre_cluster::{ClusterConfig, Credentials, NodeConfig, NodeDescriptor, NodeId};
+use gyre_cluster::NodeConfig;
 use gyre_server::Scope;
+use gyre_service::{ClusterConfig, NodeDescriptor, NodeId};
+use gyre_transport::Credentials;
 use serde::{Deserialize, Serialize};
 
 use crate::address::NodeAddress;

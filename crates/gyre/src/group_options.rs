@@ -4,8 +4,8 @@ use std::num::NonZero;
 use std::str::FromStr;
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
-use gyre_cluster::ClusterConfig;
 use gyre_dataflow::{Grid, Job, WorkerLayout};
+use gyre_service::ClusterConfig;
 
 /// One `--group NAME=SHAPE`.
 #[derive(Clone, Debug)]

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use anyhow::{Context, Result, ensure};
-use gyre_cluster::Zone;
+use gyre_service::Zone;
 
 use crate::address::NodeAddress;
 

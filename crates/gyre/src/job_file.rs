@@ -4,10 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use gyre_cluster::ClusterConfig;
 use gyre_dataflow::Job;
 use gyre_job::{Application, ConfiguredJob};
 use gyre_model::JobSettings;
+use gyre_service::ClusterConfig;
 use gyre_tools::read_job_settings;
 
 /// Checks the limits of `job` that apply only to new clusters, so that existing ones still open.

@@ -2,8 +2,8 @@
 
 use std::num::NonZero;
 
-use gyre_cluster::{ClusterConfig, interleave_zones};
 use gyre_dataflow::{Job, LayoutRequest, WorkerLayout};
+use gyre_service::{ClusterConfig, interleave_zones};
 use gyre_tools::parse_count;
 
 use crate::process::count_cores;

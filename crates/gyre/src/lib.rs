@@ -82,5 +82,5 @@ pub use gyre_model::AccountId;
 
 #[cfg(feature = "global-allocator")]
 #[global_allocator]
-static ALLOCATOR: gyre_cluster::GuardedAllocator<mimalloc::MiMalloc> =
-    gyre_cluster::GuardedAllocator(mimalloc::MiMalloc);
+static ALLOCATOR: gyre_service::GuardedAllocator<mimalloc::MiMalloc> =
+    gyre_service::GuardedAllocator(mimalloc::MiMalloc);

@@ -52,10 +52,10 @@ pub fn start_logging(format: LogFormat, default_level: Level) -> io::Result<()> 
         }
     }));
 
+    let directives = std::env::var(LOG_FILTER_VARIABLE).unwrap_or_default();
     let filter = EnvFilter::builder()
         .with_default_directive(default_level.into())
-        .with_env_var(LOG_FILTER_VARIABLE)
-        .from_env_lossy();
+        .parse_lossy(translate_module_paths(directives));
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(|| RecordWriter);
@@ -71,6 +71,17 @@ pub fn start_logging(format: LogFormat, default_level: Level) -> io::Result<()> 
             .init(),
     }
     Ok(())
+}
+
+/// Replaces the module paths of release 0.1.0 in `directives` by the crates that hold that code.
+fn translate_module_paths(directives: String) -> String {
+    let modules = ["checkpoint", "control", "execution", "input", "transport"];
+    modules.iter().fold(directives, |directives, module| {
+        directives.replace(
+            &format!("gyre_cluster::{module}"),
+            &format!("gyre_{module}"),
+        )
+    })
 }
 
 /// Prints `line` to standard error. After [`start_logging`] it does not block.
@@ -125,5 +136,17 @@ impl Write for RecordWriter {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn filter_accepts_the_module_paths_of_release_0_1() {
+        let directives = "info,gyre_cluster::control::tree=debug,gyre_cluster::runtime=warn";
+        assert_eq!(
+            super::translate_module_paths(directives.to_owned()),
+            "info,gyre_control::tree=debug,gyre_cluster::runtime=warn"
+        );
     }
 }

@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail};
-use gyre_cluster::Settings;
+use gyre_service::Settings;
 use serde_json::{Map, Value};
 
 /// The fields of [`Settings`] that come from the job file and from `gyre init`.

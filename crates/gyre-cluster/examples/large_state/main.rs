@@ -18,9 +18,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use gyre_cluster::control::Redundancy;
-use gyre_cluster::{Node, NodeHandle, Settings};
+use gyre_cluster::{Node, NodeHandle};
 use gyre_dataflow::{Epoch, codec};
+use gyre_service::Settings;
+use gyre_service::control::Redundancy;
 use gyre_storage::{FileSystem, OsFileSystem};
 use job::{PAGE_LENGTH, PageJob};
 use support::{ClusterSize, get_metric, start_nodes};

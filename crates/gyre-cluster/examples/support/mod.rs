@@ -5,10 +5,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use gyre_cluster::{
-    ClusterConfig, DataDirectory, Node, NodeConfig, NodeDescriptor, NodeHandle, NodeId, Settings,
-};
+use gyre_cluster::{DataDirectory, Node, NodeConfig, NodeHandle};
 use gyre_dataflow::Job;
+use gyre_service::{ClusterConfig, NodeDescriptor, NodeId, Settings};
 
 /// The number of workers and nodes in a cluster.
 #[derive(Clone, Copy)]

@@ -1,10 +1,10 @@
 //! Requests between the code above the services on different nodes.
 
 use bytes::Bytes;
+use gyre_service::{Address, Envelope, Lane, Message, NodeId, Reply, RequestId};
 use tokio::sync::mpsc;
 
 use super::NodeHandle;
-use crate::{Address, Envelope, Lane, Message, NodeId, Reply, RequestId};
 
 /// A request from [`NodeHandle::call`], which [`NodeHandle::reply_to_call`] answers.
 #[derive(Debug)]

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
-use crate::transport::NETWORK_THREAD_NAME;
-use crate::{Clock, Instant, ThreadTimes};
+use gyre_service::{Clock, Instant, ThreadTimes};
+use gyre_transport::NETWORK_THREAD_NAME;
 
 pub struct SystemClock {
     origin: std::time::Instant,

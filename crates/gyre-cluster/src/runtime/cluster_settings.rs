@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
+use gyre_service::control::{
+    ClusterSettings, ClusterView, ControlError, ControlReply, ControlRequest, SettingsSource,
+};
 use tokio::sync::watch;
 
 use super::NodeHandle;
-use crate::control::{
-    ClusterSettings, ClusterView, ControlError, ControlReply, ControlRequest, SettingsSource,
-};
 
 impl NodeHandle {
     /// Returns the settings of the node's current view, if it has one.

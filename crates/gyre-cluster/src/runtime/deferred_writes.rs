@@ -6,9 +6,8 @@
 
 use std::time::Duration;
 
+use gyre_service::{Instant, NodeId};
 use parking_lot::Mutex;
-
-use crate::{Instant, NodeId};
 
 /// The longest time for which a busy worker delays the batches of the others.
 const MAX_DELAY: Duration = Duration::from_millis(3);

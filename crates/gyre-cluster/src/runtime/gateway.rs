@@ -4,12 +4,12 @@ use std::collections::HashMap;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use gyre_service::{Address, Reply, RequestId};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use super::IncomingCall;
 use super::hedging::HedgeBudget;
-use crate::{Address, Reply, RequestId};
 
 /// Matches replies to pending requests. It has no thread: whoever delivers a reply completes it.
 pub struct Gateway {

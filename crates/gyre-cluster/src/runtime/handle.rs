@@ -6,26 +6,27 @@ use std::time::Duration;
 
 use gyre_dataflow::Epoch;
 use gyre_log::partition::{CapturedState, RecordPage};
+use gyre_service::control::{
+    AdminCommand, ClusterStatus, ClusterView, ControlError, ControlMessage, ControlReply,
+    ControlRequest, ControlResult, MemoryUsage, Summary,
+};
+use gyre_service::input::{
+    AppendRequest, LogError, LogMessage, LogReply, LogRequest, LogResponse, ProducerRange,
+    ProducerStatus, ReadPage, ReadRequest, Receipt,
+};
+use gyre_service::memory::MemoryLimit;
+use gyre_service::metrics::Registry;
+use gyre_service::{
+    Address, ClusterConfig, Envelope, Fatal, Lane, Message, NodeDescriptor, NodeId, Reply,
+    RequestId, ServiceId, Settings, Zone, input,
+};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::router::{Dispatcher, Router};
 use super::supervisor::Supervisor;
-use crate::control::{
-    AdminCommand, ClusterStatus, ClusterView, ControlError, ControlMessage, ControlReply,
-    ControlRequest, ControlResult, MemoryUsage, Summary,
-};
-use crate::input::{
-    self, AppendRequest, LogError, LogMessage, LogReply, LogRequest, LogResponse, ProducerRange,
-    ProducerStatus, ReadPage, ReadRequest, Receipt,
-};
-use crate::memory::MemoryLimit;
-use crate::metrics::Registry;
-use crate::{
-    Address, ClusterConfig, Envelope, Fatal, Lane, Message, NodeConfig, NodeDescriptor, NodeId,
-    Reply, RequestId, ServiceId, Settings, Zone,
-};
+use crate::NodeConfig;
 
 /// The time that any request may take. The local services time out earlier, with a precise error.
 pub(super) const REQUEST_TIMEOUT: Duration =

@@ -4,10 +4,9 @@ use std::pin::pin;
 use std::time::Duration;
 
 use gyre_dataflow::QueryError;
+use gyre_service::execution::WorkerReply;
 use parking_lot::Mutex;
 use tokio::time::sleep;
-
-use crate::execution::WorkerReply;
 
 /// The time without an answer after which a query is hedged, if the budget allows it.
 const EARLY_HEDGE_DELAY: Duration = Duration::from_millis(20);

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use gyre_service::Delivery;
 use parking_lot::{Condvar, Mutex};
-
-use crate::Delivery;
 
 /// The unread bytes from other nodes above which a mailbox refuses more of them.
 ///

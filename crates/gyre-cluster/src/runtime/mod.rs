@@ -31,12 +31,10 @@ use self::receiver::PacketReceiver;
 use self::router::Router;
 use self::supervisor::Supervisor;
 pub use self::worker_queries::Workers;
-use crate::credentials::PeerTls;
-use crate::transport::{Transport, TransportConfig, resolve_address};
-use crate::{
-    CredentialsError, DataDirectory, Fatal, JobMismatch, PERMANENT_SERVICES, ServiceContext,
-    Settings,
-};
+use gyre_service::{Fatal, JobMismatch, ServiceContext, Settings};
+use gyre_transport::{CredentialsError, PeerTls, Transport, TransportConfig, resolve_address};
+
+use crate::{DataDirectory, PERMANENT_SERVICES};
 
 /// Why a node could not be started.
 #[derive(Debug, thiserror::Error)]
@@ -108,7 +106,7 @@ impl Node {
             incarnation: rand::random(),
             random_seed: rand::random(),
             // Handshakes and checkpoints depend on the format versions of the running build.
-            cluster: Arc::new(crate::ClusterConfig {
+            cluster: Arc::new(gyre_service::ClusterConfig {
                 job_identity: job.identity(),
                 ..config.cluster.clone()
             }),
@@ -119,7 +117,7 @@ impl Node {
                 .inspect_err(|error| tracing::warn!(%error, "cannot identify the data directory"))
                 .ok(),
             clock: Arc::new(SystemClock::start()),
-            measure_memory: crate::memory::measure_memory,
+            measure_memory: gyre_service::memory::measure_memory,
             process_id: std::process::id(),
             metrics: Arc::default(),
         };

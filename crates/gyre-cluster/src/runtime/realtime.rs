@@ -8,8 +8,8 @@ use std::sync::Once;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
-use crate::NodeId;
-use crate::control::ClusterView;
+use gyre_service::NodeId;
+use gyre_service::control::ClusterView;
 
 /// The time between two decisions of the watchdog.
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -119,9 +119,10 @@ impl Thread {
 mod tests {
     use std::time::Instant;
 
+    use gyre_service::control::build_initial_view;
+    use gyre_service::testing::build_cluster;
+
     use super::*;
-    use crate::control::build_initial_view;
-    use crate::control::testing::build_cluster;
 
     fn is_realtime() -> bool {
         // SAFETY: The call takes no pointers.

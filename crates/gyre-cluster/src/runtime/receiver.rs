@@ -4,10 +4,13 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
+use gyre_service::execution::WorkerMessage;
+use gyre_service::{
+    Address, Envelope, Fatal, Lane, Message, NodeId, Notice, Reply, RequestId, ServiceId,
+};
+use gyre_transport::{Packet, PacketHandler};
+
 use super::router::{Dispatcher, Router};
-use crate::execution::WorkerMessage;
-use crate::transport::{Packet, PacketHandler};
-use crate::{Address, Envelope, Fatal, Lane, Message, NodeId, Notice, Reply, RequestId, ServiceId};
 
 /// A query that this node has sent to `target` on behalf of `origin`.
 struct RelayedQuery {
@@ -121,10 +124,11 @@ impl PacketHandler for PacketReceiver {
 mod tests {
     use std::net::TcpListener;
 
+    use gyre_service::Delivery;
+    use gyre_service::testing::build_cluster;
+    use gyre_transport::{Transport, TransportConfig};
+
     use super::*;
-    use crate::Delivery;
-    use crate::control::testing::build_cluster;
-    use crate::transport::{Transport, TransportConfig};
 
     /// Starts the routers and network threads of three nodes without services.
     fn start_routers() -> Vec<Arc<Router>> {

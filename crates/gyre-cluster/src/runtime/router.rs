@@ -3,6 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use gyre_service::{
+    Address, Delivery, Envelope, Fatal, Instant, Lane, Message, NodeId, Notice, ServiceId, WorkerId,
+};
+use gyre_transport::{Packet, PacketWriter, Transport};
 use parking_lot::RwLock;
 use tokio::sync::watch;
 
@@ -10,10 +14,6 @@ use super::IncomingCall;
 use super::deferred_writes::DeferredWrites;
 use super::gateway::Gateway;
 use super::mailbox::{Closure, MAX_REMOTE_BYTES, Mailbox, Wakeups};
-use crate::transport::{Packet, PacketWriter, Transport};
-use crate::{
-    Address, Delivery, Envelope, Fatal, Instant, Lane, Message, NodeId, Notice, ServiceId, WorkerId,
-};
 
 /// The directory of a node's running services.
 pub struct Router {

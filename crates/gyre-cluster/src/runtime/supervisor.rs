@@ -7,17 +7,16 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use gyre_dataflow::{Epoch, Job};
+use gyre_service::control::{ClusterView, ControlMessage};
+use gyre_service::memory::{is_any_thread_blocked, set_block_handler};
+use gyre_service::{Address, Delivery, Fatal, Notice, Outbox, Output, ServiceContext, ServiceId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::mailbox::{Closure, Mailbox};
 use super::router::{Dispatcher, Router};
 use super::watchdog::Watchdog;
-use crate::control::{ClusterView, ControlMessage};
-use crate::memory::{is_any_thread_blocked, set_block_handler};
-use crate::{
-    Address, Delivery, Fatal, Notice, Outbox, Output, ServiceContext, ServiceId, create_service,
-};
+use crate::create_service;
 
 /// Starts and stops services, and keeps the latest notices for those that start later.
 pub struct Supervisor {

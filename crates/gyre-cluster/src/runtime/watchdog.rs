@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use gyre_service::ServiceId;
 use parking_lot::Mutex;
 
 use super::mailbox::Mailbox;
-use crate::ServiceId;
 
 /// The consecutive samples without progress after which a thread is stuck. Counting samples instead
 /// of time keeps a pause of the whole process from counting.

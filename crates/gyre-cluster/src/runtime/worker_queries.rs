@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_dataflow::{Epoch, Partitioner, QueryError, QueryTransport};
+use gyre_service::control::{ClusterView, QueryRoute, QueryRoutes, WorkerPlacement};
+use gyre_service::execution::{WorkerMessage, WorkerReply};
+use gyre_service::{Address, Lane, Message, Reply};
 use tokio::time::{sleep, timeout};
 
 use super::NodeHandle;
 use super::handle::REQUEST_TIMEOUT;
-use crate::control::{ClusterView, QueryRoute, QueryRoutes, WorkerPlacement};
-use crate::execution::{WorkerMessage, WorkerReply};
-use crate::{Address, Lane, Message, Reply};
 
 /// The time between attempts to reach a worker.
 const RETRY_DELAY: Duration = Duration::from_millis(50);

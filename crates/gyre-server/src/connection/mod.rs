@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use axum::Router;
 use futures::TryFutureExt;
-use gyre_cluster::{Credentials, DescriptorShares};
+use gyre_transport::{Credentials, DescriptorShares};
 use http_body_util::BodyExt;
 use hyper::body::{Frame, Incoming};
 use hyper::server::conn::http1;

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use gyre_cluster::control::ClusterView;
 use gyre_model::Epoch;
 use gyre_model::api::{ErrorCode, RebuildProgress};
+use gyre_service::control::ClusterView;
 
 use super::protocol::{Goal, Plan, RebuildId};
 use crate::ApiError;

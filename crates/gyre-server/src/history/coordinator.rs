@@ -5,9 +5,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use gyre_cluster::control::{ClusterView, InputSnapshot, Summary};
 use gyre_model::Epoch;
 use gyre_model::api::{ErrorCode, RebuildProgress};
+use gyre_service::control::{ClusterView, InputSnapshot, Summary};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 

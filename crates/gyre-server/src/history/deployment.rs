@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use gyre_cluster::control::{AdminCommand, ClusterView, InputSnapshot, RolloutPhase};
 use gyre_model::Epoch;
+use gyre_service::control::{AdminCommand, ClusterView, InputSnapshot, RolloutPhase};
 use tokio::time::sleep;
 
 use super::MAINTENANCE_INTERVAL;

@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use gyre_cluster::NodeHandle;
-use gyre_cluster::control::MemoryUsage;
 use gyre_model::api::ErrorCode;
+use gyre_service::control::MemoryUsage;
 
 use crate::ApiError;
 

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use gyre_cluster::control::Summary;
 use gyre_dataflow::{InputBatch, Job};
 use gyre_model::Epoch;
+use gyre_service::control::Summary;
 
 use crate::ApiError;
 

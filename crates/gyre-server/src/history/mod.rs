@@ -22,8 +22,7 @@ mod snapshot;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use gyre_cluster::control::{ClusterView, Summary};
-use gyre_cluster::{NodeHandle, NodeId, Workers};
+use gyre_cluster::{NodeHandle, Workers};
 use gyre_dataflow::codec::encode;
 use gyre_dataflow::{
     HISTORY_EPOCHS, MAX_EPOCHS_IN_FLIGHT, Partitioner, QueryError, QueryTransport,
@@ -31,6 +30,8 @@ use gyre_dataflow::{
 use gyre_job::ConfiguredJob;
 use gyre_model::Epoch;
 use gyre_model::api::{ErrorCode, PruneProgress};
+use gyre_service::NodeId;
+use gyre_service::control::{ClusterView, Summary};
 use parking_lot::Mutex;
 
 use self::coordinator::Coordinator;

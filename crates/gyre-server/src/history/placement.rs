@@ -2,8 +2,8 @@
 
 use std::cmp::Reverse;
 
-use gyre_cluster::NodeId;
-use gyre_cluster::control::ClusterView;
+use gyre_service::NodeId;
+use gyre_service::control::ClusterView;
 
 /// Returns the first live metadata replica. Two nodes that disagree about it only repeat work.
 pub(super) fn find_coordinator(view: &ClusterView) -> Option<NodeId> {

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use gyre_cluster::control::{InputSnapshot, Summary};
-use gyre_cluster::input::ReadRequest;
-use gyre_cluster::{Lane, NodeId};
 use gyre_dataflow::Grid;
 use gyre_model::Epoch;
 use gyre_model::api::RebuildProgress;
+use gyre_service::control::{InputSnapshot, Summary};
+use gyre_service::input::ReadRequest;
+use gyre_service::{Lane, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::ApiError;

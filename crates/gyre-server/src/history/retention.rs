@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use gyre_cluster::NodeHandle;
-use gyre_cluster::control::{AdminCommand, ClusterView, InputSnapshot};
-use gyre_cluster::input::ReadRequest;
 use gyre_model::Epoch;
 use gyre_model::api::{PruneProgress, SnapshotState};
+use gyre_service::control::{AdminCommand, ClusterView, InputSnapshot};
+use gyre_service::input::ReadRequest;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::{join_all, try_join_all};
-use gyre_cluster::{NodeHandle, NodeId};
+use gyre_cluster::NodeHandle;
 use gyre_dataflow::Grid;
 use gyre_model::api::ErrorCode;
+use gyre_service::NodeId;
 
 use super::placement::{Candidate, choose_hosts, is_critical};
 use super::protocol::{Plan, Request, ShardId, ShardStatus, Task};

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gyre_cluster::NodeHandle;
-use gyre_cluster::control::InputSnapshot;
-use gyre_cluster::input::{AppendRequest, Receipt, SnapshotPartDecoder, encode_snapshot_part};
 use gyre_dataflow::InputBatch;
 use gyre_model::Epoch;
 use gyre_model::api::ErrorCode;
+use gyre_service::control::InputSnapshot;
+use gyre_service::input::{AppendRequest, Receipt, SnapshotPartDecoder, encode_snapshot_part};
 use tokio::time::sleep;
 
 use super::protocol::ShardId;

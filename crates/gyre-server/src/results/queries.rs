@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use gyre_cluster::control::Summary;
 use gyre_job::PageRequest;
 use gyre_model::api::{Complete, ProvisionalValues, ResultPage, ResultValues};
+use gyre_service::control::Summary;
 use serde::Deserialize;
 use utoipa::IntoParams;
 

@@ -7,9 +7,9 @@ use axum::http::Uri;
 use futures::future::{BoxFuture, OptionFuture, join_all, try_join_all};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
-use gyre_cluster::control::Summary;
 use gyre_job::PageRequest;
 use gyre_model::Epoch;
+use gyre_service::control::Summary;
 use tokio::time::Instant;
 
 use super::queries::{DEFAULT_LIMIT, KeyPath};

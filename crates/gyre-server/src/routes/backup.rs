@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::{Extension, Json};
-use gyre_cluster::control::{RetainedHistory, SettingValues};
-use gyre_cluster::input::ReadRequest;
+use gyre_control::RetainedHistory;
 use gyre_model::Epoch;
+use gyre_service::control::SettingValues;
+use gyre_service::input::ReadRequest;
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::State;
 use axum::{Extension, Json};
-use gyre_cluster::control::{
-    AdminCommand, ClusterStatus, ClusterView, DeploymentRequest, NodeState, RolloutPhase,
-};
 use gyre_dataflow::{Grid, Job, RegionLayout, WorkerLayout};
 use gyre_model::api::{
     DeploymentLayout, DeploymentPhase, DeploymentProgress, Deployments, NewDeployment, RegionShape,
 };
 use gyre_model::{Epoch, JobSettings};
+use gyre_service::control::{
+    AdminCommand, ClusterStatus, ClusterView, DeploymentRequest, NodeState, RolloutPhase,
+};
 
 use super::Server;
 use crate::extract::Path;

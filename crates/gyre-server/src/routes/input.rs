@@ -7,9 +7,9 @@ use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::{Extension, Json};
 use bytes::Bytes;
-use gyre_cluster::input::{AppendRequest, ProducerSequence};
 use gyre_model::api::{ErrorCode, ErrorReply, LogEpochs, Receipt, SealReply};
 use gyre_model::{Epoch, MAX_BATCH_BYTES};
+use gyre_service::input::{AppendRequest, ProducerSequence};
 use serde::Deserialize;
 use utoipa::IntoParams;
 

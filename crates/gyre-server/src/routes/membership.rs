@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::{Extension, Json};
-use gyre_cluster::control::AdminCommand;
-use gyre_cluster::{ClusterConfig, JoinRequest, NodeConfig, NodeId};
+use gyre_cluster::{JoinRequest, NodeConfig};
 use gyre_model::api::MembershipReply;
+use gyre_service::control::AdminCommand;
+use gyre_service::{ClusterConfig, NodeId};
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use gyre_cluster::input::{
+use gyre_model::api::{ErrorReply, NamedProducer, ProducerList, ProducerReply};
+use gyre_service::input::{
     PRODUCER_PAGE_LENGTH, ProducerRange, ProducerStatus, TEMPORARY_PRODUCER_PREFIX,
 };
-use gyre_model::api::{ErrorReply, NamedProducer, ProducerList, ProducerReply};
 use serde::Deserialize;
 use utoipa::IntoParams;
 

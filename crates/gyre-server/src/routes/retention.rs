@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::{Extension, Json};
-use gyre_cluster::control::{AdminCommand, ClusterView};
 use gyre_model::Epoch;
 use gyre_model::api::{ErrorCode, PruneProgress, Retention};
+use gyre_service::control::{AdminCommand, ClusterView};
 use serde::Deserialize;
 use utoipa::IntoParams;
 

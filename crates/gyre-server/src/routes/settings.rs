@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::{Extension, Json};
-use gyre_cluster::control::{AdminCommand, ClusterSettings};
 use gyre_model::api::{ErrorCode, SettingList, TokenDescription, TokenList};
+use gyre_service::control::{AdminCommand, ClusterSettings};
 use serde::Deserialize;
 
 use super::Server;

@@ -6,9 +6,9 @@ use axum::extract::State;
 use axum::response::Response;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use gyre_cluster::input::SavedBatch;
 use gyre_model::api::{SavedBatchHeader, SavedEvent};
 use gyre_model::{AccountId, BATCH_CONTENT_TYPE, Epoch, JSON_LINES_CONTENT_TYPE};
+use gyre_service::input::SavedBatch;
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 

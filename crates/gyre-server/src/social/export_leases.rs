@@ -6,9 +6,10 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use gyre_cluster::{NodeHandle, NodeId};
+use gyre_cluster::NodeHandle;
 use gyre_dataflow::codec::encode;
 use gyre_model::api::ErrorCode;
+use gyre_service::NodeId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;

@@ -3,10 +3,10 @@
 use std::hash::Hash;
 use std::sync::Arc;
 
-use gyre_cluster::control::Summary;
 use gyre_dataflow::codec::{decode, encode_into};
 use gyre_dataflow::{InputBatch, Job};
 use gyre_model::{AccountId, BatchWriter, Epoch, GraphEvent, JobSettings, SummaryContent};
+use gyre_service::control::Summary;
 use gyre_social::SocialJob;
 use hashbrown::HashSet;
 use serde::{Deserialize, Serialize};

@@ -16,11 +16,11 @@ use axum::Json;
 use axum::extract::{FromRef, State};
 use axum::http::Uri;
 use bytes::Bytes;
-use gyre_cluster::control;
 use gyre_model::api::ErrorCode;
 use gyre_model::{
     BATCH_CONTENT_TYPE, Batch, GraphEvent, JobSettings, Summary, SummaryContent, parse_json_lines,
 };
+use gyre_service::control;
 use gyre_social::Reader;
 use serde_json::value::RawValue;
 use tokio::sync::Semaphore;

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use gyre_cluster::control::Summary;
 use gyre_dataflow::QueryError;
 use gyre_model::api::{
     AccountList, AccountRow, AccountsRequest, CommunityPage, Complete, ErrorCode, FollowerPage,
@@ -13,6 +12,7 @@ use gyre_model::api::{
 };
 use gyre_model::text_format::id;
 use gyre_model::{AccountId, CommunityRow};
+use gyre_service::control::Summary;
 use gyre_social::{Direction, Page, Reader};
 use serde::Deserialize;
 use utoipa::IntoParams;

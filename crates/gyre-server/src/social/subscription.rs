@@ -7,10 +7,10 @@ use axum::http::Uri;
 use futures::future::{BoxFuture, try_join, try_join_all};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
-use gyre_cluster::control::Summary;
 use gyre_model::api::{CompleteEvent, ProvisionalEvent, ProvisionalReply};
 use gyre_model::text_format::parse_account_id;
 use gyre_model::{AccountId, Epoch};
+use gyre_service::control::Summary;
 
 use super::{Social, decode_summary};
 use crate::job::sample_rows;

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
-use gyre_cluster::input::{Receipt, SavedBatch};
 use gyre_dataflow::Epoch;
+use gyre_service::input::{Receipt, SavedBatch};
 
 use crate::Violation;
 

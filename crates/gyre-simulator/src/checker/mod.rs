@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_cluster::control::{ClusterView, ControlMessage, StoreReport, Summary, WorkerReport};
-use gyre_cluster::execution::{ExchangeMessage, Fragment, WorkerMessage};
-use gyre_cluster::input::LogMessage;
-use gyre_cluster::{Address, Message, NodeId, ServiceId};
 use gyre_dataflow::Epoch;
+use gyre_service::control::{ClusterView, ControlMessage, StoreReport, Summary, WorkerReport};
+use gyre_service::execution::{ExchangeMessage, Fragment, WorkerMessage};
+use gyre_service::input::LogMessage;
+use gyre_service::{Address, Message, NodeId, ServiceId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::input::{BatchId, InputHistory};

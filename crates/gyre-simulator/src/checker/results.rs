@@ -1,10 +1,10 @@
 //! Compares announcements, summaries and query results with the reference.
 
-use gyre_cluster::control::JobVersion;
 use gyre_dataflow::Epoch;
 use gyre_model::api::AccountRow;
 use gyre_model::{Batch, CommunityRow, JobSettings, SummaryContent};
 use gyre_reference::{Reference, Results};
+use gyre_service::control::JobVersion;
 
 use super::InputHistory;
 use crate::{Scenario, Violation};

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_cluster::control::Summary;
 use gyre_dataflow::Epoch;
+use gyre_service::control::Summary;
 
 use crate::world::{MAX_CLOCK_SKEW, START_TIME};
 use crate::{Profile, Scenario, Violation};

@@ -6,12 +6,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use gyre_cluster::control::ClusterView;
-use gyre_cluster::{
-    Address, Clock, Delivery, Fatal, Instant, NodeId, Outbox, Reply, RequestId, Service,
-    ServiceContext, ServiceId, create_service,
-};
+use gyre_cluster::create_service;
 use gyre_dataflow::{Epoch, Job};
+use gyre_service::control::ClusterView;
+use gyre_service::{
+    Address, Clock, Delivery, Fatal, Instant, NodeId, Outbox, Reply, RequestId, Service,
+    ServiceContext, ServiceId,
+};
 use gyre_storage::{DiskImage, FileSystem, SimulatedFileSystem};
 
 /// A machine, which outlives its processes and even its node id.

@@ -11,12 +11,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_archive::Archive;
-use gyre_cluster::control::Summary;
-use gyre_cluster::{
-    Clock, ClusterConfig, ClusterId, Fatal, Instant, NodeDescriptor, NodeId, PERMANENT_SERVICES,
-    ServiceContext, ServiceId, Settings,
-};
+use gyre_cluster::PERMANENT_SERVICES;
 use gyre_dataflow::Job;
+use gyre_service::control::Summary;
+use gyre_service::{
+    Clock, ClusterConfig, ClusterId, Fatal, Instant, NodeDescriptor, NodeId, ServiceContext,
+    ServiceId, Settings,
+};
 use gyre_social::SocialJob;
 use gyre_storage::{DiskImage, SimulatedFileSystem};
 use rand::Rng;
@@ -355,7 +356,7 @@ impl World {
         let machine = &mut self.machines[index];
         let process = machine.process.as_mut().expect("the process is running");
         let thread = process.threads.get_mut(&id).expect("the thread exists");
-        let address = gyre_cluster::Address::new(machine.node_id, id);
+        let address = gyre_service::Address::new(machine.node_id, id);
         let _span = tracing::error_span!("service", time = ?now, %address).entered();
 
         let start = Instant::from_origin(now - process.start_time);

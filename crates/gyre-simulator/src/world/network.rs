@@ -7,7 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use gyre_cluster::{NodeId, Priority};
+use gyre_service::NodeId;
+use gyre_transport::Priority;
 use rand::Rng;
 
 use super::MachineIndex;

@@ -5,11 +5,12 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use futures::channel::oneshot;
-use gyre_cluster::control::ClusterView;
-use gyre_cluster::{
-    Address, Delivery, Envelope, Instant, Lane, Message, NodeId, Notice, Outbox, Output, Packet,
-    Reply, RequestId, ServiceId,
+use gyre_service::control::ClusterView;
+use gyre_service::{
+    Address, Delivery, Envelope, Instant, Lane, Message, NodeId, Notice, Outbox, Output, Reply,
+    RequestId, ServiceId,
 };
+use gyre_transport::Packet;
 use rand::Rng;
 
 use super::machine::{Process, ServiceThread};

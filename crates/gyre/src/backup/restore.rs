@@ -5,8 +5,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use gyre_cluster::DataDirectory;
-use gyre_cluster::control::{ClusterSettings, NodeImporter, Summary};
+use gyre_control::NodeImporter;
 use gyre_job::{Application, ConfiguredJob};
+use gyre_service::control::{ClusterSettings, Summary};
 use serde::{Deserialize, Serialize};
 
 use super::files::{Backup, Stream};
@@ -56,7 +57,13 @@ impl Backup {
     }
 
     async fn import_replicas(&self, directory: &DataDirectory) -> Result<()> {
-        let mut importer = NodeImporter::create(directory, &self.manifest.history)?;
+        let config = directory.config();
+        let mut importer = NodeImporter::create(
+            directory.path(),
+            config.node.id,
+            &config.cluster,
+            &self.manifest.history,
+        )?;
         for partition in 0..self.manifest.cluster.partition_count() {
             let Some(mut log) = importer.start_partition(partition) else {
                 continue;

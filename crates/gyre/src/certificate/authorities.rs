@@ -1,7 +1,7 @@
 //! The authorities of a bundle.
 
 use anyhow::Result;
-use gyre_cluster::{CertificateAuthority, Credentials};
+use gyre_transport::{CertificateAuthority, Credentials};
 use serde::{Deserialize, Serialize};
 
 /// The authority that signs certificates and, during a replacement, another one that is trusted.

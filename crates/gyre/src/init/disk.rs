@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use gyre_cluster::ClusterConfig;
-use gyre_cluster::control::build_initial_view;
 use gyre_model::EventFormat;
+use gyre_service::ClusterConfig;
+use gyre_service::control::build_initial_view;
 use indicatif::{HumanCount, HumanDuration};
 
 const DISK_GIGABYTES: u64 = 100;

@@ -7,11 +7,11 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use gyre_cluster::control::build_initial_view;
-use gyre_cluster::{ClusterConfig, NodeDescriptor, NodeId, interleave_zones};
 use gyre_dataflow::{Grid, Job};
 use gyre_job::Application;
 use gyre_server::{AccessConfig, Scope, Tokens};
+use gyre_service::control::build_initial_view;
+use gyre_service::{ClusterConfig, NodeDescriptor, NodeId, interleave_zones};
 use gyre_tools::{print_diagnostic, print_outcome, read_text};
 
 use self::sizing::{choose_compute_node_count, find_cheaper_node_count};

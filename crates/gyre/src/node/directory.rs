@@ -5,8 +5,9 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use gyre_cluster::{Credentials, DataDirectory, DirectoryError, NodeConfig, resolve_address};
+use gyre_cluster::{DataDirectory, DirectoryError, NodeConfig};
 use gyre_server::AccessConfig;
+use gyre_transport::{Credentials, resolve_address};
 use serde::{Deserialize, Serialize};
 
 use crate::address::RESOLUTION_RETRY_DELAY;

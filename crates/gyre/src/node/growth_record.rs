@@ -5,7 +5,8 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use gyre_cluster::{ClusterId, NodeConfig, NodeHandle};
+use gyre_cluster::{NodeConfig, NodeHandle};
+use gyre_service::ClusterId;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{read_json, write_json};

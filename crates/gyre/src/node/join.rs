@@ -5,9 +5,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use gyre_client::{Client, ClientConfig, Method};
-use gyre_cluster::{ClusterConfig, NodeConfig};
+use gyre_cluster::NodeConfig;
 use gyre_job::Application;
 use gyre_server::{ClusterDescription, Scope};
+use gyre_service::ClusterConfig;
 use gyre_tools::read_text;
 
 use super::directory::{ServerFile, check_no_orphaned_data, create_data_directory};
@@ -31,7 +32,7 @@ pub struct JoinOptions {
     spare: bool,
     /// The failure domain of the joining node, as in the hosts file
     #[arg(long, value_name = "NAME", requires = "join")]
-    zone: Option<gyre_cluster::Zone>,
+    zone: Option<gyre_service::Zone>,
 }
 
 impl JoinOptions {

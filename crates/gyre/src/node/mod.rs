@@ -14,9 +14,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use gyre_cluster::{DataDirectory, Node, NodeHandle, Settings};
+use gyre_cluster::{DataDirectory, Node, NodeHandle};
 use gyre_job::Application;
 use gyre_server::{NodeCertificates, ServerConfig, create_router, create_tls_acceptor, serve};
+use gyre_service::Settings;
 
 pub use self::directory::{
     ServerFile, complete_import, create_data_directory, format_directory_name, is_in_use,

@@ -6,12 +6,12 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use gyre_cluster::DataDirectory;
-use gyre_cluster::control::{ClusterSettings, SettingValues, SettingsProposal};
 use gyre_dataflow::Job;
 use gyre_job::ConfiguredJob;
 use gyre_server::{
     AccessConfig, Scope, format_token_key, hash_token, list_job_values, parse_setting,
 };
+use gyre_service::control::{ClusterSettings, SettingValues, SettingsProposal};
 use gyre_tools::read_text;
 use xxhash_rust::xxh3::Xxh3;
 

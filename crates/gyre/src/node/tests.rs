@@ -6,8 +6,8 @@ use std::path::Path;
 
 use clap::Parser;
 use futures::FutureExt;
-use gyre_cluster::NodeId;
 use gyre_job::Application;
+use gyre_service::NodeId;
 use gyre_testing::list_files;
 
 use super::directory::{create_from_bundle, open_data_directory};

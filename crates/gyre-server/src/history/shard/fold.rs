@@ -7,11 +7,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use gyre_cluster::control::InputSnapshot;
 use gyre_dataflow::codec::{decode, decode_next, encode, encode_into};
 use gyre_dataflow::{InputBatch, Partitioner};
 use gyre_model::Epoch;
 use gyre_model::api::ErrorCode;
+use gyre_service::control::InputSnapshot;
 use serde::{Deserialize, Serialize};
 
 use super::Shard;

@@ -8,10 +8,10 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_cluster::control::Summary;
 use gyre_dataflow::{EpochInput, InputBatch, Job, Worker};
 use gyre_model::Epoch;
 use gyre_model::api::{RebuildPhase, RebuildProgress};
+use gyre_service::control::Summary;
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use gyre_cluster::{CertificateAuthority, Credentials};
 use gyre_server::create_tls_acceptor;
+use gyre_transport::{CertificateAuthority, Credentials};
 use rdkafka::ClientConfig;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::client::DefaultClientContext;

@@ -227,7 +227,7 @@ fn start_time_selects_the_later_records_and_a_wrong_authority_is_named() {
     run_to_end(&cluster, &topic.options, &format!("--start {start_time}")).unwrap();
     assert_eq!(read_saved_offsets(&cluster), [(0, vec![3, 4])].into());
 
-    let authority = gyre_cluster::CertificateAuthority::generate().unwrap();
+    let authority = gyre_transport::CertificateAuthority::generate().unwrap();
     let certificate = authority
         .issue_credentials(&[])
         .unwrap()

@@ -1,0 +1,162 @@
+//! A worker instance's side of its session with the store on its node.
+
+use std::io;
+use std::sync::Arc;
+
+use gyre_dataflow::{CheckpointReader, RecordVisitor, StateDelta, TableId, Worker};
+use gyre_service::checkpoint::{LocalRequest, RunInfo, StoreBody, StoreMessage};
+use gyre_service::{Address, Fatal, NodeId, Outbox, ServiceContext};
+use gyre_storage::File;
+
+use super::directory::RunDirectory;
+use super::run::{RunError, RunReader, TableMerger, list_tables};
+
+/// Sends the requests of one session.
+#[derive(Clone, Copy, Debug)]
+pub struct StoreClient {
+    node: NodeId,
+    worker: usize,
+    generation: u64,
+    session: u64,
+}
+
+impl StoreClient {
+    /// Refers to the `session` of `worker`'s instance on `node`.
+    pub fn new(node: NodeId, worker: usize, generation: u64, session: u64) -> Self {
+        Self {
+            node,
+            worker,
+            generation,
+            session,
+        }
+    }
+
+    /// Returns the worker's index.
+    pub fn worker(&self) -> usize {
+        self.worker
+    }
+
+    /// Returns the session's id.
+    pub fn session(&self) -> u64 {
+        self.session
+    }
+
+    /// Asks for the committed checkpoint. The request is lost if the store has another generation.
+    pub fn open_session(&self, outbox: &mut Outbox) {
+        self.send_request(
+            LocalRequest::Open {
+                session: self.session,
+            },
+            outbox,
+        );
+    }
+
+    /// Sends [`LocalRequest::Restored`].
+    pub fn report_restored(&self, outbox: &mut Outbox) {
+        let session = self.session;
+        self.send_request(LocalRequest::Restored { session }, outbox);
+    }
+
+    /// Asks the store to save `delta`.
+    pub fn save_delta(&self, delta: StateDelta, outbox: &mut Outbox) {
+        self.send_request(
+            LocalRequest::Save {
+                session: self.session,
+                delta,
+            },
+            outbox,
+        );
+    }
+
+    /// Lets the store's thread close `files`.
+    pub fn close_files(&self, files: Vec<Box<dyn File>>, outbox: &mut Outbox) {
+        self.send_request(LocalRequest::CloseFiles(files), outbox);
+    }
+
+    /// Ends the session.
+    pub fn close_session(&self, outbox: &mut Outbox) {
+        self.send_request(
+            LocalRequest::Close {
+                session: self.session,
+            },
+            outbox,
+        );
+    }
+
+    /// Loads `runs` into the new `worker`, and returns whether that succeeded.
+    ///
+    /// It fails if a run is corrupt or has just been merged away. The store is then told, and the
+    /// caller must discard `worker` and ask again.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the device fails, or if the job rejects a record whose checksum is valid.
+    pub fn restore_worker(
+        &self,
+        context: &ServiceContext,
+        runs: &[RunInfo],
+        worker: &mut Worker,
+        outbox: &mut Outbox,
+    ) -> Result<bool, Fatal> {
+        let Some(last_run) = runs.last() else {
+            return Ok(true);
+        };
+        let directory = RunDirectory::for_worker(context, self.generation, self.worker);
+        let result = directory.open_runs(runs).and_then(|runs| {
+            let result = worker.restore(last_run.id.checkpoint.epoch, &mut MergedRuns { runs });
+            result.map_err(|error| error.downcast().unwrap_or_else(RunError::Io))
+        });
+        match result {
+            Ok(()) => Ok(true),
+            Err(RunError::Corrupt { run, source }) => {
+                tracing::warn!(
+                    "the restore of worker {} starts again: {source}",
+                    self.worker
+                );
+                self.send_request(LocalRequest::Discard { run }, outbox);
+                Ok(false)
+            }
+            Err(RunError::Io(error)) => Err(Fatal::new(format_args!(
+                "cannot restore worker {}: {error}",
+                self.worker
+            ))),
+        }
+    }
+
+    fn send_request(&self, request: LocalRequest, outbox: &mut Outbox) {
+        let Self {
+            worker, generation, ..
+        } = *self;
+        let message = StoreMessage {
+            worker,
+            generation,
+            body: StoreBody::Local(request),
+        };
+        outbox.send(Address::store(self.node), message);
+    }
+}
+
+/// The checkpoint that consecutive runs, oldest first, add up to. Its errors wrap a [`RunError`].
+pub(super) struct MergedRuns {
+    pub runs: Vec<Arc<RunReader>>,
+}
+
+impl CheckpointReader for MergedRuns {
+    fn list_tables(&self) -> Vec<TableId> {
+        list_tables(&self.runs)
+    }
+
+    fn read_table(&mut self, table: &TableId, visitor: &mut RecordVisitor<'_>) -> io::Result<()> {
+        let mut merger = TableMerger::new(&self.runs, table).map_err(io::Error::other)?;
+        let mut key_buffer = Vec::new();
+        while let Some(record) = merger.get_record() {
+            if let Some(value) = record.value {
+                record
+                    .key
+                    .with_bytes(&mut key_buffer, |key| visitor(key, value))?;
+            }
+            merger.advance().map_err(io::Error::other)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,82 @@
+//! Merges consecutive runs into one.
+
+use std::io;
+use std::sync::Arc;
+
+use gyre_dataflow::TableId;
+use gyre_service::checkpoint::{RunId, RunInfo};
+
+use super::directory::RunDirectory;
+use super::run::{RunError, RunReader, RunWriter, TableMerger, list_tables};
+
+/// The bytes that a record counts as in addition to its value, in the length of a slice.
+const RECORD_OVERHEAD: usize = 16;
+
+/// A merge in progress. It holds one block per input run in memory.
+pub struct Compaction {
+    output: RunId,
+    inputs: Vec<Arc<RunReader>>,
+    /// The unmerged tables, in descending order of id. The last one is being merged.
+    tables: Vec<TableId>,
+    merger: Option<TableMerger>,
+    writer: RunWriter,
+}
+
+impl Compaction {
+    /// Starts to merge `runs`, which are consecutive, oldest first and not empty.
+    ///
+    /// It fails if the disk might be left with less than `min_free_disk_bytes`.
+    pub fn new(
+        directory: &RunDirectory,
+        runs: &[RunInfo],
+        min_free_disk_bytes: u64,
+    ) -> Result<Self, RunError> {
+        let input_bytes: u64 = runs.iter().map(|run| run.byte_count).sum();
+        let file = directory.create_file("compaction", input_bytes + min_free_disk_bytes)?;
+        let checkpoint = runs[runs.len() - 1].id.checkpoint;
+        let output = RunId {
+            checkpoint,
+            parent: runs[0].id.parent,
+        };
+        let inputs = directory.open_runs(runs)?;
+        let mut tables = list_tables(&inputs);
+        tables.reverse();
+        let writer = RunWriter::new(file, output.parent.is_some());
+        Ok(Self {
+            output,
+            inputs,
+            tables,
+            merger: None,
+            writer,
+        })
+    }
+
+    /// Merges about `byte_count` bytes of records, and returns whether all have been merged.
+    pub fn merge_slice(&mut self, byte_count: usize) -> Result<bool, RunError> {
+        let mut slice_byte_count = 0;
+        while let Some(table) = self.tables.last() {
+            let merger = match &mut self.merger {
+                Some(merger) => merger,
+                None => self.merger.insert(TableMerger::new(&self.inputs, table)?),
+            };
+            while let Some(record) = merger.get_record() {
+                if slice_byte_count >= byte_count {
+                    self.writer.flush()?;
+                    return Ok(false);
+                }
+                slice_byte_count += RECORD_OVERHEAD + record.value.map_or(0, <[u8]>::len);
+                self.writer.append_record(record);
+                merger.advance()?;
+            }
+            self.writer.finish_table(table);
+            self.merger = None;
+            self.tables.pop();
+        }
+        Ok(true)
+    }
+
+    /// Durably stores the run, after [`Self::merge_slice`] has returned `true`.
+    pub fn commit(self) -> io::Result<RunInfo> {
+        self.writer.commit(self.output)
+    }
+}

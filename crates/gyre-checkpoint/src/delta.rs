@@ -1,0 +1,142 @@
+//! Sorts a worker's state delta into a run.
+
+use std::cmp::Reverse;
+use std::io;
+
+use gyre_dataflow::{Epoch, StateDelta, TableDelta};
+use gyre_service::checkpoint::{CheckpointId, RunId, RunInfo};
+
+use super::run::{Key, PendingFile, Record, RunWriter};
+
+/// Packs an entry's first key bytes above its offset, so that one integer sort orders a table except
+/// for keys that agree in those bytes. They are 12 unless the table exceeds 4 GiB.
+#[derive(Clone, Copy)]
+struct SortKeyLayout {
+    offset_mask: u128,
+}
+
+impl SortKeyLayout {
+    fn new(table_byte_count: usize) -> Self {
+        let offset_limit = (table_byte_count as u128).next_power_of_two();
+        Self {
+            offset_mask: offset_limit.max(1 << 32) - 1,
+        }
+    }
+
+    fn build_sort_key(self, key: &[u8], offset: usize) -> u128 {
+        self.get_prefix(Key::new(key).head) | offset as u128
+    }
+
+    fn get_prefix(self, sort_key: u128) -> u128 {
+        sort_key & !self.offset_mask
+    }
+
+    fn get_offset(self, sort_key: u128) -> usize {
+        (sort_key & self.offset_mask) as usize
+    }
+}
+
+/// Writes a [`StateDelta`] as a run, a slice at a time.
+///
+/// The caller keeps the delta, so that it can start again if the disk is full.
+pub struct DeltaWriter {
+    epoch: Epoch,
+    parent: Option<CheckpointId>,
+    /// The indexes of the unwritten tables, in descending order of id. The last is being written.
+    table_indexes: Vec<usize>,
+    /// The last entry for each key of the table that is being written.
+    sort_keys: Vec<u128>,
+    written_count: usize,
+    writer: RunWriter,
+}
+
+impl DeltaWriter {
+    /// Starts to write `delta`, which applies to `parent`, into `file`.
+    pub fn new(file: PendingFile, parent: Option<CheckpointId>, delta: &StateDelta) -> Self {
+        let mut table_indexes: Vec<_> = (0..delta.tables.len()).collect();
+        table_indexes.sort_by_key(|&index| Reverse(&delta.tables[index].id));
+        Self {
+            epoch: delta.epoch,
+            parent,
+            table_indexes,
+            sort_keys: Vec::new(),
+            written_count: 0,
+            writer: RunWriter::new(file, parent.is_some()),
+        }
+    }
+
+    /// Writes about `byte_count` bytes of `delta`, and returns whether all of it has been written.
+    ///
+    /// The slice that starts a table also sorts it.
+    pub fn write_slice(&mut self, delta: &StateDelta, byte_count: usize) -> io::Result<bool> {
+        let mut slice_byte_count = 0;
+        while let Some(&table_index) = self.table_indexes.last() {
+            let table = &delta.tables[table_index];
+            let layout = SortKeyLayout::new(table.byte_count());
+            if self.sort_keys.is_empty() {
+                sort_entries(table, layout, &mut self.sort_keys);
+            }
+            for &sort_key in &self.sort_keys[self.written_count..] {
+                if slice_byte_count >= byte_count {
+                    self.writer.flush()?;
+                    return Ok(false);
+                }
+                let (key, value) = table.get_entry(layout.get_offset(sort_key));
+                self.writer.append_record(Record {
+                    key: Key::new(key),
+                    value,
+                });
+                slice_byte_count += key.len() + value.map_or(0, <[u8]>::len);
+                self.written_count += 1;
+            }
+            self.writer.finish_table(&table.id);
+            self.table_indexes.pop();
+            self.sort_keys.clear();
+            self.written_count = 0;
+        }
+        Ok(true)
+    }
+
+    /// Durably stores the run, after [`Self::write_slice`] has returned `true`.
+    pub fn commit(self) -> io::Result<RunInfo> {
+        let digest = self.writer.compute_digest(&self.parent);
+        let checkpoint = CheckpointId {
+            epoch: self.epoch,
+            digest,
+        };
+        self.writer.commit(RunId {
+            checkpoint,
+            parent: self.parent,
+        })
+    }
+}
+
+/// Fills `sort_keys` with the last entry for each key of `table`, in order of key.
+fn sort_entries(table: &TableDelta, layout: SortKeyLayout, sort_keys: &mut Vec<u128>) {
+    let get_key = |sort_key| table.get_entry(layout.get_offset(sort_key)).0;
+    let has_same_prefix = |left, right| layout.get_prefix(left) == layout.get_prefix(right);
+    let keys = table.iterate_keys();
+    sort_keys.extend(keys.map(|(offset, key)| layout.build_sort_key(key, offset)));
+    sort_keys.sort_unstable();
+    for group in sort_keys.chunk_by_mut(|&left, &right| has_same_prefix(left, right)) {
+        group.sort_unstable_by_key(|&sort_key| (get_key(sort_key), Reverse(sort_key)));
+    }
+    sort_keys.dedup_by(|&mut left, &mut right| {
+        has_same_prefix(left, right) && get_key(left) == get_key(right)
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sort_keys_hold_offsets_beyond_4_gibibytes() {
+        for byte_count in [100, 1 << 32, (1 << 32) + 1, 1 << 40] {
+            let layout = SortKeyLayout::new(byte_count);
+            let sort_key = layout.build_sort_key(b"a key that is long", byte_count - 1);
+            assert_eq!(layout.get_offset(sort_key), byte_count - 1);
+            assert!(sort_key < layout.build_sort_key(b"b", 0));
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! The location of runs on disk: `checkpoints/<generation>/<worker>/<parent>_<checkpoint>.run`.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use gyre_service::checkpoint::{RunId, RunInfo};
+use gyre_service::{ServiceContext, Settings};
+use gyre_storage::FileSystem;
+
+use super::generations::build_generation_path;
+use super::run::{PendingFile, RunError, RunReader};
+
+/// The directory with the runs of one worker in one generation.
+#[derive(Clone)]
+pub struct RunDirectory {
+    file_system: Arc<dyn FileSystem>,
+    /// The free disk space that no write may use.
+    reserved_bytes: u64,
+    path: PathBuf,
+}
+
+impl RunDirectory {
+    /// Refers to the runs of `worker` in `generation`, without accessing the disk.
+    pub fn for_worker(context: &ServiceContext, generation: u64, worker: usize) -> Self {
+        let path = build_generation_path(context, generation).join(worker.to_string());
+        Self::new(context.file_system.clone(), &context.settings, path)
+    }
+
+    /// Refers to the runs in `path`, without accessing the disk.
+    pub fn new(file_system: Arc<dyn FileSystem>, settings: &Settings, path: PathBuf) -> Self {
+        Self {
+            file_system,
+            reserved_bytes: settings.get_reserved_disk_bytes(),
+            path,
+        }
+    }
+
+    /// Returns the directory's path.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Creates the directory if necessary, removes temporary files, and returns the runs.
+    pub fn recover_runs(&self) -> io::Result<Vec<RunInfo>> {
+        self.file_system.create_directory(&self.path)?;
+        let mut runs = Vec::new();
+        for name in self.file_system.list_directory(&self.path)? {
+            let path = self.path.join(&name);
+            if let Some(id) = RunId::parse_file_name(&name) {
+                let byte_count = self.file_system.open_file(&path)?.get_length()?;
+                runs.push(RunInfo { id, byte_count });
+            } else if name.ends_with(".tmp") {
+                self.file_system.remove_file(&path)?;
+            }
+        }
+        // The previous process may have stopped between a rename and the sync that follows it.
+        self.file_system.sync_directory(&self.path)?;
+        Ok(runs)
+    }
+
+    /// Fails unless the disk has room for `required_bytes`.
+    pub fn check_free_space(&self, required_bytes: u64) -> io::Result<()> {
+        self.file_system
+            .check_free_space(self.reserved_bytes + required_bytes)
+    }
+
+    /// Creates a temporary file if the disk has room for `required_bytes`. `name` distinguishes it
+    /// from others that exist at the same time.
+    pub fn create_file(&self, name: &str, required_bytes: u64) -> io::Result<PendingFile> {
+        self.check_free_space(required_bytes)?;
+        PendingFile::create(
+            self.file_system.clone(),
+            self.reserved_bytes,
+            self.path.clone(),
+            name,
+        )
+    }
+
+    /// Opens the run `id`.
+    pub fn open_run(&self, id: RunId) -> Result<Arc<RunReader>, RunError> {
+        RunReader::open(&*self.file_system, &self.path, id)
+    }
+
+    /// Opens all of `runs`.
+    pub fn open_runs(&self, runs: &[RunInfo]) -> Result<Vec<Arc<RunReader>>, RunError> {
+        runs.iter().map(|run| self.open_run(run.id)).collect()
+    }
+
+    /// Returns `length` bytes of the file of the run `id`, without verifying them.
+    pub fn read_range(&self, id: RunId, offset: u64, length: usize) -> Result<Vec<u8>, RunError> {
+        let file = self.file_system.open_file(&id.build_path(&self.path));
+        file.and_then(|file| file.read_range(offset, length))
+            .map_err(|error| RunError::new(id, error))
+    }
+
+    /// Removes the run `id`. The removal is not synced: a run that reappears is still valid.
+    pub fn remove_run(&self, id: RunId) -> io::Result<()> {
+        match self.file_system.remove_file(&id.build_path(&self.path)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+}

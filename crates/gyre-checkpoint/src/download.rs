@@ -1,0 +1,168 @@
+//! Copies runs from another node's store.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::Duration;
+
+use gyre_service::checkpoint::{CheckpointId, PeerMessage, RunId, RunInfo};
+use gyre_service::{Instant, NodeId};
+
+use super::SLICE_LENGTH;
+use super::directory::RunDirectory;
+use super::pacing::{TransferMode, TransferPacer};
+use super::run::{PendingFile, RunError, RunReader, RunVerifier};
+
+/// The silence after which a download is interrupted.
+pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A transfer of consecutive runs. The receiver paces it by delaying its reads.
+pub struct Download {
+    source: NodeId,
+    /// The runs that are not stored yet, oldest first. The first one is in transfer.
+    runs: VecDeque<RunInfo>,
+    file: Option<PendingFile>,
+    requested_length: u64,
+    verifier: Option<RunVerifier>,
+    pacer: TransferPacer,
+    deadline: Instant,
+}
+
+impl Download {
+    /// Starts to copy `runs`, which are not empty, from `source`.
+    ///
+    /// If `interrupted` stopped within the first of `runs`, the transfer continues from there. Its
+    /// source may have been another node, because a run's id determines its bytes.
+    pub fn new(
+        now: Instant,
+        source: NodeId,
+        runs: &[RunInfo],
+        checkpoint_interval: Duration,
+        interrupted: Option<Self>,
+    ) -> Self {
+        let byte_count = runs.iter().map(|run| run.byte_count).sum();
+        let resumed = interrupted.filter(|interrupted| interrupted.runs[0] == runs[0]);
+        let file = resumed.and_then(|resumed| resumed.file);
+        Self {
+            source,
+            runs: runs.iter().copied().collect(),
+            requested_length: file.as_ref().map_or(0, PendingFile::length),
+            file,
+            verifier: None,
+            pacer: TransferPacer::new(now, byte_count, checkpoint_interval),
+            deadline: now + TRANSFER_TIMEOUT,
+        }
+    }
+
+    /// Returns the node that the runs come from.
+    pub fn source(&self) -> NodeId {
+        self.source
+    }
+
+    /// Returns when [`Self::advance`] has work, or else when the download times out.
+    pub fn get_deadline(&self, now: Instant) -> Instant {
+        let Some(file) = self.file.as_ref().filter(|_| self.is_waiting()) else {
+            return now;
+        };
+        let read_time = (self.pacer).get_read_time(now, self.requested_length - file.length());
+        read_time
+            .filter(|_| self.requested_length < self.runs[0].byte_count)
+            .map_or(self.deadline, |read_time| read_time.min(self.deadline))
+    }
+
+    /// Returns whether the source has been silent for [`TRANSFER_TIMEOUT`].
+    pub fn has_timed_out(&self, now: Instant) -> bool {
+        self.is_waiting() && now >= self.deadline
+    }
+
+    fn is_waiting(&self) -> bool {
+        self.file
+            .as_ref()
+            .is_some_and(|file| file.length() < self.runs[0].byte_count)
+    }
+
+    /// Returns whether all runs have been stored.
+    pub fn is_finished(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    /// Returns the checkpoint that the run in transfer applies to.
+    pub fn get_parent(&self) -> Option<CheckpointId> {
+        self.runs.front()?.id.parent
+    }
+
+    /// Stores a chunk if it is the next one. Others belong to an interrupted download.
+    pub fn handle_chunk(
+        &mut self,
+        now: Instant,
+        run: RunId,
+        offset: u64,
+        data: &[u8],
+    ) -> io::Result<()> {
+        if let Some(file) = &mut self.file
+            && (run, offset) == (self.runs[0].id, file.length())
+        {
+            file.append(data)?;
+            self.requested_length = self.requested_length.max(file.length());
+            self.deadline = now + TRANSFER_TIMEOUT;
+        }
+        Ok(())
+    }
+
+    /// Passes the reads that are due to `send`, or verifies a slice of a run that has arrived.
+    /// Returns the run once it is stored durably.
+    ///
+    /// # Errors
+    ///
+    /// [`RunError::Corrupt`] concerns the received copy, which has not been stored.
+    pub fn advance(
+        &mut self,
+        now: Instant,
+        directory: &RunDirectory,
+        mode: TransferMode,
+        mut send: impl FnMut(PeerMessage),
+    ) -> Result<Option<RunInfo>, RunError> {
+        let run = self.runs[0];
+        self.pacer.mode = mode;
+        let file = match &mut self.file {
+            Some(file) => file,
+            None => {
+                self.deadline = now + TRANSFER_TIMEOUT;
+                self.file
+                    .insert(directory.create_file("download", run.byte_count)?)
+            }
+        };
+        if file.length() < run.byte_count {
+            while self.requested_length < run.byte_count
+                && let Some(max_length) = self
+                    .pacer
+                    .start_read(now, self.requested_length - file.length())
+            {
+                let offset = self.requested_length;
+                let length = max_length.min(run.byte_count - offset);
+                send(PeerMessage::Read {
+                    run: run.id,
+                    offset,
+                    length: length as u32,
+                });
+                self.requested_length += length;
+            }
+            return Ok(None);
+        }
+        let verifier = match &mut self.verifier {
+            Some(verifier) => verifier,
+            None => {
+                let path = run.id.build_path(directory.path());
+                let reader = RunReader::new(file.file().clone(), path, run.id)?;
+                self.verifier.insert(RunVerifier::new(reader))
+            }
+        };
+        if !verifier.verify_slice(SLICE_LENGTH)? {
+            return Ok(None);
+        }
+        self.runs.pop_front();
+        self.requested_length = 0;
+        self.verifier = None;
+        let file = self.file.take().expect("the file was created above");
+        Ok(Some(file.commit(run.id)?))
+    }
+}

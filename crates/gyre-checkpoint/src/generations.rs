@@ -1,0 +1,108 @@
+//! The directories of the generations, and the checkpoints of those that do not run.
+//!
+//! A directory is named after its generation and the job's format versions. A build with other
+//! versions therefore finds no checkpoint, and the controller has the state recomputed.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use gyre_dataflow::Epoch;
+use gyre_service::control::StoredCheckpoints;
+use gyre_service::{ServiceContext, is_format_key};
+
+use super::catalog::Catalog;
+use super::directory::RunDirectory;
+
+const ROOT_DIRECTORY: &str = "checkpoints";
+
+/// The versions of release 0.1.0, which a directory's name omits.
+const UNNAMED_FORMATS: [(&str, &str); 2] = [
+    ("state_format_version", "5"),
+    ("result_format_version", "1"),
+];
+
+/// Returns what follows the generation in the names of the running job's directories.
+fn format_suffix(context: &ServiceContext) -> String {
+    (context.cluster.job_identity.iter())
+        .filter(|(key, value)| is_format_key(key) && !UNNAMED_FORMATS.contains(&(key, value)))
+        .map(|(key, value)| format!(".{key}-{value}"))
+        .collect()
+}
+
+/// Returns the directory of the running job's checkpoints in `generation`.
+pub fn build_generation_path(context: &ServiceContext, generation: u64) -> PathBuf {
+    Path::new(ROOT_DIRECTORY).join(format!("{generation}{}", format_suffix(context)))
+}
+
+/// Returns the workers that have a directory in the generation at `path`.
+fn list_workers(context: &ServiceContext, path: &Path) -> io::Result<Vec<usize>> {
+    let names = context.file_system.list_directory(path)?;
+    Ok(names.iter().filter_map(|name| name.parse().ok()).collect())
+}
+
+/// Creates the directory of `generation`, and returns the workers that have one in it.
+pub fn open_generation(context: &ServiceContext, generation: u64) -> io::Result<Vec<usize>> {
+    let path = build_generation_path(context, generation);
+    context.file_system.create_directory(&path)?;
+    list_workers(context, &path)
+}
+
+struct FormerGeneration {
+    path: PathBuf,
+    /// The epoch of its newest checkpoint.
+    last_epoch: Option<Epoch>,
+    /// Empty if the running job cannot read them.
+    checkpoints: Vec<StoredCheckpoints>,
+}
+
+/// The checkpoints of other generations, which nothing writes. They are kept until the current
+/// generation has replaced them, so that the cluster can return to them if a lost holder does.
+#[derive(Default)]
+pub struct FormerGenerations(Vec<FormerGeneration>);
+
+impl FormerGenerations {
+    /// Lists the checkpoints on the disk that are not of `running_generations`.
+    pub fn open(context: &ServiceContext, running_generations: &[u64]) -> io::Result<Self> {
+        let (root, suffix) = (Path::new(ROOT_DIRECTORY), format_suffix(context));
+        let mut generations = Vec::new();
+        for name in context.file_system.list_directory(root)? {
+            let (number, name_suffix) = name.split_at(name.find('.').unwrap_or(name.len()));
+            let (Ok(generation), is_readable) = (number.parse(), name_suffix == suffix) else {
+                continue;
+            };
+            if is_readable && running_generations.contains(&generation) {
+                continue;
+            }
+            let path = root.join(&name);
+            let mut checkpoints = Vec::new();
+            for worker in list_workers(context, &path)? {
+                let worker_path = path.join(worker.to_string());
+                let directory =
+                    RunDirectory::new(context.file_system.clone(), &context.settings, worker_path);
+                let catalog = Catalog::from_iter(directory.recover_runs()?);
+                checkpoints.extend(catalog.build_report(worker, generation, None));
+            }
+            let last_epoch = checkpoints.iter().flat_map(|it| &it.epochs).max().copied();
+            checkpoints.retain(|_| is_readable);
+            generations.push(FormerGeneration {
+                path,
+                last_epoch,
+                checkpoints,
+            });
+        }
+        Ok(Self(generations))
+    }
+
+    /// Returns the checkpoints that the running job could restore.
+    pub fn iterate_checkpoints(&self) -> impl Iterator<Item = StoredCheckpoints> {
+        self.0.iter().flat_map(|it| it.checkpoints.iter().cloned())
+    }
+
+    /// Removes the generations that have no checkpoint after `epoch`.
+    pub fn remove_through(&mut self, context: &ServiceContext, epoch: Epoch) -> io::Result<()> {
+        for generation in self.0.extract_if(.., |it| it.last_epoch <= Some(epoch)) {
+            context.file_system.remove_directory(&generation.path)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,223 @@
+//! Spreads background work over time.
+//!
+//! Every round waits for the slowest worker, so a burst on any one node delays the whole cluster.
+
+use std::time::Duration;
+
+use gyre_service::Instant;
+
+/// The length of a background read. It fits in one large packet, and occupies a link of 87 MB/s
+/// for 0.6 ms.
+const CHUNK_LENGTH: u64 = 48 << 10;
+
+/// The length of a read that a worker instance is waiting for.
+const URGENT_CHUNK_LENGTH: u64 = 256 << 10;
+
+/// The outstanding bytes of a transfer that a worker instance is waiting for.
+const RESTORE_WINDOW: u64 = 16 * URGENT_CHUNK_LENGTH;
+
+/// How often the window of a late background transfer doubles at most.
+const MAX_WINDOW_DOUBLINGS: u32 = 4;
+
+/// The longest time over which a transfer is spread. It delays the checkpoint's commit, and so
+/// lengthens a replay.
+const MAX_TRANSFER_DURATION: Duration = Duration::from_millis(1500);
+
+/// The longest pause between two reads, so that a short transfer ends early.
+const MAX_READ_INTERVAL: Duration = Duration::from_millis(40);
+
+/// The shortest pause between two background reads, which limits a transfer to 12 MB/s. On a
+/// one-core machine, every byte sent takes processor time from the worker.
+const MIN_READ_INTERVAL: Duration = Duration::from_millis(4);
+
+/// That limit doubles after each such period, so that a state of gigabytes gets its second copy too.
+const RATE_DOUBLING_PERIOD: Duration = Duration::from_secs(8);
+
+/// The same two values for [`TransferMode::Repair`], which runs at 61 MB/s.
+const REPAIR_READ_INTERVAL: Duration = Duration::from_micros(800);
+const REPAIR_RATE_DOUBLING_PERIOD: Duration = Duration::from_secs(25);
+
+/// The pause after a slice of a merge on a node that holds one worker's checkpoints, as a multiple
+/// of the slice's duration.
+const MERGE_PAUSE_RATIO: u32 = 32;
+
+/// The longest such pause. A slice that blocks on the disk leaves the processor to others already.
+const MAX_MERGE_PAUSE: Duration = Duration::from_millis(30);
+
+/// Returns the pause after a slice of a merge that took `slice_duration`, on a node that merges
+/// for `worker_count` workers in turn.
+pub fn select_merge_pause(slice_duration: Duration, worker_count: usize) -> Duration {
+    (slice_duration * MERGE_PAUSE_RATIO).min(MAX_MERGE_PAUSE) / worker_count as u32
+}
+
+/// What a transfer is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransferMode {
+    /// It keeps a backup current.
+    Background,
+    /// It prepares a missing second copy, and has to outpace the deltas that accumulate meanwhile.
+    /// No epoch waits for that copy, but every epoch waits for the twin that it reads from.
+    Repair,
+    /// Epochs are waiting for it, so it runs at full speed.
+    Urgent,
+}
+
+/// Schedules the reads of one transfer.
+///
+/// A background transfer is spread over half a checkpoint interval, with one read outstanding. If
+/// that is too slow for its length or its link, the window doubles after each further such period.
+/// A whole checkpoint takes longer, because of the rate limit.
+pub struct TransferPacer {
+    start_time: Instant,
+    duration: Duration,
+    read_interval: Duration,
+    next_read_time: Instant,
+    /// When the rate limit allows the next read.
+    rate_limit_time: Instant,
+    pub mode: TransferMode,
+}
+
+impl TransferPacer {
+    /// Starts the schedule for `byte_count` bytes.
+    pub fn new(now: Instant, byte_count: u64, checkpoint_interval: Duration) -> Self {
+        let duration = (checkpoint_interval / 2).min(MAX_TRANSFER_DURATION);
+        let read_count = u32::try_from(byte_count / CHUNK_LENGTH + 1).unwrap_or(u32::MAX);
+        Self {
+            start_time: now,
+            duration,
+            read_interval: (duration / read_count).min(MAX_READ_INTERVAL),
+            next_read_time: now,
+            rate_limit_time: now,
+            mode: TransferMode::Background,
+        }
+    }
+
+    /// Returns when the next read is due, or `None` if `outstanding_bytes` fill the window.
+    pub fn get_read_time(&self, now: Instant, outstanding_bytes: u64) -> Option<Instant> {
+        let read_time = match self.mode {
+            TransferMode::Background => self.next_read_time.max(self.rate_limit_time),
+            TransferMode::Repair => self.rate_limit_time,
+            TransferMode::Urgent => now,
+        };
+        (outstanding_bytes < self.get_window(now)).then_some(read_time)
+    }
+
+    /// Returns the greatest length of a read if one is due, and schedules the next one.
+    pub fn start_read(&mut self, now: Instant, outstanding_bytes: u64) -> Option<u64> {
+        if self.get_read_time(now, outstanding_bytes)? > now {
+            return None;
+        }
+        if self.mode == TransferMode::Urgent {
+            return Some(URGENT_CHUNK_LENGTH);
+        }
+        self.next_read_time += self.read_interval;
+        // A late poll is made up for by a few milliseconds at most, which bounds a burst.
+        let delay = (now - self.rate_limit_time).saturating_sub(MIN_READ_INTERVAL);
+        let (interval, period) = match self.mode {
+            TransferMode::Repair => (REPAIR_READ_INTERVAL, REPAIR_RATE_DOUBLING_PERIOD),
+            _ => (MIN_READ_INTERVAL, RATE_DOUBLING_PERIOD),
+        };
+        self.rate_limit_time +=
+            delay + interval / 2_u32.saturating_pow(self.count_periods(now, period));
+        Some(CHUNK_LENGTH)
+    }
+
+    fn get_window(&self, now: Instant) -> u64 {
+        match self.mode {
+            TransferMode::Background => {
+                CHUNK_LENGTH
+                    << self
+                        .count_periods(now, self.duration)
+                        .min(MAX_WINDOW_DOUBLINGS)
+            }
+            TransferMode::Repair | TransferMode::Urgent => RESTORE_WINDOW,
+        }
+    }
+
+    /// Returns how many whole `period`s have passed since the start.
+    fn count_periods(&self, now: Instant, period: Duration) -> u32 {
+        (now - self.start_time).div_duration_f64(period) as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    /// Returns the duration and the greatest window of a transfer whose reads take `round_trip`.
+    fn simulate_transfer(
+        byte_count: u64,
+        round_trip: Duration,
+        mode: TransferMode,
+    ) -> (Duration, u64) {
+        let mut now = Instant::ZERO;
+        let mut pacer = TransferPacer::new(now, byte_count, Duration::from_secs(3));
+        pacer.mode = mode;
+        let (mut received_bytes, mut outstanding_bytes, mut max_window) = (0, 0, 0);
+        let mut reads = VecDeque::new();
+        while received_bytes < byte_count {
+            while let Some(length) = pacer.start_read(now, outstanding_bytes) {
+                reads.push_back((now + round_trip, length));
+                outstanding_bytes += length;
+            }
+            max_window = max_window.max(outstanding_bytes);
+            let reply_time = reads.front().map(|&(time, _)| time);
+            let read_time = pacer.get_read_time(now, outstanding_bytes);
+            now = reply_time.into_iter().chain(read_time).min().unwrap();
+            while let Some((_, length)) = reads.pop_front_if(|(time, _)| *time <= now) {
+                outstanding_bytes -= length;
+                received_bytes += length;
+            }
+        }
+        (now - Instant::ZERO, max_window)
+    }
+
+    #[test]
+    fn delta_is_spread_over_half_an_interval_in_single_chunks() {
+        let (duration, window) =
+            simulate_transfer(4 << 20, Duration::from_millis(2), TransferMode::Background);
+        assert!(
+            (1400..=1500).contains(&duration.as_millis()),
+            "{duration:?}"
+        );
+        assert_eq!(window, CHUNK_LENGTH);
+    }
+
+    #[test]
+    fn window_grows_on_a_slow_link() {
+        let (duration, window) = simulate_transfer(
+            200 << 20,
+            Duration::from_millis(20),
+            TransferMode::Background,
+        );
+        assert!(duration < Duration::from_secs(20), "{duration:?}");
+        assert!(window > 4 * CHUNK_LENGTH, "{window}");
+    }
+
+    #[test]
+    fn whole_checkpoint_is_rate_limited_and_a_huge_one_accelerates() {
+        for (mode, byte_count, expected_seconds) in [
+            (TransferMode::Background, 70 << 20, 5..7),
+            (TransferMode::Background, 7500 << 20, 45..60),
+            (TransferMode::Repair, 70 << 20, 1..2),
+            (TransferMode::Repair, 1_500_000_000, 24..26),
+        ] {
+            let (duration, _) = simulate_transfer(byte_count, Duration::from_millis(1), mode);
+            assert!(
+                expected_seconds.contains(&duration.as_secs()),
+                "{duration:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn urgent_transfer_does_not_pause() {
+        let round_trip = Duration::from_millis(2);
+        assert_eq!(
+            simulate_transfer(RESTORE_WINDOW, round_trip, TransferMode::Urgent),
+            (round_trip, RESTORE_WINDOW)
+        );
+    }
+}

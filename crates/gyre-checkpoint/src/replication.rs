@@ -1,0 +1,316 @@
+//! Keeps one worker's checkpoints on all of their holders.
+//!
+//! There is one transfer mechanism: a store offers the runs of a checkpoint, and the receiver
+//! reads those after the last checkpoint that the two have in common. The primary's store offers
+//! each new checkpoint to the other holders. A store that lacks the committed checkpoint, because
+//! it is new or has found corruption, requests an offer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gyre_dataflow::Epoch;
+use gyre_service::checkpoint::{CheckpointId, PeerMessage, RunInfo, StoreBody, StoreMessage};
+use gyre_service::control::ClusterView;
+use gyre_service::{Address, Instant, NodeId, Outbox};
+
+use super::catalog::Catalog;
+use super::directory::RunDirectory;
+use super::download::{Download, TRANSFER_TIMEOUT};
+use super::pacing::TransferMode;
+use super::run::RunError;
+
+/// The time after which an unanswered offer or request is repeated.
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The state of the offers to one holder.
+#[derive(Default)]
+struct Holder {
+    acknowledged: Option<CheckpointId>,
+    offered: Option<CheckpointId>,
+    retry_time: Instant,
+}
+
+/// Addresses the messages about one worker's checkpoints.
+#[derive(Clone, Copy)]
+struct Sender {
+    worker: usize,
+    generation: u64,
+}
+
+impl Sender {
+    fn send(self, to: NodeId, message: PeerMessage, outbox: &mut Outbox) {
+        let Self { worker, generation } = self;
+        let is_bulk = matches!(message, PeerMessage::Chunk { .. });
+        let message = StoreMessage {
+            worker,
+            generation,
+            body: StoreBody::Peer(message),
+        };
+        if is_bulk {
+            outbox.send_bulk(Address::store(to), message);
+        } else {
+            outbox.send(Address::store(to), message);
+        }
+    }
+}
+
+/// The transfers of one worker's checkpoints to and from this node.
+pub struct Replicator {
+    node: NodeId,
+    sender: Sender,
+    checkpoint_interval: Duration,
+    holders: BTreeMap<NodeId, Holder>,
+    /// The nodes with a transfer from this node, and when it counts as abandoned.
+    readers: BTreeMap<NodeId, Instant>,
+    download: Option<Download>,
+    /// A download whose source stopped answering, which the next one may continue.
+    interrupted_download: Option<Download>,
+    /// The last offer that arrived during `download`.
+    deferred_offer: Option<(NodeId, Vec<RunInfo>)>,
+    /// Selects the holder that is asked next for the committed checkpoint.
+    request_count: usize,
+    request_time: Instant,
+}
+
+impl Replicator {
+    /// Creates the replicator on `node` for `worker` in `generation`.
+    pub fn new(
+        node: NodeId,
+        worker: usize,
+        generation: u64,
+        checkpoint_interval: Duration,
+    ) -> Self {
+        Self {
+            node,
+            checkpoint_interval,
+            sender: Sender { worker, generation },
+            holders: BTreeMap::new(),
+            readers: BTreeMap::new(),
+            download: None,
+            interrupted_download: None,
+            deferred_offer: None,
+            request_count: 0,
+            request_time: Instant::ZERO,
+        }
+    }
+
+    /// Returns until when no run may be removed, because another node is reading.
+    pub fn get_lease_expiry(&mut self, now: Instant) -> Option<Instant> {
+        self.readers.retain(|_, expiry| now < *expiry);
+        self.readers.values().copied().max()
+    }
+
+    /// Returns the checkpoint that the run in transfer to this node applies to.
+    pub fn get_download_parent(&self) -> Option<CheckpointId> {
+        self.download.as_ref()?.get_parent()
+    }
+
+    /// Removes the partial file of an interrupted download.
+    pub fn discard_interrupted_download(&mut self) {
+        self.interrupted_download = None;
+    }
+
+    /// Interrupts a download from `node`.
+    pub fn handle_unreachable_node(&mut self, node: NodeId) {
+        self.interrupt_download_if(|download| download.source() == node);
+        self.deferred_offer.take_if(|(source, _)| *source == node);
+    }
+
+    /// Handles every `message` except [`PeerMessage::Verify`].
+    pub fn handle_message(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        message: PeerMessage,
+        catalog: &Catalog,
+        directory: &RunDirectory,
+        outbox: &mut Outbox,
+    ) -> Result<(), RunError> {
+        match message {
+            PeerMessage::Request { epoch } => {
+                if let Some(checkpoint) = catalog.find_checkpoint(epoch) {
+                    let runs = catalog.find_path(checkpoint);
+                    self.sender.send(from, PeerMessage::Offer { runs }, outbox);
+                }
+            }
+            PeerMessage::Offer { runs } => self.deferred_offer = Some((from, runs)),
+            PeerMessage::Read {
+                run,
+                offset,
+                length,
+            } if catalog.contains(run) => {
+                self.readers.insert(from, now + TRANSFER_TIMEOUT);
+                if let Some(holder) = self.holders.get_mut(&from) {
+                    holder.retry_time = now + RETRY_INTERVAL;
+                }
+                let data = directory.read_range(run, offset, length as usize)?.into();
+                self.sender
+                    .send(from, PeerMessage::Chunk { run, offset, data }, outbox);
+            }
+            PeerMessage::Chunk { run, offset, data } => {
+                if let Some(mut download) = self.download.take_if(|d| d.source() == from) {
+                    download.handle_chunk(now, run, offset, &data)?;
+                    self.download = Some(download);
+                }
+            }
+            PeerMessage::Acknowledge { checkpoint } => {
+                self.readers.remove(&from);
+                if let Some(holder) = self.holders.get_mut(&from) {
+                    holder.acknowledged = Some(checkpoint);
+                }
+            }
+            PeerMessage::Read { .. } | PeerMessage::Verify { .. } => {}
+        }
+        Ok(())
+    }
+
+    /// Offers `head`, the primary's newest checkpoint, to the holders that lack it, and returns
+    /// when to retry. A holder that runs the worker's copy saves its own checkpoints instead.
+    pub fn offer_checkpoint(
+        &mut self,
+        now: Instant,
+        head: CheckpointId,
+        view: &ClusterView,
+        catalog: &Catalog,
+        outbox: &mut Outbox,
+    ) -> Option<Instant> {
+        let placement = &view.workers[self.sender.worker];
+        let is_receiver = |node: NodeId| {
+            placement.checkpoint_holders.contains(&node)
+                && !placement.is_hosted_on(node)
+                && view.is_live(node)
+        };
+        self.holders.retain(|&node, _| is_receiver(node));
+        let receivers = placement
+            .checkpoint_holders
+            .iter()
+            .filter(|&&node| is_receiver(node));
+        let retry_times = receivers.filter_map(|&node| {
+            let holder = self.holders.entry(node).or_default();
+            if holder.acknowledged == Some(head) {
+                return None;
+            }
+            if holder.offered != Some(head) || now >= holder.retry_time {
+                let runs = catalog.find_path(head);
+                self.sender.send(node, PeerMessage::Offer { runs }, outbox);
+                holder.offered = Some(head);
+                holder.retry_time = now + RETRY_INTERVAL;
+            }
+            Some(holder.retry_time)
+        });
+        retry_times.min()
+    }
+
+    /// Asks the next live holder for the checkpoint of `epoch`, and returns when to retry.
+    pub fn request_checkpoint(
+        &mut self,
+        now: Instant,
+        epoch: Epoch,
+        has_twin: bool,
+        view: &ClusterView,
+        outbox: &mut Outbox,
+    ) -> Option<Instant> {
+        if self.download.is_some() {
+            return None;
+        }
+        let holders = view.committed_holders(self.sender.worker).iter().copied();
+        let mut sources: Vec<_> = holders
+            .filter(|&node| node != self.node && view.is_live(node))
+            .collect();
+        // A node that only holds the checkpoint has more capacity than one that runs the worker.
+        // But if the worker `has_twin`, the primary's later deltas apply only to the primary's runs.
+        let placement = &view.workers[self.sender.worker];
+        sources.sort_by_key(|&node| {
+            (
+                has_twin && node != placement.primary,
+                placement.is_hosted_on(node),
+            )
+        });
+        if now >= self.request_time && !sources.is_empty() {
+            let source = sources[self.request_count % sources.len()];
+            self.sender
+                .send(source, PeerMessage::Request { epoch }, outbox);
+            self.request_count += 1;
+            self.request_time = now + RETRY_INTERVAL;
+        }
+        (!sources.is_empty()).then_some(self.request_time)
+    }
+
+    /// Starts or continues a download, and returns a run that it has stored.
+    pub fn advance_download(
+        &mut self,
+        now: Instant,
+        mode: TransferMode,
+        catalog: &Catalog,
+        directory: &RunDirectory,
+        outbox: &mut Outbox,
+    ) -> Result<Option<RunInfo>, RunError> {
+        self.interrupt_download_if(|download| download.has_timed_out(now));
+        let download = self.download.take();
+        let Some(mut download) = download.or_else(|| self.accept_offer(now, catalog, outbox))
+        else {
+            return Ok(None);
+        };
+        let (sender, source) = (self.sender, download.source());
+        let send = |message| sender.send(source, message, outbox);
+        let stored_run = match download.advance(now, directory, mode, send) {
+            Err(RunError::Corrupt { run, source: error }) => {
+                tracing::warn!("the copy of a run from node {source} failed verification: {error}");
+                sender.send(source, PeerMessage::Verify { run }, outbox);
+                return Ok(None);
+            }
+            result => result?,
+        };
+        match stored_run {
+            Some(run) if download.is_finished() => {
+                let checkpoint = run.id.checkpoint;
+                sender.send(source, PeerMessage::Acknowledge { checkpoint }, outbox);
+                self.request_count = 0;
+            }
+            _ => self.download = Some(download),
+        }
+        Ok(stored_run)
+    }
+
+    /// Returns when [`Self::advance_download`] must be called next.
+    pub fn get_download_deadline(&self, now: Instant) -> Option<Instant> {
+        match &self.download {
+            Some(download) => Some(download.get_deadline(now)),
+            None => self.deferred_offer.is_some().then_some(now),
+        }
+    }
+
+    fn interrupt_download_if(&mut self, predicate: impl FnOnce(&mut Download) -> bool) {
+        if let Some(download) = self.download.take_if(predicate) {
+            self.interrupted_download = Some(download);
+        }
+    }
+
+    fn accept_offer(
+        &mut self,
+        now: Instant,
+        catalog: &Catalog,
+        outbox: &mut Outbox,
+    ) -> Option<Download> {
+        let (source, runs) = self.deferred_offer.take()?;
+        let is_stored = |run: &RunInfo| catalog.is_restorable(Some(run.id.checkpoint));
+        let stored_count = runs
+            .iter()
+            .rposition(is_stored)
+            .map_or(0, |index| index + 1);
+        if stored_count < runs.len() {
+            let interrupted = self.interrupted_download.take();
+            return Some(Download::new(
+                now,
+                source,
+                &runs[stored_count..],
+                self.checkpoint_interval,
+                interrupted,
+            ));
+        }
+        let checkpoint = runs.last()?.id.checkpoint;
+        self.sender
+            .send(source, PeerMessage::Acknowledge { checkpoint }, outbox);
+        None
+    }
+}

@@ -1,0 +1,48 @@
+//! The file format of a run: key-value records, sorted within each table.
+//!
+//! A file is a sequence of [checksummed frames](gyre_storage::frame), then 8 bytes:
+//!
+//! 1. a header with the magic and format version;
+//! 2. for each table in order of id, blocks of [records](record) in order of key;
+//! 3. the [`Directory`], encoded with `postcard`;
+//! 4. the offset of the directory's frame, little-endian.
+
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
+mod merge;
+mod reader;
+mod record;
+mod writer;
+
+use gyre_dataflow::TableId;
+use gyre_service::checkpoint::RunId;
+use gyre_storage::FileFormat;
+use serde::{Deserialize, Serialize};
+
+pub(super) use merge::TableMerger;
+pub(super) use reader::{RunError, RunReader, RunVerifier, list_tables};
+pub(super) use record::{Key, Record};
+pub(super) use writer::{PendingFile, RunWriter};
+
+const FORMAT: FileFormat = FileFormat {
+    magic: *b"GYRE_RUN",
+    version: 1,
+};
+
+/// The length of the directory offset at the end of a file.
+const TRAILER_LENGTH: u64 = 8;
+
+/// The identity and table of contents of a run.
+#[derive(Debug, Serialize, Deserialize)]
+struct Directory {
+    id: RunId,
+    /// The tables that have records, in order of id.
+    tables: Vec<(TableId, Extent)>,
+}
+
+/// The consecutive blocks of one table.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Extent {
+    start_offset: u64,
+    end_offset: u64,
+}

@@ -1,0 +1,222 @@
+//! Writes runs.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use gyre_dataflow::TableId;
+use gyre_dataflow::codec::encode;
+use gyre_service::checkpoint::{RunId, RunInfo};
+use gyre_storage::frame::{append_frame, append_frame_with};
+use gyre_storage::{File, FileSystem};
+use xxhash_rust::xxh3::Xxh3;
+
+use super::{Directory, Extent, FORMAT, Record};
+
+/// The length at which a block ends. A merge holds one block per run in memory.
+const BLOCK_LENGTH: usize = 64 << 10;
+
+/// The unsynced bytes at which a file is synced. One large sync would delay the input log's syncs
+/// on the same device.
+const SYNC_LENGTH: u64 = 2 << 20;
+
+/// A file under a temporary name, which is removed unless the file is committed.
+pub struct PendingFile {
+    file_system: Arc<dyn FileSystem>,
+    reserved_bytes: u64,
+    directory: PathBuf,
+    /// `None` after the commit.
+    path: Option<PathBuf>,
+    file: Arc<dyn File>,
+    length: u64,
+    synced_length: u64,
+}
+
+impl PendingFile {
+    /// Creates `<directory>/<name>.tmp`. Appending fails if it would leave less than
+    /// `reserved_bytes` of the disk free.
+    pub fn create(
+        file_system: Arc<dyn FileSystem>,
+        reserved_bytes: u64,
+        directory: PathBuf,
+        name: &str,
+    ) -> io::Result<Self> {
+        let path = directory.join(name).with_extension("tmp");
+        let file = file_system.create_file(&path)?.into();
+        Ok(Self {
+            file_system,
+            reserved_bytes,
+            directory,
+            path: Some(path),
+            file,
+            length: 0,
+            synced_length: 0,
+        })
+    }
+
+    /// Returns the open file.
+    pub fn file(&self) -> &Arc<dyn File> {
+        &self.file
+    }
+
+    /// Returns the number of bytes appended.
+    pub fn length(&self) -> u64 {
+        self.length
+    }
+
+    /// Appends `bytes`.
+    pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file_system
+            .check_free_space(self.reserved_bytes + bytes.len() as u64)?;
+        self.file.write_all_at(bytes, self.length)?;
+        self.length += bytes.len() as u64;
+        if self.length - self.synced_length >= SYNC_LENGTH {
+            self.sync()?;
+        }
+        Ok(())
+    }
+
+    /// Durably makes the file the run `id`.
+    pub fn commit(mut self, id: RunId) -> io::Result<RunInfo> {
+        self.sync()?;
+        let path = self.path.as_ref().expect("only commit clears path");
+        self.file_system
+            .rename_file(path, &id.build_path(&self.directory))?;
+        self.path = None;
+        self.file_system
+            .sync_directory(&self.directory)
+            .map_err(io::Error::other)?;
+        Ok(RunInfo {
+            id,
+            byte_count: self.length,
+        })
+    }
+
+    /// The error's kind is erased, because a failed sync must stop the node even if the cause is
+    /// a full disk.
+    fn sync(&mut self) -> io::Result<()> {
+        self.synced_length = self.length;
+        self.file.sync().map_err(io::Error::other)
+    }
+}
+
+impl Drop for PendingFile {
+    fn drop(&mut self) {
+        // A file that cannot be removed now is removed at the next start.
+        if let Some(path) = &self.path {
+            let _ = self.file_system.remove_file(path);
+        }
+    }
+}
+
+/// Encodes tables of sorted records into a [`PendingFile`].
+pub struct RunWriter {
+    file: PendingFile,
+    /// Whether the run starts from the empty state, in which there is nothing to delete.
+    drops_deletions: bool,
+    /// Frames that have not been written to `file`.
+    frames: Vec<u8>,
+    block: Vec<u8>,
+    previous_head: u128,
+    table_offset: u64,
+    tables: Vec<(TableId, Extent)>,
+    hasher: Box<Xxh3>,
+}
+
+impl RunWriter {
+    /// Starts a run in `file`. Deletions are omitted unless the run `has_parent`.
+    pub fn new(file: PendingFile, has_parent: bool) -> Self {
+        let mut frames = Vec::new();
+        append_frame_with(&mut frames, |buffer| FORMAT.append_header(buffer));
+        Self {
+            file,
+            drops_deletions: !has_parent,
+            table_offset: frames.len() as u64,
+            frames,
+            block: Vec::new(),
+            previous_head: 0,
+            tables: Vec::new(),
+            hasher: Box::default(),
+        }
+    }
+
+    /// Appends `record` to the current table. Its key must exceed the previous record's.
+    #[inline]
+    pub fn append_record(&mut self, record: Record<'_>) {
+        if self.drops_deletions && record.value.is_none() {
+            return;
+        }
+        record.encode(self.previous_head, &mut self.block);
+        self.previous_head = record.key.head;
+        if self.block.len() >= BLOCK_LENGTH {
+            self.finish_block();
+        }
+    }
+
+    /// Assigns the records since the previous call to the table `id`.
+    ///
+    /// # Panics
+    ///
+    /// Panics if `id` does not exceed the previous table's.
+    pub fn finish_table(&mut self, id: &TableId) {
+        if let Some((previous, _)) = self.tables.last() {
+            assert!(previous < id, "table {id:?} must follow table {previous:?}");
+        }
+        self.finish_block();
+        let (start_offset, end_offset) = (self.table_offset, self.get_offset());
+        if start_offset < end_offset {
+            self.tables.push((
+                id.clone(),
+                Extent {
+                    start_offset,
+                    end_offset,
+                },
+            ));
+            self.table_offset = end_offset;
+        }
+    }
+
+    /// Writes the finished blocks, which stay in memory until then.
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.file.append(&self.frames)?;
+        self.frames.clear();
+        Ok(())
+    }
+
+    /// Returns a hash of the finished tables and of `context`.
+    pub fn compute_digest(&self, context: &impl serde::Serialize) -> u64 {
+        let mut hasher = self.hasher.clone();
+        hasher.update(&encode(&(&self.tables, context)));
+        hasher.digest()
+    }
+
+    /// Durably stores the finished tables as the run `id`.
+    pub fn commit(mut self, id: RunId) -> io::Result<RunInfo> {
+        let directory_offset = self.get_offset();
+        append_frame(
+            &mut self.frames,
+            &encode(&Directory {
+                id,
+                tables: self.tables,
+            }),
+        );
+        self.frames
+            .extend_from_slice(&directory_offset.to_le_bytes());
+        self.file.append(&self.frames)?;
+        self.file.commit(id)
+    }
+
+    fn get_offset(&self) -> u64 {
+        self.file.length() + self.frames.len() as u64
+    }
+
+    fn finish_block(&mut self) {
+        if self.block.is_empty() {
+            return;
+        }
+        self.hasher.update(&self.block);
+        append_frame(&mut self.frames, &self.block);
+        self.block.clear();
+        self.previous_head = 0;
+    }
+}

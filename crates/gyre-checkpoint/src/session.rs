@@ -1,0 +1,159 @@
+//! The store's side of one worker instance's sequence of checkpoints.
+
+use std::collections::VecDeque;
+use std::io;
+
+use gyre_dataflow::{StateDelta, TableDelta};
+use gyre_service::checkpoint::{CheckpointId, RunInfo};
+
+use super::SLICE_LENGTH;
+use super::delta::DeltaWriter;
+use super::directory::RunDirectory;
+
+/// The deltas of one worker instance, from the checkpoint that it restored.
+pub struct Session {
+    id: u64,
+    /// Whether the instance is still loading its first `head`.
+    pub is_loading: bool,
+    /// The checkpoint that the next delta applies to.
+    head: Option<CheckpointId>,
+    /// The unsaved deltas, oldest first. [`Self::take_credit`] limits them.
+    deltas: VecDeque<StateDelta>,
+    /// The deltas for which [`Self::take_credit`] has not yet returned `true`.
+    uncredited_count: usize,
+    writer: Option<DeltaWriter>,
+}
+
+impl Session {
+    /// Starts the session `id` from the checkpoint `head`.
+    pub fn new(id: u64, head: Option<CheckpointId>) -> Self {
+        Self {
+            id,
+            is_loading: head.is_some(),
+            head,
+            deltas: VecDeque::new(),
+            uncredited_count: 0,
+            writer: None,
+        }
+    }
+
+    /// Returns the id that the instance chose.
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
+    /// Returns the checkpoint that was last saved or restored.
+    pub fn head(&self) -> Option<CheckpointId> {
+        self.head
+    }
+
+    /// Returns whether any delta is unsaved.
+    pub fn has_unsaved_deltas(&self) -> bool {
+        !self.deltas.is_empty()
+    }
+
+    /// Queues `delta` to be saved.
+    pub fn push_delta(&mut self, delta: StateDelta) {
+        self.deltas.push_back(delta);
+        self.uncredited_count += 1;
+    }
+
+    /// Returns whether the instance may send one more delta.
+    ///
+    /// It may once a delta is saved. It also may while the deltas behind the oldest one have less
+    /// than half of its size, so that epochs continue while the checkpoint of a bulk load is written.
+    pub fn take_credit(&mut self) -> bool {
+        let has_credit = self.uncredited_count > self.deltas.len()
+            || (self.uncredited_count > 1 && self.is_backlog_small());
+        self.uncredited_count -= usize::from(has_credit);
+        has_credit
+    }
+
+    fn is_backlog_small(&mut self) -> bool {
+        let later_deltas = self.deltas.iter_mut().skip(1);
+        (later_deltas.flat_map(|delta| &mut delta.tables)).for_each(TableDelta::write_all_deferred);
+        let mut byte_counts = self.deltas.iter().map(count_bytes);
+        byte_counts.next().unwrap_or(0) / 2 > byte_counts.sum()
+    }
+
+    /// Writes a slice of the oldest unsaved delta, and returns its run once that is durable.
+    ///
+    /// After an error, the next call starts that delta again.
+    pub fn save_slice(&mut self, directory: &RunDirectory) -> io::Result<Option<RunInfo>> {
+        let Some(delta) = self.deltas.front_mut() else {
+            return Ok(None);
+        };
+        let mut writer = match self.writer.take() {
+            Some(writer) => writer,
+            None if !write_deferred_slice(delta) => return Ok(None),
+            None => {
+                let file = directory.create_file("delta", count_bytes(delta) as u64)?;
+                DeltaWriter::new(file, self.head, delta)
+            }
+        };
+        if !writer.write_slice(delta, SLICE_LENGTH)? {
+            self.writer = Some(writer);
+            return Ok(None);
+        }
+        let run = writer.commit()?;
+        self.head = Some(run.id.checkpoint);
+        self.deltas.pop_front();
+        Ok(Some(run))
+    }
+}
+
+fn count_bytes(delta: &StateDelta) -> usize {
+    delta.tables.iter().map(TableDelta::byte_count).sum()
+}
+
+/// Encodes a slice of the changes that the operators deferred, and returns whether none remain.
+fn write_deferred_slice(delta: &mut StateDelta) -> bool {
+    let mut slice_byte_count = 0;
+    for table in &mut delta.tables {
+        let start_length = table.byte_count();
+        while table.write_deferred() {
+            if slice_byte_count + table.byte_count() - start_length >= SLICE_LENGTH {
+                return false;
+            }
+        }
+        slice_byte_count += table.byte_count() - start_length;
+    }
+    true
+}
+
+#[cfg(test)]
+mod tests {
+    use gyre_dataflow::{Iteration, TableId};
+
+    use super::*;
+
+    /// Queues deltas of about `byte_counts` without saving any, and returns whether each got credit.
+    fn list_credits(byte_counts: &[usize]) -> Vec<bool> {
+        let mut session = Session::new(1, None);
+        let push_delta = |(&byte_count, epoch): (&usize, u64)| {
+            let mut table = TableDelta::new(TableId {
+                operator: String::new(),
+                iteration: Iteration::default(),
+                table: 0,
+            });
+            match epoch {
+                0 => table.put(b"key", &vec![0; byte_count]),
+                _ => table.defer(move |table| table.put(b"key", &vec![0; byte_count])),
+            }
+            session.push_delta(StateDelta {
+                epoch,
+                previous_epoch: epoch.checked_sub(1),
+                tables: vec![table],
+            });
+            session.take_credit()
+        };
+        byte_counts.iter().zip(0..).map(push_delta).collect()
+    }
+
+    #[test]
+    fn only_small_deltas_behind_a_large_one_get_credit_before_they_are_saved() {
+        assert_eq!(list_credits(&[1000, 1000]), [false, false]);
+        let credits = list_credits(&[5000, 1000, 1000, 1000]);
+        assert_eq!(credits, [false, true, true, false]);
+    }
+}

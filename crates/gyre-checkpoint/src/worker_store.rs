@@ -1,0 +1,445 @@
+//! One node's checkpoints of one worker.
+
+use std::io;
+use std::time::Duration;
+
+use gyre_dataflow::Epoch;
+use gyre_service::checkpoint::{LocalRequest, PeerMessage, RunId, StoreBody, StoreEvent};
+use gyre_service::control::{ClusterView, StoredCheckpoints};
+use gyre_service::execution::WorkerMessage;
+use gyre_service::{Address, Instant, NodeId, Outbox, ServiceContext};
+
+use super::SLICE_LENGTH;
+use super::catalog::Catalog;
+use super::compaction::Compaction;
+use super::directory::RunDirectory;
+use super::file_closer::FileCloser;
+use super::metrics::StoreMetrics;
+use super::pacing::TransferMode;
+use super::replication::Replicator;
+use super::run::RunError;
+use super::scrub::Scrubber;
+use super::session::Session;
+
+/// The pause in writing after the disk was found to be full.
+const FULL_DISK_BACKOFF: Duration = Duration::from_secs(1);
+
+/// The runs of one worker on this node, and the tasks that read and write them.
+pub struct WorkerStore {
+    node: NodeId,
+    generation: u64,
+    worker: usize,
+    /// Whether the worker has two permanent copies.
+    has_twin: bool,
+    directory: RunDirectory,
+    catalog: Catalog,
+    /// A session that opens once the committed checkpoint is here.
+    pending_session: Option<u64>,
+    session: Option<Session>,
+    /// Whether the newest runs came from another node, and the instance has not overtaken them.
+    is_following: bool,
+    replicator: Replicator,
+    compaction: Option<Compaction>,
+    scrubber: Scrubber,
+    file_closer: FileCloser,
+    /// Nothing is written before this time, because the disk was full.
+    write_time: Instant,
+    /// A compaction must leave this much space, so that it never causes input to be refused.
+    min_free_disk_bytes: u64,
+    metrics: StoreMetrics,
+}
+
+impl WorkerStore {
+    /// Opens or creates the directory of `worker` in the generation of `view`.
+    pub fn open(
+        context: &ServiceContext,
+        view: &ClusterView,
+        worker: usize,
+        metrics: StoreMetrics,
+    ) -> io::Result<Self> {
+        let generation = view.generation;
+        let directory = RunDirectory::for_worker(context, generation, worker);
+        let catalog = Catalog::from_iter(directory.recover_runs()?);
+        Ok(Self {
+            node: context.node_id,
+            generation,
+            worker,
+            has_twin: view.get_copy_count(&context.cluster) > 1,
+            directory,
+            catalog,
+            pending_session: None,
+            session: None,
+            is_following: false,
+            replicator: Replicator::new(
+                context.node_id,
+                worker,
+                generation,
+                context.settings.checkpoint_interval,
+            ),
+            compaction: None,
+            scrubber: Scrubber::new(context.settings.checkpoint_scrub_interval),
+            file_closer: FileCloser::default(),
+            write_time: Instant::ZERO,
+            min_free_disk_bytes: context.settings.min_free_disk_bytes,
+            metrics,
+        })
+    }
+
+    /// Returns whether the worker's instance is waiting for its checkpoint.
+    pub fn is_restoring(&self) -> bool {
+        self.pending_session.is_some()
+    }
+
+    /// Returns whether a compaction has started and not finished.
+    pub fn is_compacting(&self) -> bool {
+        self.compaction.is_some()
+    }
+
+    /// Returns whether runs arrive faster than paced merges remove them.
+    pub fn has_merge_backlog(&self) -> bool {
+        self.catalog.has_merge_backlog()
+    }
+
+    /// Returns whether a live holder lacks the committed checkpoint. A merge would remove the last
+    /// checkpoint that it has in common with this node, and make its transfer start over.
+    pub fn has_lagging_holder(&self, view: &ClusterView) -> bool {
+        let mut holders = view.workers[self.worker].checkpoint_holders.iter();
+        holders
+            .any(|node| view.is_live(*node) && !view.committed_holders(self.worker).contains(node))
+    }
+
+    /// Returns whether writing is paused because the disk was full.
+    pub fn is_waiting_for_space(&self, now: Instant) -> bool {
+        now < self.write_time
+    }
+
+    /// Returns the length of all runs.
+    pub fn count_stored_bytes(&self) -> u64 {
+        self.catalog.count_bytes()
+    }
+
+    /// Returns the checkpoints from the committed one on, or `None` if there are none.
+    pub fn build_report(&self, view: &ClusterView) -> Option<StoredCheckpoints> {
+        (self.catalog).build_report(self.worker, view.generation, view.checkpoint_epoch())
+    }
+
+    /// Interrupts a download from `node`.
+    pub fn handle_unreachable_node(&mut self, node: NodeId) {
+        self.replicator.handle_unreachable_node(node);
+    }
+
+    /// Handles a message from the node `from`.
+    pub fn handle_message(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        body: StoreBody,
+        outbox: &mut Outbox,
+    ) -> io::Result<()> {
+        match body {
+            StoreBody::Local(request) => self.handle_request(request),
+            StoreBody::Peer(PeerMessage::Verify { run }) => {
+                self.scrubber.prioritize_run(now, run);
+                Ok(())
+            }
+            StoreBody::Peer(PeerMessage::Request { .. }) if self.is_loading() => Ok(()),
+            StoreBody::Peer(message) => {
+                let (catalog, directory) = (&self.catalog, &self.directory);
+                let result = self
+                    .replicator
+                    .handle_message(now, from, message, catalog, directory, outbox);
+                self.recover_from_error(now, result)
+            }
+        }
+    }
+
+    fn handle_request(&mut self, request: LocalRequest) -> io::Result<()> {
+        let current_id = self
+            .session
+            .as_ref()
+            .map(Session::id)
+            .or(self.pending_session);
+        match request {
+            LocalRequest::Open { session } if current_id != Some(session) => {
+                (self.session, self.pending_session) = (None, Some(session));
+            }
+            LocalRequest::Save { session, delta } if current_id == Some(session) => {
+                self.session
+                    .as_mut()
+                    .expect("Save follows Opened")
+                    .push_delta(delta);
+            }
+            LocalRequest::Restored { session } if current_id == Some(session) => {
+                self.session
+                    .as_mut()
+                    .expect("Restored follows Opened")
+                    .is_loading = false;
+            }
+            LocalRequest::Close { session } if current_id == Some(session) => {
+                (self.session, self.pending_session) = (None, None);
+            }
+            LocalRequest::CloseFiles(files) => self.file_closer.push_files(files),
+            LocalRequest::Discard { run } => self.discard_run(run)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Saves, transfers and verifies a slice each, and returns when to be polled again.
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        view: &ClusterView,
+        outbox: &mut Outbox,
+    ) -> io::Result<Instant> {
+        if now >= self.write_time {
+            let result = self.write_slices(now, view, outbox);
+            self.recover_from_error(now, result)?;
+        }
+        let result = self
+            .scrubber
+            .verify_slice(now, &self.catalog, &self.directory);
+        self.recover_from_error(now, result)?;
+
+        let is_saving = self
+            .session
+            .as_ref()
+            .is_some_and(Session::has_unsaved_deltas);
+        let write_deadline = if is_saving {
+            Some(now)
+        } else {
+            self.replicator.get_download_deadline(now)
+        };
+        let is_space_needed = || {
+            (self
+                .directory
+                .check_free_space(4 * self.min_free_disk_bytes))
+            .is_err()
+        };
+        let deadlines = [
+            self.file_closer.poll(now, is_space_needed),
+            write_deadline.map(|deadline| deadline.max(self.write_time)),
+            (now < self.write_time).then_some(self.write_time),
+            self.converge_to_view(now, view, outbox),
+            self.collect_garbage(now, view)?,
+        ];
+        Ok(deadlines
+            .into_iter()
+            .flatten()
+            .fold(self.scrubber.deadline(), Instant::min))
+    }
+
+    /// Merges a slice if a compaction is due, and returns whether it did.
+    pub fn compact_slice(&mut self, now: Instant, committed_epoch: Epoch) -> io::Result<bool> {
+        if now < self.write_time {
+            return Ok(false);
+        }
+        match self.try_compact_slice(committed_epoch) {
+            Ok(has_merged) => Ok(has_merged),
+            Err(error) => self.recover_from_error(now, Err(error)).map(|()| true),
+        }
+    }
+
+    fn try_compact_slice(&mut self, committed_epoch: Epoch) -> Result<bool, RunError> {
+        let mut compaction = match self.compaction.take() {
+            Some(compaction) => compaction,
+            None => {
+                let Some(runs) = self.catalog.choose_compaction(committed_epoch) else {
+                    return Ok(false);
+                };
+                match Compaction::new(&self.directory, &runs, self.min_free_disk_bytes) {
+                    // Deltas need less space, so they are not delayed.
+                    Err(RunError::Io(error)) if error.kind() == io::ErrorKind::StorageFull => {
+                        return Ok(false);
+                    }
+                    result => result?,
+                }
+            }
+        };
+        if compaction.merge_slice(SLICE_LENGTH)? {
+            let run = compaction.commit()?;
+            self.metrics.compacted_bytes.add(run.byte_count);
+            self.catalog.insert(run);
+        } else {
+            self.compaction = Some(compaction);
+        }
+        Ok(true)
+    }
+
+    fn write_slices(
+        &mut self,
+        now: Instant,
+        view: &ClusterView,
+        outbox: &mut Outbox,
+    ) -> Result<(), RunError> {
+        if let Some(session) = &mut self.session
+            && let Some(run) = session.save_slice(&self.directory)?
+        {
+            self.is_following &= Some(run.id.checkpoint.epoch) <= view.checkpoint_epoch();
+            self.metrics.saved_checkpoints.add(1);
+            self.metrics.saved_bytes.add(run.byte_count);
+            self.catalog.insert(run);
+        }
+        while let Some(session) = &mut self.session
+            && session.take_credit()
+        {
+            let session = session.id();
+            self.send_event(StoreEvent::Saved { session }, outbox);
+        }
+        let is_masked = self.has_twin && view.workers[self.worker].primary != self.node;
+        let mode = if self.is_restoring() && !is_masked {
+            TransferMode::Urgent
+        } else if self.has_twin {
+            TransferMode::Repair
+        } else {
+            TransferMode::Background
+        };
+        let (catalog, directory) = (&self.catalog, &self.directory);
+        if let Some(run) = self
+            .replicator
+            .advance_download(now, mode, catalog, directory, outbox)?
+        {
+            self.is_following = true;
+            self.metrics.downloaded_bytes.add(run.byte_count);
+            self.catalog.insert(run);
+        }
+        Ok(())
+    }
+
+    /// Fetches the committed checkpoint, opens or closes the session, and offers its head.
+    fn converge_to_view(
+        &mut self,
+        now: Instant,
+        view: &ClusterView,
+        outbox: &mut Outbox,
+    ) -> Option<Instant> {
+        let committed = view
+            .checkpoint_epoch()
+            .and_then(|epoch| self.catalog.find_checkpoint(epoch));
+        let mut request_deadline = None;
+        if let (Some(epoch), None) = (view.checkpoint_epoch(), committed) {
+            // An instance that lags behind the committed checkpoint either reaches it or restarts.
+            let is_lagging = self.session.as_ref().is_some_and(|session| {
+                let head = session.head();
+                self.catalog.is_restorable(head) && head.map(|head| head.epoch) < Some(epoch)
+            });
+            // A new copy shares its runs with its twin, so it can be the second holder at little cost.
+            let is_needed = self.is_following && view.committed_holders(self.worker).len() == 1;
+            if self.is_assigned(view) && (!is_lagging || is_needed) {
+                request_deadline =
+                    self.replicator
+                        .request_checkpoint(now, epoch, self.has_twin, view, outbox);
+            }
+        } else if let Some(session) = self.pending_session.take() {
+            let runs = committed
+                .map(|id| self.catalog.find_path(id))
+                .unwrap_or_default();
+            self.session = Some(Session::new(session, committed));
+            self.send_event(StoreEvent::Opened { session, runs }, outbox);
+        } else if let Some(session) = self
+            .session
+            .take_if(|s| !self.catalog.is_restorable(s.head()))
+        {
+            self.send_event(
+                StoreEvent::Closed {
+                    session: session.id(),
+                },
+                outbox,
+            );
+        }
+
+        let is_primary = view.workers[self.worker].primary == self.node;
+        let head = self.session.as_ref().and_then(Session::head);
+        let offer_deadline = head
+            .filter(|&head| {
+                is_primary && !self.is_loading() && self.catalog.is_restorable(Some(head))
+            })
+            .and_then(|head| {
+                self.replicator
+                    .offer_checkpoint(now, head, view, &self.catalog, outbox)
+            });
+        request_deadline.into_iter().chain(offer_deadline).min()
+    }
+
+    /// Removes unneeded runs, or returns when to retry if another node is reading.
+    ///
+    /// A checkpoint from the committed epoch on is kept whether or not the view assigns it to this
+    /// node, so a stale view never causes the removal of a copy that the controller counts on.
+    fn collect_garbage(&mut self, now: Instant, view: &ClusterView) -> io::Result<Option<Instant>> {
+        if !self.is_assigned(view) {
+            self.replicator.discard_interrupted_download();
+        }
+        let Some(committed_epoch) = view.checkpoint_epoch() else {
+            return Ok(None);
+        };
+        let pinned = [
+            self.session.as_ref().and_then(Session::head),
+            self.replicator.get_download_parent(),
+            // A holder that has fallen behind then needs only the runs after its last checkpoint.
+            self.catalog
+                .iterate_checkpoints()
+                .next_back()
+                .filter(|_| self.is_assigned(view)),
+        ];
+        let garbage = self
+            .catalog
+            .find_garbage(committed_epoch, pinned.into_iter().flatten());
+        if garbage.is_empty() {
+            return Ok(None);
+        }
+        if let Some(expiry) = self.replicator.get_lease_expiry(now) {
+            return Ok(Some(expiry));
+        }
+        for run in garbage {
+            self.catalog.remove(run);
+            self.directory.remove_run(run)?;
+        }
+        Ok(None)
+    }
+
+    fn is_loading(&self) -> bool {
+        self.session
+            .as_ref()
+            .is_some_and(|session| session.is_loading)
+    }
+
+    fn is_assigned(&self, view: &ClusterView) -> bool {
+        self.is_restoring()
+            || view.workers[self.worker]
+                .checkpoint_holders
+                .contains(&self.node)
+    }
+
+    /// Handles corruption and a full disk. Any other error stops the node.
+    fn recover_from_error(&mut self, now: Instant, result: Result<(), RunError>) -> io::Result<()> {
+        match result {
+            Ok(()) => Ok(()),
+            Err(RunError::Corrupt { run, source }) => {
+                tracing::warn!("{source}; it will be copied again from another holder");
+                self.discard_run(run)
+            }
+            Err(RunError::Io(error)) if error.kind() == io::ErrorKind::StorageFull => {
+                tracing::warn!("checkpoints of worker {} are delayed: {error}", self.worker);
+                self.compaction = None;
+                self.write_time = now + FULL_DISK_BACKOFF;
+                Ok(())
+            }
+            Err(RunError::Io(error)) => Err(error),
+        }
+    }
+
+    fn discard_run(&mut self, run: RunId) -> io::Result<()> {
+        if self.catalog.remove(run) {
+            self.metrics.corrupt_runs.add(1);
+            self.directory.remove_run(run)?;
+        }
+        Ok(())
+    }
+
+    fn send_event(&self, event: StoreEvent, outbox: &mut Outbox) {
+        outbox.send(
+            Address::worker(self.node, self.generation, self.worker),
+            WorkerMessage::Store(event),
+        );
+    }
+}

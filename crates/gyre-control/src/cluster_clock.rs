@@ -1,0 +1,192 @@
+//! The cluster's time: the median of the metadata replicas' wall clocks.
+//!
+//! Each replica reads the others' clocks with Cristian's algorithm. A reading is kept as an offset
+//! from the local monotonic clock, so a jump of the local wall clock changes only its own vote.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gyre_service::control::{ClockRequest, ClusterView, PeerMessage, send_to_peer};
+use gyre_service::{Instant, NodeId, Outbox, ServiceContext};
+
+/// The time between two readings of a peer's clock.
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// An older reading is discarded, because the clock may have been set since.
+const MAX_SAMPLE_AGE: Duration = Duration::from_secs(5);
+/// A slower reply is ignored. This bounds the error of a reading.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
+/// Two clocks that differ by more than this disagree.
+const MAX_SKEW_MICROS: i64 = 10_000_000;
+
+/// A wall clock minus the local monotonic clock, in microseconds.
+type Offset = i64;
+
+/// The bounds of a peer's offset.
+struct Sample {
+    min_offset: Offset,
+    max_offset: Offset,
+    received_at: Instant,
+}
+
+/// The cluster's time at one instant, in milliseconds since the Unix epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClusterTime {
+    /// Bounds of the true time that hold if at most one clock is wrong. Three clocks make them equal.
+    Confirmed { earliest: u64, latest: u64 },
+    /// No two clocks agree, so no deletion may depend on this time.
+    Estimated(u64),
+}
+
+/// A metadata replica's readings of the other replicas' clocks.
+#[derive(Default)]
+pub(super) struct ClusterClock {
+    samples: BTreeMap<NodeId, Sample>,
+    /// The last confirmed offset, on which the time continues while no two clocks agree.
+    holdover_offset: Option<Offset>,
+    is_local_clock_wrong: bool,
+}
+
+impl ClusterClock {
+    /// Requests the readings that are due. It is called once per heartbeat.
+    pub fn sample_peers(
+        &mut self,
+        now: Instant,
+        context: &ServiceContext,
+        view: &ClusterView,
+        outbox: &mut Outbox,
+    ) {
+        self.samples
+            .retain(|_, sample| now - sample.received_at < MAX_SAMPLE_AGE);
+        for peer in list_peers(context, view) {
+            let sample = self.samples.get(&peer);
+            if sample.is_none_or(|sample| now - sample.received_at >= SAMPLE_INTERVAL) {
+                let request = ClockRequest {
+                    incarnation: context.incarnation,
+                    sent_at: now.since_origin(),
+                };
+                send_to_peer(outbox, peer, PeerMessage::ReadClock(request));
+            }
+        }
+        self.update_holdover(now, context, view);
+    }
+
+    /// Records that the wall clock of `peer` showed `unix_time_micros` in reply to `request`.
+    pub fn record_reading(
+        &mut self,
+        now: Instant,
+        context: &ServiceContext,
+        peer: NodeId,
+        request: ClockRequest,
+        unix_time_micros: i64,
+    ) {
+        let sent_at = Instant::from_origin(request.sent_at);
+        if request.incarnation == context.incarnation && now - sent_at <= MAX_ROUND_TRIP {
+            let sample = Sample {
+                min_offset: unix_time_micros - convert_to_micros(now.max(sent_at)),
+                max_offset: unix_time_micros - convert_to_micros(sent_at),
+                received_at: now,
+            };
+            self.samples.insert(peer, sample);
+        }
+    }
+
+    /// Returns the cluster's time at `instant`, or `None` while the first readings are outstanding.
+    pub fn get_time_at(
+        &self,
+        instant: Instant,
+        now: Instant,
+        context: &ServiceContext,
+        view: &ClusterView,
+    ) -> Option<ClusterTime> {
+        let apply = |offset: Offset| (offset + convert_to_micros(instant)).max(0) as u64 / 1000;
+        let is_outstanding = |peer| view.is_live(peer) && !self.samples.contains_key(&peer);
+        let median_offsets = self.find_median_offsets(now, context, view);
+        let estimate = match (median_offsets, self.holdover_offset) {
+            (Some((low, high)), _) if high - low <= MAX_SKEW_MICROS => {
+                return Some(ClusterTime::Confirmed {
+                    earliest: apply(low),
+                    latest: apply(high),
+                });
+            }
+            (Some((low, high)), Some(holdover)) => holdover.clamp(low, high),
+            (None, holdover) => holdover?,
+            _ if list_peers(context, view).any(is_outstanding) => return None,
+            // `sealed_at` never decreases, so a time that is too late does more harm.
+            (Some((low, _)), None) => low,
+        };
+        Some(ClusterTime::Estimated(apply(estimate)))
+    }
+
+    /// Returns the lower and the upper median of the offsets, or `None` if the group has several
+    /// replicas and only the local clock is known.
+    fn find_median_offsets(
+        &self,
+        now: Instant,
+        context: &ServiceContext,
+        view: &ClusterView,
+    ) -> Option<(Offset, Offset)> {
+        let local_offset = read_local_offset(context);
+        #[cfg(feature = "planted-bugs")]
+        if gyre_log::planted_bugs::is_planted(gyre_log::planted_bugs::PlantedBug::TrustLocalClock) {
+            return Some((local_offset, local_offset));
+        }
+        // Synchronized clocks thus yield exactly the local time, whatever the network's delay.
+        let mut offsets: Vec<_> = list_peers(context, view)
+            .filter_map(|peer| self.samples.get(&peer))
+            .filter(|sample| now - sample.received_at < MAX_SAMPLE_AGE)
+            .map(|sample| local_offset.clamp(sample.min_offset, sample.max_offset))
+            .chain([local_offset])
+            .collect();
+        offsets.sort_unstable();
+        let count = offsets.len();
+        (count >= view.metadata_replicas.len().min(2))
+            .then(|| (offsets[(count - 1) / 2], offsets[count / 2]))
+    }
+
+    /// Also warns when the local clock starts to disagree with the median.
+    fn update_holdover(&mut self, now: Instant, context: &ServiceContext, view: &ClusterView) {
+        let Some((low, high)) = self.find_median_offsets(now, context, view) else {
+            return;
+        };
+        if high - low <= MAX_SKEW_MICROS {
+            self.holdover_offset = Some(high);
+        }
+        let local_offset = read_local_offset(context);
+        let skew_micros = (local_offset - low).max(high - local_offset);
+        let is_wrong = skew_micros > MAX_SKEW_MICROS;
+        if is_wrong && !self.is_local_clock_wrong {
+            tracing::warn!(
+                skew_seconds = skew_micros / 1_000_000,
+                "no other metadata replica agrees with this node's wall clock; synchronize the clocks"
+            );
+        }
+        self.is_local_clock_wrong = is_wrong;
+    }
+}
+
+/// Returns the reply to `request`.
+pub(super) fn answer_clock_request(
+    now: Instant,
+    context: &ServiceContext,
+    request: ClockRequest,
+) -> PeerMessage {
+    PeerMessage::ClockReading {
+        request,
+        unix_time_micros: read_local_offset(context) + convert_to_micros(now),
+    }
+}
+
+/// A replica that the view marks as down may still answer, and be part of the quorum.
+fn list_peers(context: &ServiceContext, view: &ClusterView) -> impl Iterator<Item = NodeId> {
+    let replicas = view.metadata_replicas.iter().copied();
+    replicas.filter(|&node| node != context.node_id)
+}
+
+fn read_local_offset(context: &ServiceContext) -> Offset {
+    let monotonic_micros = convert_to_micros(context.clock.now());
+    context.clock.unix_time_micros() as i64 - monotonic_micros
+}
+
+fn convert_to_micros(instant: Instant) -> i64 {
+    instant.since_origin().as_micros() as i64
+}

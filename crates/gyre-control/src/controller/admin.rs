@@ -1,0 +1,183 @@
+//! Turns an operator's command into the next view.
+
+use gyre_service::NodeId;
+use gyre_service::control::{AdminCommand, ClusterView, ControlError, NodeInfo, NodeState};
+
+use super::{Controller, LeaderState};
+
+impl Controller {
+    /// Returns the view after `command`, and the node that it concerns.
+    ///
+    /// Every command is idempotent, because a request is repeated after a change of leader.
+    pub fn plan_command(
+        &self,
+        state: &LeaderState<'_>,
+        command: &AdminCommand,
+    ) -> Result<(ClusterView, Option<NodeId>), ControlError> {
+        let mut view = state.view.clone();
+        let node = match *command {
+            AdminCommand::Join {
+                join_token,
+                ref peer_address,
+                ref http_address,
+                is_spare,
+                ref zone,
+            } => {
+                let info = NodeInfo {
+                    join_token: Some(join_token),
+                    ..NodeInfo::new(peer_address, http_address, is_spare, zone.clone())
+                };
+                Some(add_node(&mut view, state.leader, info)?)
+            }
+            AdminCommand::Drain(node) => {
+                self.drain_node(&mut view, node)?;
+                Some(node)
+            }
+            AdminCommand::Undrain(node) => {
+                let info = get_member(&mut view, node)?;
+                info.drained_incarnation = None;
+                if matches!(info.state, NodeState::Draining | NodeState::Slow) {
+                    info.state = NodeState::Up;
+                }
+                Some(node)
+            }
+            AdminCommand::Remove(node) => {
+                self.remove_node(state, &mut view, node)?;
+                Some(node)
+            }
+            AdminCommand::PruneBefore(epoch) => {
+                let complete_epoch = state.complete_epoch.unwrap_or(0);
+                if epoch > complete_epoch {
+                    return Err(ControlError::Invalid(format!(
+                        "before_epoch {epoch} exceeds complete_epoch {complete_epoch}; nothing was pruned"
+                    )));
+                }
+                view.oldest_epoch = view.oldest_epoch.max(epoch);
+                None
+            }
+            AdminCommand::ChangeSetting {
+                ref key,
+                ref value,
+                settings_version,
+            } => {
+                view.change_setting(key, value, settings_version)?;
+                None
+            }
+            AdminCommand::Pin(epoch) => {
+                view.add_pin(epoch)?;
+                None
+            }
+            AdminCommand::Unpin(epoch) => {
+                view.pins.remove(&epoch);
+                None
+            }
+            AdminCommand::CommitSnapshot(snapshot) => {
+                view.commit_snapshot(snapshot)?;
+                None
+            }
+            AdminCommand::Deploy(ref request) => {
+                view.start_rollout(request, state.complete_epoch)?;
+                None
+            }
+            AdminCommand::StartCandidate { number, snapshot } => {
+                view.start_candidate(number, snapshot);
+                None
+            }
+            AdminCommand::CancelDeployment(number) => {
+                view.cancel_rollout(number)?;
+                None
+            }
+        };
+        state.view.check_snapshot_start(&view)?;
+        Ok((view, node))
+    }
+
+    fn remove_node(
+        &self,
+        state: &LeaderState<'_>,
+        view: &mut ClusterView,
+        node: NodeId,
+    ) -> Result<(), ControlError> {
+        if node.0 < view.next_node_id && !view.nodes.contains_key(&node) {
+            return Ok(());
+        }
+        let partitions = self.observations.list_partitions(state.now, view);
+        let mut groups = partitions
+            .into_iter()
+            .flatten()
+            .chain([&state.metadata_health]);
+        let is_in_use =
+            view.has_placement_on(node) || groups.any(|group| group.members.contains(&node));
+        if is_in_use && view.is_live(node) && !state.monitor.is_unreachable(state.now, node) {
+            return Err(ControlError::Invalid(format!(
+                "node {node} is running and still holds workers, checkpoints or replicas; \
+                 run `gyre drain {node}` and wait until it is drained, or stop it first"
+            )));
+        }
+        get_member(view, node)?.state = NodeState::Removed;
+        Ok(())
+    }
+
+    fn drain_node(&self, view: &mut ClusterView, node: NodeId) -> Result<(), ControlError> {
+        let has_other_up_node = view
+            .nodes
+            .keys()
+            .any(|&other| other != node && view.is_up(other));
+        let info = get_member(view, node)?;
+        if !info.state.is_live() {
+            return Err(ControlError::Invalid(format!(
+                "node {node} is down, so its work has already moved; run `gyre remove {node}` to forget it"
+            )));
+        }
+        if !has_other_up_node {
+            return Err(ControlError::Invalid(format!(
+                "no other node is up to take the work of node {node}; add one with `gyre node --join`"
+            )));
+        }
+        let report = self.observations.get_last_report(node).ok_or_else(|| {
+            ControlError::Unavailable(format!(
+                "node {node} has not reported to the new leader yet; retry"
+            ))
+        })?;
+        info.state = NodeState::Draining;
+        info.drained_incarnation = Some(report.incarnation);
+        Ok(())
+    }
+}
+
+fn get_member(view: &mut ClusterView, node: NodeId) -> Result<&mut NodeInfo, ControlError> {
+    view.nodes.get_mut(&node).ok_or_else(|| {
+        ControlError::Invalid(format!(
+            "node {node} is not a member; `gyre status` lists the members"
+        ))
+    })
+}
+
+fn add_node(
+    view: &mut ClusterView,
+    leader: NodeId,
+    info: NodeInfo,
+) -> Result<NodeId, ControlError> {
+    if let Some((&node, _)) = view
+        .nodes
+        .iter()
+        .find(|(_, member)| member.join_token == info.join_token)
+    {
+        return Ok(node);
+    }
+    if view.nodes[&leader].peer_address == info.peer_address {
+        return Err(ControlError::Invalid(format!(
+            "peer_address {} belongs to node {leader}, which is running; choose another address",
+            info.peer_address
+        )));
+    }
+    for member in view.nodes.values_mut() {
+        if member.peer_address == info.peer_address {
+            member.state = NodeState::Removed;
+        }
+    }
+    let node = NodeId(view.next_node_id);
+    view.next_node_id += 1;
+    view.nodes.insert(node, info);
+    Ok(node)
+}

@@ -1,0 +1,323 @@
+//! Chooses checkpoint holders, commits checkpoints, and has the state recomputed if one is lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use gyre_service::control::{CHECKPOINT_COPY_COUNT, CommittedCheckpoint, Role, count_epochs};
+use gyre_service::{Epoch, Instant, NodeId};
+
+use super::copies::choose_successor;
+use super::draft::Draft;
+use super::workers::has_discarded_batches;
+
+/// How long to wait for a down node that holds the only copy of a checkpoint. Recomputing the
+/// state usually takes longer than a reboot.
+const HOLDER_RETURN_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Default)]
+pub(super) struct CheckpointPlanner {
+    /// Since when some worker's committed checkpoint has had no live holder.
+    unavailable_since: Option<Instant>,
+}
+
+impl CheckpointPlanner {
+    pub fn plan_checkpoints(&mut self, draft: &mut Draft) {
+        update_committed_holders(draft);
+        if self.is_checkpoint_lost(draft) {
+            tracing::warn!("a checkpoint is lost on all of its holders; recomputing the state");
+            self.unavailable_since = None;
+            draft.view.generation = draft.state.view.version + 1;
+            draft.view.committed_checkpoint = None;
+        }
+        commit_newest_checkpoint(draft);
+        if draft.view.get_role() == Role::Active {
+            resume_former_generation(draft);
+        }
+        if draft.view.generation != draft.state.view.generation {
+            let generations = &mut Arc::make_mut(&mut draft.view.deployments).former_generations;
+            generations.insert(draft.state.view.generation);
+            generations.remove(&draft.view.generation);
+        }
+        draft.view.replay_epoch = find_replay_epoch(draft);
+        for worker in 0..draft.view.workers.len() {
+            place_holders(draft, worker);
+        }
+    }
+
+    fn is_checkpoint_lost(&mut self, draft: &Draft) -> bool {
+        let holder_lists = draft
+            .view
+            .committed_checkpoint
+            .iter()
+            .flat_map(|checkpoint| &checkpoint.holders);
+        let timeouts = holder_lists
+            .filter(|holders| !holders.iter().any(|&node| draft.view.is_live(node)))
+            .map(
+                |holders| match holders.iter().all(|&node| draft.is_gone(node)) {
+                    true => draft.settings.failure_timeout * 2,
+                    false => HOLDER_RETURN_TIMEOUT,
+                },
+            );
+        let now = draft.state.now;
+        match timeouts.min() {
+            Some(timeout) => now - *self.unavailable_since.get_or_insert(now) >= timeout,
+            None => {
+                self.unavailable_since = None;
+                false
+            }
+        }
+    }
+}
+
+/// Adds the nodes that have fetched the committed checkpoint, and drops those that have lost it.
+fn update_committed_holders(draft: &mut Draft) {
+    let Some(mut checkpoint) = draft.view.committed_checkpoint.take() else {
+        return;
+    };
+    for (worker, holders) in checkpoint.holders.iter_mut().enumerate() {
+        for &node in &draft.view.workers[worker].checkpoint_holders {
+            // A report from before the commit says nothing about this checkpoint.
+            let is_informative = draft
+                .observations
+                .get_last_report(node)
+                .is_some_and(|report| {
+                    report.checkpoints.is_some()
+                        && (report.committed_checkpoints)
+                            .contains(&(draft.view.generation, checkpoint.epoch))
+                });
+            let is_stored = draft.stores_checkpoint(node, worker, checkpoint.epoch);
+            if is_informative && !is_stored {
+                holders.retain(|&holder| holder != node);
+            } else if is_stored && draft.view.is_live(node) && !holders.contains(&node) {
+                holders.push(node);
+            }
+        }
+    }
+    draft.view.committed_checkpoint = Some(checkpoint);
+}
+
+/// Commits the newest epoch from which every worker can recover.
+///
+/// The commit lets senders discard their batches up to that epoch, so every worker must have
+/// passed it. Worker 0 cannot regenerate summaries up to it, so it must be complete.
+fn commit_newest_checkpoint(draft: &mut Draft) {
+    let view = &draft.view;
+    let epochs: BTreeSet<_> = (view.workers[0].instances())
+        .filter_map(|node| draft.observations.get_checkpoints(view, node, 0))
+        .flat_map(|stored| stored.epochs.iter().copied())
+        .collect();
+    let live_count = view
+        .nodes
+        .values()
+        .filter(|info| info.state.is_live())
+        .count();
+    let list_holders = |worker: usize, epoch: Epoch| {
+        let placement = &view.workers[worker];
+        let holders: Vec<_> = (placement.checkpoint_holders.iter().copied())
+            .filter(|&node| view.is_live(node) && draft.stores_checkpoint(node, worker, epoch))
+            .collect();
+        let (writer, _) = draft
+            .iterate_permanent_instances(worker)
+            .find(|(node, instance)| {
+                instance.retired_epoch >= Some(epoch) && holders.contains(node)
+            })?;
+        (holders.len() >= CHECKPOINT_COPY_COUNT.min(live_count)
+            || may_commit_alone(draft, writer, worker, epoch))
+        .then_some(holders)
+    };
+    let newest = (epochs.into_iter().rev())
+        .filter(|&epoch| {
+            view.checkpoint_epoch() < Some(epoch) && Some(epoch) <= draft.state.complete_epoch
+        })
+        .find_map(|epoch| {
+            let holders = (0..view.workers.len()).map(|worker| list_holders(worker, epoch));
+            Some(CommittedCheckpoint {
+                epoch,
+                holders: holders.collect::<Option<_>>()?,
+            })
+        });
+    if newest.is_some() {
+        draft.view.committed_checkpoint = newest;
+    }
+}
+
+/// Returns whether the checkpoint of `worker` at `epoch` may be committed while only `writer` has it.
+///
+/// With two copies, no commit waits for a second holder that is down, is still fetching the committed
+/// checkpoint, or is a whole checkpoint interval behind.
+fn may_commit_alone(draft: &Draft, writer: NodeId, worker: usize, epoch: Epoch) -> bool {
+    let view = &draft.view;
+    let is_only_holder = view.committed_checkpoint.is_some()
+        && (view.committed_holders(worker).iter())
+            .all(|&node| node == writer || !view.is_live(node));
+    let stored = draft.observations.get_checkpoints(view, writer, worker);
+    draft.has_permanent_copies()
+        && (is_only_holder || stored.is_some_and(|stored| stored.epochs.last() > Some(&epoch)))
+}
+
+/// Returns to another generation if live nodes hold a newer checkpoint of it for every worker, as
+/// they do when a lost holder returns before the recomputation has caught up.
+fn resume_former_generation(draft: &mut Draft) {
+    let view = &draft.view;
+    let mut holders_by_checkpoint = BTreeMap::<_, Vec<Vec<NodeId>>>::new();
+    let reports = draft.observations.list_reports(draft.state.now);
+    for report in reports.filter(|report| view.is_live(report.node)) {
+        let checkpoints = report.checkpoints.iter().flatten();
+        let generations = &view.deployments.former_generations;
+        for stored in checkpoints.filter(|stored| generations.contains(&stored.generation)) {
+            for &epoch in &stored.epochs {
+                let holders = holders_by_checkpoint.entry((epoch, stored.generation));
+                let holders = holders.or_insert_with(|| vec![Vec::new(); view.workers.len()]);
+                holders[stored.worker].push(report.node);
+            }
+        }
+    }
+    let newest = (holders_by_checkpoint.into_iter()).rfind(|&((epoch, _), ref holders)| {
+        view.checkpoint_epoch() < Some(epoch)
+            && Some(epoch) <= draft.state.complete_epoch
+            && view.get_first_log_epoch() <= epoch + 1
+            && !holders.iter().any(Vec::is_empty)
+    });
+    let Some(((epoch, generation), holders)) = newest else {
+        return;
+    };
+    tracing::info!(epoch, "a lost checkpoint is available again; restoring it");
+    draft.view.generation = generation;
+    draft.view.committed_checkpoint = Some(CommittedCheckpoint { epoch, holders });
+}
+
+/// Returns the first epoch whose batches senders must keep for a copy that is behind the checkpoint.
+///
+/// A worker that restores cannot regenerate those batches, and one that is short of disk space
+/// must release them. The copy then starts again from the committed checkpoint, if a live node has it.
+fn find_replay_epoch(draft: &Draft) -> Option<Epoch> {
+    let view = &draft.view;
+    let checkpoint_epoch = view.checkpoint_epoch()?;
+    let is_running =
+        |worker| (draft.iterate_permanent_instances(worker)).any(|(_, it)| it.is_caught_up);
+    // A new metadata leader has no reports yet.
+    let is_unreported = |worker: usize| {
+        let primary = view.workers[worker].primary;
+        view.is_live(primary) && draft.observations.get_last_report(primary).is_none()
+    };
+    let can_restore = |worker| {
+        view.committed_holders(worker)
+            .iter()
+            .any(|&node| view.is_live(node))
+    };
+    let can_replay =
+        (0..view.workers.len()).all(|worker| is_running(worker) || is_unreported(worker));
+    if has_discarded_batches(draft) || (!can_replay && (0..view.workers.len()).all(can_restore)) {
+        return None;
+    }
+    let mut needed_epoch = checkpoint_epoch + 1;
+    for (worker, placement) in view.workers.iter().enumerate() {
+        for node in placement.instances().filter(|&node| view.is_live(node)) {
+            let retired_epoch = draft
+                .get_instance(node, worker)
+                .and_then(|it| it.retired_epoch);
+            needed_epoch = needed_epoch.min(count_epochs(retired_epoch));
+        }
+    }
+    // Between checkpoints a copy's progress is not worth a view, until it has passed this one.
+    let previous_view = draft.state.view;
+    let retained_epoch = count_epochs(previous_view.get_released_epoch());
+    let epoch = match previous_view.checkpoint_epoch() == Some(checkpoint_epoch) {
+        true => retained_epoch,
+        false => retained_epoch.max(needed_epoch),
+    };
+    (needed_epoch.max(epoch) <= checkpoint_epoch).then_some(epoch)
+}
+
+/// Lists the instances' nodes and one backup or successor as holders. A former holder stays listed until they
+/// have fetched enough copies of the committed checkpoint.
+fn place_holders(draft: &mut Draft, worker: usize) {
+    let placement = &draft.view.workers[worker];
+    let committed_holders = draft.view.committed_holders(worker);
+    let mut holders: Vec<_> = placement.instances().collect();
+    if draft.has_permanent_copies() {
+        holders.extend(choose_successor(draft, worker));
+    } else {
+        holders
+            .extend(choose_backup(draft, worker).filter(|&backup| placement.copy != Some(backup)));
+    }
+    let copy_count = holders
+        .iter()
+        .filter(|&&node| draft.view.is_live(node) && committed_holders.contains(&node))
+        .count();
+    if copy_count < CHECKPOINT_COPY_COUNT {
+        let former_holders = committed_holders
+            .iter()
+            .filter(|&&node| !holders.contains(&node) && !draft.is_gone(node));
+        holders.extend(former_holders.collect::<Vec<_>>());
+    }
+    if let Some(checkpoint) = &mut draft.view.committed_checkpoint {
+        checkpoint.holders[worker].retain(|node| holders.contains(node));
+    }
+    if holders == placement.checkpoint_holders {
+        return;
+    }
+
+    for &node in &holders {
+        draft.get_load_mut(node).checkpoint_count += 1;
+    }
+    for node in std::mem::replace(&mut draft.view.workers[worker].checkpoint_holders, holders) {
+        draft.get_load_mut(node).checkpoint_count -= 1;
+    }
+}
+
+/// Returns the node that stores the second copy, preferably one that would take the worker over.
+fn choose_backup(draft: &Draft, worker: usize) -> Option<NodeId> {
+    let placement = &draft.view.workers[worker];
+    let replicas = draft.view.get_input_replicas(worker);
+    let get_defects = |node| {
+        (
+            draft.is_compute_only(node),
+            draft.has_zone_conflict(node, &[placement.primary]),
+        )
+    };
+    let current_backup = (placement.checkpoint_holders.iter().copied())
+        .filter(|&node| node != placement.primary && draft.view.is_up(node))
+        .min_by_key(|&node| {
+            let is_stored = draft.view.committed_holders(worker).contains(&node);
+            (
+                placement.copy == Some(node),
+                get_defects(node),
+                !is_stored,
+                !replicas.contains(&node),
+            )
+        });
+    if current_backup
+        .is_some_and(|node| placement.copy != Some(node) && get_defects(node) == (false, false))
+    {
+        return current_backup;
+    }
+    // If the primary's node is being vacated, the copy will need a backup of its own.
+    let instances: Vec<_> = placement.instances().collect();
+    if placement.copy.is_some() && draft.view.is_up(placement.primary) {
+        return current_backup;
+    }
+    let neighbor_nodes = draft.list_neighbor_nodes(worker);
+    draft.choose_live_node(&instances, |node| {
+        (
+            get_defects(node),
+            !placement.checkpoint_holders.contains(&node),
+            (draft.layout.has_dedicated_roles).then(|| get_backup_cost(draft, node)),
+            draft.is_spare(node),
+            draft.get_load(node).checkpoint_count,
+            !replicas.contains(&node),
+            !neighbor_nodes.contains(&node),
+        )
+    })
+}
+
+/// Orders the storage nodes that could hold another checkpoint. Its upkeep would delay the seals of
+/// a node with a log, so a node without one comes first even if it then backs up two compute nodes.
+fn get_backup_cost(draft: &Draft, node: NodeId) -> impl Ord + use<> {
+    let load = draft.get_load(node);
+    let is_suitable = load.replica_count == 0
+        && load.checkpoint_count < 2 * draft.layout.nominal_worker_count
+        && !draft.view.metadata_replicas.contains(&node);
+    (!is_suitable, draft.get_storage_cost(node))
+}

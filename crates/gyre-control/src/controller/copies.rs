@@ -1,0 +1,165 @@
+//! Keeps two running copies of every worker.
+//!
+//! The copies are symmetric in the data path. The view names the healthier one `primary`, so only
+//! `copy` is ever evicted. It is replaced in two steps: its **successor** first becomes a checkpoint
+//! holder, and starts an instance once it has the committed checkpoint. Senders therefore retain
+//! batches during the restore, but not during the longer transfer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gyre_service::{Instant, NodeId};
+
+use super::capacity::{MemoryFit, estimate_memory_fit};
+use super::draft::Draft;
+
+/// A copy that has not caught up for this time, plus its longest restore time, is evicted even if
+/// its node cannot be marked slow. That bounds the batches that its senders retain.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A node that restores a checkpoint at a lower rate is considered defective.
+const MIN_RESTORE_BYTES_PER_SECOND: u64 = 20 << 20;
+
+#[derive(Default)]
+pub(super) struct CopyPlanner {
+    /// Since when each copy has been behind a twin that has caught up, by worker.
+    lagging_since: BTreeMap<usize, (NodeId, Instant)>,
+}
+
+impl CopyPlanner {
+    /// Orders, evicts and, if `may_start_copy`, replaces the instances of `worker`.
+    pub fn plan_copies(&mut self, draft: &mut Draft, worker: usize, may_start_copy: bool) {
+        order_instances(draft, worker);
+        self.evict_copy(draft, worker);
+        if may_start_copy {
+            start_successor(draft, worker);
+        }
+    }
+
+    fn evict_copy(&mut self, draft: &mut Draft, worker: usize) {
+        let now = draft.state.now;
+        let previous_lag = self.lagging_since.remove(&worker);
+        let placement = &draft.view.workers[worker];
+        let (primary, Some(copy)) = (placement.primary, placement.copy) else {
+            return;
+        };
+        // Without a healthy twin, a copy that is down or behind may still be the first to recover.
+        let is_masked = draft.is_healthy(primary, worker) && !draft.is_healthy(copy, worker);
+        let is_useless = is_masked || draft.is_gone(copy) || draft.is_impaired(copy);
+        if is_useless && !draft.view.is_up(copy) {
+            return draft.place_worker(worker, primary, None);
+        }
+        // Before the first checkpoint, a replacement would have to repeat the whole load.
+        if !is_masked || draft.view.committed_checkpoint.is_none() {
+            return;
+        }
+        let (_, since) = (previous_lag.filter(|&(node, _)| node == copy)).unwrap_or((copy, now));
+        let restore_seconds = draft.get_checkpoint_bytes(worker) / MIN_RESTORE_BYTES_PER_SECOND;
+        if now - since < CATCH_UP_TIMEOUT + Duration::from_secs(restore_seconds) {
+            self.lagging_since.insert(worker, (copy, since));
+            return;
+        }
+        tracing::warn!(worker, %copy, "evicting a copy that does not catch up");
+        if let Some(successor) = choose_host(draft, worker) {
+            draft.prefer_holder(worker, successor);
+        }
+        draft.place_worker(worker, primary, None);
+    }
+}
+
+/// Makes the healthier instance of `worker` its primary.
+fn order_instances(draft: &mut Draft, worker: usize) {
+    let placement = &draft.view.workers[worker];
+    let (primary, Some(copy)) = (placement.primary, placement.copy) else {
+        return;
+    };
+    let get_fitness = |node| (draft.is_healthy(node, worker), draft.view.is_up(node));
+    // A new metadata leader has no reports yet.
+    if draft.observations.get_last_report(primary).is_some()
+        && get_fitness(copy) > get_fitness(primary)
+    {
+        draft.place_worker(worker, copy, Some(primary));
+    }
+}
+
+/// Runs `worker` on its successor, if that has the committed checkpoint and enough memory.
+fn start_successor(draft: &mut Draft, worker: usize) {
+    let Some(successor) = choose_successor(draft, worker) else {
+        return;
+    };
+    let placement = &draft.view.workers[worker];
+    let has_checkpoint = draft.view.committed_checkpoint.is_none()
+        || draft.view.committed_holders(worker).contains(&successor);
+    let is_copy_dispensable = draft.is_healthy(placement.primary, worker)
+        || placement.copy.is_none_or(|copy| !draft.view.is_live(copy));
+    if has_checkpoint
+        && is_copy_dispensable
+        && draft.view.is_up(successor)
+        && estimate_memory_fit(draft, worker)(successor) != MemoryFit::Impossible
+    {
+        draft.place_worker(worker, placement.primary, Some(successor));
+    }
+}
+
+/// Returns the node that should fetch the checkpoints of `worker` in order to run its next copy, if
+/// the current copy is missing or has to leave its node or zone.
+pub(super) fn choose_successor(draft: &Draft, worker: usize) -> Option<NodeId> {
+    let placement = &draft.view.workers[worker];
+    let is_separate =
+        |node| draft.view.is_up(node) && !draft.has_zone_conflict(node, &[placement.primary]);
+    match placement.copy.filter(|&copy| draft.view.is_live(copy)) {
+        None => choose_host(draft, worker),
+        Some(copy) if !draft.view.is_up(copy) => {
+            choose_host(draft, worker).filter(|&node| draft.view.is_up(node))
+        }
+        Some(copy) if draft.has_zone_conflict(copy, &[placement.primary]) => {
+            choose_host(draft, worker).filter(|&node| {
+                let is_reserved = placement.checkpoint_holders.contains(&node);
+                let has_room =
+                    draft.get_load(node).checkpoint_count < draft.layout.nominal_worker_count;
+                is_separate(node) && (is_reserved || has_room)
+            })
+        }
+        // Rebalancing has added a holder, which stays while the move still evens out the loads.
+        Some(copy) => (placement.checkpoint_holders.iter().copied()).find(|&node| {
+            let count_instances = |node| draft.get_load(node).instance_count();
+            !placement.is_hosted_on(node)
+                && is_separate(node)
+                && count_instances(copy) >= count_instances(node) + 2
+        }),
+    }
+}
+
+/// Returns the best node for a new copy of `worker`. A node that has started to fetch the
+/// checkpoint stays the best for as long as it is up.
+fn choose_host(draft: &Draft, worker: usize) -> Option<NodeId> {
+    let placement = &draft.view.workers[worker];
+    let get_fit = estimate_memory_fit(draft, worker);
+    let current_host = placement.checkpoint_holders.iter().copied().find(|&node| {
+        !placement.is_hosted_on(node)
+            && draft.view.is_up(node)
+            && get_fit(node) != MemoryFit::Impossible
+    });
+    if current_host.is_some() {
+        return current_host;
+    }
+    draft.choose_live_node(&Vec::from_iter(placement.instances()), |node| {
+        // Each checkpoint stands for an instance that the node runs or is about to run.
+        let worker_count = draft.get_load(node).checkpoint_count;
+        let is_full = worker_count >= draft.layout.nominal_worker_count;
+        (
+            get_fit(node) == MemoryFit::Impossible,
+            !placement.checkpoint_holders.contains(&node),
+            is_full,
+            draft.has_zone_conflict(node, &[placement.primary]),
+            is_full.then_some(worker_count),
+            get_fit(node),
+            draft.view.metadata_replicas.contains(&node),
+            draft.get_load(node).replica_count > 0,
+            // With dedicated roles, few storage nodes should turn into compute nodes.
+            draft.layout.has_dedicated_roles && worker_count == 0,
+            (draft.get_slowdown(node) * 100.0) as u32,
+            (worker_count, draft.get_load(node).replica_count),
+        )
+    })
+}

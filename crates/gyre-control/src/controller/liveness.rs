@@ -1,0 +1,406 @@
+//! Decides which nodes are down, and when they return.
+//!
+//! Declaring a running node down is safe, because its replacement sends the same batches. It only
+//! costs a recovery, so the rules trade that cost against the time for which completion stalls.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use gyre_service::control::NodeState;
+use gyre_service::{Instant, NodeId};
+
+use super::draft::Draft;
+use crate::peer_monitor::FIRST_CONTACT_GRACE_IN_TIMEOUTS;
+use crate::tree::get_max_silence;
+
+/// During startup, the leader waits for missing nodes until none has arrived for one failure
+/// timeout per two members, within these bounds. More machines take longer to start.
+const MIN_STARTUP_GRACE_IN_TIMEOUTS: u32 = 10;
+const MAX_STARTUP_GRACE_IN_TIMEOUTS: u32 = 45;
+
+/// The factor on all timeouts while epoch 0 is loading, which saturates links and processors,
+/// while over a third of the nodes seem to have failed at once, during a series of failures, for
+/// a link that nothing waits on, for a verdict that rests on a lossy leader's probes alone, and
+/// while the leader's probes of other nodes are slow too.
+pub(super) const CAUTION_FACTOR: u32 = 8;
+
+/// This many verdicts within this many failure timeouts suggest an overload, which every further
+/// recovery would make worse.
+const SERIES_LENGTH: usize = 3;
+const SERIES_WINDOW_IN_TIMEOUTS: u32 = 10;
+
+/// A node that goes down again within this time of its return must stay healthy twice as long.
+const FLAP_WINDOW: Duration = Duration::from_secs(30);
+
+/// The most doublings of the time for which a returning node must stay healthy.
+const MAX_FLAP_COUNT: u32 = 4;
+
+/// For this long, a link that was broken counts against both of its ends in a tie.
+const LINK_HISTORY_WINDOW: Duration = Duration::from_secs(10);
+
+/// While one of its probes fails, the leader probes this many other nodes to test its own links.
+const REFERENCE_NODE_COUNT: usize = 4;
+
+/// What the leader has to do besides committing the view.
+pub(super) struct LivenessVerdict {
+    pub probe_targets: Vec<NodeId>,
+    /// The leader is the node to evict, which only another leader can do.
+    pub is_leader_isolated: bool,
+}
+
+struct NodeHistory {
+    is_live: bool,
+    changed_at: Instant,
+    /// Whether `changed_at` is a return, as opposed to the start of the term.
+    has_returned: bool,
+    flap_count: u32,
+    /// Since when a node that is down has looked healthy.
+    healthy_since: Option<Instant>,
+}
+
+pub(super) struct LivenessPlanner {
+    has_started: bool,
+    /// Until then, nodes that have just started may still be making their first connections.
+    first_contact_deadline: Instant,
+    /// The leader of the previous term, until [`LINK_HISTORY_WINDOW`] into this one.
+    previous_leader: Option<NodeId>,
+    histories: BTreeMap<NodeId, NodeHistory>,
+    /// Since when each link between two running nodes has been broken, smaller id first.
+    broken_since: BTreeMap<(NodeId, NodeId), Instant>,
+    /// When each such link was last broken, within [`LINK_HISTORY_WINDOW`].
+    last_broken_at: BTreeMap<(NodeId, NodeId), Instant>,
+    /// When nodes were marked down within the window of a series, oldest first.
+    failure_times: VecDeque<Instant>,
+}
+
+impl LivenessPlanner {
+    pub fn new(has_started: bool, previous_leader: Option<NodeId>) -> Self {
+        Self {
+            has_started,
+            first_contact_deadline: Instant::ZERO,
+            previous_leader,
+            histories: BTreeMap::new(),
+            broken_since: BTreeMap::new(),
+            last_broken_at: BTreeMap::new(),
+            failure_times: VecDeque::new(),
+        }
+    }
+
+    pub fn has_started(&self) -> bool {
+        self.has_started
+    }
+
+    /// Returns for how long `node` has been live, or not live, during this term.
+    pub fn get_stable_time(&self, now: Instant, node: NodeId) -> Duration {
+        self.histories
+            .get(&node)
+            .map_or(Duration::ZERO, |history| now - history.changed_at)
+    }
+
+    pub fn plan_node_states(&mut self, draft: &mut Draft) -> LivenessVerdict {
+        let links = draft
+            .observations
+            .list_broken_links(draft.state.now, &draft.view);
+        self.record_transitions(draft);
+        self.readmit_nodes(draft, &links);
+        end_drains_of_restarted_nodes(draft);
+        self.has_started |= is_startup_over(draft);
+        let suspects = list_suspects(draft, &links);
+        if !self.has_started {
+            self.first_contact_deadline =
+                draft.state.now + draft.settings.failure_timeout * FIRST_CONTACT_GRACE_IN_TIMEOUTS;
+            return LivenessVerdict {
+                probe_targets: suspects,
+                is_leader_isolated: false,
+            };
+        }
+        let (is_series, is_leader_lossy) = (self.is_failure_series(), self.is_leader_lossy(draft));
+        // Right after startup, a witness's probe may date from before the suspect's process ran.
+        let (now, monitor, mut candidates) =
+            (draft.state.now, draft.state.monitor, suspects.clone());
+        candidates.retain(|&node| {
+            now >= self.first_contact_deadline || monitor.is_link_broken(now, node)
+        });
+        evict_unresponsive_nodes(draft, &candidates, &links, is_series, is_leader_lossy);
+        let is_leader_isolated = self.resolve_partial_partition(draft, &links);
+        self.record_transitions(draft);
+        let reference_nodes = list_reference_nodes(draft, &suspects);
+        LivenessVerdict {
+            probe_targets: [suspects, reference_nodes].concat(),
+            is_leader_isolated,
+        }
+    }
+
+    /// Returns whether the leader has recently had a broken link to a node that answers it now.
+    fn is_leader_lossy(&self, draft: &Draft) -> bool {
+        let (now, leader) = (draft.state.now, draft.state.leader);
+        let is_responsive =
+            |node| draft.view.is_live(node) && !draft.state.monitor.is_unreachable(now, node);
+        self.last_broken_at.keys().any(|&(left, right)| {
+            (left == leader && is_responsive(right)) || (right == leader && is_responsive(left))
+        })
+    }
+
+    fn is_failure_series(&self) -> bool {
+        self.failure_times.len() >= SERIES_LENGTH
+    }
+
+    fn record_transitions(&mut self, draft: &Draft) {
+        let now = draft.state.now;
+        let window = draft.settings.failure_timeout * SERIES_WINDOW_IN_TIMEOUTS;
+        self.failure_times.retain(|&time| now - time < window);
+        self.histories
+            .retain(|node, _| draft.view.nodes.contains_key(node));
+        for (&node, info) in &draft.view.nodes {
+            let is_live = info.state.is_live();
+            let history = self.histories.entry(node).or_insert(NodeHistory {
+                is_live,
+                changed_at: now,
+                has_returned: false,
+                flap_count: 0,
+                healthy_since: None,
+            });
+            if history.is_live == is_live {
+                continue;
+            }
+            if !is_live {
+                self.failure_times.push_back(now);
+                let is_flapping = history.has_returned && now - history.changed_at < FLAP_WINDOW;
+                history.flap_count = if is_flapping {
+                    MAX_FLAP_COUNT.min(history.flap_count + 1)
+                } else {
+                    0
+                };
+            }
+            (history.is_live, history.has_returned) = (is_live, is_live);
+            (history.changed_at, history.healthy_since) = (now, None);
+        }
+    }
+
+    /// Marks a node as up once it reports and no broken link connects it with a live node.
+    fn readmit_nodes(&mut self, draft: &mut Draft, links: &[(NodeId, NodeId)]) {
+        let (now, timeout) = (draft.state.now, draft.settings.failure_timeout);
+        for (&node, history) in &mut self.histories {
+            if draft.get_state(node) != NodeState::Down || draft.is_gone(node) {
+                continue;
+            }
+            let silence = draft.observations.get_silence(now, node);
+            let is_disconnected = links.iter().any(|&(source, target)| {
+                (source == node && draft.view.is_live(target))
+                    || (target == node && draft.view.is_live(source))
+            });
+            if draft.observations.get_report(now, node).is_none()
+                || silence >= now - history.changed_at
+                || is_disconnected
+            {
+                history.healthy_since = None;
+            } else if now - *history.healthy_since.get_or_insert(now)
+                >= timeout * (1 << history.flap_count) / 2
+            {
+                draft.set_state(node, NodeState::Up, "it is reachable again");
+            }
+        }
+    }
+
+    /// Evicts one end of a broken link whose ends both reach the leader, sooner if a worker stalls.
+    ///
+    /// Returns whether that end is the leader itself.
+    fn resolve_partial_partition(&mut self, draft: &mut Draft, links: &[(NodeId, NodeId)]) -> bool {
+        let is_cautious = draft.state.complete_epoch.is_none() || self.is_failure_series();
+        let (now, timeout) = (draft.state.now, get_effective_timeout(draft, is_cautious));
+        let is_running = |node| {
+            draft.view.is_live(node) && draft.observations.get_silence(now, node) < timeout * 3 / 2
+        };
+        let links: BTreeSet<_> = (links.iter())
+            .filter(|&&(source, target)| is_running(source) && is_running(target))
+            .map(|&(source, target)| (source.min(target), source.max(target)))
+            .collect();
+        self.broken_since = (links.into_iter())
+            .map(|link| (link, self.broken_since.get(&link).copied().unwrap_or(now)))
+            .collect();
+        self.last_broken_at
+            .retain(|_, time| now - *time < LINK_HISTORY_WINDOW);
+        self.last_broken_at
+            .extend(self.broken_since.keys().map(|&link| (link, now)));
+        if now - draft.observations.term_started_at >= LINK_HISTORY_WINDOW {
+            self.previous_leader = None;
+        }
+        let link_counts = count_links_by_node(&self.broken_since);
+        let reports =
+            (link_counts.keys()).filter_map(|&node| draft.observations.get_report(now, node));
+        let is_stalled = reports
+            .flat_map(|report| &report.instances)
+            .any(|instance| instance.wait.is_some());
+        let delay = if is_stalled {
+            timeout * 3 / 2
+        } else {
+            timeout * CAUTION_FACTOR
+        };
+        // In a large cluster some link is often late for a moment, so each has its own timer.
+        let lasting_links = (self.broken_since.iter()).filter(|&(_, &since)| now - since >= delay);
+        let candidates = lasting_links.flat_map(|(&link, _)| <[NodeId; 2]>::from(link));
+        let leader = draft.state.leader;
+        // A node that loses packets breaks one link after another, and its peers only that one.
+        let recent_link_counts = count_links_by_node(&self.last_broken_at);
+        let Some(evicted_node) = candidates.max_by_key(|&node| {
+            (
+                link_counts[&node],
+                recent_link_counts[&node],
+                // Its links probably ended its term, and their history was lost with its controller.
+                Some(node) == self.previous_leader,
+                node != leader,
+                node,
+            )
+        }) else {
+            return false;
+        };
+        if evicted_node != leader {
+            draft.set_state(evicted_node, NodeState::Down, "other nodes cannot reach it");
+        }
+        evicted_node == leader
+    }
+}
+
+fn count_links_by_node(links: &BTreeMap<(NodeId, NodeId), Instant>) -> BTreeMap<NodeId, usize> {
+    let mut link_counts = BTreeMap::new();
+    for node in links.keys().flat_map(|&link| <[NodeId; 2]>::from(link)) {
+        *link_counts.entry(node).or_default() += 1;
+    }
+    link_counts
+}
+
+fn get_effective_timeout(draft: &Draft, is_cautious: bool) -> Duration {
+    draft.settings.failure_timeout * if is_cautious { CAUTION_FACTOR } else { 1 }
+}
+
+/// Returns whether every live node has reported, or the rest are not worth waiting for.
+fn is_startup_over(draft: &Draft) -> bool {
+    let timeout_count = (draft.view.nodes.len() as u32 / 2)
+        .clamp(MIN_STARTUP_GRACE_IN_TIMEOUTS, MAX_STARTUP_GRACE_IN_TIMEOUTS);
+    let grace = draft.settings.failure_timeout * timeout_count;
+    draft.state.now - draft.observations.last_arrival_at >= grace
+        || (draft.view.nodes.iter()).all(|(&node, info)| {
+            !info.state.is_live() || draft.observations.get_last_report(node).is_some()
+        })
+}
+
+/// Returns the live nodes that another node cannot reach, or that have stopped reporting.
+fn list_suspects(draft: &Draft, links: &[(NodeId, NodeId)]) -> Vec<NodeId> {
+    let max_silence = draft.settings.failure_timeout * 2;
+    let silent_nodes = (draft.view.nodes.keys().copied())
+        .filter(|&node| draft.observations.get_silence(draft.state.now, node) >= max_silence);
+    let suspects: BTreeSet<_> = links
+        .iter()
+        .map(|&(_, target)| target)
+        .chain(silent_nodes)
+        .collect();
+    suspects
+        .into_iter()
+        .filter(|&node| node != draft.state.leader && draft.view.is_live(node))
+        .collect()
+}
+
+/// Returns a few connected nodes outside the ascending `suspects`, if a probe of a suspect fails.
+fn list_reference_nodes(draft: &Draft, suspects: &[NodeId]) -> Vec<NodeId> {
+    let (now, monitor) = (draft.state.now, draft.state.monitor);
+    if !(suspects.iter()).any(|&node| monitor.is_unreachable(now, node)) {
+        return Vec::new();
+    }
+    (draft.view.nodes.keys().copied())
+        .filter(|&node| monitor.is_connected(node) && draft.view.is_live(node))
+        .filter(|node| suspects.binary_search(node).is_err())
+        .take(REFERENCE_NODE_COUNT)
+        .collect()
+}
+
+/// Marks the suspects that do not answer the leader's probes as down.
+fn evict_unresponsive_nodes(
+    draft: &mut Draft,
+    suspects: &[NodeId],
+    links: &[(NodeId, NodeId)],
+    is_series: bool,
+    is_leader_lossy: bool,
+) {
+    let (now, leader, monitor) = (draft.state.now, draft.state.leader, draft.state.monitor);
+    let unresponsive_nodes: Vec<_> = suspects
+        .iter()
+        .copied()
+        .filter(|&node| monitor.is_unreachable(now, node))
+        .collect();
+    let live_count = draft
+        .view
+        .nodes
+        .values()
+        .filter(|info| info.state.is_live())
+        .count();
+    let is_mass_failure = unresponsive_nodes.len() > (live_count / 3).max(1);
+    // Nothing completes until enough of them return, and piling their workers onto the rest would
+    // only exhaust its memory.
+    if is_mass_failure && is_any_quorum_lost(draft, &unresponsive_nodes) {
+        return;
+    }
+    let is_cautious = is_mass_failure || draft.state.complete_epoch.is_none();
+    let timeout = get_effective_timeout(draft, is_cautious || is_series);
+    let max_silence = (timeout * 2).max(get_effective_timeout(draft, is_leader_lossy));
+    // A probe starts only after some silence, which counts toward the timeout.
+    let probe_delay =
+        get_max_silence(draft.settings).div_duration_f64(draft.settings.failure_timeout);
+    let probe_timeout = timeout.mul_f64(1.0 - probe_delay.min(0.5));
+    // A node that has failed itself finds every peer unreachable.
+    let witnessed_nodes: BTreeSet<_> = (links.iter())
+        .filter(|&&(source, _)| {
+            source != leader
+                && draft.view.is_live(source)
+                && unresponsive_nodes.binary_search(&source).is_err()
+        })
+        .map(|&(_, target)| target)
+        .collect();
+    for node in unresponsive_nodes {
+        let has_witness = witnessed_nodes.contains(&node);
+        let has_timed_out = monitor.get_unanswered_time(now, node)
+            >= match monitor.is_probe_conclusive(now, node) {
+                true => probe_timeout,
+                false => get_effective_timeout(draft, true),
+            };
+        let is_refusing = !is_cautious && monitor.is_refusing_connections(node);
+        // Without a witness, only the link to the leader may be broken; reports then keep arriving.
+        let silence = draft.observations.get_silence(now, node);
+        let is_silent = (silence >= max_silence || (is_refusing && silence >= timeout * 2))
+            && monitor.is_link_broken(now, node);
+        if (has_witness || is_silent) && (has_timed_out || is_refusing) {
+            draft.set_state(node, NodeState::Down, "it does not answer probes");
+        }
+    }
+}
+
+/// Returns whether some log partition has no majority without the ascending `failed_nodes`.
+fn is_any_quorum_lost(draft: &Draft, failed_nodes: &[NodeId]) -> bool {
+    let is_available =
+        |node: &&NodeId| draft.view.is_live(**node) && failed_nodes.binary_search(node).is_err();
+    let mut groups = draft
+        .view
+        .partitions
+        .iter()
+        .map(|partition| &partition.replicas);
+    groups.any(|replicas| replicas.iter().filter(is_available).count() * 2 <= replicas.len())
+}
+
+fn end_drains_of_restarted_nodes(draft: &mut Draft) {
+    for (&node, info) in &mut draft.view.nodes {
+        let (Some(drained), Some(report)) = (
+            info.drained_incarnation,
+            draft.observations.get_last_report(node),
+        ) else {
+            continue;
+        };
+        if report.incarnation != drained {
+            info.drained_incarnation = None;
+            if info.state == NodeState::Draining {
+                info.state = NodeState::Up;
+            }
+        } else if info.state == NodeState::Up {
+            // The node was paused or cut off, and has been readmitted.
+            info.state = NodeState::Draining;
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Stops the input before a node runs out of memory, or the job reaches a limit of its own.
+//!
+//! Any partition's events reach every worker, so the whole cluster refuses input for one node.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gyre_service::control::MemoryShortage;
+use gyre_service::{Instant, NodeId};
+
+use super::draft::Draft;
+
+/// How long the reports of a node may still include the memory of a deployment that has left it.
+const RELEASE_DELAY: Duration = Duration::from_secs(3);
+
+/// The peak memory that an event needs once it is processed, in a typical graph.
+const BYTES_PER_PENDING_EVENT: u64 = 100;
+
+/// Input resumes only below this fraction of the threshold, so that it does not flap.
+const RESUME_PERCENT: u64 = 95;
+
+/// The peak memory per byte of input in the worst known case: edges between new accounts, which form
+/// pairs or one long chain, take 2,400 bytes each.
+const MAX_BYTES_PER_INPUT_BYTE: u64 = 160;
+
+/// `shared_at` holds when each node last ran two deployments. The inactive one leaves before the
+/// node's memory is short, so its usage must not stop the input.
+pub(super) fn plan_input_limits(draft: &mut Draft, shared_at: &mut BTreeMap<NodeId, Instant>) {
+    let (now, view) = (draft.state.now, &draft.view);
+    shared_at
+        .extend((view.nodes.keys().filter(|&&node| view.is_shared(node))).map(|&node| (node, now)));
+    shared_at.retain(|_, time| now - *time < RELEASE_DELAY);
+    update_shortage(draft, shared_at);
+    update_max_pending_bytes(draft);
+    update_job_refusal(draft);
+    if is_recovering(draft) {
+        keep_stricter_limits(draft);
+    }
+    if let Some(shortage) = draft.view.memory_shortage
+        && draft.state.view.memory_shortage != Some(shortage)
+    {
+        tracing::warn!("refusing input: {shortage}");
+    }
+}
+
+/// Returns whether some worker is down, restoring or replaying.
+fn is_recovering(draft: &Draft) -> bool {
+    let mut primaries = (draft.view.workers.iter().enumerate())
+        .map(|(worker, placement)| (worker, placement.primary));
+    primaries.any(|(worker, node)| !draft.view.is_live(node) || !draft.is_caught_up(node, worker))
+}
+
+/// Undoes every relaxation in this step. A recovering worker holds only part of its state, so input
+/// that fits now could stall it once it has caught up.
+fn keep_stricter_limits(draft: &mut Draft) {
+    let (view, previous) = (&mut draft.view, draft.state.view);
+    view.memory_shortage = previous.memory_shortage.or(view.memory_shortage);
+    let limits = [previous.max_pending_bytes, view.max_pending_bytes];
+    view.max_pending_bytes = limits.into_iter().flatten().min();
+    if view.job_refusal_reason.is_none() {
+        (view.job_refusal_reason).clone_from(&previous.job_refusal_reason);
+    }
+}
+
+fn update_job_refusal(draft: &mut Draft) {
+    let reports = draft.observations.list_reports(draft.state.now);
+    draft.view.job_refusal_reason = reports
+        .flat_map(|report| &report.instances)
+        .filter(|instance| instance.generation == draft.view.generation)
+        .find_map(|instance| instance.refusal_reason.clone());
+}
+
+/// Limits the pending input to what every worker could process without pausing. The log's leaders
+/// apply that limit themselves, so it holds however fast input arrives. It covers removals too,
+/// because their history takes memory for some time.
+fn update_max_pending_bytes(draft: &mut Draft) {
+    let count_headroom = |&node| {
+        let usage = draft
+            .observations
+            .get_report(draft.state.now, node)?
+            .memory?;
+        let headroom = usage
+            .max_planned_bytes()
+            .saturating_sub(usage.resident_bytes);
+        headroom.checked_div(draft.view.hosted_workers(node).count() as u64)
+    };
+    let Some(headroom) = draft.view.nodes.keys().filter_map(count_headroom).min() else {
+        return;
+    };
+    let safe_bytes = headroom / MAX_BYTES_PER_INPUT_BYTE;
+    let configured_bytes = draft.settings.max_pending_bytes;
+    // Each change costs a view, so the limit stays while it is safe and at least half of that.
+    let current_bytes = draft.view.max_pending_bytes.unwrap_or(configured_bytes);
+    if !(safe_bytes / 2..=safe_bytes).contains(&current_bytes) {
+        let new_bytes = safe_bytes / 4 * 3;
+        draft.view.max_pending_bytes = (new_bytes < configured_bytes).then_some(new_bytes);
+    }
+}
+
+/// Sets the view's shortage while some node's memory, plus its share of the input that is saved but
+/// not yet processed, exceeds its threshold. The initial load consists entirely of such input.
+fn update_shortage(draft: &mut Draft, shared_at: &BTreeMap<NodeId, Instant>) {
+    let now = draft.state.now;
+    let reports = draft
+        .observations
+        .list_reports(now)
+        .filter(|report| draft.view.is_live(report.node));
+    let pending_event_count: u64 = reports.map(|report| report.pending_event_count).sum();
+    let pending_bytes_per_worker =
+        pending_event_count * BYTES_PER_PENDING_EVENT / draft.view.workers.len() as u64;
+    let find_shortage = |node, threshold_percent: u64| {
+        let usage = draft.observations.get_report(now, node)?.memory?;
+        let instance_count = draft.view.hosted_workers(node).count() as u64;
+        let needed_bytes = usage.projected_bytes() + instance_count * pending_bytes_per_worker;
+        (instance_count > 0 && needed_bytes >= usage.threshold_bytes() / 100 * threshold_percent)
+            .then_some(MemoryShortage {
+                node,
+                needed_bytes,
+                limit_bytes: usage.limit_bytes,
+            })
+    };
+    // The figures stay as first recorded, so that a shortage costs one view and not one per step.
+    let lasting_shortage = draft.view.memory_shortage.filter(|shortage| {
+        let is_unreported = draft.view.is_live(shortage.node)
+            && draft.observations.get_report(now, shortage.node).is_none();
+        is_unreported || find_shortage(shortage.node, RESUME_PERCENT).is_some()
+    });
+    draft.view.memory_shortage = lasting_shortage.or_else(|| {
+        draft
+            .view
+            .nodes
+            .keys()
+            .filter(|node| !shared_at.contains_key(node))
+            .find_map(|&node| find_shortage(node, 100))
+    });
+}

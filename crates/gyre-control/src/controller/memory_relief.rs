@@ -1,0 +1,84 @@
+//! Moves workers off the nodes on which they wait for memory.
+//!
+//! A worker moves only to a node where its share of the limit is larger. Workers therefore stay put
+//! while all nodes are equally full, and a sequence of moves cannot cycle. The move is that of a
+//! failover, because a copy could not catch up while its neighbors wait for memory.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gyre_service::control::MemoryUsage;
+use gyre_service::{Instant, NodeId};
+
+use super::draft::Draft;
+
+/// A shorter wait can end by itself, when a checkpoint is saved or free pages are returned.
+const MIN_EXHAUSTED_TIME: Duration = Duration::from_secs(5);
+
+/// The factor by which a worker's share must grow. Limits that follow the available memory vary.
+const MIN_SHARE_GAIN: f64 = 1.1;
+
+#[derive(Default)]
+pub(super) struct MemoryReliefPlanner {
+    /// When each exhausted node became so, or last lost a worker.
+    exhausted_since: BTreeMap<NodeId, Instant>,
+}
+
+/// Returns the nodes whose workers wait for memory.
+pub(super) fn list_exhausted_nodes(draft: &Draft) -> Vec<(NodeId, MemoryUsage)> {
+    (draft.observations.list_reports(draft.state.now))
+        .filter_map(|report| Some((report.node, report.memory?)))
+        .filter(|&(node, usage)| {
+            usage.is_exhausted()
+                && (0..draft.view.workers.len()).any(|worker| is_movable(draft, node, worker))
+        })
+        .collect()
+}
+
+impl MemoryReliefPlanner {
+    pub fn plan_moves(&mut self, draft: &mut Draft) {
+        let now = draft.state.now;
+        let previous_times = std::mem::take(&mut self.exhausted_since);
+        let mut sources = list_exhausted_nodes(draft);
+        sources.retain(|&(node, _)| {
+            let since = previous_times.get(&node).copied().unwrap_or(now);
+            self.exhausted_since.insert(node, since);
+            now - since >= MIN_EXHAUSTED_TIME
+        });
+        // The sources take turns, so that they share the room.
+        while !sources.is_empty() {
+            sources.retain(|&(node, usage)| {
+                let has_moved = move_worker(draft, node, usage).is_some();
+                self.exhausted_since
+                    .extend(has_moved.then_some((node, now)));
+                has_moved
+            });
+        }
+    }
+}
+
+/// Moves one worker from `source`, which has `usage`, to the node that offers the largest share.
+fn move_worker(draft: &mut Draft, source: NodeId, usage: MemoryUsage) -> Option<()> {
+    let worker =
+        (0..draft.view.workers.len()).rfind(|&worker| is_movable(draft, source, worker))?;
+    let twin =
+        (draft.view.workers[worker].find_twin(source)).filter(|_| draft.has_permanent_copies());
+    let count_instances = |node| draft.get_load(node).instance_count() as u64;
+    let current_share = usage.limit_bytes / count_instances(source);
+    let offers = (draft.observations.list_reports(draft.state.now)).filter_map(|report| {
+        let (node, usage) = (report.node, report.memory?);
+        let is_eligible = draft.view.is_up(node)
+            && Some(node) != twin
+            && usage.projected_bytes() < usage.threshold_bytes();
+        is_eligible.then(|| (usage.limit_bytes / (count_instances(node) + 1), node))
+    });
+    let (share, target) = offers.max()?;
+    (share as f64 >= current_share as f64 * MIN_SHARE_GAIN)
+        .then(|| draft.place_worker(worker, twin.unwrap_or(target), twin.map(|_| target)))
+}
+
+/// Returns whether `node` runs `worker`, other than as the target of a move.
+fn is_movable(draft: &Draft, node: NodeId, worker: usize) -> bool {
+    let nodes = draft.view.workers[worker].instances();
+    nodes.take(draft.layout.copy_count).any(|host| host == node)
+}

@@ -1,0 +1,200 @@
+//! The controller: a deterministic planner that runs on the metadata leader.
+//!
+//! [`Controller::plan`] compares the committed view with the nodes' reports and returns the next
+//! view. It performs no I/O, and everything that it remembers is a timer or a report, so a new
+//! leader starts from an empty controller. Each step below edits the same draft, in this order:
+//!
+//! | Module | Decides |
+//! |---|---|
+//! | [`liveness`] | which nodes are down, and when they return |
+//! | [`stragglers`] | which nodes are slow, according to their [`scores`] |
+//! | [`crash_loops`] | which workers seem to crash their nodes, and get no further ones |
+//! | [`workers`] | failover, moves and rebalancing |
+//! | [`copies`] | which of a worker's two copies is evicted, and where it is replaced |
+//! | [`speeds`] | which machines compute, before epoch 0 |
+//! | [`checkpoints`] | checkpoint holders, the committed checkpoint, restart from the log |
+//! | [`replicas`] | the members and leaders of the Raft groups |
+//! | [`memory`] | whether input must stop for lack of memory |
+//! | [`memory_relief`] | which workers leave a node that has run out of memory |
+//! | [`rollouts`] | where a new deployment runs, and whether it takes over |
+
+mod admin;
+mod blocked_on;
+mod capacity;
+mod checkpoints;
+mod copies;
+mod crash_loops;
+mod draft;
+mod liveness;
+mod memory;
+mod memory_relief;
+mod observations;
+mod replicas;
+mod rollouts;
+mod scores;
+mod settling;
+mod speeds;
+mod status;
+mod stragglers;
+#[cfg(test)]
+mod tests;
+mod workers;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use self::checkpoints::CheckpointPlanner;
+use self::draft::Draft;
+use self::liveness::LivenessPlanner;
+use self::memory_relief::MemoryReliefPlanner;
+use self::observations::Observations;
+use self::rollouts::RolloutPlanner;
+use self::settling::SettlingTracker;
+pub(super) use self::status::build_local_status;
+use gyre_service::control::{ClusterView, Layout, NodeReport, PartitionReport};
+use gyre_service::{Epoch, Instant, NodeId, Settings};
+
+use self::stragglers::StragglerPlanner;
+use self::workers::WorkerPlanner;
+use super::peer_monitor::PeerMonitor;
+
+/// What the metadata leader knows first-hand.
+pub(super) struct LeaderState<'a> {
+    pub now: Instant,
+    pub leader: NodeId,
+    /// The committed view.
+    pub view: &'a ClusterView,
+    pub complete_epoch: Option<Epoch>,
+    /// The first epoch whose summary has not been proposed.
+    pub next_epoch: Epoch,
+    /// The leader's own probes.
+    pub monitor: &'a PeerMonitor,
+    /// The health of the metadata group.
+    pub metadata_health: PartitionReport,
+}
+
+/// The outcome of one planning step.
+#[derive(Debug, Default)]
+pub(super) struct Plan {
+    /// The view to commit, if anything changes.
+    pub next_view: Option<ClusterView>,
+    /// The nodes that the leader should probe.
+    pub probe_targets: Vec<NodeId>,
+    /// The replica to which the leader should transfer the metadata group's leadership.
+    pub next_leader: Option<NodeId>,
+}
+
+/// The planner's state during one term of leadership.
+pub(super) struct Controller {
+    /// That of the first deployment.
+    layout: Arc<Layout>,
+    settings: Arc<Settings>,
+    observations: Observations,
+    liveness: LivenessPlanner,
+    settling: SettlingTracker,
+    stragglers: StragglerPlanner,
+    workers: WorkerPlanner,
+    memory_relief: MemoryReliefPlanner,
+    checkpoints: CheckpointPlanner,
+    rollouts: RolloutPlanner,
+    /// See [`memory::plan_input_limits`].
+    shared_at: BTreeMap<NodeId, Instant>,
+    is_handover_requested: bool,
+}
+
+impl Controller {
+    /// Creates the controller of a leader elected at `now`.
+    ///
+    /// `has_started` says that an earlier leader saw the whole cluster running since this process
+    /// started, so that a silent node has failed and is not merely starting late. `previous_leader`
+    /// is the last other node that this one has seen leading.
+    pub fn new(
+        now: Instant,
+        layout: Arc<Layout>,
+        settings: Arc<Settings>,
+        has_started: bool,
+        previous_leader: Option<NodeId>,
+    ) -> Self {
+        Self {
+            layout,
+            observations: Observations::new(now, &settings),
+            settings,
+            liveness: LivenessPlanner::new(has_started, previous_leader),
+            settling: SettlingTracker::new(now),
+            stragglers: StragglerPlanner::new(now),
+            workers: WorkerPlanner::new(now),
+            memory_relief: MemoryReliefPlanner::default(),
+            checkpoints: CheckpointPlanner::default(),
+            rollouts: RolloutPlanner::new(now, 0),
+            shared_at: BTreeMap::new(),
+            is_handover_requested: false,
+        }
+    }
+
+    /// Returns whether `report` is the first of its process to reach this controller.
+    pub fn is_new_incarnation(&self, report: &NodeReport) -> bool {
+        let previous = self.observations.get_last_report(report.node);
+        previous.is_none_or(|previous| previous.incarnation != report.incarnation)
+    }
+
+    /// Records `report`, and returns whether it warrants planning without delay.
+    pub fn record_report(&mut self, now: Instant, report: NodeReport) -> bool {
+        self.observations.record_report(now, report)
+    }
+
+    /// Records that the leader's connection to `node` has closed.
+    pub fn record_disconnect(&mut self, node: NodeId) {
+        self.observations.record_disconnect(node);
+    }
+
+    /// Makes every later plan name a successor, if a replica is fit to lead.
+    pub fn request_handover(&mut self) {
+        self.is_handover_requested = true;
+    }
+
+    /// Returns whether the cluster's startup is over.
+    pub fn has_started(&self) -> bool {
+        self.liveness.has_started()
+    }
+
+    /// Decides the next step. The caller commits its view before it plans again.
+    pub fn plan(&mut self, state: &LeaderState<'_>) -> Plan {
+        self.observations.retain_members(state.view);
+        let layout = self.layout.with_deployment(state.view);
+        let mut draft = Draft::new(state, &layout, &self.settings, &self.observations);
+        let verdict = self.liveness.plan_node_states(&mut draft);
+        self.settling.update_draft(&mut draft);
+        if self.liveness.has_started() {
+            self.stragglers.plan_quarantines(&mut draft);
+            crash_loops::record_host_failures(&mut draft);
+            self.workers.plan_placements(&mut draft, &self.liveness);
+            self.memory_relief.plan_moves(&mut draft);
+            speeds::choose_compute_nodes(&mut draft);
+        }
+        self.checkpoints.plan_checkpoints(&mut draft);
+        replicas::place_groups(&mut draft, &self.liveness);
+        memory::plan_input_limits(&mut draft, &mut self.shared_at);
+        if self.liveness.has_started() {
+            self.rollouts.plan_rollout(&mut draft, &self.liveness);
+        }
+        if draft.view.deployments.current != state.view.deployments.current {
+            // Their timers refer to the former workers.
+            self.settling = SettlingTracker::new(state.now);
+            self.stragglers = StragglerPlanner::new(state.now);
+            self.workers = WorkerPlanner::new(state.now);
+        }
+
+        let must_resign = self.is_handover_requested
+            || verdict.is_leader_isolated
+            || !draft.view.is_up(state.leader);
+        let next_leader = must_resign
+            .then(|| replicas::choose_metadata_leader(&draft))
+            .flatten();
+        let next_view = (draft.view != *state.view).then_some(draft.view);
+        Plan {
+            next_view,
+            probe_targets: verdict.probe_targets,
+            next_leader,
+        }
+    }
+}

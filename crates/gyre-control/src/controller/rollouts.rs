@@ -1,0 +1,316 @@
+//! Places a candidate, keeps it running, and decides between its takeover and an abort.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use gyre_service::control::{
+    ClusterView, Computation, Deployment, InstanceReport, MemoryUsage, Role, RolloutPhase,
+    SnapshotStart, WaitCause, WorkerPlacement, count_epochs,
+};
+use gyre_service::{Epoch, Instant, NodeId};
+
+use super::checkpoints::CheckpointPlanner;
+use super::crash_loops::MAX_FAILED_HOST_COUNT;
+use super::draft::Draft;
+use super::liveness::LivenessPlanner;
+use super::workers::WorkerPlanner;
+use super::{Controller, LeaderState};
+
+/// How far a candidate may trail at its takeover, in time or else in epochs. That bounds the gap in
+/// completions.
+const MAX_TAKEOVER_DELAY: Duration = Duration::from_millis(400);
+const MAX_TAKEOVER_LAG: u64 = 4;
+
+/// How long a candidate may be short of memory on a node of its own. A load's peak ends sooner.
+const MEMORY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How long a replaced deployment finishes the requests that it has begun.
+const RETIREMENT_DELAY: Duration = Duration::from_secs(5);
+
+/// The same after a change of the job, when it is the only one with the earlier epochs.
+const JOB_RETIREMENT_DELAY: Duration = Duration::from_secs(30);
+
+/// The timers of one rollout.
+pub(super) struct RolloutPlanner {
+    number: u64,
+    workers: WorkerPlanner,
+    checkpoints: CheckpointPlanner,
+    /// The complete epoch and the active checkpoint at the moment that the candidate first caught up.
+    target_epochs: Option<(Option<Epoch>, Option<Epoch>)>,
+    short_of_memory_since: BTreeMap<NodeId, Instant>,
+    superseded_since: Option<Instant>,
+}
+
+impl RolloutPlanner {
+    pub fn new(now: Instant, number: u64) -> Self {
+        Self {
+            number,
+            workers: WorkerPlanner::new(now),
+            checkpoints: CheckpointPlanner::default(),
+            target_epochs: None,
+            short_of_memory_since: BTreeMap::new(),
+            superseded_since: None,
+        }
+    }
+
+    /// Takes the rollout's next step. It must come last, because a takeover invalidates `draft`.
+    pub fn plan_rollout(&mut self, draft: &mut Draft, liveness: &LivenessPlanner) {
+        let Some(rollout) = &draft.state.view.deployments.rollout else {
+            return;
+        };
+        if self.number != rollout.request.number {
+            *self = Self::new(draft.state.now, rollout.request.number);
+        }
+        match rollout.phase {
+            // A view numbers at most one new generation.
+            _ if draft.view.generation != draft.state.view.generation => {}
+            RolloutPhase::Placing(start) => place_candidate(draft, start),
+            RolloutPhase::CatchingUp => match self.plan_candidate(draft, liveness) {
+                Ok(true) => draft.view.activate_candidate(draft.state.next_epoch),
+                Ok(false) => {}
+                Err(reason) => draft.view.abort_rollout(reason),
+            },
+            RolloutPhase::Active { .. } => self.plan_retirement(draft),
+            RolloutPhase::Snapshotting { .. } | RolloutPhase::Aborted(_) => {}
+        }
+    }
+
+    /// Runs the ordinary planners on the candidate, and returns whether it can take over.
+    fn plan_candidate(
+        &mut self,
+        active: &mut Draft,
+        liveness: &LivenessPlanner,
+    ) -> Result<bool, String> {
+        let view = ClusterView {
+            host_failures: None,
+            ..active.view.project_other().expect("a candidate runs")
+        };
+        let layout = active.layout.with_deployment(&view);
+        let state = LeaderState {
+            view: &view,
+            metadata_health: active.state.metadata_health.clone(),
+            ..*active.state
+        };
+        let mut draft = Draft::new(&state, &layout, active.settings, active.observations);
+        check_hosts(&mut draft)?;
+        check_job(&draft)?;
+        self.workers.plan_placements(&mut draft, liveness);
+        self.checkpoints.plan_checkpoints(&mut draft);
+        if draft.view.generation != view.generation {
+            return Err("one of its checkpoints is lost on all holders; deploy again".to_owned());
+        }
+        let is_caught_up = self.is_caught_up(&draft, active.view.checkpoint_epoch());
+        let has_memory = self.check_memory(&draft, is_caught_up)?;
+        let planned_view = draft
+            .view
+            .project_other()
+            .expect("the active deployment runs");
+        active.view.deployments = planned_view.deployments;
+        Ok(is_caught_up && has_memory)
+    }
+
+    /// Returns whether the candidate keeps up with the input, has compared the complete epochs,
+    /// and would recover from a failure as quickly as the deployment with `active_checkpoint_epoch`.
+    fn is_caught_up(&mut self, draft: &Draft, active_checkpoint_epoch: Option<Epoch>) -> bool {
+        let interval =
+            (draft.view.settings.as_ref()).map_or(Duration::ZERO, |it| it.get_epoch_interval());
+        let epoch_count = MAX_TAKEOVER_DELAY
+            .as_millis()
+            .checked_div(interval.as_millis());
+        let max_lag = MAX_TAKEOVER_LAG.max(epoch_count.unwrap_or(0) as u64);
+        let instances = iterate_instances(draft).map(|(node, instance)| {
+            instance.filter(|it| draft.view.is_live(node) && !it.is_restoring && it.lag <= max_lag)
+        });
+        let Some(instances) = instances.collect::<Option<Vec<_>>>() else {
+            return false;
+        };
+        let (complete_epoch, checkpoint_epoch) = *(self.target_epochs)
+            .get_or_insert((draft.state.complete_epoch, active_checkpoint_epoch));
+        let first_checkpoint_epoch = draft.state.complete_epoch.and(Some(0));
+        instances
+            .iter()
+            .all(|it| it.retired_epoch >= complete_epoch)
+            && draft.view.checkpoint_epoch() >= checkpoint_epoch.or(first_checkpoint_epoch)
+    }
+
+    /// Returns whether the candidate's nodes have enough memory, and fails if waiting cannot help.
+    fn check_memory(&mut self, draft: &Draft, is_caught_up: bool) -> Result<bool, String> {
+        let (now, previous_times) = (
+            draft.state.now,
+            std::mem::take(&mut self.short_of_memory_since),
+        );
+        for (node, usage) in list_memory_usage(draft) {
+            if usage.is_exhausted()
+                || (is_caught_up && usage.projected_bytes() >= usage.threshold_bytes())
+            {
+                let since = previous_times.get(&node).copied().unwrap_or(now);
+                self.short_of_memory_since.insert(node, since);
+            }
+            let since = self.short_of_memory_since.get(&node);
+            if is_overcommitted(&draft.view, node, usage)
+                || since.is_some_and(|&it| now - it >= MEMORY_TIMEOUT)
+            {
+                return Err(format!(
+                    "node {node} lacks the memory for it: it needs {} MiB of {} MiB; add nodes, so that \
+                     the new workers need not share one with the old, or choose larger groups",
+                    usage.projected_bytes() >> 20,
+                    usage.limit_bytes >> 20
+                ));
+            }
+        }
+        Ok(self.short_of_memory_since.is_empty())
+    }
+
+    /// Stops the replaced deployment once its queries have ended, or as soon as it needs any repair.
+    fn plan_retirement(&mut self, draft: &mut Draft) {
+        let Some(retired) = draft.view.project_other() else {
+            return;
+        };
+        let delay = match retired.get_job_epochs().end {
+            Epoch::MAX => Some(RETIREMENT_DELAY),
+            end => (count_epochs(draft.state.complete_epoch) > end).then_some(JOB_RETIREMENT_DELAY),
+        };
+        let now = draft.state.now;
+        if delay.is_some_and(|delay| now - *self.superseded_since.get_or_insert(now) >= delay)
+            || retired.committed_checkpoint.is_none()
+            || retired
+                .workers
+                .iter()
+                .any(|it| !draft.view.is_up(it.primary))
+            || (list_memory_usage(draft).into_iter())
+                .any(|(node, usage)| is_overcommitted(&draft.view, node, usage))
+        {
+            draft.view.get_rollout_mut().other = None;
+        }
+    }
+}
+
+impl Controller {
+    /// Returns the last epoch that all of the candidate's workers have finished.
+    pub(super) fn find_candidate_epoch(&self, state: &LeaderState<'_>) -> Option<Epoch> {
+        let view = (state.view.project_other()).filter(|it| it.get_role() == Role::Candidate)?;
+        let epochs = view.workers.iter().enumerate().map(|(worker, placement)| {
+            let instances = (placement.instances()).filter_map(|node| {
+                self.observations
+                    .get_instance(state.now, &view, node, worker)
+            });
+            instances.filter_map(|it| it.retired_epoch).max()
+        });
+        epochs.min()?
+    }
+}
+
+/// Gives consecutive workers to the nodes that the active deployment needs least.
+fn place_candidate(draft: &mut Draft, start: Option<SnapshotStart>) {
+    let view = &draft.view;
+    let rollout = view.get_pending_rollout().expect("a rollout is pending");
+    let request = &rollout.request;
+    let worker_count = request.layout.worker_count();
+    let instance_count = worker_count * request.copy_count;
+    let mut nodes = Vec::from_iter(view.nodes.keys().copied().filter(|&node| view.is_up(node)));
+    if nodes.len() < request.copy_count {
+        return;
+    }
+    nodes.sort_by_key(|&node| {
+        let load = draft.get_load(node);
+        (
+            load.instance_count(),
+            view.metadata_replicas.contains(&node),
+            load.replica_count > 0,
+            draft.is_measured_slow(node),
+            draft.get_storage_cost(node),
+            (draft.get_slowdown(node) * 100.0) as u32,
+        )
+    });
+    nodes.truncate(request.node_count.clamp(request.copy_count, instance_count));
+    // The copies of a worker are half of this list apart.
+    nodes.sort_by_key(|&node| (&view.nodes[&node].zone, node));
+    let home_nodes = gyre_service::control::spread_instances(&nodes, instance_count);
+    let place_worker = |worker: usize| {
+        let (primary, copy) = (
+            home_nodes[worker],
+            home_nodes.get(worker_count + worker).copied(),
+        );
+        let checkpoint_holders = std::iter::once(primary).chain(copy).collect();
+        WorkerPlacement {
+            primary,
+            copy,
+            checkpoint_holders,
+        }
+    };
+    let candidate = Computation {
+        generation: view.version + 1,
+        workers: (0..worker_count).map(place_worker).collect(),
+        committed_checkpoint: None,
+        replay_epoch: None,
+        deployment: Some(Deployment {
+            layout: request.layout.clone(),
+            copy_count: request.copy_count,
+            job_version: view.deployments.job_versions.len(),
+            home_nodes,
+            start,
+            first_exact_epoch: rollout.first_exact_epoch,
+        }),
+    };
+    let rollout = draft.view.get_rollout_mut();
+    (rollout.phase, rollout.other) = (RolloutPhase::CatchingUp, Some(candidate));
+}
+
+/// Iterates over the node and the report of every instance.
+fn iterate_instances<'a>(
+    draft: &Draft<'a>,
+) -> impl Iterator<Item = (NodeId, Option<&'a InstanceReport>)> {
+    (draft.view.workers.iter().enumerate()).flat_map(move |(worker, placement)| {
+        (placement.instances()).map(move |node| (node, draft.get_instance(node, worker)))
+    })
+}
+
+/// Returns the memory of the nodes that run an instance.
+fn list_memory_usage(draft: &Draft) -> Vec<(NodeId, MemoryUsage)> {
+    let nodes = BTreeSet::from_iter(
+        draft
+            .view
+            .workers
+            .iter()
+            .flat_map(WorkerPlacement::instances),
+    );
+    (draft.observations.list_reports(draft.state.now))
+        .filter(|report| nodes.contains(&report.node))
+        .filter_map(|report| Some((report.node, report.memory?)))
+        .collect()
+}
+
+/// Returns whether `node` runs both deployments, and would soon make the cluster refuse input.
+fn is_overcommitted(view: &ClusterView, node: NodeId, usage: MemoryUsage) -> bool {
+    usage.is_too_full_to_share() && view.is_shared(node)
+}
+
+/// Records the failed primaries, and fails if a worker seems to crash its nodes.
+fn check_hosts(draft: &mut Draft) -> Result<(), String> {
+    for worker in 0..draft.view.workers.len() {
+        let primary = draft.view.workers[worker].primary;
+        if !draft.view.is_live(primary) {
+            let hosts = &mut draft.view.get_rollout_mut().failed_hosts;
+            hosts.insert((worker, primary));
+            if hosts.iter().filter(|it| it.0 == worker).count() >= MAX_FAILED_HOST_COUNT {
+                return Err(format!(
+                    "{MAX_FAILED_HOST_COUNT} nodes have failed under its worker {worker}; check their logs"
+                ));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Fails if the job has failed on an instance, or would refuse input that is accepted now.
+fn check_job(draft: &Draft) -> Result<(), String> {
+    let find_reason = |instance: &InstanceReport| {
+        let failure =
+            (instance.wait.as_ref()).filter(|it| matches!(it.cause, WaitCause::Failure { .. }));
+        let refusal =
+            (instance.refusal_reason.clone()).filter(|_| draft.view.job_refusal_reason.is_none());
+        let reason = failure.and_then(|it| it.explanation.clone()).or(refusal)?;
+        Some(format!("its worker {} failed: {reason}", instance.worker))
+    };
+    (iterate_instances(draft).find_map(|(_, instance)| find_reason(instance?))).map_or(Ok(()), Err)
+}

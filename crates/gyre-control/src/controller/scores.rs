@@ -1,0 +1,228 @@
+//! Scores each node that runs workers by its slowdown, from the loads of the last second.
+//!
+//! An instance is compared only with those of its own region, which run the same operators.
+//!
+//! Waiting spreads: a slow worker delays its neighbors in one hop, and they delay theirs in the
+//! next. The origin is waited for much more than it waits itself. In a large cluster most of a round
+//! is network latency, so no single wait is long, and the origin stands out only by the time that it
+//! computes or waits for a core.
+
+use std::collections::BTreeMap;
+
+use gyre_service::NodeId;
+use gyre_service::control::{BlockReason, WorkerLoad};
+
+use super::blocked_on::list_failed_instances;
+use super::draft::Draft;
+
+/// The least score of a node that delays the others, or that does not keep up with them.
+const STRAGGLER_SLOWDOWN: f32 = 3.0;
+
+/// While fewer sealed epochs are incomplete, results are fresh and nothing is a straggler.
+const MIN_BACKLOG_EPOCH_COUNT: u64 = 2;
+
+/// How much longer than it waits a straggler is waited for, as a fraction of the time.
+const MIN_NET_WAIT_FRACTION: f32 = 0.35;
+
+/// A processor-bound straggler computes for this fraction of the time, and for this many times as
+/// long as the median worker.
+const MIN_BUSY_FRACTION: f32 = 0.6;
+const MIN_BUSY_RATIO: f32 = 2.0;
+
+/// The same for a straggler that is slower than any healthy machine, although it is not saturated.
+const MIN_OUTLIER_BUSY_FRACTION: f32 = 0.2;
+const MIN_OUTLIER_BUSY_RATIO: f32 = 3.0;
+
+/// The threads of a starved straggler wait for a core during this fraction of the time.
+const MIN_RUN_QUEUE_FRACTION: f32 = 0.4;
+
+/// Their contention is at least this high, and this many times the median worker's. On a single core,
+/// the node's own threads cause about 1 to 2.
+const MIN_CONTENTION: f32 = 3.25;
+const MIN_CONTENTION_RATIO: f32 = 1.75;
+
+/// The factor on the thresholds if the target of a move would be just as overloaded.
+const OVERLOAD_FACTOR: f32 = 1.5;
+
+/// A worker with this many times the median's traffic, at a similar cost per byte, has a heavy key.
+const HEAVY_KEY_RATIO: f32 = 1.5;
+
+/// How slow a node is at running its workers.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct NodeScore {
+    /// How many times as long as a typical node it takes, up to [`STRAGGLER_SLOWDOWN`]. It is
+    /// comparable with [`Draft::get_slowdown`], which scores an idle node.
+    pub slowdown: f32,
+    /// The worker that shows the slowdown.
+    pub worker: usize,
+    /// [`BlockReason::SlowMachine`], or [`BlockReason::HeavyKey`] if that worker is the cause.
+    pub reason: BlockReason,
+}
+
+impl NodeScore {
+    pub fn is_straggler(self) -> bool {
+        self.slowdown >= STRAGGLER_SLOWDOWN
+    }
+
+    /// Combines the scores of two workers on one node. One straggler suffices, but otherwise the
+    /// node is only as slow as its fastest worker.
+    fn merge_score(&mut self, other: Self) {
+        let is_decisive = match (self.is_straggler(), other.is_straggler()) {
+            (true, true) => other.reason == BlockReason::SlowMachine,
+            (false, false) => other.slowdown < self.slowdown,
+            (_, is_straggler) => is_straggler,
+        };
+        if is_decisive {
+            *self = other;
+        }
+    }
+}
+
+/// The medians of the instances of one region.
+struct TypicalLoad {
+    busy_fraction: f32,
+    contention: f32,
+    sent_bytes_per_second: f32,
+}
+
+/// What an instance is compared with.
+struct Baseline<'a> {
+    typical: &'a TypicalLoad,
+    /// The greatest fraction of the time for which a neighbor waits for the worker.
+    waited_fraction: f32,
+    /// Whether some node could take the worker without being overloaded.
+    has_room: bool,
+}
+
+/// Returns the scores of the nodes. While results are fresh, only a lagging copy gives one.
+pub(super) fn score_nodes(draft: &Draft) -> BTreeMap<NodeId, NodeScore> {
+    let mut scores = BTreeMap::<NodeId, NodeScore>::new();
+    // A worker that the job has stopped would stop on any other machine too.
+    if !list_failed_instances(draft.state.now, &draft.view, draft.observations).is_empty() {
+        return scores;
+    }
+    let mut add_score = |node, score| scores.entry(node).or_insert(score).merge_score(score);
+
+    let mut loads_by_region = vec![Vec::new(); draft.layout.workers.regions().len()];
+    let mut waited_fractions = vec![0.0_f32; draft.view.workers.len()];
+    for group in draft.layout.workers.groups() {
+        for (node, instance) in group.workers().flat_map(|it| draft.iterate_instances(it)) {
+            let worker = instance.worker;
+            if instance.is_caught_up {
+                loads_by_region[group.region_index].push((node, worker, &instance.load));
+                for &(neighbor, fraction) in &instance.load.wait_fractions {
+                    waited_fractions[neighbor] = waited_fractions[neighbor].max(fraction);
+                }
+            // At full speed, the slower of any two copies falls behind.
+            } else if instance.has_fallen_behind && !draft.is_backlogged() {
+                let (slowdown, reason) = (STRAGGLER_SLOWDOWN, BlockReason::SlowMachine);
+                add_score(
+                    node,
+                    NodeScore {
+                        slowdown,
+                        worker,
+                        reason,
+                    },
+                );
+            }
+        }
+    }
+    if draft.backlog_epoch_count < MIN_BACKLOG_EPOCH_COUNT {
+        return scores;
+    }
+
+    let nominal_count = draft.layout.nominal_worker_count;
+    let count_instances = |node| draft.get_load(node).instance_count();
+    let has_room = (draft.view.nodes.keys())
+        .any(|&node| draft.view.is_up(node) && count_instances(node) < nominal_count);
+    for loads in loads_by_region {
+        let get_median = |get_value: fn(&WorkerLoad) -> f32| {
+            compute_median(loads.iter().map(|&(_, _, load)| get_value(load)))
+        };
+        let typical = TypicalLoad {
+            busy_fraction: get_median(|load| load.busy_fraction).max(f32::EPSILON),
+            contention: get_median(WorkerLoad::get_contention),
+            sent_bytes_per_second: get_median(|load| load.sent_bytes_per_second).max(1.0),
+        };
+        for (node, worker, load) in loads {
+            // A node that has adopted workers is overloaded, which rebalancing cures if anything does.
+            if count_instances(node) <= nominal_count {
+                let baseline = Baseline {
+                    typical: &typical,
+                    waited_fraction: waited_fractions[worker],
+                    has_room,
+                };
+                add_score(node, score_instance(draft, node, worker, load, &baseline));
+            }
+        }
+    }
+    scores
+}
+
+fn score_instance(
+    draft: &Draft,
+    node: NodeId,
+    worker: usize,
+    load: &WorkerLoad,
+    baseline: &Baseline,
+) -> NodeScore {
+    let typical = baseline.typical;
+    let twin = (draft.iterate_instances(worker))
+        .find(|&(other, instance)| other != node && instance.is_caught_up);
+    // The node is about to give up its logs, or is sending its checkpoint to a new copy.
+    let has_temporary_load = (draft.is_compute_only(node)
+        && draft.get_load(node).replica_count > 0)
+        || (draft.has_permanent_copies() && twin.is_none());
+    let factor = match baseline.has_room && !has_temporary_load {
+        true => 1.0,
+        false => OVERLOAD_FACTOR,
+    };
+    let own_wait_fraction = (load.wait_fractions.iter())
+        .filter(|&&(neighbor, _)| !draft.view.workers[neighbor].is_hosted_on(node))
+        .map(|&(_, fraction)| fraction)
+        .sum::<f32>();
+    let busy_ratio = load.busy_fraction / typical.busy_fraction;
+    let byte_ratio = load.sent_bytes_per_second / typical.sent_bytes_per_second;
+    let is_busier = |min_fraction: f32, min_ratio: f32| {
+        load.busy_fraction >= min_fraction && busy_ratio >= min_ratio * factor
+    };
+    let is_bottleneck = is_busier(MIN_BUSY_FRACTION, MIN_BUSY_RATIO)
+        || baseline.waited_fraction - own_wait_fraction >= MIN_NET_WAIT_FRACTION * factor;
+    let min_contention = MIN_CONTENTION.max(typical.contention * MIN_CONTENTION_RATIO * factor);
+    let is_starved = !has_temporary_load
+        && load.run_queue_fraction >= MIN_RUN_QUEUE_FRACTION
+        && load.get_contention() >= min_contention;
+    let is_outlier = is_starved || is_busier(MIN_OUTLIER_BUSY_FRACTION, MIN_OUTLIER_BUSY_RATIO);
+    let is_heavy = match twin {
+        // The twin does the same work.
+        Some((_, twin)) => {
+            !is_starved && load.busy_fraction <= twin.load.busy_fraction * HEAVY_KEY_RATIO
+        }
+        None => byte_ratio >= HEAVY_KEY_RATIO && busy_ratio <= byte_ratio * HEAVY_KEY_RATIO,
+    };
+    NodeScore {
+        // During a catch-up the slowest machine is the bottleneck even if it keeps up with the input.
+        slowdown: match is_outlier || (is_bottleneck && !draft.is_catching_up) {
+            true => STRAGGLER_SLOWDOWN,
+            false => (busy_ratio / byte_ratio.max(1.0)).min(STRAGGLER_SLOWDOWN.next_down()),
+        },
+        worker,
+        reason: match is_heavy {
+            true => BlockReason::HeavyKey,
+            false => BlockReason::SlowMachine,
+        },
+    }
+}
+
+/// Returns the lower median of `values`, or 0 if there are none.
+pub(super) fn compute_median(values: impl Iterator<Item = f32>) -> f32 {
+    let mut values: Vec<_> = values.collect();
+    match values.len() {
+        0 => 0.0,
+        count => {
+            *values
+                .select_nth_unstable_by((count - 1) / 2, f32::total_cmp)
+                .1
+        }
+    }
+}

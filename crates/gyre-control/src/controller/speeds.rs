@@ -1,0 +1,68 @@
+//! Runs the workers of a cluster with dedicated roles on its fastest machines.
+//!
+//! The candidates are the nodes that hold no log, and that therefore time a reference computation
+//! while they are idle. Until epoch 0 is sealed a worker has no state, so changing its node is free.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use gyre_service::NodeId;
+
+use super::draft::Draft;
+
+/// How many times as long as a candidate a node must take to be replaced.
+const MIN_TIME_RATIO: f32 = 1.1;
+
+/// Gives the workers to the fastest nodes, and the most critical workers to the fastest of those.
+pub(super) fn choose_compute_nodes(draft: &mut Draft) {
+    if !draft.may_choose_compute_nodes() || !is_awaiting_first_seal(draft) {
+        return;
+    }
+    let idle_nodes = draft.iterate_idle_nodes().collect();
+    swap_slow_nodes(draft, &list_hosts(draft, |_| true), &idle_nodes);
+
+    // Worker 0 assembles the summaries, and the groups after the base run the long loops.
+    let base_worker_count = draft.layout.workers.base_worker_count();
+    let critical_nodes = list_hosts(draft, |worker| worker == 0 || worker >= base_worker_count);
+    let other_nodes = &list_hosts(draft, |_| true) - &critical_nodes;
+    swap_slow_nodes(draft, &critical_nodes, &other_nodes);
+}
+
+fn is_awaiting_first_seal(draft: &Draft) -> bool {
+    let reports = draft.observations.list_reports(draft.state.now);
+    draft.state.complete_epoch.is_none()
+        && reports.filter_map(|report| report.open_epoch).max() == Some(0)
+}
+
+/// Returns the nodes that run a worker for which `is_selected` returns `true`.
+fn list_hosts(draft: &Draft, is_selected: impl Fn(usize) -> bool) -> BTreeSet<NodeId> {
+    (draft.view.workers.iter().enumerate())
+        .filter(|&(worker, _)| is_selected(worker))
+        .flat_map(|(_, placement)| placement.instances())
+        .collect()
+}
+
+/// Returns those of `nodes` that are up and have been measured, fastest first.
+fn sort_by_speed(draft: &Draft, nodes: &BTreeSet<NodeId>) -> Vec<(Duration, NodeId)> {
+    let measure = |&node| Some((draft.observations.get_reference_time(node)?, node));
+    let up_nodes = nodes.iter().filter(|&&node| draft.view.is_up(node));
+    let mut speeds: Vec<_> = up_nodes.filter_map(measure).collect();
+    speeds.sort_unstable();
+    speeds
+}
+
+/// Swaps the workers of the slowest `hosts` with those of the fastest `candidates` in their zones.
+fn swap_slow_nodes(draft: &mut Draft, hosts: &BTreeSet<NodeId>, candidates: &BTreeSet<NodeId>) {
+    let mut candidates = sort_by_speed(draft, candidates);
+    for (slow_time, slow_node) in sort_by_speed(draft, hosts).into_iter().rev() {
+        let is_better = |&(time, node): &(Duration, NodeId)| {
+            slow_time > time.mul_f32(MIN_TIME_RATIO)
+                && draft.count_zone_peers(node, &[slow_node]) == 1
+        };
+        if let Some(index) = candidates.iter().position(is_better) {
+            let (fast_time, fast_node) = candidates.remove(index);
+            tracing::info!(%slow_node, ?slow_time, %fast_node, ?fast_time, "placing workers on a faster node");
+            draft.swap_nodes(slow_node, fast_node);
+        }
+    }
+}

@@ -1,0 +1,350 @@
+//! Describes the cluster's health, with or without a metadata leader.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gyre_service::control::{
+    BlockReason, BlockedOn, CHECKPOINT_COPY_COUNT, ClusterStatus, ClusterView, Layout, NodeReport,
+    NodeRole, NodeState, NodeStatus, PartitionReport, REPLICA_COUNT, Redundancy, WorkerStatus,
+    WorkerWait, count_epochs,
+};
+use gyre_service::{Epoch, Instant, NodeId, Settings};
+
+use super::blocked_on::{describe_block, list_blocking_workers, list_failed_instances};
+use super::liveness::CAUTION_FACTOR;
+use super::observations::Observations;
+use super::replicas::is_settled;
+use super::{Controller, LeaderState};
+use crate::peer_monitor::PeerMonitor;
+
+/// The most entries of `redundancy_issues` and of `blocked_on`.
+const MAX_LIST_LENGTH: usize = 32;
+
+impl Controller {
+    /// Returns the status as the metadata leader sees it.
+    pub fn build_status(&self, state: &LeaderState<'_>) -> ClusterStatus {
+        let LeaderState {
+            now,
+            view,
+            complete_epoch,
+            ..
+        } = *state;
+        let layout = self.layout.with_deployment(view);
+        let mut status = describe_nodes(now, &layout, view, complete_epoch, &self.observations);
+        status.metadata_leader = Some(state.leader);
+        status.capacity_issues = self.list_capacity_issues(state, &layout.workers);
+        status.capacity_issues.truncate(MAX_LIST_LENGTH);
+        status.candidate_epoch = self.find_candidate_epoch(state);
+        let witnessed_nodes: BTreeSet<_> =
+            (self.observations.list_broken_links(now, view).into_iter())
+                .filter_map(|(source, target)| (source != state.leader).then_some(target))
+                .collect();
+        for node in &mut status.nodes {
+            node.is_metadata_replica |= state.metadata_health.members.contains(&node.id);
+            // The controller leaves the view alone while the cluster starts or most of it is gone.
+            let silence = self.observations.get_silence(now, node.id);
+            // The leader's own probes also fail if the leader loses packets.
+            let is_confirmed = witnessed_nodes.contains(&node.id)
+                || !self.has_started()
+                || state.monitor.is_refusing_connections(node.id)
+                || silence >= self.settings.failure_timeout * CAUTION_FACTOR;
+            if node.state.is_live()
+                && is_confirmed
+                && silence >= self.settings.failure_timeout * 2
+                && state.monitor.is_unreachable(now, node.id)
+            {
+                node.state = NodeState::Down;
+            }
+        }
+        status.redundancy_issues = self.list_redundancy_issues(state);
+        let member_count = view
+            .nodes
+            .values()
+            .filter(|info| info.state != NodeState::Removed)
+            .count();
+        status.redundancy = match status.redundancy_issues.is_empty() {
+            _ if member_count < REPLICA_COUNT => Redundancy::Insufficient,
+            true => Redundancy::Full,
+            false => Redundancy::Degraded,
+        };
+        status.blocked_on = list_failed_instances(now, view, &self.observations);
+        (status.blocked_on).extend(list_blocking_workers(
+            now,
+            view,
+            complete_epoch,
+            &self.observations,
+        ));
+        let stragglers = self
+            .stragglers
+            .list_stragglers()
+            .filter(|&(node, straggler)| {
+                let worker = straggler.score.worker;
+                let twin = view.workers[worker]
+                    .find_twin(node)
+                    .filter(|&twin| view.is_live(twin));
+                let twin =
+                    twin.and_then(|twin| self.observations.get_instance(now, view, twin, worker));
+                straggler.score.reason == BlockReason::HeavyKey
+                    || !twin.is_some_and(|it| it.is_caught_up)
+            });
+        status
+            .blocked_on
+            .extend(stragglers.map(|(node, straggler)| {
+                let entry = describe_block(
+                    node,
+                    straggler.score.reason,
+                    complete_epoch,
+                    now - straggler.since,
+                );
+                BlockedOn {
+                    worker: Some(straggler.score.worker),
+                    ..entry
+                }
+            }));
+        status.redundancy_issues.truncate(MAX_LIST_LENGTH);
+        status.blocked_on.truncate(MAX_LIST_LENGTH);
+        status
+    }
+
+    fn list_redundancy_issues(&self, state: &LeaderState<'_>) -> Vec<String> {
+        let LeaderState { now, view, .. } = *state;
+        let expected_count = self.layout.with_deployment(view).copy_count;
+        let mut issues = Vec::new();
+        let links = self.observations.list_broken_links(now, view);
+        for (source, target) in links {
+            if view.is_live(source) && view.is_live(target) {
+                issues.push(format!("node {source} cannot reach node {target}"));
+            }
+        }
+        let get_incarnation = |node| {
+            (self.observations.get_running_incarnation(now, node)).filter(|_| view.is_live(node))
+        };
+        let mut check_group = |name: &dyn std::fmt::Display,
+                               replicas: &[NodeId],
+                               report: Option<&PartitionReport>| {
+            let Some(report) = report else {
+                return issues.push(format!("{name} has no known leader"));
+            };
+            let healthy_count = report
+                .healthy_voters
+                .iter()
+                .filter(|&(&node, &incarnation)| get_incarnation(node) == Some(incarnation))
+                .count();
+            if report.has_lost_records {
+                issues.push(format!(
+                    "{name} has lost saved input on all of its replicas"
+                ));
+            } else if healthy_count < REPLICA_COUNT {
+                issues.push(format!(
+                    "{name} has {healthy_count} of {REPLICA_COUNT} healthy replicas"
+                ));
+            } else if !is_settled(replicas, report) {
+                issues.push(format!("{name} is changing its replicas"));
+            }
+        };
+        check_group(
+            &"the metadata group",
+            &view.metadata_replicas,
+            Some(&state.metadata_health),
+        );
+        for (partition, report) in self
+            .observations
+            .list_partitions(now, view)
+            .into_iter()
+            .enumerate()
+        {
+            check_group(
+                &format_args!("partition {partition}"),
+                &view.partitions[partition].replicas,
+                report,
+            );
+        }
+        for (worker, placement) in view.workers.iter().enumerate() {
+            let instances = placement
+                .instances()
+                .take(expected_count)
+                .filter_map(|node| {
+                    Some((
+                        node,
+                        self.observations.get_instance(now, view, node, worker)?,
+                    ))
+                });
+            let mut running_count = 0;
+            for (node, instance) in instances {
+                running_count +=
+                    usize::from(instance.is_caught_up && get_incarnation(node).is_some());
+                if instance.has_discarded_batches {
+                    issues.push(format!(
+                        "worker {worker} has discarded retained batches for lack of disk space"
+                    ));
+                }
+                let explanation = instance
+                    .wait
+                    .as_ref()
+                    .and_then(|it| it.explanation.as_deref());
+                if explanation == Some(WorkerWait::UNSAVED_CHECKPOINTS_EXPLANATION) {
+                    issues.push(format!(
+                        "worker {worker} cannot save its checkpoints on node {node}"
+                    ));
+                }
+            }
+
+            if running_count == 0 {
+                issues.push(format!("worker {worker} has not caught up"));
+            } else if running_count < expected_count {
+                issues.push(format!(
+                    "worker {worker} has {running_count} of {expected_count} running copies"
+                ));
+            }
+            // A copy that is catching up stores no new checkpoint.
+            let is_lagging_copy = |node| {
+                let instance = self.observations.get_instance(now, view, node, worker);
+                placement.copy == Some(node)
+                    && !instance.is_some_and(|instance| instance.is_caught_up)
+            };
+            // The view lists a holder until the controller has acted on the report of its restart.
+            let stores_checkpoint = |node| {
+                let stored = self.observations.get_checkpoints(view, node, worker);
+                get_incarnation(node).is_some()
+                    && (stored.zip(view.checkpoint_epoch()))
+                        .is_some_and(|(stored, epoch)| stored.epochs.contains(&epoch))
+            };
+            let copy_count = view
+                .committed_holders(worker)
+                .iter()
+                .filter(|&&node| stores_checkpoint(node) && !is_lagging_copy(node))
+                .count();
+            if view.committed_checkpoint.is_some() && copy_count < CHECKPOINT_COPY_COUNT {
+                issues.push(format!("the checkpoint of worker {worker} has {copy_count} of {CHECKPOINT_COPY_COUNT} current copies"));
+            }
+        }
+        if view.generation > 0 && view.committed_checkpoint.is_none() {
+            issues.push("the recomputed state has no checkpoint yet".to_owned());
+        }
+        issues
+    }
+}
+
+/// Returns the status as a node sees it that cannot reach a metadata leader.
+pub(crate) fn build_local_status(
+    now: Instant,
+    settings: &Settings,
+    layout: &Layout,
+    view: &ClusterView,
+    complete_epoch: Option<Epoch>,
+    own_report: NodeReport,
+    monitor: &PeerMonitor,
+) -> ClusterStatus {
+    let own_node = own_report.node;
+    let mut observations = Observations::new(now, settings);
+    observations.record_report(now, own_report);
+    let mut status = describe_nodes(now, layout, view, complete_epoch, &observations);
+    status.redundancy_issues.push(format!(
+        "node {own_node} cannot reach a leader of the metadata group"
+    ));
+    for node in &mut status.nodes {
+        if monitor.is_unreachable(now, node.id) && node.state.is_live() {
+            node.state = NodeState::Down;
+        }
+        if node.is_metadata_replica && !node.state.is_live() {
+            let duration = monitor.get_unanswered_time(now, node.id);
+            status.blocked_on.push(describe_block(
+                node.id,
+                BlockReason::NoMetadataQuorum,
+                complete_epoch,
+                duration,
+            ));
+        }
+    }
+    status
+}
+
+fn describe_nodes(
+    now: Instant,
+    layout: &Layout,
+    view: &ClusterView,
+    complete_epoch: Option<Epoch>,
+    observations: &Observations,
+) -> ClusterStatus {
+    let hosts: BTreeSet<_> = view
+        .iterate_placements()
+        .flat_map(|worker| worker.instances().take(layout.copy_count))
+        .collect();
+    let mut nodes: BTreeMap<_, _> = (view.nodes.iter())
+        .map(|(&id, info)| {
+            let report = observations.get_last_report(id);
+            let status = NodeStatus {
+                id,
+                http_address: info.http_address.clone(),
+                zone: info.zone.clone(),
+                pid: report.map(|report| report.process_id),
+                version: report.map(|report| report.software_version.clone()),
+                disk: report.and_then(|report| report.disk),
+                state: info.state,
+                role: match (layout.has_dedicated_roles, hosts.contains(&id)) {
+                    (true, true) => NodeRole::Compute,
+                    (true, false) => NodeRole::Storage,
+                    (false, false) if info.is_spare => NodeRole::Spare,
+                    (false, _) => NodeRole::Mixed,
+                },
+                is_metadata_replica: view.metadata_replicas.contains(&id),
+                workers: Vec::new(),
+                partitions: Vec::new(),
+                led_partitions: Vec::new(),
+                checkpoints: Vec::new(),
+            };
+            (id, status)
+        })
+        .collect();
+    let partition_reports = observations.list_partitions(now, view);
+    for (worker, placement) in view.workers.iter().enumerate() {
+        for node in placement.instances() {
+            let instance = observations.get_instance(now, view, node, worker);
+            let status = WorkerStatus {
+                worker,
+                is_copy: node != placement.primary,
+                is_restoring: instance.is_none_or(|instance| instance.is_restoring),
+                retired_epoch: instance.and_then(|instance| instance.retired_epoch),
+                restored_byte_count: instance.map_or(0, |instance| instance.restored_byte_count),
+            };
+            nodes
+                .entry(node)
+                .and_modify(|node| node.workers.push(status));
+        }
+        for &holder in &placement.checkpoint_holders {
+            nodes
+                .entry(holder)
+                .and_modify(|node| node.checkpoints.push(worker));
+        }
+    }
+    for (partition, placement) in view.partitions.iter().enumerate() {
+        // A node that is being replaced stays a member until its successor has the whole log.
+        let members = partition_reports[partition]
+            .iter()
+            .flat_map(|report| &report.members);
+        for &replica in members.chain(&placement.replicas).collect::<BTreeSet<_>>() {
+            nodes
+                .entry(replica)
+                .and_modify(|node| node.partitions.push(partition));
+        }
+        nodes
+            .entry(placement.preferred_leader)
+            .and_modify(|node| node.led_partitions.push(partition));
+    }
+    let open_epochs = observations
+        .list_reports(now)
+        .filter_map(|report| report.open_epoch);
+    ClusterStatus {
+        metadata_leader: None,
+        view_version: view.version,
+        open_epoch: open_epochs.chain([count_epochs(complete_epoch)]).max(),
+        complete_epoch,
+        oldest_epoch: view.oldest_epoch,
+        checkpoint_epoch: view.checkpoint_epoch(),
+        candidate_epoch: None,
+        capacity_issues: Vec::new(),
+        redundancy: Redundancy::Unknown,
+        redundancy_issues: Vec::new(),
+        nodes: nodes.into_values().collect(),
+        blocked_on: Vec::new(),
+    }
+}

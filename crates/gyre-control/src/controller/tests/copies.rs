@@ -1,0 +1,154 @@
+//! Clusters with worker groups and two copies of every worker.
+
+use std::time::Duration;
+
+use gyre_service::control::{NodeRole, NodeState, Redundancy};
+use gyre_service::testing::build_cluster;
+use gyre_service::{ClusterConfig, NodeId, Settings};
+
+use super::model::Model;
+
+/// Returns 8 base and 4 rank workers. Worker `w` runs on nodes `w` and `12 + w`, and nodes 43 to 49
+/// are empty.
+fn build_grouped_cluster() -> ClusterConfig {
+    let mut cluster = build_cluster(24, 26, 8);
+    cluster.set_worker_layout(&cluster.worker_layout().with_region("rank", 2, 2));
+    cluster.copy_count = 2;
+    cluster
+}
+
+fn start_model(cluster: &ClusterConfig) -> Model {
+    let mut model = Model::from_cluster(cluster, Settings::default());
+    model.checkpoint_bytes = 1500 << 20;
+    model.run_for_seconds(7);
+    model.transfer_time = Duration::from_secs(25);
+    assert_eq!(model.get_status().redundancy, Redundancy::Full);
+    model
+}
+
+/// Runs for `seconds`, in which every epoch must complete, and senders may retain the batches of
+/// `max_retained_epoch_count` epochs.
+#[track_caller]
+fn run_without_gap(model: &mut Model, seconds: u64, max_retained_epoch_count: u64) {
+    for _ in 0..seconds {
+        let expected_epoch = model.complete_epoch.unwrap() + 10;
+        model.run_for_seconds(1);
+        assert_eq!(model.complete_epoch, Some(expected_epoch));
+        assert!(expected_epoch - model.view.checkpoint_epoch().unwrap() <= 60);
+        let retained_count = expected_epoch - model.view.get_released_epoch().unwrap();
+        assert!(
+            retained_count <= max_retained_epoch_count,
+            "{retained_count}"
+        );
+        assert_eq!(model.get_status().blocked_on, []);
+    }
+}
+
+#[test]
+fn faulty_copy_is_replaced_on_an_empty_node_and_delays_nothing() {
+    let faults: [fn(&mut Model, NodeId); 3] = [
+        |model, node| _ = model.stopped_nodes.insert(node),
+        |model, node| _ = model.slow_nodes.insert(node),
+        |model, node| _ = model.lagging_nodes.insert(node, 69),
+    ];
+    for inject_fault in faults {
+        for node in [9, 21].map(NodeId) {
+            let mut model = start_model(&build_grouped_cluster());
+            inject_fault(&mut model, node);
+            run_without_gap(&mut model, 20, 90);
+            assert_eq!(model.started_instances, [], "the transfer comes first");
+            let is_copy_running = model.slow_nodes.contains(&node);
+            assert_eq!(
+                model.get_status().redundancy == Redundancy::Full,
+                is_copy_running
+            );
+
+            model.elect_leader(model.view.metadata_replicas[1], true);
+            run_without_gap(&mut model, 15, 90);
+            assert_eq!(model.started_instances, [(NodeId(43), 9)]);
+            assert!(!model.view.has_placement_on(node));
+            assert_eq!(model.get_status().redundancy, Redundancy::Full);
+        }
+    }
+}
+
+#[test]
+fn simultaneous_replacements_get_the_fastest_empty_nodes() {
+    let mut model = start_model(&build_grouped_cluster());
+    let measure = |id| (NodeId(id), Duration::from_millis(100 - u64::from(id)));
+    model.reference_times = (0..24).chain(43..50).map(measure).collect();
+    model.stopped_nodes.extend([3, 20].map(NodeId));
+    run_without_gap(&mut model, 35, 90);
+    assert_eq!(model.started_instances, [(NodeId(49), 3), (NodeId(48), 8)]);
+}
+
+#[test]
+fn new_copy_that_never_catches_up_is_replaced_elsewhere() {
+    let mut model = start_model(&build_grouped_cluster());
+    model.stopped_nodes.insert(NodeId(3));
+    model.stuck_nodes.insert(NodeId(43));
+    run_without_gap(&mut model, 170, 1100);
+    assert_eq!(model.started_instances, [(NodeId(43), 3), (NodeId(44), 3)]);
+    assert_eq!(model.get_status().redundancy, Redundancy::Full);
+}
+
+#[test]
+fn lagging_copy_keeps_its_batches_when_the_only_holder_fails() {
+    let mut model = start_model(&build_grouped_cluster());
+    model.backlog_epoch_count = 16;
+    model.lagging_nodes.insert(NodeId(15), 69);
+    model.run_for_seconds(10);
+    assert_eq!(model.view.committed_holders(3), [NodeId(3)]);
+    model.stopped_nodes.insert(NodeId(3));
+    model.run_for_seconds(5);
+    assert_eq!(model.view.workers[3].primary, NodeId(15));
+    assert_eq!(model.view.get_released_epoch(), Some(69));
+}
+
+#[test]
+fn busier_region_has_no_stragglers_and_both_copies_compute() {
+    let mut model = start_model(&build_grouped_cluster());
+    model.busy_fractions = (8..12).chain(20..24).map(|id| (NodeId(id), 0.8)).collect();
+    run_without_gap(&mut model, 60, 60);
+    for node in &model.get_status().nodes[..24] {
+        assert_eq!((node.state, node.role), (NodeState::Up, NodeRole::Compute));
+    }
+}
+
+#[test]
+fn narrow_groups_and_worker_0_get_the_fastest_machines() {
+    let mut model = Model::from_cluster(&build_grouped_cluster(), Settings::default());
+    model.awaits_load = true;
+    let get_milliseconds = |node: NodeId| match node.0 {
+        1..=5 | 43..=47 => 10,
+        8..=12 => 40,
+        _ => 20,
+    };
+    let measure = |node| (node, Duration::from_millis(get_milliseconds(node)));
+    model.reference_times = (0..24).chain(43..50).map(NodeId).map(measure).collect();
+    model.run_for_seconds(5);
+    for (worker, placement) in model.view.workers.iter().enumerate() {
+        let expected = if (1..8).contains(&worker) { 20 } else { 10 };
+        let actual = Vec::from_iter(placement.instances().map(get_milliseconds));
+        assert_eq!(actual, [expected; 2], "worker {worker}");
+    }
+}
+
+#[test]
+fn returning_node_of_a_small_cluster_gets_its_share_of_the_copies() {
+    let mut model = start_model(&ClusterConfig {
+        copy_count: 2,
+        ..build_cluster(4, 0, 6)
+    });
+    model.transfer_time = Duration::from_secs(2);
+    let count_instances =
+        |model: &Model| [0, 1, 2, 3].map(|id| model.view.hosted_workers(NodeId(id)).count());
+    model.stopped_nodes.insert(NodeId(3));
+    run_without_gap(&mut model, 20, 90);
+    assert_eq!(count_instances(&model), [4, 4, 4, 0]);
+    model.stopped_nodes.clear();
+    model.started_instances.clear();
+    run_without_gap(&mut model, 60, 90);
+    assert_eq!(count_instances(&model), [3; 4]);
+    assert_eq!(model.started_instances.len(), 3);
+}

@@ -1,0 +1,143 @@
+use gyre_service::NodeId;
+
+use super::model::Model;
+
+#[test]
+fn input_stops_at_the_threshold_and_resumes_well_below_it() {
+    let mut model = Model::start(4, 0, 4);
+    for (mebibytes, is_refused) in [(790, false), (800, true), (770, true), (750, false)] {
+        model.resident_bytes.insert(NodeId(2), mebibytes << 20);
+        model.run_for_seconds(1);
+        let node = model.view.memory_shortage.map(|shortage| shortage.node);
+        assert_eq!(node, is_refused.then_some(NodeId(2)), "at {mebibytes} MiB");
+    }
+}
+
+#[test]
+fn input_stops_while_the_job_refuses_it_on_any_worker() {
+    let mut model = Model::start(4, 0, 4);
+    model.refusal_reasons.insert(2, "full".to_owned());
+    model.run_for_seconds(1);
+    assert_eq!(model.view.job_refusal_reason.as_deref(), Some("full"));
+    model.refusal_reasons.clear();
+    model.run_for_seconds(1);
+    assert_eq!(model.view.job_refusal_reason, None);
+}
+
+#[test]
+fn unprocessed_input_counts_before_it_takes_any_memory() {
+    let mut model = Model::start(4, 0, 4);
+    for (event_count, is_refused) in [(1_000_000, false), (20_000_000, true), (0, false)] {
+        model.pending_event_count = event_count;
+        model.run_for_seconds(1);
+        assert_eq!(
+            model.view.memory_shortage.is_some(),
+            is_refused,
+            "with {event_count} events"
+        );
+    }
+}
+
+#[test]
+fn failover_avoids_a_node_that_is_short_of_memory() {
+    let mut model = Model::start(4, 0, 4);
+    let holder = model.view.workers[3].checkpoint_holders[1];
+    model.resident_bytes.insert(holder, 900 << 20);
+    model.stopped_nodes.insert(NodeId(3));
+    model.run_until_healed();
+    assert_ne!(model.view.workers[3].primary, holder);
+}
+
+#[test]
+fn pending_input_is_limited_by_the_least_headroom() {
+    let mut model = Model::start(4, 0, 4);
+    let limits = [100, 120, 700, 950, 100].map(|mebibytes| {
+        model.resident_bytes.insert(NodeId(2), mebibytes << 20);
+        model.run_for_seconds(1);
+        model.view.max_pending_bytes.unwrap() >> 10
+    });
+    assert_eq!(limits, [4080, 4080, 720, 0, 3600]);
+}
+
+#[test]
+fn input_limits_stay_until_a_restored_worker_has_caught_up() {
+    let mut model = Model::start(4, 1, 4);
+    model.resident_bytes.insert(NodeId(3), 840 << 20);
+    model.refusal_reasons.insert(3, "full".to_owned());
+    model.run_for_seconds(1);
+    let get_limits = |model: &Model| {
+        let view = &model.view;
+        let has_refusal = view.job_refusal_reason.is_some();
+        (view.memory_shortage, view.max_pending_bytes, has_refusal)
+    };
+    let limits = get_limits(&model);
+    assert!(matches!(limits, (Some(_), Some(..100_000), true)));
+
+    // The replacement holds no state yet, so it reports neither memory nor a refusal.
+    model.stopped_nodes.insert(NodeId(3));
+    model.stuck_nodes.insert(NodeId(4));
+    model.refusal_reasons.clear();
+    model.run_for_seconds(5);
+    assert_eq!(model.view.workers[3].primary, NodeId(4));
+    assert_eq!(get_limits(&model), limits);
+
+    model.stuck_nodes.clear();
+    model.run_until_healed();
+    assert!(matches!(get_limits(&model), (None, Some(100_000..), false)));
+}
+
+/// Returns a cluster with large checkpoints whose four workers each take 75% of a node's memory.
+fn start_full_cluster(spare_count: u32) -> Model {
+    let mut model = Model::start(4, spare_count, 4);
+    model.resident_bytes = (0..4).map(|id| (NodeId(id), 750 << 20)).collect();
+    model.checkpoint_bytes = 250 << 20;
+    model.run_for_seconds(1);
+    model
+}
+
+#[test]
+fn spare_takes_over_directly_if_the_checkpoint_holder_lacks_the_memory() {
+    let mut model = start_full_cluster(1);
+    model.stopped_nodes.insert(NodeId(3));
+    model.run_until_healed();
+    assert_eq!(model.started_instances, [(NodeId(4), 3)]);
+}
+
+#[test]
+fn worker_that_fits_nowhere_waits_for_its_node() {
+    let mut model = start_full_cluster(0);
+    model.stopped_nodes.insert(NodeId(3));
+    model.run_for_seconds(30);
+    let explanation = model.get_status().blocked_on.remove(0).explanation.unwrap();
+    assert!(
+        explanation.starts_with("no other node has the memory"),
+        "{explanation}"
+    );
+    model.stopped_nodes.clear();
+    model.run_until_healed();
+    assert_eq!(model.started_instances, [(NodeId(3), 3)]);
+}
+
+#[test]
+fn node_that_waits_for_memory_is_explained_and_keeps_its_workers() {
+    let mut model = Model::start(4, 0, 8);
+    model.resident_bytes.insert(NodeId(2), 270 << 20);
+    model.awaited_bytes.insert(NodeId(2), 900 << 20);
+    model.slow_nodes.insert(NodeId(2));
+    model.run_for_seconds(60);
+    assert_eq!(model.started_instances, []);
+    assert!(model.view.is_up(NodeId(2)));
+    assert_eq!(model.view.memory_shortage.unwrap().node, NodeId(2));
+    let explanation = model.get_status().blocked_on.remove(0).explanation.unwrap();
+    assert!(explanation.contains("needs 900 MiB more"), "{explanation}");
+}
+
+#[test]
+fn exhausted_nodes_share_an_empty_one() {
+    let mut model = Model::start(3, 1, 12);
+    model.resident_bytes = (0..3).map(|id| (NodeId(id), 950 << 20)).collect();
+    model.run_for_seconds(60);
+    let worker_counts = [0, 1, 2, 3].map(|id| model.count_primaries(NodeId(id)));
+    assert_eq!(worker_counts, [3; 4]);
+    assert_eq!(model.started_instances.len(), 3);
+}

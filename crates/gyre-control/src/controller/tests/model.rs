@@ -1,0 +1,590 @@
+//! A model of nodes that converge to the view, for driving the controller without any service.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use gyre_service::control::{
+    AdminCommand, ClusterStatus, ClusterView, ControlError, InstanceReport, Layout, MemoryUsage,
+    NodeReport, PartitionReport, Redundancy, StoredCheckpoints, ViewDelta, WaitCause, WorkerLoad,
+    WorkerWait, build_initial_view,
+};
+use gyre_service::testing::build_cluster;
+use gyre_service::{ClusterConfig, Epoch, Instant, NodeId, Settings};
+
+use crate::controller::{Controller, LeaderState};
+use crate::peer_monitor::PeerMonitor;
+
+/// One step of the model is one epoch.
+const STEP: Duration = Duration::from_millis(100);
+const EPOCHS_PER_CHECKPOINT: Epoch = 30;
+const RESTORE_TIME: Duration = Duration::from_millis(500);
+
+type StoredEpochs = BTreeMap<(NodeId, usize), BTreeSet<Epoch>>;
+
+pub struct Model {
+    pub view: ClusterView,
+    pub now: Instant,
+    pub leader: NodeId,
+    pub complete_epoch: Option<Epoch>,
+    /// Nodes that neither report nor answer.
+    pub stopped_nodes: BTreeSet<NodeId>,
+    pub broken_links: Vec<(NodeId, NodeId)>,
+    /// A running node whose reports do not reach the leader.
+    pub silent_node: Option<NodeId>,
+    /// Nodes whose workers take five times as long per record.
+    pub slow_nodes: BTreeSet<NodeId>,
+    /// A worker that takes five times as long wherever it runs, with this factor on its records.
+    pub heavy_worker: Option<(usize, f32)>,
+    /// Nodes whose instances never finish restoring.
+    pub stuck_nodes: BTreeSet<NodeId>,
+    /// Nodes whose instances have fallen behind, with the epoch at which they stand.
+    pub lagging_nodes: BTreeMap<NodeId, Epoch>,
+    /// The time that a new holder takes to fetch a whole checkpoint.
+    pub transfer_time: Duration,
+    /// When each holder has fetched it, by node and worker.
+    stored_from: BTreeMap<(NodeId, usize), Instant>,
+    /// The worker, the one that it waits for and the fraction of the time.
+    pub wait_fractions: Vec<(usize, usize, f32)>,
+    /// A node that stores no new checkpoints.
+    pub stalled_store: Option<NodeId>,
+    /// Nodes whose workers wait for their checkpoints to be saved.
+    pub full_disk_nodes: BTreeSet<NodeId>,
+    /// Whether those nodes have been full for long enough to report it.
+    pub reports_full_disks: bool,
+    /// The instances whose threads are stuck.
+    pub stuck_threads: BTreeSet<(NodeId, usize)>,
+    pub checkpoint_bytes: u64,
+    pub backlog_epoch_count: u64,
+    /// Why the job refuses input, by worker.
+    pub refusal_reasons: BTreeMap<usize, String>,
+    /// The memory by node, out of a limit of 1,000 MiB.
+    pub resident_bytes: BTreeMap<NodeId, u64>,
+    /// The allocations that wait for memory, by node.
+    pub awaited_bytes: BTreeMap<NodeId, u64>,
+    /// The unprocessed events on each node.
+    pub pending_event_count: u64,
+    pub incarnations: BTreeMap<NodeId, u64>,
+    pub reference_times: BTreeMap<NodeId, Duration>,
+    /// The fraction of the time that a node's workers compute, if it is not the typical one.
+    pub busy_fractions: BTreeMap<NodeId, f32>,
+    /// The fraction of the time that a node's workers wait for a core, if it is not the typical one.
+    pub run_queue_fractions: BTreeMap<NodeId, f32>,
+    /// Whether epoch 0 is held open.
+    pub awaits_load: bool,
+    /// The checkpoint epochs by node and worker.
+    pub stored: StoredEpochs,
+    /// The same for each generation but the current one.
+    former_stored: BTreeMap<u64, StoredEpochs>,
+    /// Every instance that was started after the first view.
+    pub started_instances: Vec<(NodeId, usize)>,
+    running_from: BTreeMap<(NodeId, usize), Instant>,
+    layout: Arc<Layout>,
+    settings: Arc<Settings>,
+    controller: Controller,
+    pub monitor: PeerMonitor,
+    /// The time that the leader needs to notice the answer to a probe.
+    pub pong_delay: Duration,
+    sequence: u64,
+}
+
+impl Model {
+    /// Returns a cluster that is about to start.
+    pub fn new(
+        active_count: u32,
+        spare_count: u32,
+        worker_count: usize,
+        settings: Settings,
+    ) -> Self {
+        Self::from_cluster(
+            &build_cluster(active_count, spare_count, worker_count),
+            settings,
+        )
+    }
+
+    /// Returns `cluster` as it is about to start.
+    pub fn from_cluster(cluster: &ClusterConfig, settings: Settings) -> Self {
+        let view = build_initial_view(cluster);
+        let (layout, settings) = (Arc::new(Layout::new(cluster)), Arc::new(settings));
+        let leader = view.metadata_replicas[0];
+        let instances = view
+            .workers
+            .iter()
+            .enumerate()
+            .flat_map(|(worker, placement)| {
+                placement
+                    .instances()
+                    .map(move |node| ((node, worker), Instant::ZERO))
+            });
+        Self {
+            running_from: instances.collect(),
+            view,
+            now: Instant::ZERO,
+            leader,
+            complete_epoch: None,
+            stopped_nodes: BTreeSet::new(),
+            broken_links: Vec::new(),
+            silent_node: None,
+            slow_nodes: BTreeSet::new(),
+            heavy_worker: None,
+            stuck_nodes: BTreeSet::new(),
+            lagging_nodes: BTreeMap::new(),
+            transfer_time: Duration::ZERO,
+            stored_from: BTreeMap::new(),
+            wait_fractions: Vec::new(),
+            former_stored: BTreeMap::new(),
+            stalled_store: None,
+            full_disk_nodes: BTreeSet::new(),
+            reports_full_disks: false,
+            stuck_threads: BTreeSet::new(),
+            checkpoint_bytes: 1 << 20,
+            backlog_epoch_count: 4,
+            resident_bytes: BTreeMap::new(),
+            refusal_reasons: BTreeMap::new(),
+            awaited_bytes: BTreeMap::new(),
+            pending_event_count: 0,
+            incarnations: BTreeMap::new(),
+            reference_times: BTreeMap::new(),
+            busy_fractions: BTreeMap::new(),
+            run_queue_fractions: BTreeMap::new(),
+            awaits_load: false,
+            stored: BTreeMap::new(),
+            started_instances: Vec::new(),
+            controller: Controller::new(
+                Instant::ZERO,
+                Arc::clone(&layout),
+                Arc::clone(&settings),
+                false,
+                None,
+            ),
+            monitor: PeerMonitor::new(leader, &settings),
+            pong_delay: Duration::ZERO,
+            layout,
+            settings,
+            sequence: 0,
+        }
+    }
+
+    /// Returns a cluster with default settings that has committed a checkpoint.
+    pub fn start(active_count: u32, spare_count: u32, worker_count: usize) -> Self {
+        let mut model = Self::new(active_count, spare_count, worker_count, Settings::default());
+        model.run_for_seconds(7);
+        model
+    }
+
+    pub fn run_for_seconds(&mut self, seconds: u64) {
+        (0..seconds * 10).for_each(|_| self.run_step());
+    }
+
+    /// Returns how long it took for `condition` to hold.
+    #[track_caller]
+    pub fn run_until(&mut self, condition: impl Fn(&Self) -> bool) -> Duration {
+        let started_at = self.now;
+        while !condition(self) {
+            assert!(
+                self.now - started_at < Duration::from_secs(200),
+                "timed out at {:#?}",
+                self.get_status()
+            );
+            self.run_step();
+        }
+        self.now - started_at
+    }
+
+    #[track_caller]
+    pub fn run_until_healed(&mut self) {
+        self.run_for_seconds(3);
+        self.run_until(|model| model.get_status().redundancy == Redundancy::Full);
+    }
+
+    pub fn get_status(&self) -> ClusterStatus {
+        self.controller.build_status(&describe_leader(
+            self.now,
+            self.leader,
+            &self.view,
+            self.complete_epoch,
+            &self.monitor,
+            self.describe_group(0, &self.view.metadata_replicas),
+        ))
+    }
+
+    pub fn count_primaries(&self, node: NodeId) -> usize {
+        self.view
+            .workers
+            .iter()
+            .filter(|worker| worker.primary == node)
+            .count()
+    }
+
+    pub fn administer(&mut self, command: AdminCommand) -> Result<Option<NodeId>, ControlError> {
+        let state = describe_leader(
+            self.now,
+            self.leader,
+            &self.view,
+            self.complete_epoch,
+            &self.monitor,
+            self.describe_group(0, &self.view.metadata_replicas),
+        );
+        let (view, node) = self.controller.plan_command(&state, &command)?;
+        self.commit_view(view);
+        Ok(node)
+    }
+
+    /// Replaces the controller, as an election does.
+    pub fn elect_leader(&mut self, leader: NodeId, has_started: bool) {
+        let previous_leader = std::mem::replace(&mut self.leader, leader);
+        self.controller = Controller::new(
+            self.now,
+            Arc::clone(&self.layout),
+            Arc::clone(&self.settings),
+            has_started,
+            (previous_leader != leader).then_some(previous_leader),
+        );
+        self.monitor = PeerMonitor::new(leader, &self.settings);
+    }
+
+    fn run_step(&mut self) {
+        self.now += STEP;
+        if !self.is_node_running(self.leader) || !self.view.metadata_replicas.contains(&self.leader)
+        {
+            let leader = self
+                .view
+                .metadata_replicas
+                .iter()
+                .copied()
+                .find(|&node| self.is_node_running(node));
+            self.elect_leader(leader.expect("a metadata replica is running"), true);
+        }
+        self.advance_nodes();
+        for &node in &self.stopped_nodes {
+            if self.monitor.is_connected(node) {
+                self.monitor.record_disconnect(self.now, node);
+            }
+        }
+        for node in self
+            .view
+            .nodes
+            .keys()
+            .copied()
+            .filter(|&node| self.is_node_running(node))
+            .collect::<Vec<_>>()
+        {
+            if node != self.leader && !self.is_link_broken(node, self.leader) {
+                self.monitor.record_connect(self.now, node);
+                if self.monitor.get_unanswered_time(self.now, node) > self.pong_delay {
+                    self.monitor.record_pong(self.now, node);
+                }
+            }
+            if self.silent_node != Some(node) {
+                let report = self.build_report(node);
+                self.controller.record_report(self.now, report);
+            }
+        }
+        let state = describe_leader(
+            self.now,
+            self.leader,
+            &self.view,
+            self.complete_epoch,
+            &self.monitor,
+            self.describe_group(0, &self.view.metadata_replicas),
+        );
+        let plan = self.controller.plan(&state);
+        plan.probe_targets
+            .into_iter()
+            .for_each(|node| self.monitor.suspect_node(self.now, node));
+        plan.next_view
+            .into_iter()
+            .for_each(|view| self.commit_view(view));
+        plan.next_leader
+            .into_iter()
+            .for_each(|leader| self.elect_leader(leader, true));
+    }
+
+    fn commit_view(&mut self, mut next: ClusterView) {
+        if next.generation != self.view.generation {
+            let stored = self.former_stored.remove(&next.generation);
+            let stored = std::mem::replace(&mut self.stored, stored.unwrap_or_default());
+            self.former_stored.insert(self.view.generation, stored);
+            self.running_from.clear();
+        }
+        ViewDelta::between(&self.view, &next).apply_to(&mut self.view);
+        next.version += 1;
+        assert_eq!(self.view, next, "the delta must reproduce the view");
+        assert!(next.checkpoint_epoch() <= self.complete_epoch);
+        assert!(next.get_released_epoch() <= next.checkpoint_epoch());
+        for (worker, placement) in next.workers.iter().enumerate() {
+            let holders = &placement.checkpoint_holders;
+            let partition = &next.partitions[worker % next.partitions.len()];
+            assert_ne!(placement.copy, Some(placement.primary));
+            assert!(
+                next.committed_holders(worker)
+                    .iter()
+                    .all(|node| holders.contains(node))
+            );
+            assert!(partition.replicas.contains(&partition.preferred_leader));
+            for nodes in [holders, &partition.replicas, &next.metadata_replicas] {
+                let members: BTreeSet<_> = nodes
+                    .iter()
+                    .filter(|node| next.nodes.contains_key(node))
+                    .collect();
+                assert_eq!(
+                    members.len(),
+                    nodes.len(),
+                    "{nodes:?} must be distinct members"
+                );
+            }
+        }
+    }
+
+    /// Delivers `report` without a planning step.
+    pub fn deliver_report(&mut self, report: NodeReport) {
+        self.controller.record_report(self.now, report);
+    }
+
+    pub fn close_connection(&mut self, node: NodeId) {
+        self.controller.record_disconnect(node);
+    }
+
+    fn get_incarnation(&self, node: NodeId) -> u64 {
+        self.incarnations.get(&node).copied().unwrap_or(0)
+    }
+
+    fn describe_group(&self, partition: usize, replicas: &[NodeId]) -> PartitionReport {
+        let healthy_voters = (replicas.iter())
+            .filter(|&&node| self.is_node_running(node))
+            .map(|&node| (node, self.get_incarnation(node)))
+            .collect();
+        PartitionReport {
+            partition,
+            term: 1,
+            members: replicas.to_vec(),
+            healthy_voters,
+            has_lost_records: false,
+        }
+    }
+
+    fn is_node_running(&self, node: NodeId) -> bool {
+        !self.stopped_nodes.contains(&node)
+    }
+
+    fn is_link_broken(&self, left: NodeId, right: NodeId) -> bool {
+        self.broken_links.contains(&(left, right)) || self.broken_links.contains(&(right, left))
+    }
+
+    fn is_instance_running(&self, node: NodeId, worker: usize) -> bool {
+        !self.stuck_nodes.contains(&node)
+            && !self.lagging_nodes.contains_key(&node)
+            && self
+                .running_from
+                .get(&(node, worker))
+                .is_some_and(|&from| from <= self.now)
+    }
+
+    /// Iterates over the nodes from which the batches of `worker` are available.
+    fn iterate_senders(&self, worker: usize) -> impl Iterator<Item = NodeId> {
+        let nodes = self.view.workers[worker]
+            .instances()
+            .take(self.layout.copy_count);
+        nodes.filter(move |&node| self.is_instance_running(node, worker))
+    }
+
+    fn can_complete_epoch(&self) -> bool {
+        let hosts = |node| self.count_primaries(node) > 0;
+        (0..self.view.workers.len()).all(|worker| self.iterate_senders(worker).next().is_some())
+            && !self
+                .broken_links
+                .iter()
+                .any(|&(left, right)| hosts(left) && hosts(right))
+    }
+
+    /// Starts and stops instances, completes an epoch, and copies and deletes checkpoints.
+    fn advance_nodes(&mut self) {
+        let (view, stopped) = (self.view.clone(), self.stopped_nodes.clone());
+        self.running_from.retain(|&(node, worker), _| {
+            !stopped.contains(&node) && view.workers[worker].is_hosted_on(node)
+        });
+        self.stored.retain(|&(node, worker), _| {
+            stopped.contains(&node) || view.workers[worker].checkpoint_holders.contains(&node)
+        });
+        let has_advanced = !self.awaits_load && self.can_complete_epoch();
+        if has_advanced {
+            self.complete_epoch = Some(self.complete_epoch.map_or(0, |epoch| epoch + 1));
+        }
+        let new_checkpoint = self
+            .complete_epoch
+            .filter(|epoch| has_advanced && epoch % EPOCHS_PER_CHECKPOINT == 0);
+        for (worker, placement) in view.workers.iter().enumerate() {
+            let holders: Vec<_> = placement
+                .checkpoint_holders
+                .iter()
+                .copied()
+                .filter(|node| !stopped.contains(node))
+                .collect();
+            let stored = holders
+                .iter()
+                .filter_map(|&node| self.stored.get(&(node, worker)))
+                .flatten()
+                .copied();
+            let epochs: BTreeSet<_> = stored
+                .chain(new_checkpoint)
+                .filter(|&epoch| Some(epoch) >= view.checkpoint_epoch())
+                .collect();
+            let can_restore = view
+                .checkpoint_epoch()
+                .is_none_or(|epoch| epochs.contains(&epoch));
+            let writers = holders.into_iter().filter(|&node| {
+                let stored_from = self.stored_from.entry((node, worker));
+                *stored_from.or_insert(self.now + self.transfer_time) <= self.now
+                    && Some(node) != self.stalled_store
+                    && !self.lagging_nodes.contains_key(&node)
+            });
+            self.stored
+                .extend(writers.map(|node| ((node, worker), epochs.clone())));
+            for node in placement
+                .instances()
+                .filter(|node| can_restore && !stopped.contains(node))
+            {
+                self.running_from.entry((node, worker)).or_insert_with(|| {
+                    self.started_instances.push((node, worker));
+                    self.now + RESTORE_TIME
+                });
+            }
+        }
+    }
+
+    pub fn build_report(&mut self, node: NodeId) -> NodeReport {
+        self.sequence += 1;
+        let view = &self.view;
+        let byte_count = self.checkpoint_bytes;
+        let generations = (self.former_stored.iter()).chain([(&view.generation, &self.stored)]);
+        let checkpoints = generations.flat_map(|(&generation, stored)| {
+            let entries = stored.range((node, 0)..=(node, usize::MAX));
+            entries.map(move |(&(_, worker), epochs)| StoredCheckpoints {
+                worker,
+                generation,
+                epochs: epochs.iter().copied().collect(),
+                byte_count,
+            })
+        });
+        let led_partitions = view
+            .partitions
+            .iter()
+            .enumerate()
+            .filter(|(_, placement)| placement.preferred_leader == node);
+        let is_unreachable =
+            |&other: &NodeId| !self.is_node_running(other) || self.is_link_broken(node, other);
+        NodeReport {
+            node,
+            incarnation: self.get_incarnation(node),
+            sequence: self.sequence,
+            process_id: 1,
+            software_version: String::new(),
+            committed_checkpoints: view.list_committed_checkpoints(),
+            open_epoch: (self.complete_epoch.map(|epoch| epoch + 5))
+                .or(self.awaits_load.then_some(0)),
+            backlog_epoch_count: self.backlog_epoch_count,
+            pending_event_count: self.pending_event_count,
+            disk: None,
+            memory: Some(MemoryUsage {
+                resident_bytes: self.resident_bytes.get(&node).copied().unwrap_or(0),
+                growth_bytes: 0,
+                awaited_bytes: self.awaited_bytes.get(&node).copied().unwrap_or(0),
+                limit_bytes: 1000 << 20,
+                max_limit_bytes: 1000 << 20,
+            }),
+            reference_time: self.reference_times.get(&node).copied(),
+            instances: view
+                .hosted_workers(node)
+                .map(|worker| self.describe_instance(node, worker))
+                .collect(),
+            stuck_workers: (self.stuck_threads.iter())
+                .filter_map(|&(host, worker)| (host == node).then_some(worker))
+                .collect(),
+            is_disk_full: self.reports_full_disks && self.full_disk_nodes.contains(&node),
+            checkpoints: Some(checkpoints.collect()),
+            led_partitions: led_partitions
+                .map(|(partition, placement)| self.describe_group(partition, &placement.replicas))
+                .filter(|report| report.healthy_voters.len() * 2 > report.members.len())
+                .collect(),
+            unreachable_nodes: view.nodes.keys().copied().filter(is_unreachable).collect(),
+        }
+    }
+
+    fn describe_instance(&self, node: NodeId, worker: usize) -> InstanceReport {
+        let is_running = self.is_instance_running(node, worker);
+        let lagging_epoch = self.lagging_nodes.get(&node).copied();
+        let is_disk_full = self.full_disk_nodes.contains(&node);
+        let record_factor = self
+            .heavy_worker
+            .filter(|&(heavy, _)| heavy == worker)
+            .map(|(_, factor)| factor);
+        let is_busy = record_factor.is_some() || self.slow_nodes.contains(&node);
+        let is_missing = |&other: &usize| {
+            self.iterate_senders(other)
+                .all(|sender| self.is_link_broken(node, sender))
+        };
+        let missing: Vec<_> = self
+            .layout
+            .list_neighbors(worker)
+            .into_iter()
+            .filter(is_missing)
+            .collect();
+        InstanceReport {
+            worker,
+            generation: self.view.generation,
+            is_restoring: !is_running && lagging_epoch.is_none(),
+            has_fallen_behind: lagging_epoch.is_some(),
+            is_caught_up: is_running,
+            lag: 0,
+            has_discarded_batches: false,
+            refusal_reason: self.refusal_reasons.get(&worker).cloned(),
+            retired_epoch: self.complete_epoch.filter(|_| is_running).or(lagging_epoch),
+            restored_byte_count: 0,
+            load: WorkerLoad {
+                busy_fraction: if is_busy {
+                    0.95
+                } else {
+                    self.busy_fractions.get(&node).copied().unwrap_or(0.19)
+                },
+                cpu_fraction: self.busy_fractions.get(&node).copied().unwrap_or(0.19) + 0.05,
+                run_queue_fraction: self.run_queue_fractions.get(&node).copied().unwrap_or(0.1),
+                sent_bytes_per_second: 1e5 * record_factor.unwrap_or(1.0),
+                wait_fractions: (self.wait_fractions.iter())
+                    .filter(|wait| wait.0 == worker)
+                    .map(|&(_, neighbor, fraction)| (neighbor, fraction))
+                    .collect(),
+            },
+            wait: (is_running && (is_disk_full || !missing.is_empty())).then(|| WorkerWait {
+                explanation: is_disk_full
+                    .then(|| WorkerWait::UNSAVED_CHECKPOINTS_EXPLANATION.into()),
+                epoch: 0,
+                iteration: Some(7),
+                operator: Some("rank".to_owned()),
+                cause: match is_disk_full {
+                    true => WaitCause::Input,
+                    false => WaitCause::Neighbors(missing),
+                },
+                duration: Duration::from_secs(1),
+            }),
+        }
+    }
+}
+
+fn describe_leader<'a>(
+    now: Instant,
+    leader: NodeId,
+    view: &'a ClusterView,
+    complete_epoch: Option<Epoch>,
+    monitor: &'a PeerMonitor,
+    metadata_health: PartitionReport,
+) -> LeaderState<'a> {
+    LeaderState {
+        now,
+        leader,
+        view,
+        complete_epoch,
+        next_epoch: complete_epoch.map_or(0, |epoch| epoch + 1),
+        monitor,
+        metadata_health,
+    }
+}

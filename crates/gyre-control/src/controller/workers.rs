@@ -1,0 +1,287 @@
+//! Places worker instances: failover, moves and rebalancing.
+//!
+//! A move starts a copy, waits until it has caught up, and then makes it the primary. A worker
+//! with two permanent copies moves as [`copies`](super::copies) describes.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gyre_service::control::NodeState;
+use gyre_service::{Instant, NodeId};
+
+use super::capacity::{MemoryFit, estimate_memory_fit, has_room_for_workers_of};
+use super::copies::CopyPlanner;
+use super::crash_loops::find_crashed_hosts;
+use super::draft::Draft;
+use super::liveness::LivenessPlanner;
+
+/// A smaller checkpoint is fetched by the least loaded node. A larger one is restored where it
+/// already is, while a copy starts on a node with room.
+const MAX_FAILOVER_FETCH_BYTES: u64 = 32 << 20;
+
+/// A move is abandoned after this time plus the checkpoint's longest transfer time.
+/// It must end, because senders retain all of their batches while a copy lags.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Rebalancing gives work only to a node that has been up for this many failure timeouts.
+const MIN_UPTIME_IN_TIMEOUTS: u32 = 5;
+
+pub(super) struct WorkerPlanner {
+    /// When each copy that has not caught up was first seen.
+    lagging_since: BTreeMap<usize, Instant>,
+    /// No copy starts before this time, so that senders can release batches after an abandoned move.
+    next_move_at: Instant,
+    copies: CopyPlanner,
+}
+
+impl WorkerPlanner {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            lagging_since: BTreeMap::new(),
+            next_move_at: now,
+            copies: CopyPlanner::default(),
+        }
+    }
+
+    pub fn plan_placements(&mut self, draft: &mut Draft, liveness: &LivenessPlanner) {
+        let now = draft.state.now;
+        let may_start_copies = !has_discarded_batches(draft);
+        for worker in 0..draft.view.workers.len() {
+            if let Some(hosts) = find_crashed_hosts(&draft.view, worker) {
+                let live_host = hosts.iter().copied().find(|&node| draft.view.is_live(node));
+                confine_worker(draft, worker, live_host);
+                continue;
+            }
+            replace_failed_primary(draft, worker);
+            if draft.has_permanent_copies() {
+                let is_urgent = draft.is_impaired(draft.view.workers[worker].primary);
+                (self.copies).plan_copies(draft, worker, is_urgent || may_start_copies);
+                continue;
+            }
+            self.advance_copy(draft, worker);
+            // Completion waits for such a move, so no condition that delays it would ever end.
+            let is_urgent = draft.is_impaired(draft.view.workers[worker].primary);
+            if is_urgent || (may_start_copies && now >= self.next_move_at) {
+                start_required_copy(draft, worker);
+            }
+        }
+        if may_start_copies
+            && now >= self.next_move_at
+            && draft.steady_time >= draft.settings.checkpoint_interval
+            && draft.is_steady()
+            && !is_any_copy_missing(draft)
+            && draft.view.committed_checkpoint.is_some()
+            && draft.view.get_other_computation().is_none()
+        {
+            rebalance_workers(draft, liveness);
+        }
+    }
+
+    /// Promotes the copy of `worker` if it is due, or drops it if it is useless.
+    fn advance_copy(&mut self, draft: &mut Draft, worker: usize) {
+        let now = draft.state.now;
+        let lagging_since = self.lagging_since.remove(&worker).unwrap_or(now);
+        let placement = &draft.view.workers[worker];
+        let (primary, Some(copy)) = (placement.primary, placement.copy) else {
+            return;
+        };
+        if !draft.view.is_up(copy) {
+            let may_return_first =
+                draft.get_state(copy) == NodeState::Down && !draft.is_caught_up(primary, worker);
+            if !may_return_first {
+                draft.place_worker(worker, primary, None);
+            }
+        } else if !draft.view.is_up(primary) && draft.observations.is_stuck(now, primary, worker) {
+            // Copies read from primaries, so those of two stuck neighbors would never catch up.
+            draft.place_worker(worker, copy, None);
+        } else if !draft.is_caught_up(copy, worker) {
+            if now - lagging_since < MOVE_TIMEOUT + draft.get_max_transfer_time(worker) {
+                self.lagging_since.insert(worker, lagging_since);
+            } else if draft.is_caught_up(primary, worker) {
+                tracing::warn!(worker, %copy, "abandoning a copy that does not catch up");
+                draft.place_worker(worker, primary, None);
+                self.next_move_at = now + MOVE_TIMEOUT / 2;
+            }
+        } else {
+            draft.place_worker(worker, copy, None);
+        }
+    }
+}
+
+/// Returns whether some instance would have to restart in order to serve a new copy of a neighbor.
+pub(super) fn has_discarded_batches(draft: &Draft) -> bool {
+    (0..draft.view.workers.len())
+        .flat_map(|worker| draft.iterate_permanent_instances(worker))
+        .any(|(_, instance)| instance.has_discarded_batches)
+}
+
+/// Returns whether a permanent copy is behind or is being replaced.
+fn is_any_copy_missing(draft: &Draft) -> bool {
+    draft.has_permanent_copies()
+        && (draft.view.workers.iter().enumerate()).any(|(worker, placement)| {
+            let mut nodes = placement
+                .instances()
+                .chain(placement.checkpoint_holders.iter().copied());
+            placement.copy.is_none() || nodes.any(|node| !draft.is_healthy(node, worker))
+        })
+}
+
+/// Orders the nodes that could run `worker`: by load, then by how much of its data they hold.
+///
+/// With dedicated roles, all nodes with room count as equally loaded, and the ones that would have
+/// the least to give up come first.
+fn get_hosting_cost(draft: &Draft, worker: usize, node: NodeId) -> impl Ord + use<> {
+    let instance_count = draft.get_load(node).instance_count();
+    let is_dedicated = draft.layout.has_dedicated_roles;
+    let has_room = instance_count < draft.layout.nominal_worker_count;
+    (
+        (!(is_dedicated && has_room)).then_some(instance_count),
+        !draft.view.committed_holders(worker).contains(&node),
+        is_dedicated.then(|| (Reverse(instance_count), draft.get_storage_cost(node))),
+        !draft.view.get_input_replicas(worker).contains(&node),
+        draft.view.metadata_replicas.contains(&node),
+        draft.is_spare(node),
+    )
+}
+
+/// Drops the copy of `worker`, and replaces its failed primary only by `live_host`.
+fn confine_worker(draft: &mut Draft, worker: usize, live_host: Option<NodeId>) {
+    let placement = &draft.view.workers[worker];
+    let replacement = live_host.filter(|_| !draft.view.is_live(placement.primary));
+    if replacement.is_some() || placement.copy.is_some() {
+        draft.place_worker(worker, replacement.unwrap_or(placement.primary), None);
+    }
+}
+
+fn replace_failed_primary(draft: &mut Draft, worker: usize) {
+    let placement = &draft.view.workers[worker];
+    if draft.view.is_live(placement.primary) {
+        return;
+    }
+    let holders = draft.view.committed_holders(worker);
+    let nominal_count = draft.layout.nominal_worker_count;
+    let has_room = |node| draft.get_load(node).instance_count() < nominal_count;
+    let byte_count = draft.get_checkpoint_bytes(worker);
+    // A new metadata leader has no reports yet, so the size may be unknown.
+    let needs_holder =
+        byte_count > MAX_FAILOVER_FETCH_BYTES || (byte_count == 0 && !holders.is_empty());
+    let target = (placement.copy.filter(|&copy| draft.view.is_live(copy))).or_else(|| {
+        let get_fit = estimate_memory_fit(draft, worker);
+        let mut full_nodes: Vec<_> = draft.view.nodes.keys().copied().collect();
+        full_nodes.retain(|&node| get_fit(node) == MemoryFit::Impossible);
+        draft.choose_live_node(&full_nodes, |node| {
+            (
+                get_fit(node),
+                needs_holder && !holders.contains(&node),
+                get_hosting_cost(draft, worker, node),
+            )
+        })
+    });
+    let Some(target) = target else {
+        return;
+    };
+    // The checkpoint needs a second copy anyway. Fetching it to the worker's final node saves the
+    // overloaded holder from serving it twice.
+    let copy = (needs_holder && !draft.has_permanent_copies() && !has_room(target))
+        .then(|| draft.choose_up_node(&[target], |node| get_hosting_cost(draft, worker, node)))
+        .flatten()
+        .filter(|&node| has_room(node));
+    // A node that was only paused or cut off still runs the worker, and can take it back at once.
+    let former_primary = Some(placement.primary).filter(|&node| !draft.is_gone(node));
+    draft.place_worker(worker, target, copy.or(former_primary));
+}
+
+/// Starts a move if the primary's node is slow or draining.
+fn start_required_copy(draft: &mut Draft, worker: usize) {
+    let placement = &draft.view.workers[worker];
+    let primary = placement.primary;
+    if placement.copy.is_some() || draft.view.is_up(primary) {
+        return;
+    }
+    let get_fit = estimate_memory_fit(draft, worker);
+    let target = draft.choose_up_node(&[primary], |node| {
+        (
+            get_fit(node),
+            draft.get_load(node).instance_count() >= draft.layout.nominal_worker_count,
+            draft.is_measured_slow(node),
+            get_hosting_cost(draft, worker, node),
+        )
+    });
+    if target.is_some_and(move |node| get_fit(node) != MemoryFit::Impossible) {
+        draft.place_worker(worker, primary, target);
+    }
+}
+
+/// Starts one move to each node that runs clearly fewer workers than another.
+fn rebalance_workers(draft: &mut Draft, liveness: &LivenessPlanner) {
+    let nominal_count = draft.layout.nominal_worker_count;
+    let min_uptime = draft.settings.failure_timeout * MIN_UPTIME_IN_TIMEOUTS;
+    let mut counts: BTreeMap<NodeId, usize> = (draft.view.nodes.keys())
+        .filter(|&&node| draft.view.is_up(node))
+        .map(|&node| (node, draft.get_load(node).instance_count()))
+        .collect();
+    let max_count = counts.values().copied().max().unwrap_or(0);
+    let mut targets: Vec<_> = (counts.keys().copied())
+        .filter(|node| counts[node] + 2 <= max_count)
+        .filter(|&node| liveness.get_stable_time(draft.state.now, node) >= min_uptime)
+        .filter(|&node| !draft.is_spare(node) || max_count > nominal_count)
+        .collect();
+    targets.sort_by_key(|&node| {
+        (
+            counts[&node],
+            draft.is_spare(node),
+            draft.view.metadata_replicas.contains(&node),
+        )
+    });
+
+    let mut is_moving = vec![false; draft.view.workers.len()];
+    for target in targets {
+        let get_count = |node| counts.get(&node).copied().unwrap_or(0);
+        let get_source = |worker: usize| {
+            let nodes = draft.view.workers[worker].instances();
+            nodes
+                .max_by_key(|&node| get_count(node))
+                .expect("a worker has a primary")
+        };
+        let is_worth_moving = |worker: usize| {
+            let source = get_source(worker);
+            let frees_spare = !draft.has_permanent_copies()
+                && draft.is_spare(source)
+                && !draft.is_spare(target)
+                && draft.layout.home_node(worker) == target;
+            let twin = draft.view.workers[worker].find_twin(source);
+            let may_use_target = !draft.is_spare(target) || get_count(source) > nominal_count;
+            (frees_spare || (may_use_target && get_count(source) >= get_count(target) + 2))
+                && !draft.view.workers[worker].is_hosted_on(target)
+                && !draft.has_zone_conflict(target, twin.as_slice())
+                && has_room_for_workers_of(draft, source, target, get_count(target) + 1)
+        };
+        // Workers that have never been restored are the last to be disturbed.
+        let get_priority = |worker: usize| {
+            let (source, home) = (get_source(worker), draft.layout.home_node(worker));
+            (
+                home == target,
+                get_count(source),
+                home != source,
+                Reverse(worker),
+            )
+        };
+        let candidates =
+            (0..is_moving.len()).filter(|&worker| !is_moving[worker] && is_worth_moving(worker));
+        let Some(worker) = candidates.max_by_key(|&worker| get_priority(worker)) else {
+            continue;
+        };
+        let source = get_source(worker);
+        is_moving[worker] = true;
+        counts.entry(source).and_modify(|count| *count -= 1);
+        counts.entry(target).and_modify(|count| *count += 1);
+        match draft.view.workers[worker].find_twin(source) {
+            Some(twin) => {
+                draft.place_worker(worker, twin, Some(source));
+                draft.prefer_holder(worker, target);
+            }
+            None => draft.place_worker(worker, source, Some(target)),
+        }
+    }
+}

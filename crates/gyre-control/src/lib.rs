@@ -1,0 +1,35 @@
+//! The control plane: membership, placement, failure handling and announcements.
+//!
+//! One Raft group, the metadata group, commits every view and every epoch's summary.
+//! Its leader runs the controller, which turns the nodes' reports into the next view. A fan-out
+//! tree carries reports and requests up and committed results down, so that the leader's packet
+//! rate does not depend on the size of the cluster. The view and the messages are in
+//! [`gyre_service::control`].
+//!
+//! | Module | Holds |
+//! |---|---|
+//! | `settings_vote` | How nodes agree on the settings in the view |
+//! | `metadata` | The Raft group, its commands and the summaries in its log |
+//! | `controller` | The planner: liveness, stragglers, speeds, workers, checkpoints, replicas |
+//! | `tree`, `feed`, `reads`, `offers` | The fan-out tree and what travels along it |
+//! | `cluster_clock`, `seal_times` | The time on which the replicas agree, and `sealed_at` |
+//! | `peer_monitor`, `node_report` | What a node observes and tells the controller |
+//! | `service` | [`ControlService`], which ties these together |
+
+mod cluster_clock;
+mod controller;
+mod feed;
+mod metadata;
+mod node_report;
+mod offers;
+mod peer_monitor;
+mod reads;
+mod seal_times;
+mod service;
+mod settings_vote;
+mod tree;
+mod view_file;
+
+pub use metadata::import::{NodeImporter, RetainedHistory, SummaryImporter};
+pub use service::ControlService;
+pub use view_file::{load_view, save_view};

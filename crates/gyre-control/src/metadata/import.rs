@@ -1,0 +1,176 @@
+//! Gives the founders of a new cluster the history of another one.
+//!
+//! Each founder writes the replicas that the initial view places on it. The cluster then starts as
+//! one that has lost all checkpoints: its workers recompute their state, and compare every summary.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use gyre_log::{GroupImporter, ImportedLog, StateMachine};
+use gyre_service::control::{
+    ClusterView, Deployment, InputSnapshot, JobVersion, Layout, Summary, build_initial_view,
+};
+use gyre_service::{ClusterConfig, Epoch, NodeId, input};
+use gyre_storage::{FileSystem, OsFileSystem};
+use serde::{Deserialize, Serialize};
+
+use super::{Command, DIRECTORY, GROUP, MetadataState};
+
+/// The part of a view that describes the history, and so does not depend on the nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RetainedHistory {
+    /// See [`ClusterView::oldest_epoch`].
+    pub oldest_epoch: Epoch,
+    /// See [`ClusterView::get_first_stored_epoch`].
+    pub first_summary_epoch: Epoch,
+    /// See [`ClusterView::get_first_log_epoch`].
+    pub first_log_epoch: Epoch,
+    pins: BTreeSet<Epoch>,
+    input_snapshot: Option<InputSnapshot>,
+    /// The last one is active.
+    job_versions: Vec<JobVersion>,
+    first_exact_epoch: Epoch,
+}
+
+impl RetainedHistory {
+    /// Describes the history that `view` retains.
+    pub fn from_view(view: &ClusterView) -> Self {
+        Self {
+            oldest_epoch: view.oldest_epoch,
+            first_summary_epoch: view.get_first_stored_epoch(),
+            first_log_epoch: view.get_first_log_epoch(),
+            pins: view.pins.clone(),
+            input_snapshot: view.input_snapshot,
+            job_versions: view.deployments.job_versions[..view.get_current_job_version()].to_vec(),
+            first_exact_epoch: view.get_first_exact_epoch(),
+        }
+    }
+
+    /// Returns the history for a copy with the summaries through `complete_epoch` and the sealed
+    /// epochs before `open_epoch`, or `None` if it depends on later ones.
+    pub fn truncate(mut self, complete_epoch: Epoch, open_epoch: Epoch) -> Option<Self> {
+        self.pins.retain(|&epoch| epoch <= complete_epoch);
+        let is_covered = self.oldest_epoch.max(self.first_exact_epoch) <= complete_epoch
+            && (self.input_snapshot).is_none_or(|it| *it.get_part_epochs().end() < open_epoch)
+            && (self.job_versions.iter()).all(|it| it.first_epoch <= complete_epoch + 1);
+        is_covered.then_some(self)
+    }
+
+    fn build_view(&self, cluster: &ClusterConfig) -> ClusterView {
+        let mut view = ClusterView {
+            version: 1,
+            oldest_epoch: self.oldest_epoch,
+            pins: self.pins.clone(),
+            input_snapshot: self.input_snapshot,
+            ..build_initial_view(cluster)
+        };
+        let deployments = Arc::make_mut(&mut view.deployments);
+        let (layout, instance_count) = (
+            Layout::new(cluster),
+            cluster.worker_count() * cluster.copy_count,
+        );
+        deployments.job_versions.clone_from(&self.job_versions);
+        deployments.current = Some(Deployment {
+            layout: cluster.worker_layout(),
+            copy_count: cluster.copy_count,
+            job_version: self.job_versions.len(),
+            home_nodes: (0..instance_count).map(|it| layout.home_node(it)).collect(),
+            start: None,
+            first_exact_epoch: self.first_exact_epoch,
+        });
+        view
+    }
+}
+
+/// Replaces the replicas in the data directory of a founder that has not run yet.
+pub struct NodeImporter {
+    node: NodeId,
+    view: Arc<ClusterView>,
+    history_id: u64,
+    partitions: GroupImporter,
+    metadata: GroupImporter,
+}
+
+/// The summaries that have been imported so far.
+pub struct SummaryImporter {
+    log: ImportedLog,
+    state: MetadataState,
+}
+
+impl SummaryImporter {
+    /// Appends `summary`, whose epoch must follow that of the previous one.
+    pub fn append_summary(&mut self, summary: Summary) -> io::Result<()> {
+        let record = self.state.summaries.import_summary(summary);
+        self.log
+            .append_command(Command::AppendSummary(record).encode())
+    }
+}
+
+impl NodeImporter {
+    /// Starts the import of `history` into `data_directory`, which belongs to `node` of `cluster`.
+    pub fn create(
+        data_directory: &Path,
+        node: NodeId,
+        cluster: &ClusterConfig,
+        history: &RetainedHistory,
+    ) -> io::Result<Self> {
+        let file_system: Arc<dyn FileSystem> = Arc::new(OsFileSystem::new(data_directory)?);
+        let create_importer = |name: &str| {
+            GroupImporter::create(Arc::clone(&file_system), name.as_ref(), rand::random())
+        };
+        Ok(Self {
+            node,
+            view: Arc::new(history.build_view(cluster)),
+            history_id: cluster.cluster_id.0,
+            partitions: create_importer(input::DIRECTORY)?,
+            metadata: create_importer(DIRECTORY)?,
+        })
+    }
+
+    /// Returns an empty log if the node holds a replica of `partition`.
+    pub fn start_partition(&mut self, partition: usize) -> Option<ImportedLog> {
+        let is_whole = self.view.get_first_log_epoch() == 0;
+        (self.view.partitions[partition]
+            .replicas
+            .contains(&self.node))
+        .then(|| self.partitions.start_group(partition, is_whole))
+    }
+
+    /// Ends the `log` of `partition` with the encoded `state` after its last command.
+    pub fn finish_partition(&mut self, partition: usize, log: ImportedLog, state: Bytes) {
+        let voters = self.view.partitions[partition]
+            .replicas
+            .iter()
+            .map(|node| node.0);
+        self.partitions.finish_group(log, voters.collect(), state);
+    }
+
+    /// Returns an empty list of summaries if the node holds a replica of the metadata group.
+    pub fn start_summaries(&mut self) -> Option<SummaryImporter> {
+        (self.view.metadata_replicas.contains(&self.node)).then(|| SummaryImporter {
+            log: self.metadata.start_group(GROUP, false),
+            state: MetadataState {
+                view: Some(Arc::clone(&self.view)),
+                history_id: self.history_id,
+                ..MetadataState::default()
+            },
+        })
+    }
+
+    /// Ends the list of `summaries`.
+    pub fn finish_summaries(&mut self, summaries: SummaryImporter) {
+        let voters = self.view.metadata_replicas.iter().map(|node| node.0);
+        let state = summaries.state.encode_state().into();
+        self.metadata
+            .finish_group(summaries.log, voters.collect(), state);
+    }
+
+    /// Makes the finished replicas durable.
+    pub fn commit(self) -> io::Result<()> {
+        self.partitions.commit()?;
+        self.metadata.commit()
+    }
+}

@@ -1,0 +1,284 @@
+//! The metadata group: one Raft group that orders views and summaries.
+
+pub(super) mod import;
+pub(super) mod release_0_1;
+mod state;
+mod summary_reader;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use gyre_log::{GroupEvent, GroupId, GroupMessage, Groups, GroupsConfig, NotLeader, Placement};
+
+use self::state::Change;
+pub(super) use self::state::{Command, MetadataState, SummaryTail};
+use gyre_service::control::{
+    ClusterView, ControlMessage, PartitionReport, PeerMessage, Summary, limit_summaries,
+};
+use gyre_service::{Address, Epoch, Fatal, Instant, NodeId, Outbox, ServiceContext};
+
+use self::summary_reader::SummaryReader;
+use super::feed::Feed;
+
+/// The metadata group is the only group in its directory.
+const GROUP: GroupId = 0;
+const DIRECTORY: &str = "metadata";
+
+/// This node's replica of the metadata group. It is empty and silent on most nodes.
+pub(super) struct MetadataReplica {
+    node: NodeId,
+    groups: Groups<MetadataState>,
+    stable_election_timeout: Duration,
+    /// The view's version and the preferred leader that the group was last given.
+    placement_source: Option<(u64, NodeId)>,
+    /// The members that an operator has declared lost.
+    lost_nodes: Vec<gyre_log::NodeId>,
+    /// The version of the view whose removals are in `lost_nodes`.
+    removals_version: Option<u64>,
+    /// The epoch before which the log has been pruned.
+    pruned_epoch: Epoch,
+}
+
+impl MetadataReplica {
+    pub fn open(context: &ServiceContext, initial_view: &ClusterView) -> Result<Self, Fatal> {
+        let config = GroupsConfig {
+            node: context.node_id.0,
+            incarnation: context.incarnation,
+            file_system: context.file_system.clone(),
+            directory: DIRECTORY.into(),
+            initial_placements: vec![build_placement(
+                initial_view,
+                initial_view.metadata_replicas[0],
+            )],
+            heartbeat_interval: context.settings.heartbeat_interval,
+            election_timeout: context.settings.failure_timeout,
+            random_seed: context.random_seed,
+        };
+        Ok(Self {
+            node: context.node_id,
+            groups: Groups::open(config, context.clock.now().since_origin())?,
+            stable_election_timeout: context.settings.get_stable_election_timeout(),
+            placement_source: None,
+            lost_nodes: Vec::new(),
+            removals_version: None,
+            pruned_epoch: 0,
+        })
+    }
+
+    pub fn handle_message(&mut self, from: NodeId, message: GroupMessage) {
+        self.groups.handle_message(from.0, message);
+    }
+
+    pub fn record_disconnect(&mut self, node: NodeId) {
+        self.groups.handle_disconnect(node.0);
+    }
+
+    /// Stops a restarted replica from waiting for `node`.
+    pub fn declare_lost(&mut self, node: NodeId) {
+        if !self.lost_nodes.contains(&node.0) {
+            self.lost_nodes.push(node.0);
+            self.groups.set_lost_nodes(self.lost_nodes.clone());
+        }
+    }
+
+    /// Declares lost the nodes that `view` has removed. A removal is final, so any view will do.
+    pub fn adopt_removals(&mut self, view: &ClusterView) {
+        if self.removals_version.replace(view.version) != Some(view.version) {
+            view.removed_nodes()
+                .for_each(|node| self.declare_lost(node));
+        }
+    }
+
+    /// See [`Groups::set_presumed_replicas`].
+    pub fn set_presumed_replicas(&mut self, nodes: Option<&[NodeId]>) {
+        let nodes = nodes.map(|nodes| nodes.iter().map(|node| node.0).collect());
+        self.groups.set_presumed_replicas(nodes);
+    }
+
+    /// Returns whether there is a local replica, and it has never held an entry.
+    pub fn is_blank(&self) -> bool {
+        (self.groups.get_status(GROUP)).is_some_and(|status| status.last_index <= 1)
+    }
+
+    /// Returns whether the local replica has started as the only voter.
+    pub fn is_sole_voter(&self) -> bool {
+        (self.groups.get_status(GROUP))
+            .is_some_and(|status| !status.is_rejoining && status.membership.voters == [self.node.0])
+    }
+
+    /// Steers the group toward the current `view`. The leader stays unless `next_leader` is set.
+    pub fn follow_view(&mut self, view: &ClusterView, next_leader: Option<NodeId>) {
+        let leader = next_leader
+            .or(self.get_leader())
+            .filter(|leader| view.metadata_replicas.contains(leader));
+        let source = (view.version, leader.unwrap_or(view.metadata_replicas[0]));
+        if self.placement_source.replace(source) == Some(source) {
+            return;
+        }
+        self.groups
+            .set_placement(GROUP, build_placement(view, source.1));
+        let first_epoch = view.get_first_stored_epoch();
+        if self.pruned_epoch < first_epoch
+            && let Some(index) =
+                SummaryReader::new(&self.groups).find_first_needed_index(first_epoch)
+        {
+            self.groups.prune(GROUP, index);
+            self.pruned_epoch = first_epoch;
+        }
+    }
+
+    /// Returns the leader that the local replica knows of.
+    pub fn get_leader(&self) -> Option<NodeId> {
+        self.groups.get_leader(GROUP).map(NodeId)
+    }
+
+    /// Returns the term if this node leads the group.
+    pub fn get_leader_term(&self) -> Option<u64> {
+        self.groups.get_leader_term(GROUP)
+    }
+
+    /// Returns the state if every entry of the local log has been applied to it.
+    pub fn get_settled_state(&self) -> Option<&MetadataState> {
+        let status = self.groups.get_status(GROUP)?;
+        self.groups
+            .get_state(GROUP)
+            .filter(|_| status.applied_index == status.last_index)
+    }
+
+    /// Returns the group's health. It is meaningful on the leader.
+    pub fn get_health(&self) -> Option<PartitionReport> {
+        let status = self.groups.get_status(GROUP)?;
+        Some(PartitionReport::new(GROUP, &status))
+    }
+
+    /// Returns the members without which the local replica may not vote after its restart.
+    pub fn list_awaited_members(&self) -> Vec<NodeId> {
+        let statuses = self.groups.get_status(GROUP).into_iter();
+        statuses
+            .flat_map(|status| status.awaited_members)
+            .map(NodeId)
+            .filter(|&node| node != self.node)
+            .collect()
+    }
+
+    pub fn propose(&mut self, command: &Command) -> Result<(), NotLeader> {
+        self.groups.propose(GROUP, command.encode()).map(drop)
+    }
+
+    pub fn request_read(&mut self, read_id: u64) -> Result<(), NotLeader> {
+        self.groups.request_read(GROUP, read_id)
+    }
+
+    /// See [`Groups::get_voter_term`].
+    pub fn get_voter_term(&self) -> Option<u64> {
+        self.groups.get_voter_term(GROUP)
+    }
+
+    /// See [`Groups::is_read_confirmed_by`].
+    pub fn is_read_confirmed_by(&self, voter: NodeId, voter_term: u64) -> bool {
+        self.groups.is_read_confirmed_by(GROUP, voter.0, voter_term)
+    }
+
+    /// Drives the group and records what it has committed in `feed`.
+    ///
+    /// Returns the ids of the reads that `feed` now satisfies.
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        feed: &mut Feed,
+        outbox: &mut Outbox,
+    ) -> Result<Vec<u64>, Fatal> {
+        if feed.complete_epoch().is_some() {
+            (self.groups).set_stable_election_timeout(self.stable_election_timeout);
+        }
+        self.groups.poll(now.since_origin())?;
+        for (node, message) in self.groups.drain_messages() {
+            let (address, is_bulk) = (Address::control(NodeId(node)), message.is_bulk());
+            let message = ControlMessage::Peer(PeerMessage::Raft(message));
+            if is_bulk {
+                outbox.send_bulk(address, message);
+            } else {
+                outbox.send(address, message);
+            }
+        }
+        let mut read_ids = Vec::new();
+        for event in self.groups.drain_events() {
+            match event {
+                GroupEvent::Applied {
+                    output: Change::View(delta),
+                    ..
+                } => feed.record_delta(delta),
+                GroupEvent::Applied {
+                    output: Change::Summary(summary),
+                    ..
+                } => feed.record_summary(summary),
+                GroupEvent::ReadReady { token, .. } => read_ids.push(token),
+                GroupEvent::Applied { .. } | GroupEvent::LeaderChanged { .. } => {}
+            }
+        }
+        // A snapshot changes the state without events.
+        if let Some(state) = self.groups.get_state(GROUP) {
+            state.view.iter().for_each(|view| feed.record_view(view));
+            state
+                .summaries
+                .latest
+                .iter()
+                .for_each(|summary| feed.record_summary(summary.clone()));
+        }
+        Ok(read_ids)
+    }
+
+    /// Returns when to poll next, or `None` if the node has no replica.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.groups
+            .get_state(GROUP)
+            .map(|_| Instant::from_origin(self.groups.get_deadline()))
+    }
+
+    /// Returns the summaries of the ascending `epochs` that fit in one message, or `None` if the
+    /// local replica lacks one.
+    pub fn read_summaries(&self, epochs: &[Epoch]) -> Option<Vec<Summary>> {
+        let mut reader = SummaryReader::new(&self.groups);
+        let mut is_missing = false;
+        let summaries = epochs.iter().map_while(|&epoch| {
+            let summary = reader.read_summary(epoch);
+            is_missing = summary.is_none();
+            summary
+        });
+        let summaries = limit_summaries(summaries, |summary| &summary.payload).collect();
+        (!is_missing).then_some(summaries)
+    }
+
+    /// Returns the last epoch sealed at or before `time`, if two clocks have confirmed that.
+    pub fn find_confirmed_epoch_at(&self, time: u64) -> Option<Epoch> {
+        let next_epoch = self.groups.get_state(GROUP)?.summaries.next_epoch();
+        let reader = SummaryReader::new(&self.groups);
+        let end = reader.find_epoch_after(time)?.unwrap_or(next_epoch);
+        let epoch = end.min(next_epoch).checked_sub(1)?;
+        reader.is_time_confirmed(epoch)?.then_some(epoch)
+    }
+
+    /// Returns the last summary among `epochs` sealed at or before `time`, if there is one.
+    ///
+    /// The outer `None` means that the local replica cannot tell.
+    pub fn find_summary_at(&self, time: u64, epochs: Range<Epoch>) -> Option<Option<Summary>> {
+        if self.groups.get_state(GROUP)?.summaries.next_epoch() < epochs.end {
+            return None;
+        }
+        let mut reader = SummaryReader::new(&self.groups);
+        let end = reader
+            .find_epoch_after(time)?
+            .map_or(epochs.end, |epoch| epoch.min(epochs.end));
+        match (epochs.start..end).next_back() {
+            Some(epoch) => reader.read_summary(epoch).map(Some),
+            None => Some(None),
+        }
+    }
+}
+
+fn build_placement(view: &ClusterView, preferred_leader: NodeId) -> Placement {
+    Placement {
+        replicas: view.metadata_replicas.iter().map(|node| node.0).collect(),
+        preferred_leader: preferred_leader.0,
+    }
+}

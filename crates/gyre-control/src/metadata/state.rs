@@ -1,0 +1,227 @@
+//! The commands of the metadata group and the state that they produce.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use gyre_log::StateMachine;
+use gyre_service::Epoch;
+use gyre_service::control::{ClusterView, Summary, SummaryOffer, ViewDelta, count_epochs};
+use serde::{Deserialize, Serialize};
+
+use super::release_0_1;
+use crate::cluster_clock::ClusterTime;
+
+/// The first byte of every encoded [`Command`].
+const COMMAND_FORMAT_VERSION: u8 = 5;
+
+/// The first byte of an encoded [`MetadataState`].
+const STATE_FORMAT_VERSION: u8 = 2;
+
+/// An entry of the metadata log.
+///
+/// A leader proposes only after it has applied its whole log, and each proposal follows from the
+/// previous one. So every committed command is valid, and the summaries in the log are consecutive.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// The first view, and a random number that distinguishes this history from any other.
+    Initialize {
+        view: Arc<ClusterView>,
+        history_id: u64,
+    },
+    /// The next view.
+    ChangeView(Arc<ViewDelta>),
+    /// The next complete epoch.
+    AppendSummary(SummaryRecord),
+}
+
+/// A summary as the log stores it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SummaryRecord {
+    pub epoch: Epoch,
+    pub sealed_at: u64,
+    /// Whether two clocks confirmed that this epoch and all earlier ones were sealed by `sealed_at`.
+    pub is_time_confirmed: bool,
+    pub payload: StoredPayload,
+}
+
+/// The payload of a [`SummaryRecord`]. An idle cluster repeats its payload, which is stored once.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum StoredPayload {
+    Inline(Bytes),
+    /// The payload is inline in the record of this epoch.
+    SameAs(Epoch),
+}
+
+impl Command {
+    pub fn encode(&self) -> Bytes {
+        let bytes = postcard::to_vec(&(COMMAND_FORMAT_VERSION, self));
+        bytes.expect("a command is serializable").into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> io::Result<Self> {
+        match bytes.split_first() {
+            Some((&COMMAND_FORMAT_VERSION, body)) => {
+                postcard::from_bytes(body).map_err(io::Error::other)
+            }
+            Some((4, body)) => release_0_1::decode_command(body),
+            _ => Err(create_version_error(
+                "command",
+                bytes,
+                COMMAND_FORMAT_VERSION,
+            )),
+        }
+    }
+}
+
+fn create_version_error(format_name: &str, bytes: &[u8], supported_version: u8) -> io::Error {
+    io::Error::other(format!(
+        "metadata {format_name} has format version {}, but this build supports version {supported_version}",
+        bytes.first().unwrap_or(&0)
+    ))
+}
+
+/// The end of the sequence of summaries.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SummaryTail {
+    pub latest: Option<Summary>,
+    /// The last epoch whose payload is inline.
+    pub(super) payload_epoch: Epoch,
+}
+
+impl SummaryTail {
+    pub fn next_epoch(&self) -> Epoch {
+        count_epochs(self.latest.as_ref().map(|summary| summary.epoch))
+    }
+
+    /// Returns the record that appends `summary`, with a `sealed_at` that does not decrease.
+    pub fn build_record(&self, summary: &SummaryOffer, seal_time: ClusterTime) -> SummaryRecord {
+        let latest = self.latest.as_ref();
+        let (sealed_at, is_time_confirmed) = match seal_time {
+            ClusterTime::Confirmed { latest, .. } => (latest, true),
+            ClusterTime::Estimated(time) => (time, false),
+        };
+        SummaryRecord {
+            epoch: summary.epoch,
+            sealed_at: sealed_at.max(latest.map_or(0, |latest| latest.sealed_at)),
+            is_time_confirmed,
+            payload: match latest {
+                Some(latest) if latest.payload == summary.payload => {
+                    StoredPayload::SameAs(self.payload_epoch)
+                }
+                _ => StoredPayload::Inline(summary.payload.clone()),
+            },
+        }
+    }
+
+    /// Appends `summary` of another cluster, and returns its record. The first may have any epoch.
+    ///
+    /// Its time counts as unconfirmed, so that `max_age` does not prune an old backup at once.
+    pub(super) fn import_summary(&mut self, summary: Summary) -> SummaryRecord {
+        let is_repeated = (self.latest.as_ref()).is_some_and(|it| it.payload == summary.payload);
+        let payload = if is_repeated {
+            StoredPayload::SameAs(self.payload_epoch)
+        } else {
+            self.payload_epoch = summary.epoch;
+            StoredPayload::Inline(summary.payload.clone())
+        };
+        let &mut Summary {
+            epoch, sealed_at, ..
+        } = self.latest.insert(summary);
+        SummaryRecord {
+            epoch,
+            sealed_at,
+            is_time_confirmed: false,
+            payload,
+        }
+    }
+
+    /// Appends `record` and returns its summary.
+    ///
+    /// # Panics
+    ///
+    /// Panics unless `record` is for [`Self::next_epoch`].
+    pub fn append_record(&mut self, record: &SummaryRecord) -> Summary {
+        assert_eq!(
+            record.epoch,
+            self.next_epoch(),
+            "the epoch of a summary must be next_epoch"
+        );
+        let payload = match &record.payload {
+            StoredPayload::Inline(payload) => {
+                self.payload_epoch = record.epoch;
+                payload.clone()
+            }
+            StoredPayload::SameAs(_) => {
+                self.latest
+                    .take()
+                    .expect("epoch 0 has an inline payload")
+                    .payload
+            }
+        };
+        self.latest
+            .insert(Summary {
+                epoch: record.epoch,
+                sealed_at: record.sealed_at,
+                payload,
+            })
+            .clone()
+    }
+}
+
+/// The replicated state. Earlier summaries are read from the log itself.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct MetadataState {
+    pub view: Option<Arc<ClusterView>>,
+    /// Meaningful once there is a `view`.
+    pub history_id: u64,
+    pub summaries: SummaryTail,
+}
+
+/// What a command has added to the state.
+pub enum Change {
+    Initialized,
+    View(Arc<ViewDelta>),
+    Summary(Summary),
+}
+
+impl StateMachine for MetadataState {
+    type Output = Change;
+
+    fn encode_state(&self) -> Vec<u8> {
+        postcard::to_vec(&(STATE_FORMAT_VERSION, self)).expect("the state is serializable")
+    }
+
+    fn decode_state(bytes: &[u8]) -> io::Result<Self> {
+        match bytes.split_first() {
+            Some((&STATE_FORMAT_VERSION, body)) => {
+                postcard::from_bytes(body).map_err(io::Error::other)
+            }
+            // Version 1 has no version field, and starts with the tag of an `Option`.
+            Some((0 | 1, _)) => release_0_1::decode_state(bytes),
+            _ => Err(create_version_error("state", bytes, STATE_FORMAT_VERSION)),
+        }
+    }
+
+    fn apply(&mut self, _index: u64, command: &Bytes) -> io::Result<Change> {
+        Ok(match Command::decode(command)? {
+            Command::Initialize { view, history_id } => {
+                self.history_id = history_id;
+                assert!(
+                    self.view.replace(view).is_none(),
+                    "the view must be initialized only once"
+                );
+                Change::Initialized
+            }
+            Command::ChangeView(delta) => {
+                delta.apply_to(Arc::make_mut(
+                    self.view.as_mut().expect("the view is initialized first"),
+                ));
+                Change::View(delta)
+            }
+            Command::AppendSummary(record) => {
+                Change::Summary(self.summaries.append_record(&record))
+            }
+        })
+    }
+}

@@ -1,0 +1,134 @@
+//! Reads old summaries from the metadata log, where they are sorted by epoch and by time.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use gyre_log::Groups;
+use gyre_service::Epoch;
+use gyre_service::control::Summary;
+
+use super::GROUP;
+use super::state::{Command, MetadataState, StoredPayload, SummaryRecord};
+
+/// The bytes read ahead for a request for nearby epochs.
+const READ_AHEAD_BYTES: u64 = 64 << 10;
+
+/// Epochs further apart are searched for one by one.
+const MAX_READ_AHEAD_DISTANCE: u64 = 16;
+
+/// A cursor over the local replica's log. `None` from any method means that the replica lacks
+/// the entry, and that another node should be asked.
+pub(super) struct SummaryReader<'a> {
+    groups: &'a Groups<MetadataState>,
+    /// The epoch of the last record returned, and the index after the last entry read.
+    cursor: Option<(Epoch, u64)>,
+    read_ahead: VecDeque<SummaryRecord>,
+    last_payload: Option<(Epoch, Bytes)>,
+}
+
+impl<'a> SummaryReader<'a> {
+    pub fn new(groups: &'a Groups<MetadataState>) -> Self {
+        Self {
+            groups,
+            cursor: None,
+            read_ahead: VecDeque::new(),
+            last_payload: None,
+        }
+    }
+
+    /// Returns the summary of `epoch`. Ascending calls for nearby epochs read sequentially.
+    pub fn read_summary(&mut self, epoch: Epoch) -> Option<Summary> {
+        let record = self.read_record(epoch)?;
+        let (payload_epoch, payload) = match (record.payload, self.last_payload.take()) {
+            (StoredPayload::Inline(payload), _) => (epoch, payload),
+            (StoredPayload::SameAs(source), Some((cached, payload))) if cached == source => {
+                (source, payload)
+            }
+            (StoredPayload::SameAs(source), _) => match self.search_epoch(source)?.1.payload {
+                StoredPayload::Inline(payload) => (source, payload),
+                StoredPayload::SameAs(_) => {
+                    panic!("epoch {epoch} refers to epoch {source}, which has no payload")
+                }
+            },
+        };
+        self.last_payload = Some((payload_epoch, payload.clone()));
+        Some(Summary {
+            epoch,
+            sealed_at: record.sealed_at,
+            payload,
+        })
+    }
+
+    /// Returns the first retained epoch sealed after `time`, or `Some(None)` if there is none.
+    pub fn find_epoch_after(&self, time: u64) -> Option<Option<Epoch>> {
+        Some(
+            self.search_records(|record| record.sealed_at > time)?
+                .map(|(_, record)| record.epoch),
+        )
+    }
+
+    /// Returns whether two clocks have confirmed the `sealed_at` of `epoch`.
+    pub fn is_time_confirmed(&self, epoch: Epoch) -> Option<bool> {
+        Some(self.search_epoch(epoch)?.1.is_time_confirmed)
+    }
+
+    /// Returns the index of the first entry that is needed to read `epoch` and all later ones.
+    pub fn find_first_needed_index(&self, epoch: Epoch) -> Option<u64> {
+        let (index, record) = self.search_epoch(epoch)?;
+        match record.payload {
+            StoredPayload::Inline(_) => Some(index),
+            StoredPayload::SameAs(source) => Some(self.search_epoch(source)?.0),
+        }
+    }
+
+    fn read_record(&mut self, epoch: Epoch) -> Option<SummaryRecord> {
+        let cursor = self
+            .cursor
+            .filter(|&(last, _)| last < epoch && epoch - last <= MAX_READ_AHEAD_DISTANCE);
+        let Some((_, mut next_index)) = cursor else {
+            let (index, record) = self.search_epoch(epoch)?;
+            self.cursor = Some((epoch, index + 1));
+            self.read_ahead.clear();
+            return Some(record);
+        };
+        loop {
+            while let Some(record) = self.read_ahead.pop_front() {
+                if record.epoch == epoch {
+                    self.cursor = Some((epoch, next_index));
+                    return Some(record);
+                }
+            }
+            let entries = self
+                .groups
+                .read_entries(GROUP, next_index, READ_AHEAD_BYTES)
+                .ok()?;
+            next_index = entries.last()?.0 + 1;
+            self.read_ahead.extend(
+                entries
+                    .iter()
+                    .filter_map(|(_, command)| decode_record(command)),
+            );
+        }
+    }
+
+    fn search_epoch(&self, epoch: Epoch) -> Option<(u64, SummaryRecord)> {
+        self.search_records(|record| record.epoch >= epoch)?
+            .filter(|(_, record)| record.epoch == epoch)
+    }
+
+    fn search_records(
+        &self,
+        has_reached: impl Fn(&SummaryRecord) -> bool,
+    ) -> Option<Option<(u64, SummaryRecord)>> {
+        let classify = |command: &Bytes| decode_record(command).map(|record| has_reached(&record));
+        let entry = self.groups.search_entries(GROUP, classify).ok()?;
+        Some(entry.and_then(|(index, command)| Some((index, decode_record(&command)?))))
+    }
+}
+
+fn decode_record(command: &[u8]) -> Option<SummaryRecord> {
+    match Command::decode(command).expect("an applied command is decodable") {
+        Command::AppendSummary(record) => Some(record),
+        Command::Initialize { .. } | Command::ChangeView(_) => None,
+    }
+}

@@ -1,0 +1,227 @@
+//! Assembles what a node tells the controller from the reports of its services.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gyre_service::control::{
+    ClusterView, InstanceReport, LogReport, MemoryUsage, NodeReport, StoreReport,
+    StoredCheckpoints, WaitCause, WorkerLoad, WorkerReport, count_epochs,
+};
+use gyre_service::{Epoch, Instant, NodeId, WorkerId};
+
+/// An instance within this many epochs of the last complete one counts as caught up.
+const MAX_CAUGHT_UP_LAG: u64 = 2;
+
+/// An instance that has caught up counts as such until it is more than this many epochs behind.
+const MAX_COPY_LAG: u64 = 20;
+
+/// The shortest interval over which a worker's load is averaged.
+const LOAD_WINDOW: Duration = Duration::from_millis(900);
+
+/// Shorter waits are normal and are not reported.
+const MIN_REPORTED_WAIT: Duration = Duration::from_millis(500);
+
+/// A change of the pending events by about this many is reported without waiting for the timer.
+const PENDING_EVENT_STEP: u64 = 1 << 15;
+
+struct Instance {
+    report: InstanceReport,
+    window_start: (Instant, WorkerReport),
+    /// Whether the instance does anything but wait for epoch 0.
+    has_input: bool,
+}
+
+/// Collects the reports of the local services.
+pub(super) struct Reporter {
+    node: NodeId,
+    incarnation: u64,
+    process_id: u32,
+    next_sequence: u64,
+    instances: BTreeMap<WorkerId, Instance>,
+    stuck_workers: Vec<usize>,
+    is_disk_full: bool,
+    checkpoints: Option<Vec<StoredCheckpoints>>,
+    log: LogReport,
+    memory: Option<MemoryUsage>,
+    reference_time: Option<Duration>,
+    has_significant_change: bool,
+}
+
+impl Reporter {
+    pub fn new(node: NodeId, incarnation: u64, process_id: u32) -> Self {
+        Self {
+            node,
+            incarnation,
+            process_id,
+            next_sequence: 0,
+            instances: BTreeMap::new(),
+            stuck_workers: Vec::new(),
+            is_disk_full: false,
+            checkpoints: None,
+            log: LogReport::default(),
+            memory: None,
+            reference_time: None,
+            has_significant_change: false,
+        }
+    }
+
+    /// Returns whether something has changed since the last report on which the controller may act.
+    pub fn has_significant_change(&self) -> bool {
+        self.has_significant_change
+    }
+
+    pub fn record_worker(
+        &mut self,
+        now: Instant,
+        report: WorkerReport,
+        complete_epoch: Option<Epoch>,
+    ) {
+        let id = WorkerId {
+            generation: report.generation,
+            index: report.worker,
+        };
+        let instance = self.instances.entry(id).or_insert_with(|| {
+            self.has_significant_change = true;
+            Instance {
+                report: InstanceReport::default(),
+                window_start: (now, report.clone()),
+                has_input: false,
+            }
+        });
+        instance.has_input = complete_epoch.is_some()
+            || (report.wait.as_ref()).is_some_and(|wait| wait.cause != WaitCause::Input);
+        let previous = std::mem::take(&mut instance.report);
+        let mut load = previous.load;
+        let elapsed = now - instance.window_start.0;
+        if elapsed >= LOAD_WINDOW {
+            load = WorkerLoad::between(&instance.window_start.1, &report, elapsed);
+            instance.window_start = (now, report.clone());
+        }
+        let lag = count_epochs(complete_epoch).saturating_sub(count_epochs(report.retired_epoch));
+        let is_same_run = previous.generation == report.generation
+            && previous.retired_epoch.is_some()
+            && previous.retired_epoch <= report.retired_epoch;
+        let max_lag = match is_same_run && previous.is_caught_up {
+            true => MAX_COPY_LAG,
+            false => MAX_CAUGHT_UP_LAG,
+        };
+        let is_caught_up = !report.is_restoring
+            && lag <= max_lag
+            && (report.retired_epoch.is_some() || complete_epoch.is_none());
+        let wait = report
+            .wait
+            .filter(|wait| wait.duration >= MIN_REPORTED_WAIT);
+
+        let mut stored_epochs = (self.checkpoints.iter().flatten())
+            .filter(|stored| {
+                stored.worker == report.worker && stored.generation == report.generation
+            })
+            .flat_map(|stored| stored.epochs.iter().map(|&epoch| Some(epoch)));
+        self.has_significant_change |= previous.is_restoring != report.is_restoring
+            || previous.is_caught_up != is_caught_up
+            || previous.has_discarded_batches != report.has_discarded_batches
+            || previous.refusal_reason != report.refusal_reason
+            || previous.wait.is_some() != wait.is_some()
+            || stored_epochs
+                .any(|epoch| previous.retired_epoch < epoch && epoch <= report.retired_epoch);
+        instance.report = InstanceReport {
+            worker: report.worker,
+            generation: report.generation,
+            is_restoring: report.is_restoring,
+            is_caught_up,
+            lag,
+            has_fallen_behind: is_same_run
+                && !is_caught_up
+                && (previous.is_caught_up || previous.has_fallen_behind),
+            has_discarded_batches: report.has_discarded_batches,
+            refusal_reason: report.refusal_reason.clone(),
+            retired_epoch: report.retired_epoch,
+            restored_byte_count: report.restored_byte_count,
+            load,
+            wait,
+        };
+    }
+
+    pub fn record_stuck_workers(&mut self, workers: Vec<usize>) {
+        self.has_significant_change |= workers != self.stuck_workers;
+        self.stuck_workers = workers;
+    }
+
+    pub fn record_store(&mut self, report: StoreReport) {
+        self.is_disk_full = report.is_disk_full;
+        self.has_significant_change = true;
+        self.checkpoints = Some(report.checkpoints);
+    }
+
+    pub fn record_log(&mut self, report: LogReport) {
+        self.has_significant_change |= report.led_partitions != self.log.led_partitions
+            || report.pending_event_count / PENDING_EVENT_STEP
+                != self.log.pending_event_count / PENDING_EVENT_STEP;
+        self.log = report;
+    }
+
+    pub fn record_reference_time(&mut self, duration: Duration) {
+        self.reference_time = Some(duration);
+    }
+
+    /// Returns whether a local worker has received input.
+    pub fn is_computing(&self) -> bool {
+        self.instances.values().any(|instance| instance.has_input)
+    }
+
+    pub fn record_memory(&mut self, usage: MemoryUsage) {
+        let previous = self.memory.replace(usage);
+        self.has_significant_change |= previous.map(MemoryUsage::level) != Some(usage.level());
+    }
+
+    /// Returns the node's current state under a new sequence number.
+    pub fn build_report(
+        &mut self,
+        view: &ClusterView,
+        complete_epoch: Option<Epoch>,
+        unreachable_nodes: Vec<NodeId>,
+    ) -> NodeReport {
+        let workers = view.list_worker_services(self.node);
+        self.instances.retain(|id, _| workers.contains(id));
+        self.has_significant_change = false;
+        self.next_sequence += 1;
+        self.describe_node(view, complete_epoch, unreachable_nodes)
+    }
+
+    /// Returns the node's current state for local use.
+    pub fn describe_node(
+        &self,
+        view: &ClusterView,
+        complete_epoch: Option<Epoch>,
+        unreachable_nodes: Vec<NodeId>,
+    ) -> NodeReport {
+        NodeReport {
+            node: self.node,
+            incarnation: self.incarnation,
+            sequence: self.next_sequence,
+            process_id: self.process_id,
+            software_version: env!("CARGO_PKG_VERSION").to_owned(),
+            committed_checkpoints: view.list_committed_checkpoints(),
+            open_epoch: self.log.open_epoch,
+            backlog_epoch_count: self
+                .log
+                .open_epoch
+                .unwrap_or(0)
+                .saturating_sub(count_epochs(complete_epoch)),
+            instances: self
+                .instances
+                .values()
+                .map(|instance| instance.report.clone())
+                .collect(),
+            pending_event_count: self.log.pending_event_count,
+            disk: self.log.disk,
+            stuck_workers: self.stuck_workers.clone(),
+            is_disk_full: self.is_disk_full,
+            memory: self.memory,
+            reference_time: self.reference_time,
+            checkpoints: self.checkpoints.clone(),
+            led_partitions: self.log.led_partitions.clone(),
+            unreachable_nodes,
+        }
+    }
+}

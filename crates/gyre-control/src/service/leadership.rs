@@ -1,0 +1,316 @@
+//! What the Control service does while its node leads the metadata group.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gyre_log::NotLeader;
+use gyre_service::control::{
+    AdminCommand, ClusterStatus, ClusterView, ControlReply, NodeReport, PeerMessage,
+    SettingsProposal, ViewDelta, send_to_peer,
+};
+use gyre_service::{Fatal, Instant, NodeId, Outbox};
+
+use super::ControlService;
+use crate::cluster_clock::ClusterTime;
+use crate::controller::{Controller, LeaderState};
+use crate::metadata::{Command, SummaryTail};
+use crate::peer_monitor::PeerMonitor;
+use crate::settings_vote::SettingsVote;
+use crate::tree::Tree;
+
+/// Planning takes time proportional to the cluster's size, so a burst of reports shares one step.
+const MIN_PLAN_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The state of one uninterrupted period of leadership.
+pub(super) struct Leadership {
+    term: u64,
+    history_id: u64,
+    controller: Controller,
+    /// The summaries as they will be once all proposals are committed.
+    proposed_summaries: SummaryTail,
+    /// The version of the last view proposed. No other is proposed until it is committed.
+    proposed_view_version: u64,
+    /// The job version in that view. Only its summaries are proposed.
+    job_version: usize,
+    settings_vote: SettingsVote,
+    max_age_checked_at: Instant,
+    planned_at: Instant,
+    next_plan_at: Instant,
+    /// The replica to which the controller wants the leadership transferred.
+    next_leader: Option<NodeId>,
+}
+
+impl Leadership {
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
+    pub fn history_id(&self) -> u64 {
+        self.history_id
+    }
+
+    pub fn record_report(&mut self, now: Instant, report: NodeReport, monitor: &mut PeerMonitor) {
+        if self.controller.is_new_incarnation(&report) {
+            monitor.restart_probe(now, report.node);
+        }
+        if self.controller.record_report(now, report) {
+            self.expedite_plan();
+        }
+    }
+
+    pub fn record_disconnect(&mut self, node: NodeId) {
+        self.controller.record_disconnect(node);
+    }
+
+    pub fn record_proposal(
+        &mut self,
+        node: NodeId,
+        proposal: Arc<SettingsProposal>,
+        expires_at: Instant,
+    ) {
+        self.settings_vote
+            .record_proposal(node, proposal, expires_at);
+        self.expedite_plan();
+    }
+
+    fn expedite_plan(&mut self) {
+        self.next_plan_at = self.next_plan_at.min(self.planned_at + MIN_PLAN_INTERVAL);
+    }
+}
+
+impl ControlService {
+    /// Proposes what is due if this node leads, drives the local replica, and returns the deadline.
+    pub(super) fn poll_metadata_group(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+    ) -> Result<Option<Instant>, Fatal> {
+        if let Some(mut leadership) = self.leadership.take()
+            && self.replica.get_leader_term() == Some(leadership.term)
+            && self.propose_commands(now, &mut leadership, outbox).is_ok()
+        {
+            self.leadership = Some(leadership);
+        }
+        // A restarted replica can wait for a removed member before any view is confirmed.
+        self.replica.adopt_removals(self.feed.view());
+        if self.publisher.is_confirmed() {
+            let next_leader = self
+                .leadership
+                .as_ref()
+                .and_then(|leadership| leadership.next_leader);
+            self.replica.follow_view(self.feed.view(), next_leader);
+        } else {
+            let replicas = &self.feed.view().metadata_replicas[..];
+            self.replica
+                .set_presumed_replicas(self.may_form_group().then_some(replicas));
+        }
+
+        let view_version = self.feed.view().version;
+        for read_id in self.replica.poll(now, &mut self.feed, outbox)? {
+            self.reads.record_reply(read_id, self.feed.position());
+        }
+        self.uplink
+            .record_raft_leader(now, self.replica.get_leader());
+        let term = self.replica.get_leader_term();
+        self.leadership
+            .take_if(|leadership| Some(leadership.term) != term);
+        if let (Some(term), None) = (term, &self.leadership) {
+            self.leadership = self.start_leadership(now, term);
+            self.announce_leadership(now, outbox);
+        }
+        self.is_leader_metric.set(self.leadership.is_some().into());
+
+        let Some(leadership) = &mut self.leadership else {
+            return Ok(self.replica.get_deadline());
+        };
+        if self
+            .commit_latency
+            .record_commit(now, self.feed.position().next_epoch)
+        {
+            tracing::warn!("commits are slow; handing the metadata group over");
+            leadership.controller.request_handover();
+        }
+        let is_view_committed = self.feed.view().version >= leadership.proposed_view_version;
+        let has_command = is_view_committed && self.requests.find_command().is_some();
+        let deadline = match self.feed.view().version != view_version || has_command {
+            true => Some(now),
+            false => is_view_committed.then_some(leadership.next_plan_at),
+        };
+        Ok(deadline
+            .into_iter()
+            .chain(self.replica.get_deadline())
+            .min())
+    }
+
+    fn announce_leadership(&self, now: Instant, outbox: &mut Outbox) {
+        if let Some(root) = self.leadership.as_ref().and(self.get_root(now)) {
+            let tree = Tree::new(self.feed.view());
+            for node in tree.list_top_nodes().filter(|&node| node != root.leader) {
+                send_to_peer(outbox, node, PeerMessage::NewLeader(root));
+            }
+        }
+    }
+
+    /// Returns the cluster's status if this node leads.
+    pub(super) fn build_leader_status(&self, now: Instant) -> Option<ClusterStatus> {
+        let leadership = self.leadership.as_ref()?;
+        Some((leadership.controller).build_status(&self.describe_leader(now, leadership)?))
+    }
+
+    fn describe_leader(&self, now: Instant, leadership: &Leadership) -> Option<LeaderState<'_>> {
+        Some(LeaderState {
+            now,
+            leader: self.context.node_id,
+            view: self.feed.view(),
+            complete_epoch: self.feed.complete_epoch(),
+            next_epoch: leadership.proposed_summaries.next_epoch(),
+            monitor: &self.monitor,
+            metadata_health: self.replica.get_health()?,
+        })
+    }
+
+    /// Returns `None` until the whole log is applied, so that proposals start from its end.
+    fn start_leadership(&mut self, now: Instant, term: u64) -> Option<Leadership> {
+        let state = self.replica.get_settled_state()?;
+        let (history_id, proposed_summaries) = (state.history_id, state.summaries.clone());
+        let Some(proposed_view_version) = state.view.as_ref().map(|view| view.version) else {
+            self.replica
+                .propose(&Command::Initialize {
+                    view: Arc::clone(&self.initial_view),
+                    history_id: self.context.random_seed,
+                })
+                .ok()?;
+            return None;
+        };
+        if proposed_view_version < self.feed.view().version {
+            return None;
+        }
+        tracing::info!(term, "leading the metadata group");
+        self.commit_latency.discard_samples();
+        let (layout, settings) = (Arc::clone(&self.layout), Arc::clone(&self.context.settings));
+        Some(Leadership {
+            term,
+            history_id,
+            controller: Controller::new(
+                now,
+                layout,
+                settings,
+                self.has_cluster_started,
+                self.uplink.get_last_leader(),
+            ),
+            proposed_summaries,
+            proposed_view_version,
+            job_version: self.feed.view().get_current_job_version(),
+            settings_vote: SettingsVote::default(),
+            max_age_checked_at: now,
+            planned_at: now,
+            next_plan_at: now,
+            next_leader: None,
+        })
+    }
+
+    pub(super) fn get_cluster_time(&self, instant: Instant, now: Instant) -> Option<ClusterTime> {
+        (self.cluster_clock).get_time_at(instant, now, &self.context, self.feed.view())
+    }
+
+    fn propose_commands(
+        &mut self,
+        now: Instant,
+        leadership: &mut Leadership,
+        outbox: &mut Outbox,
+    ) -> Result<(), NotLeader> {
+        while let Some(summary) = self
+            .offers
+            .get_summary(leadership.proposed_summaries.next_epoch())
+            && summary.job_version == leadership.job_version
+            && let instant = self.seal_times.find_instant(summary.epoch).unwrap_or(now)
+            && let Some(seal_time) = self.get_cluster_time(instant, now)
+        {
+            let record = leadership
+                .proposed_summaries
+                .build_record(summary, seal_time);
+            leadership.proposed_summaries.append_record(&record);
+            self.commit_latency.record_proposal(now, record.epoch);
+            #[cfg(feature = "planted-bugs")]
+            if gyre_log::planted_bugs::is_planted(gyre_log::planted_bugs::PlantedBug::CompleteEarly)
+            {
+                self.feed.record_summary(gyre_service::control::Summary {
+                    epoch: record.epoch,
+                    sealed_at: record.sealed_at,
+                    payload: summary.payload.clone(),
+                });
+            }
+            self.replica.propose(&Command::AppendSummary(record))?;
+        }
+        if let Some(read_id) = self.reads.start_read(now) {
+            self.replica.request_read(read_id)?;
+        }
+        let view_version = self.feed.view().version;
+        // A newer view comes from a later leader, whose election this replica has yet to learn of.
+        if view_version > leadership.proposed_view_version {
+            return Err(NotLeader);
+        }
+        if view_version == leadership.proposed_view_version
+            && let Some(next_view) = self.plan_next_view(now, leadership, outbox)?
+        {
+            let delta = ViewDelta::between(self.feed.view(), &next_view);
+            self.replica
+                .propose(&Command::ChangeView(Arc::new(delta)))?;
+            leadership.proposed_view_version += 1;
+            leadership.job_version = next_view.get_current_job_version();
+        }
+        Ok(())
+    }
+
+    /// Returns the view that the oldest pending command or else the controller asks for.
+    ///
+    /// A command stays pending until planning it again changes nothing, which proves it committed.
+    fn plan_next_view(
+        &mut self,
+        now: Instant,
+        leadership: &mut Leadership,
+        outbox: &mut Outbox,
+    ) -> Result<Option<ClusterView>, NotLeader> {
+        while let Some((id, command)) = self.requests.find_command() {
+            let state = self.describe_leader(now, leadership).ok_or(NotLeader)?;
+            let result = match leadership.controller.plan_command(&state, command) {
+                Ok((next_view, _)) if next_view != *state.view => return Ok(Some(next_view)),
+                Ok((_, node)) => Ok(ControlReply::Applied {
+                    node,
+                    view: Arc::clone(self.feed.view()),
+                }),
+                Err(error) => Err(error),
+            };
+            self.requests.complete_request(id, result, outbox);
+        }
+        if now < leadership.next_plan_at {
+            return Ok(None);
+        }
+        if let Some(next_view) = leadership.settings_vote.plan_view(now, self.feed.view()) {
+            return Ok(Some(next_view));
+        }
+        let state = self.describe_leader(now, leadership).ok_or(NotLeader)?;
+        if let Some(epoch) = self.poll_expired_epoch(now, &mut leadership.max_age_checked_at)
+            && epoch > state.view.oldest_epoch
+            && let command = AdminCommand::PruneBefore(epoch)
+            && let Ok((next_view, _)) = leadership.controller.plan_command(&state, &command)
+        {
+            return Ok(Some(next_view));
+        }
+        let plan = leadership.controller.plan(&state);
+        self.has_cluster_started |= leadership.controller.has_started();
+        leadership.next_leader = plan.next_leader;
+        leadership.planned_at = now;
+        let interval = self.context.settings.heartbeat_interval;
+        leadership.next_plan_at = now
+            + if plan.probe_targets.is_empty() {
+                interval
+            } else {
+                interval / 4
+            };
+        for node in plan.probe_targets {
+            self.monitor.suspect_node(now, node);
+        }
+        Ok(plan.next_view)
+    }
+}

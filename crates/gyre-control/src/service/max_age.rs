@@ -1,0 +1,46 @@
+//! Pruning by `retention.max_age`, which the metadata leader does.
+
+use std::time::Duration;
+
+use gyre_service::{Epoch, Instant};
+
+use super::ControlService;
+use crate::cluster_clock::ClusterTime;
+
+const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+
+impl ControlService {
+    /// Returns the last epoch that has reached `max_age`, if a check is due since `checked_at`.
+    ///
+    /// Two clocks must confirm both the epoch's `sealed_at` and the present. An epoch with another
+    /// `sealed_at` stays until a later one has expired.
+    pub(super) fn poll_expired_epoch(
+        &self,
+        now: Instant,
+        checked_at: &mut Instant,
+    ) -> Option<Epoch> {
+        let max_age = self.get_max_age()?;
+        if now - *checked_at < (max_age / 10).clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL) {
+            return None;
+        }
+        *checked_at = now;
+        let ClusterTime::Confirmed { earliest, .. } = self.get_cluster_time(now, now)? else {
+            return None;
+        };
+        let time = earliest.checked_sub(max_age.as_millis().try_into().ok()?)?;
+        self.replica.find_confirmed_epoch_at(time)
+    }
+
+    fn get_max_age(&self) -> Option<Duration> {
+        #[cfg(feature = "planted-bugs")]
+        if gyre_log::planted_bugs::is_planted(
+            gyre_log::planted_bugs::PlantedBug::TrustLocalSettings,
+        ) {
+            let values = &self.context.settings.proposal.as_ref()?.stored_values;
+            let value = values.get(gyre_service::control::ClusterSettings::MAX_AGE)?;
+            return humantime::parse_duration(value).ok();
+        }
+        self.feed.view().settings.as_ref()?.get_max_age()
+    }
+}

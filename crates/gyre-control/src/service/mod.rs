@@ -1,0 +1,579 @@
+//! The Control service, which runs on every node.
+
+mod commit_latency;
+mod formation;
+mod history_guard;
+mod leadership;
+mod max_age;
+mod memory_monitor;
+mod preconnect;
+mod publisher;
+mod requests;
+mod settings;
+mod speed_monitor;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use gyre_service::control::{
+    ClusterView, ControlMessage, ControlRequest, Layout, NodeReport, PeerMessage, Root, WaitCause,
+    WorkerReport, build_initial_view, send_to_peer,
+};
+use gyre_service::metrics::Metric;
+use gyre_service::{
+    Address, Fatal, Instant, Message, NodeId, Notice, Outbox, Service, ServiceContext,
+};
+
+use self::commit_latency::CommitLatencyMonitor;
+use self::formation::FormationGuard;
+use self::history_guard::HistoryGuard;
+use self::leadership::Leadership;
+use self::memory_monitor::MemoryMonitor;
+use self::preconnect::PreconnectQueue;
+use self::publisher::Publisher;
+use self::requests::{Origin, Reader, Requests};
+use self::settings::SettingsAdoption;
+use self::speed_monitor::SpeedMonitor;
+use super::cluster_clock::{ClusterClock, answer_clock_request};
+use super::feed::Feed;
+use super::metadata::MetadataReplica;
+use super::node_report::Reporter;
+use super::offers::Offers;
+use super::peer_monitor::PeerMonitor;
+use super::reads::ReadBatcher;
+use super::seal_times::SealTimes;
+use super::tree::{Children, ReadRelay, Uplink, get_min_read_interval};
+use super::view_file::load_view;
+
+/// Client requests fail after this many failure timeouts, which outlasts a change of leader.
+const REQUEST_TIMEOUT_IN_TIMEOUTS: u32 = 4;
+
+/// Connects a node with the metadata group, and runs the controller while the node leads it.
+pub struct ControlService {
+    context: ServiceContext,
+    /// That of the first deployment.
+    layout: Arc<Layout>,
+    /// The first view, which the first leader commits.
+    initial_view: Arc<ClusterView>,
+    feed: Feed,
+    history_guard: HistoryGuard,
+    formation_guard: FormationGuard,
+    publisher: Publisher,
+    settings_adoption: SettingsAdoption,
+    replica: MetadataReplica,
+    leadership: Option<Leadership>,
+    is_leader_metric: Metric,
+    commit_latency: CommitLatencyMonitor,
+    cluster_clock: ClusterClock,
+    seal_times: SealTimes,
+    /// Whether any leader has seen the whole cluster running since this process started.
+    has_cluster_started: bool,
+
+    monitor: PeerMonitor,
+    uplink: Uplink,
+    children: Children,
+    /// The parent and the leader's term under which messages were last sent upward.
+    path: Option<(NodeId, Option<u64>)>,
+
+    reporter: Reporter,
+    memory_monitor: MemoryMonitor,
+    speed_monitor: SpeedMonitor,
+    preconnect_queue: PreconnectQueue,
+    /// The unreachable nodes in the last report.
+    reported_suspects: Vec<NodeId>,
+    /// Reports of this node and its subtree that leave with the next heartbeat.
+    pending_reports: BTreeMap<NodeId, NodeReport>,
+    offers: Offers,
+    reads: ReadBatcher<Reader>,
+    read_relay: ReadRelay,
+    requests: Requests,
+
+    /// The deadline that the last poll returned.
+    deadline: Instant,
+    next_tick_at: Instant,
+    next_heartbeat_at: Instant,
+    next_report_at: Instant,
+}
+
+impl ControlService {
+    /// Opens the node's replica of the metadata group, if it has one, and its last known view.
+    pub fn new(context: ServiceContext) -> Result<Self, Fatal> {
+        let (node, settings) = (context.node_id, &context.settings);
+        let initial_view = Arc::new(build_initial_view(&context.cluster));
+        let stored_view = load_view(&*context.file_system)?;
+        let view = stored_view.map_or_else(|| Arc::clone(&initial_view), Arc::new);
+        let request_timeout = settings.failure_timeout * REQUEST_TIMEOUT_IN_TIMEOUTS;
+        let retry_interval = settings.failure_timeout / 2;
+        let mut reads = ReadBatcher::new(context.random_seed, request_timeout, retry_interval);
+        reads.add_reader(context.clock.now(), Reader::Startup);
+        Ok(Self {
+            layout: Arc::new(Layout::new(&context.cluster)),
+            history_guard: HistoryGuard::open(&context)?,
+            formation_guard: FormationGuard::new(settings),
+            publisher: Publisher::new(&context, &view),
+            replica: MetadataReplica::open(&context, &initial_view)?,
+            leadership: None,
+            settings_adoption: SettingsAdoption::new(context.clock.now()),
+            is_leader_metric: context.metrics.register_gauge(
+                "metadata_leader",
+                "Whether this node leads the metadata group.",
+                &[],
+            ),
+            commit_latency: CommitLatencyMonitor::default(),
+            cluster_clock: ClusterClock::default(),
+            seal_times: SealTimes::default(),
+            has_cluster_started: false,
+            monitor: PeerMonitor::new(node, settings),
+            uplink: Uplink::new(node, settings),
+            children: Children::new(settings),
+            path: None,
+            reporter: Reporter::new(node, context.incarnation, context.process_id),
+            memory_monitor: MemoryMonitor::new(&context),
+            speed_monitor: SpeedMonitor::default(),
+            preconnect_queue: PreconnectQueue::default(),
+            reported_suspects: Vec::new(),
+            pending_reports: BTreeMap::new(),
+            offers: Offers::new(retry_interval),
+            reads,
+            read_relay: ReadRelay::default(),
+            requests: Requests::new(context.random_seed),
+            deadline: Instant::ZERO,
+            next_tick_at: Instant::ZERO,
+            next_heartbeat_at: Instant::ZERO,
+            next_report_at: Instant::ZERO,
+            feed: Feed::new(view),
+            initial_view,
+            context,
+        })
+    }
+
+    fn get_root(&self, now: Instant) -> Option<Root> {
+        match &self.leadership {
+            Some(leadership) => Some(Root {
+                leader: self.context.node_id,
+                term: leadership.term(),
+                history_id: leadership.history_id(),
+                depth: 0,
+                has_started: self.has_cluster_started,
+            }),
+            None => self.uplink.get_root(now),
+        }
+    }
+
+    fn build_ping(&self, stale_view_version: Option<u64>) -> PeerMessage {
+        PeerMessage::Ping {
+            stale_view_version,
+            history_id: self.history_guard.history_id(),
+        }
+    }
+
+    fn handle_peer_message(
+        &mut self,
+        now: Instant,
+        peer: NodeId,
+        message: PeerMessage,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fatal> {
+        if !self.monitor.is_connected(peer) {
+            self.monitor.record_connect(now, peer);
+        }
+        if !self.check_peer_history(now, peer, &message)? {
+            return Ok(());
+        }
+        match message {
+            PeerMessage::Ping {
+                stale_view_version, ..
+            } => {
+                let view = self.feed.view();
+                let is_needed = stale_view_version.is_some_and(|version| version < view.version);
+                let pong = PeerMessage::Pong {
+                    root: self.get_root(now),
+                    view: is_needed.then(|| Arc::clone(view)),
+                    history_id: self.history_guard.history_id(),
+                };
+                send_to_peer(outbox, peer, pong);
+            }
+            PeerMessage::Pong { root, view, .. } => {
+                self.monitor.record_pong(now, peer);
+                self.settings_adoption.has_reached_peer = true;
+                self.uplink.record_root(now, peer, root);
+                if let Some(view) = view {
+                    self.feed.record_view(&view);
+                }
+            }
+            PeerMessage::NewLeader(root) => {
+                if self.history_guard.history_id() == Some(root.history_id) {
+                    self.uplink.record_root(now, peer, Some(root));
+                }
+            }
+            PeerMessage::Heartbeat { position, reports } => {
+                self.children.record_heartbeat(now, peer, position);
+                for report in reports {
+                    self.relay_report(now, report);
+                }
+            }
+            PeerMessage::Update(update) => {
+                if self.uplink.parent() == Some(peer) {
+                    self.uplink.record_root(now, peer, update.root);
+                }
+                self.feed.record_update(update);
+            }
+            PeerMessage::Offer(summaries) => {
+                for summary in summaries {
+                    self.offers.add_summary(now, &self.feed, summary)?;
+                }
+            }
+            PeerMessage::Read {
+                read_id,
+                voter_term: Some(term),
+            } if self.replica.is_read_confirmed_by(peer, term) => {
+                let position = self.feed.position();
+                send_to_peer(outbox, peer, PeerMessage::ReadReply { read_id, position });
+            }
+            PeerMessage::Read { read_id, .. } => self.reads.add_reader(
+                now,
+                Reader::Child {
+                    node: peer,
+                    read_id,
+                },
+            ),
+            PeerMessage::ReadReply { read_id, position } => {
+                self.reads.record_reply(read_id, position);
+                (self.read_relay).record_reply(now, peer, self.reads.has_unanswered_read());
+            }
+            PeerMessage::Request {
+                forward_id,
+                request,
+                next_epoch,
+            } => {
+                // The request must not overtake the first report of a node that has restarted.
+                if matches!(request, ControlRequest::GetStatus) && !self.pending_reports.is_empty()
+                {
+                    self.next_heartbeat_at = now;
+                }
+                self.queue_request(
+                    now,
+                    Origin::Child {
+                        node: peer,
+                        forward_id,
+                    },
+                    request,
+                    next_epoch,
+                );
+            }
+            PeerMessage::Response { forward_id, result } => {
+                self.requests.complete_request(forward_id, result, outbox)
+            }
+            PeerMessage::ProposeSettings(node, proposal) => {
+                self.relay_proposal(now, node, proposal, outbox)
+            }
+            PeerMessage::DeclareLost(node) => {
+                if self.monitor.is_unreachable(now, node) {
+                    self.replica.declare_lost(node);
+                }
+            }
+            PeerMessage::ReadClock(request) => {
+                let reply = answer_clock_request(now, &self.context, request);
+                send_to_peer(outbox, peer, reply);
+            }
+            PeerMessage::ClockReading {
+                request,
+                unix_time_micros,
+            } => (self.cluster_clock).record_reading(
+                now,
+                &self.context,
+                peer,
+                request,
+                unix_time_micros,
+            ),
+            PeerMessage::Raft(message) => self.replica.handle_message(peer, message),
+        }
+        Ok(())
+    }
+
+    fn handle_worker_report(&mut self, now: Instant, report: WorkerReport) {
+        if let Some(wait) = &report.wait
+            && report.generation == self.feed.view().generation
+            && wait.duration >= self.context.settings.failure_timeout / 2
+            && let WaitCause::Neighbors(neighbors) = &wait.cause
+        {
+            for &neighbor in neighbors {
+                self.monitor
+                    .suspect_node(now, self.feed.view().workers[neighbor].primary);
+            }
+        }
+        self.reporter
+            .record_worker(now, report, self.feed.complete_epoch());
+    }
+
+    /// Hands `report` to the local controller, or queues it for the parent.
+    fn relay_report(&mut self, now: Instant, report: NodeReport) {
+        if let Some(leadership) = &mut self.leadership {
+            return leadership.record_report(now, report, &mut self.monitor);
+        }
+        let view = self.feed.view();
+        if report
+            .unreachable_nodes
+            .iter()
+            .any(|&node| view.is_live(node))
+        {
+            self.next_heartbeat_at = now;
+        }
+        self.pending_reports.insert(report.node, report);
+    }
+
+    /// Runs the timers of memory sampling, failure detection and the tree.
+    fn run_tick(&mut self, now: Instant) {
+        if let Some(usage) = self
+            .memory_monitor
+            .sample_usage(now, &self.context, self.feed.view())
+        {
+            self.reporter.record_memory(usage);
+        }
+        self.sample_speed(now);
+        self.children.probe_silent_children(now, &mut self.monitor);
+        for node in self.replica.list_awaited_members() {
+            self.monitor.suspect_node(now, node);
+        }
+        if self.leadership.is_none() {
+            self.uplink
+                .probe_candidates(now, self.feed.view(), &mut self.monitor);
+        }
+        self.next_tick_at = now + self.get_tick_interval();
+    }
+
+    fn get_tick_interval(&self) -> Duration {
+        self.context.settings.heartbeat_interval / 4
+    }
+
+    /// Returns whether to send a heartbeat. It may leave a tick early, which saves a wakeup.
+    fn is_heartbeat_due(&self, now: Instant) -> bool {
+        now + self.get_tick_interval() >= self.next_heartbeat_at
+    }
+
+    /// Returns when a timer needs to run. While all is well, that is only when a neighbor would
+    /// count as silent, and the next message postpones it.
+    fn get_timer_deadline(&self, now: Instant) -> Instant {
+        let parent_deadline = self
+            .leadership
+            .is_none()
+            .then(|| self.uplink.get_silence_deadline());
+        let probe_deadline = self.monitor.has_recent_probe(now).then_some(now);
+        let deadlines = [
+            parent_deadline,
+            probe_deadline,
+            self.children.get_silence_deadline(),
+        ];
+        let read_deadline = self.get_root(now).and(self.reads.get_deadline());
+        (deadlines.into_iter().flatten())
+            .map(|deadline| deadline.max(self.next_tick_at))
+            .chain(read_deadline)
+            .chain(self.read_relay.get_deadline())
+            .fold(self.next_heartbeat_at, Instant::min)
+    }
+
+    /// Builds this node's report if one is due.
+    fn report_state(&mut self, now: Instant) {
+        let suspects = self.monitor.list_unreachable_nodes(now);
+        let is_heartbeat_due = self.is_heartbeat_due(now);
+        let is_due = now >= self.next_report_at || self.reporter.has_significant_change();
+        if (is_due && is_heartbeat_due) || suspects != self.reported_suspects {
+            self.reported_suspects.clone_from(&suspects);
+            // Half a heartbeat early, so that rounding never postpones a report by a whole one.
+            let settings = &self.context.settings;
+            self.next_report_at = now
+                + settings
+                    .failure_timeout
+                    .saturating_sub(settings.heartbeat_interval / 2);
+            let report =
+                self.reporter
+                    .build_report(self.feed.view(), self.feed.complete_epoch(), suspects);
+            self.relay_report(now, report);
+        }
+    }
+
+    /// Repeats everything unanswered if the parent or the leader has changed.
+    fn detect_path_change(&mut self, now: Instant) {
+        let root = self.get_root(now);
+        self.has_cluster_started |= root.is_some_and(|root| root.has_started);
+        let parent = self
+            .leadership
+            .as_ref()
+            .map(|_| self.context.node_id)
+            .or(self.uplink.parent());
+        let path = parent.map(|parent| (parent, root.map(|root| root.term)));
+        if std::mem::replace(&mut self.path, path) != path {
+            (self.next_heartbeat_at, self.next_report_at) = (now, now);
+            self.offers.expedite_retry();
+            self.reads.expedite_retry();
+            self.requests.expedite_retry();
+            self.settings_adoption.next_proposal_at = now;
+        }
+    }
+
+    fn send_upward(&mut self, now: Instant, outbox: &mut Outbox) {
+        let is_heartbeat_due = self.is_heartbeat_due(now);
+        if is_heartbeat_due {
+            self.next_heartbeat_at = now + self.context.settings.heartbeat_interval;
+            let view = self.feed.view();
+            // A view in which this node is the only replica is stale unless the node leads.
+            let replicas = &view.metadata_replicas;
+            if self.leadership.is_some()
+                || replicas.len() > 1 && replicas.contains(&self.context.node_id)
+            {
+                (self.cluster_clock).sample_peers(now, &self.context, view, outbox);
+            }
+        }
+        let Some(parent) = self.uplink.parent().filter(|_| self.leadership.is_none()) else {
+            return;
+        };
+        let root = self.uplink.get_root(now);
+        if is_heartbeat_due {
+            // Without a path to the leader, reports could only circulate and grow stale.
+            let reports = std::mem::take(&mut self.pending_reports)
+                .into_values()
+                .filter(|_| root.is_some())
+                .collect();
+            send_to_peer(
+                outbox,
+                parent,
+                PeerMessage::Heartbeat {
+                    position: self.feed.position(),
+                    reports,
+                },
+            );
+        }
+        let Some(root) = root else {
+            return;
+        };
+        let summaries = self.offers.take_unsent(now);
+        if !summaries.is_empty() {
+            send_to_peer(outbox, parent, PeerMessage::Offer(summaries));
+        }
+        if let Some(read_id) = self.reads.start_read(now) {
+            let (view, node) = (self.feed.view(), self.context.node_id);
+            let target = match parent == root.leader {
+                true => self.read_relay.route_read(now, view, node, parent),
+                false => parent,
+            };
+            let read = PeerMessage::Read {
+                read_id,
+                voter_term: self.replica.get_voter_term(),
+            };
+            send_to_peer(outbox, target, read);
+        }
+        self.requests
+            .forward_requests(now, parent, self.context.settings.failure_timeout, outbox);
+    }
+}
+
+impl Service for ControlService {
+    fn handle_message(
+        &mut self,
+        now: Instant,
+        from: Address,
+        message: Message,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fatal> {
+        let Message::Control(message) = message else {
+            tracing::warn!(%from, ?message, "ignoring a message that is not for the control service");
+            return Ok(());
+        };
+        match message {
+            ControlMessage::Request {
+                request_id,
+                request,
+            } => self.handle_client_request(now, from, request_id, request),
+            ControlMessage::OfferSummary(summary) => {
+                self.offers.add_summary(now, &self.feed, summary)?
+            }
+            ControlMessage::Sealed {
+                epoch,
+                since_origin,
+            } => (self.seal_times).record_seal(epoch, Instant::from_origin(since_origin)),
+            ControlMessage::WorkerReport(report) => self.handle_worker_report(now, report),
+            ControlMessage::StuckWorkers(workers) => self.reporter.record_stuck_workers(workers),
+            ControlMessage::StoreReport(report) => self.reporter.record_store(report),
+            ControlMessage::LogReport(report) => self.reporter.record_log(report),
+            ControlMessage::Peer(message) => {
+                self.handle_peer_message(now, from.node, message, outbox)?
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_notice(
+        &mut self,
+        now: Instant,
+        notice: Notice,
+        _outbox: &mut Outbox,
+    ) -> Result<(), Fatal> {
+        match notice {
+            Notice::PeerConnected(node) => self.monitor.record_connect(now, node),
+            Notice::PeerDisconnected(node) => {
+                self.monitor.record_disconnect(now, node);
+                self.uplink.record_disconnect(node);
+                self.children.record_disconnect(node);
+                self.replica.record_disconnect(node);
+                if let Some(leadership) = &mut self.leadership {
+                    leadership.record_disconnect(node);
+                }
+                self.next_tick_at = self.next_tick_at.min(now);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn poll(&mut self, now: Instant, outbox: &mut Outbox) -> Result<Option<Instant>, Fatal> {
+        let pause = now - self.deadline;
+        if pause >= self.get_tick_interval() {
+            self.monitor.discount_pause(now, pause);
+        }
+        self.uplink.record_view(self.feed.view());
+        let min_read_interval = get_min_read_interval(self.feed.view(), self.context.node_id);
+        self.reads.set_min_interval(min_read_interval);
+        if self.read_relay.bypass_overdue_relay(now) {
+            self.reads.expedite_retry();
+        }
+        if now >= self.next_tick_at {
+            self.run_tick(now);
+        }
+        self.report_state(now);
+        let replica_deadline = self.poll_metadata_group(now, outbox)?;
+        let next_epoch = self.feed.position().next_epoch;
+        self.offers.discard_announced(now, next_epoch);
+        self.seal_times.discard_announced(next_epoch);
+
+        let root = self.get_root(now);
+        if let Some(root) = root {
+            self.history_guard
+                .check_history(&self.context, root.history_id)?;
+        }
+        self.children.send_updates(now, &self.feed, root, outbox);
+        self.answer_readers(now, outbox);
+        self.adopt_settings(now)?;
+        self.publisher
+            .publish_changes(&self.context, &self.feed, outbox)?;
+        self.answer_requests(now, outbox);
+        self.preconnect_to_peer(now, outbox);
+
+        self.detect_path_change(now);
+        self.report_state(now);
+        self.send_upward(now, outbox);
+        self.propose_settings(now, outbox);
+        let ping = self.build_ping(root.is_none().then(|| self.feed.view().version));
+        self.send_formation_pings(now, &ping, outbox);
+        self.monitor
+            .send_pings(now, self.feed.view(), &ping, outbox);
+
+        self.deadline = replica_deadline
+            .into_iter()
+            .fold(self.get_timer_deadline(now), Instant::min)
+            .max(now);
+        Ok(Some(self.deadline))
+    }
+}

@@ -1,0 +1,344 @@
+//! Answers client requests from the local feed, the local replica or the leader.
+//!
+//! A request that a node cannot answer goes to its parent, which does the same. So requests take
+//! the path that is known to work, and cached answers never reach the leader.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gyre_service::control::{
+    AdminCommand, ControlError, ControlReply, ControlRequest, ControlResult,
+    MAX_SUMMARIES_PER_REPLY, PeerMessage, Summary, send_to_peer,
+};
+use gyre_service::{Address, Epoch, Instant, NodeId, Outbox, RequestId};
+
+use super::{ControlService, REQUEST_TIMEOUT_IN_TIMEOUTS};
+use crate::controller::build_local_status;
+
+/// Where the answer to a request goes.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Origin {
+    Client {
+        address: Address,
+        request_id: RequestId,
+    },
+    Child {
+        node: NodeId,
+        forward_id: u64,
+    },
+}
+
+impl Origin {
+    fn send_result(self, result: ControlResult, outbox: &mut Outbox) {
+        match self {
+            Self::Client {
+                address,
+                request_id,
+            } => outbox.reply(address, request_id, result),
+            Self::Child { node, forward_id } => {
+                send_to_peer(outbox, node, PeerMessage::Response { forward_id, result })
+            }
+        }
+    }
+}
+
+/// Who waits for a linearizable read.
+pub(super) enum Reader {
+    /// The service itself, before it publishes its first view.
+    Startup,
+    Client {
+        origin: Origin,
+        request: ControlRequest,
+    },
+    Child {
+        node: NodeId,
+        read_id: u64,
+    },
+}
+
+struct PendingRequest {
+    origin: Origin,
+    request: ControlRequest,
+    /// The answer must cover the epochs before this one.
+    next_epoch: Epoch,
+    received_at: Instant,
+    forwarded_at: Option<Instant>,
+    /// When a removal that has no leader to go to is next sent to the replicas themselves.
+    next_override_at: Instant,
+}
+
+/// The requests that have not been answered, in order of arrival.
+pub(super) struct Requests {
+    next_id: u64,
+    pending: BTreeMap<u64, PendingRequest>,
+}
+
+impl Requests {
+    /// `random_seed` keeps a response to an earlier process from matching a request of this one.
+    pub fn new(random_seed: u64) -> Self {
+        Self {
+            next_id: random_seed / 2,
+            pending: BTreeMap::new(),
+        }
+    }
+
+    pub fn complete_request(&mut self, id: u64, result: ControlResult, outbox: &mut Outbox) {
+        if let Some(pending) = self.pending.remove(&id) {
+            pending.origin.send_result(result, outbox);
+        }
+    }
+
+    /// Returns the oldest pending command with its request's id.
+    pub fn find_command(&self) -> Option<(u64, &AdminCommand)> {
+        self.pending
+            .iter()
+            .find_map(|(&id, pending)| match &pending.request {
+                ControlRequest::Administer(command) => Some((id, command)),
+                _ => None,
+            })
+    }
+
+    pub fn expedite_retry(&mut self) {
+        self.pending
+            .values_mut()
+            .for_each(|pending| pending.forwarded_at = None);
+    }
+
+    /// Sends `parent` the requests that it has not been sent within `retry_interval`.
+    pub fn forward_requests(
+        &mut self,
+        now: Instant,
+        parent: NodeId,
+        retry_interval: Duration,
+        outbox: &mut Outbox,
+    ) {
+        for (&forward_id, pending) in &mut self.pending {
+            // Another node's settings say nothing about what this one has adopted.
+            if pending.request != ControlRequest::GetSettings
+                && pending
+                    .forwarded_at
+                    .is_none_or(|at| now - at >= retry_interval)
+            {
+                pending.forwarded_at = Some(now);
+                let (request, next_epoch) = (pending.request.clone(), pending.next_epoch);
+                send_to_peer(
+                    outbox,
+                    parent,
+                    PeerMessage::Request {
+                        forward_id,
+                        request,
+                        next_epoch,
+                    },
+                );
+            }
+        }
+    }
+}
+
+impl ControlService {
+    pub(super) fn handle_client_request(
+        &mut self,
+        now: Instant,
+        address: Address,
+        request_id: RequestId,
+        request: ControlRequest,
+    ) {
+        let origin = Origin::Client {
+            address,
+            request_id,
+        };
+        match request {
+            ControlRequest::GetLatest { allow_stale: false }
+            | ControlRequest::GetSummaryAt { .. } => {
+                self.reads
+                    .add_reader(now, Reader::Client { origin, request });
+            }
+            _ => self.queue_request(now, origin, request, self.feed.position().next_epoch),
+        }
+    }
+
+    pub(super) fn queue_request(
+        &mut self,
+        now: Instant,
+        origin: Origin,
+        request: ControlRequest,
+        next_epoch: Epoch,
+    ) {
+        let pending = PendingRequest {
+            origin,
+            request,
+            next_epoch,
+            received_at: now,
+            forwarded_at: None,
+            next_override_at: now,
+        };
+        self.requests.pending.insert(self.requests.next_id, pending);
+        self.requests.next_id += 1;
+    }
+
+    /// Serves the readers whose read has been confirmed, and fails those that have timed out.
+    pub(super) fn answer_readers(&mut self, now: Instant, outbox: &mut Outbox) {
+        let position = self.feed.position();
+        while let Some(reader) = self.reads.pop_ready_reader(position) {
+            match reader {
+                Reader::Startup => self.publisher.confirm_feed(),
+                Reader::Client { origin, request } => {
+                    self.queue_request(now, origin, request, position.next_epoch)
+                }
+                Reader::Child { node, read_id } => {
+                    send_to_peer(outbox, node, PeerMessage::ReadReply { read_id, position })
+                }
+            }
+        }
+        while let Some(reader) = self.reads.pop_expired_reader(now) {
+            match reader {
+                Reader::Startup => self.reads.add_reader(now, Reader::Startup),
+                Reader::Client { origin, .. } => {
+                    origin.send_result(Err(self.describe_timeout()), outbox)
+                }
+                Reader::Child { .. } => {}
+            }
+        }
+    }
+
+    /// Answers the pending requests that this node can answer or that have timed out.
+    pub(super) fn answer_requests(&mut self, now: Instant, outbox: &mut Outbox) {
+        let timeout = self.context.settings.failure_timeout * REQUEST_TIMEOUT_IN_TIMEOUTS;
+        for (id, mut pending) in std::mem::take(&mut self.requests.pending) {
+            match self.try_answer(now, &mut pending, outbox) {
+                Some(result) => pending.origin.send_result(result, outbox),
+                None if now - pending.received_at < timeout => {
+                    drop(self.requests.pending.insert(id, pending))
+                }
+                None => pending
+                    .origin
+                    .send_result(Err(self.describe_timeout()), outbox),
+            }
+        }
+    }
+
+    fn describe_timeout(&self) -> ControlError {
+        let timeout = self.context.settings.failure_timeout * REQUEST_TIMEOUT_IN_TIMEOUTS;
+        ControlError::Unavailable(format!(
+            "node {} got no answer from a leader within {timeout:?}",
+            self.context.node_id
+        ))
+    }
+
+    fn try_answer(
+        &self,
+        now: Instant,
+        pending: &mut PendingRequest,
+        outbox: &mut Outbox,
+    ) -> Option<ControlResult> {
+        let oldest_epoch = self.feed.view().oldest_epoch;
+        let is_feed_current = self.feed.position().next_epoch >= pending.next_epoch;
+        match pending.request {
+            ControlRequest::GetLatest { .. } => Some(Ok(ControlReply::Latest(
+                self.feed.latest_summary().cloned(),
+            ))),
+            ControlRequest::GetSummaries { step: 0, .. } => Some(Err(ControlError::Invalid(
+                "step must be at least 1, got 0".to_owned(),
+            ))),
+            ControlRequest::GetSummaries { from, .. }
+                if from < self.feed.view().get_first_stored_epoch() =>
+            {
+                Some(Err(ControlError::Pruned {
+                    epoch: from,
+                    oldest_epoch,
+                }))
+            }
+            ControlRequest::GetSummaries { from, to, step } => {
+                let epochs = std::iter::successors(Some(from), |epoch| epoch.checked_add(step));
+                let epochs = epochs.take_while(|&epoch| epoch <= to && epoch < pending.next_epoch);
+                let summaries =
+                    self.collect_summaries(epochs.take(MAX_SUMMARIES_PER_REPLY).collect());
+                summaries.map(|summaries| Ok(ControlReply::Summaries(summaries)))
+            }
+            ControlRequest::GetSummaryAt { time } => {
+                match self.feed.find_summary_at(time).filter(|_| is_feed_current) {
+                    Some(summary) if summary.epoch >= oldest_epoch => {
+                        Some(Ok(ControlReply::Summaries(vec![summary.clone()])))
+                    }
+                    _ => self
+                        .replica
+                        .find_summary_at(time, oldest_epoch..pending.next_epoch)
+                        .map(|summary| match summary {
+                            None if oldest_epoch > 0 => Err(ControlError::Pruned {
+                                epoch: oldest_epoch - 1,
+                                oldest_epoch,
+                            }),
+                            summary => Ok(ControlReply::Summaries(Vec::from_iter(summary))),
+                        }),
+                }
+            }
+            ControlRequest::GetSettings => self.try_describe_settings(now).map(Ok),
+            ControlRequest::GetStatus => self.try_build_status(now, pending).map(Ok),
+            ControlRequest::Administer(ref command) if self.get_root(now).is_none() => {
+                // The group may be waiting for this very member, as it does after a restart.
+                if now >= pending.next_override_at
+                    && let Some(node) = self.find_removed_node(command)
+                {
+                    pending.next_override_at = now + self.context.settings.failure_timeout / 2;
+                    for &replica in &self.feed.view().metadata_replicas {
+                        send_to_peer(outbox, replica, PeerMessage::DeclareLost(node));
+                    }
+                }
+                None
+            }
+            ControlRequest::Administer(_) => None,
+        }
+    }
+
+    /// Returns the member that `command` removes, or whose address it gives to a new node.
+    fn find_removed_node(&self, command: &AdminCommand) -> Option<NodeId> {
+        match command {
+            AdminCommand::Remove(node) => Some(*node),
+            AdminCommand::Join {
+                peer_address,
+                join_token,
+                ..
+            } => {
+                let mut members = self.feed.view().nodes.iter();
+                let (&node, _) = members.rfind(|(_, info)| {
+                    info.peer_address == *peer_address && info.join_token != Some(*join_token)
+                })?;
+                Some(node)
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the summaries of `epochs`, or `None` if this node lacks one of them.
+    fn collect_summaries(&self, epochs: Vec<Epoch>) -> Option<Vec<Summary>> {
+        let cached: Option<_> = epochs
+            .iter()
+            .map(|&epoch| self.feed.get_summary(epoch).cloned())
+            .collect();
+        cached.or_else(|| self.replica.read_summaries(&epochs))
+    }
+
+    /// Returns the leader's status, or the local one if the leader does not answer a client soon.
+    fn try_build_status(&self, now: Instant, pending: &PendingRequest) -> Option<ControlReply> {
+        let is_overdue = self.get_root(now).is_none()
+            || now - pending.received_at >= self.context.settings.failure_timeout;
+        let status = self.build_leader_status(now).or_else(|| {
+            is_overdue.then(|| {
+                let (view, complete_epoch) = (self.feed.view(), self.feed.complete_epoch());
+                let report = self
+                    .reporter
+                    .describe_node(view, complete_epoch, Vec::new());
+                build_local_status(
+                    now,
+                    &self.context.settings,
+                    &self.layout.with_deployment(view),
+                    view,
+                    complete_epoch,
+                    report,
+                    &self.monitor,
+                )
+            })
+        })?;
+        Some(ControlReply::Status(Box::new(status)))
+    }
+}

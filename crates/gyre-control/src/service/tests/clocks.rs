@@ -1,0 +1,144 @@
+//! Scenarios in which one wall clock is wrong.
+
+use std::time::Duration;
+
+use gyre_service::control::{ControlReply, NodeState, Summary};
+use gyre_service::{Epoch, NodeId};
+
+use super::network::{Network, build_summary};
+use super::settings::start_network;
+use super::{LATEST, restart_cluster};
+use crate::cluster_clock::ClusterClock;
+use crate::metadata::Command;
+
+const MONTH_SECONDS: i64 = 30 * 86_400;
+
+/// The round trip of the simulated network, which bounds the error of a clock reading.
+const ROUND_TRIP_MILLIS: u64 = 2;
+
+/// Seals `epoch` now unless it is sealed, completes it, and returns its `sealed_at`.
+fn complete_epoch(network: &mut Network, epoch: Epoch) -> u64 {
+    let node = *network.processes.keys().next().unwrap();
+    let summary = Summary {
+        sealed_at: network.get_true_time(),
+        ..build_summary(epoch, 1)
+    };
+    network.offer_summary(node, summary);
+    network.run_until_announced(epoch);
+    match network.call(node, LATEST) {
+        Ok(ControlReply::Latest(Some(summary))) => summary.sealed_at,
+        reply => panic!("expected a summary, got {reply:?}"),
+    }
+}
+
+#[track_caller]
+fn assert_sealed_at_true_time(network: &mut Network, epoch: Epoch) {
+    let expected_time = network.get_true_time();
+    let sealed_at = complete_epoch(network, epoch);
+    assert!(
+        sealed_at.abs_diff(expected_time) <= ROUND_TRIP_MILLIS,
+        "epoch {epoch} has sealed_at {sealed_at}, expected {expected_time}"
+    );
+}
+
+/// Returns each of three nodes with each direction of error.
+fn list_clock_faults() -> impl Iterator<Item = (NodeId, i64)> {
+    (0..3).flat_map(|node| [-MONTH_SECONDS, MONTH_SECONDS].map(|error| (NodeId(node), error)))
+}
+
+#[test]
+fn one_wrong_clock_does_not_affect_sealed_at() {
+    for (node, error_seconds) in list_clock_faults() {
+        let mut network = Network::start(3);
+        network.set_clock_error(node, error_seconds);
+        assert_sealed_at_true_time(&mut network, 1);
+        network.run_for(Duration::from_secs(3));
+        assert_sealed_at_true_time(&mut network, 2);
+
+        restart_cluster(&mut network);
+        assert_sealed_at_true_time(&mut network, 3);
+
+        // The two remaining clocks disagree.
+        network.run_for(Duration::from_secs(1));
+        network.cut_power(NodeId((node.0 + 1) % 3));
+        network.run_for(Duration::from_secs(20));
+        assert_sealed_at_true_time(&mut network, 4);
+    }
+}
+
+#[test]
+fn new_leader_knows_when_an_incomplete_epoch_was_sealed() {
+    let mut network = Network::start(3);
+    let expected_time = network.get_true_time();
+    network.seal_epoch(2, expected_time);
+    network.cut_power(network.find_leader().unwrap());
+    network.run_for(Duration::from_secs(10));
+    for epoch in [1, 2] {
+        assert_eq!(complete_epoch(&mut network, epoch), expected_time);
+    }
+}
+
+#[test]
+fn local_clock_alone_gives_no_time_although_the_other_replicas_are_marked_down() {
+    let network = Network::start(3);
+    let mut view = network.get_view(NodeId(0)).clone();
+    (view.nodes.values_mut().skip(1)).for_each(|node| node.state = NodeState::Down);
+    let context = &network.processes[&NodeId(0)].service.context;
+    let time = ClusterClock::default().get_time_at(network.now, network.now, context, &view);
+    assert_eq!(time, None);
+}
+
+fn get_oldest_epoch(network: &Network) -> Epoch {
+    network.get_view(NodeId(0)).oldest_epoch
+}
+
+/// Completes `epoch`, and expects the earlier ones to be pruned when it is 20 s old and no sooner.
+#[track_caller]
+fn assert_pruned_on_time(network: &mut Network, epoch: Epoch) {
+    complete_epoch(network, epoch);
+    network.run_for(Duration::from_secs(19));
+    assert_eq!(get_oldest_epoch(network), 0);
+    network.run_for(Duration::from_secs(4));
+    assert_eq!(get_oldest_epoch(network), epoch);
+}
+
+#[test]
+fn one_wrong_clock_does_not_affect_max_age() {
+    for (node, error_seconds) in list_clock_faults() {
+        let mut network = start_network(3, "20s");
+        network.set_clock_error(node, error_seconds);
+        assert_pruned_on_time(&mut network, 1);
+    }
+}
+
+#[test]
+fn two_clocks_that_disagree_delete_nothing() {
+    for (node, error_seconds) in list_clock_faults().take(4) {
+        let mut network = start_network(2, "20s");
+        complete_epoch(&mut network, 1);
+        network.set_clock_error(node, error_seconds);
+        restart_cluster(&mut network);
+        network.run_for(Duration::from_secs(30));
+        assert!(complete_epoch(&mut network, 2) <= network.get_true_time());
+        network.run_for(Duration::from_secs(3));
+        assert_eq!(get_oldest_epoch(&network), 0);
+
+        // The `sealed_at` of epoch 2 may be too early, like any that release 0.1.0 stored.
+        network.set_clock_error(node, 0);
+        network.run_for(Duration::from_secs(10));
+        assert!(get_oldest_epoch(&network) < 2);
+        complete_epoch(&mut network, 3);
+        network.run_for(Duration::from_secs(23));
+        assert_eq!(get_oldest_epoch(&network), 3);
+    }
+}
+
+#[test]
+fn sealed_at_of_release_0_1_is_not_confirmed() {
+    let (version, variant, epoch, sealed_at, same_as_epoch_0) = (4u8, 2u8, 1u64, 5u64, (1u8, 0u64));
+    let bytes = postcard::to_vec(&(version, variant, epoch, sealed_at, same_as_epoch_0)).unwrap();
+    let Ok(Command::AppendSummary(record)) = Command::decode(&bytes) else {
+        panic!("expected a summary record");
+    };
+    assert_eq!((record.sealed_at, record.is_time_confirmed), (5, false));
+}

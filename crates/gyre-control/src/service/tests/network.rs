@@ -1,0 +1,398 @@
+//! Runs Control services alone, in virtual time, on a network with a fixed delay.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use gyre_service::control::{
+    AdminCommand, ClusterView, ControlMessage, ControlReply, ControlRequest, ControlResult,
+    SettingsProposal, Summary, SummaryOffer,
+};
+use gyre_service::testing::build_cluster;
+use gyre_service::{
+    Address, Clock, ClusterConfig, Epoch, Fatal, Instant, Message, NodeId, Notice, Outbox, Output,
+    Reply, RequestId, Service, ServiceContext, ServiceId, Settings,
+};
+use gyre_storage::SimulatedFileSystem;
+
+use crate::{ControlService, save_view};
+
+/// The true time at which a network starts, in milliseconds since the Unix epoch.
+pub const START_TIME: u64 = 1_800_000_000_000;
+
+const DELAY: Duration = Duration::from_millis(1);
+
+/// Both clocks as of the start of the process. Services get the present as a parameter, and use only
+/// the difference between the two.
+struct StartClock {
+    started_at: Instant,
+    error_micros: Arc<AtomicI64>,
+}
+
+impl Clock for StartClock {
+    fn now(&self) -> Instant {
+        Instant::ZERO
+    }
+
+    fn unix_time_micros(&self) -> u64 {
+        (START_TIME * 1000 + self.started_at.since_origin().as_micros() as u64)
+            .saturating_add_signed(self.error_micros.load(Ordering::Relaxed))
+    }
+}
+
+pub struct Process {
+    pub service: ControlService,
+    started_at: Instant,
+    deadline: Instant,
+    pub view: Option<Arc<ClusterView>>,
+    pub complete_epoch: Option<Epoch>,
+    /// The socket writes and reads, counted as one per peer and poll.
+    pub packet_count: usize,
+}
+
+pub struct Network {
+    pub now: Instant,
+    pub processes: BTreeMap<NodeId, Process>,
+    pub disks: BTreeMap<NodeId, SimulatedFileSystem>,
+    /// Messages from the first node to the second are dropped silently.
+    pub blocked_links: BTreeSet<(NodeId, NodeId)>,
+    /// Whether a message to a stopped node causes a disconnect notice, as a killed process does.
+    pub refuses_connections: bool,
+    /// What each node proposes from its next start on.
+    pub proposals: BTreeMap<NodeId, Arc<SettingsProposal>>,
+    clock_errors: BTreeMap<NodeId, Arc<AtomicI64>>,
+    /// Nodes that may stop with an error, each with that error once it has.
+    pub expected_failures: BTreeMap<NodeId, Option<String>>,
+    cluster: Arc<ClusterConfig>,
+    in_flight: VecDeque<(NodeId, NodeId, Vec<u8>)>,
+    pub replies: BTreeMap<RequestId, ControlResult>,
+    next_id: u64,
+}
+
+/// Returns a summary whose payload changes every `run_length` epochs.
+pub fn build_summary(epoch: Epoch, run_length: u64) -> Summary {
+    let payload = Bytes::from(format!("{:0>500}", epoch / run_length));
+    Summary {
+        epoch,
+        sealed_at: START_TIME + 1000 + epoch * 100,
+        payload,
+    }
+}
+
+impl Network {
+    /// Starts `node_count` nodes with one worker each and completes epoch 0.
+    pub fn start(node_count: u32) -> Self {
+        let mut network = Self {
+            now: Instant::ZERO,
+            processes: BTreeMap::new(),
+            disks: BTreeMap::new(),
+            blocked_links: BTreeSet::new(),
+            refuses_connections: false,
+            proposals: BTreeMap::new(),
+            expected_failures: BTreeMap::new(),
+            clock_errors: BTreeMap::new(),
+            cluster: Arc::new(build_cluster(node_count, 0, node_count as usize)),
+            in_flight: VecDeque::new(),
+            replies: BTreeMap::new(),
+            next_id: 0,
+        };
+        (0..node_count).for_each(|node| network.start_node(NodeId(node)));
+        network.offer_summary(NodeId(0), build_summary(0, 1));
+        network.run_until_announced(0);
+        network.run_for(Duration::from_secs(2));
+        network
+    }
+
+    pub fn start_node(&mut self, node: NodeId) {
+        self.next_id += 1;
+        let disk = self
+            .disks
+            .entry(node)
+            .or_insert_with(|| SimulatedFileSystem::new(node.0.into()));
+        let context = ServiceContext {
+            node_id: node,
+            incarnation: self.next_id,
+            random_seed: self.next_id << 32,
+            cluster: Arc::clone(&self.cluster),
+            settings: Arc::new(Settings {
+                proposal: self.proposals.get(&node).cloned(),
+                ..Settings::default()
+            }),
+            file_system: Arc::new(disk.clone()),
+            clock: Arc::new(StartClock {
+                started_at: self.now,
+                error_micros: Arc::clone(self.clock_errors.entry(node).or_default()),
+            }),
+            archive: None,
+            directory_marker: None,
+            measure_memory: || None,
+            process_id: 1,
+            metrics: Arc::default(),
+        };
+        let service = ControlService::new(context).unwrap();
+        let process = Process {
+            service,
+            started_at: self.now,
+            deadline: Instant::ZERO,
+            view: None,
+            complete_epoch: None,
+            packet_count: 0,
+        };
+        self.processes.insert(node, process);
+    }
+
+    /// Joins a node with `peer_address` through `member`, starts it, and returns its id.
+    pub fn join_node(&mut self, member: NodeId, peer_address: &str) -> NodeId {
+        let join = AdminCommand::Join {
+            join_token: self.next_id,
+            peer_address: peer_address.to_owned(),
+            http_address: String::new(),
+            is_spare: false,
+            zone: None,
+        };
+        let result = self.call(member, ControlRequest::Administer(join));
+        let Ok(ControlReply::Applied {
+            node: Some(node),
+            view,
+        }) = result
+        else {
+            panic!("the join must succeed, got {result:?}");
+        };
+        let disk = SimulatedFileSystem::new(0);
+        save_view(&disk, &view).unwrap();
+        self.disks.insert(node, disk);
+        self.start_node(node);
+        node
+    }
+
+    pub fn cut_power(&mut self, node: NodeId) {
+        self.processes.remove(&node);
+        self.disks[&node].lose_power();
+    }
+
+    pub fn isolate_node(&mut self, node: NodeId) {
+        let others = self.disks.keys().filter(|&&other| other != node);
+        self.blocked_links
+            .extend(others.flat_map(|&other| [(node, other), (other, node)]));
+    }
+
+    pub fn find_leader(&self) -> Option<NodeId> {
+        self.processes
+            .iter()
+            .find(|(_, process)| process.service.leadership.is_some())
+            .map(|(&node, _)| node)
+    }
+
+    pub fn get_view(&self, node: NodeId) -> &ClusterView {
+        self.processes[&node]
+            .view
+            .as_ref()
+            .expect("the node has published a view")
+    }
+
+    /// Returns the true time, in milliseconds since the Unix epoch.
+    pub fn get_true_time(&self) -> u64 {
+        START_TIME + self.now.since_origin().as_millis() as u64
+    }
+
+    /// Sets the wall clock of `node` ahead of the true time by `error_seconds`.
+    pub fn set_clock_error(&mut self, node: NodeId, error_seconds: i64) {
+        self.clock_errors[&node].store(error_seconds * 1_000_000, Ordering::Relaxed);
+    }
+
+    /// Tells the metadata replicas that `epoch` was sealed at the true time `sealed_at`.
+    pub fn seal_epoch(&mut self, epoch: Epoch, sealed_at: u64) {
+        let instant = Instant::from_origin(Duration::from_millis(sealed_at - START_TIME));
+        for (node, process) in &mut self.processes {
+            let service = &mut process.service;
+            if service.feed.view().metadata_replicas.contains(node) {
+                let local_instant = Instant::from_origin(instant - process.started_at);
+                service.seal_times.record_seal(epoch, local_instant);
+            }
+        }
+    }
+
+    /// Seals the epoch of `summary`, unless it is sealed, and offers its payload to `node`.
+    pub fn offer_summary(&mut self, node: NodeId, summary: Summary) {
+        self.seal_epoch(summary.epoch, summary.sealed_at);
+        let Summary { epoch, payload, .. } = summary;
+        let message = ControlMessage::OfferSummary(SummaryOffer {
+            job_version: 0,
+            epoch,
+            payload,
+        })
+        .into();
+        self.run_process(
+            node,
+            vec![(Address::worker(node, 0, 0), message)],
+            Vec::new(),
+        );
+    }
+
+    /// Sends `request` to `node`. Its result will appear in `replies`.
+    pub fn send_request(&mut self, node: NodeId, request: ControlRequest) -> RequestId {
+        self.next_id += 1;
+        let request_id = RequestId(self.next_id);
+        let message = ControlMessage::Request {
+            request_id,
+            request,
+        }
+        .into();
+        self.run_process(node, vec![(Address::gateway(node), message)], Vec::new());
+        request_id
+    }
+
+    /// Sends `request` to `node` and runs until it answers.
+    pub fn call(&mut self, node: NodeId, request: ControlRequest) -> ControlResult {
+        let request_id = self.send_request(node, request);
+        self.run_until(|network| network.replies.contains_key(&request_id));
+        self.replies.remove(&request_id).unwrap()
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        self.run_until(|network| network.now >= end);
+    }
+
+    #[track_caller]
+    pub fn run_until_announced(&mut self, epoch: Epoch) -> Duration {
+        self.run_until(|network| {
+            network
+                .processes
+                .values()
+                .all(|process| process.complete_epoch >= Some(epoch))
+        })
+    }
+
+    /// Returns how long it took for `condition` to hold.
+    #[track_caller]
+    pub fn run_until(&mut self, condition: impl Fn(&Self) -> bool) -> Duration {
+        let started_at = self.now;
+        while !condition(self) {
+            assert!(
+                self.now - started_at < Duration::from_secs(60),
+                "the condition does not hold after 60 s"
+            );
+            self.run_step();
+        }
+        self.now - started_at
+    }
+
+    fn run_step(&mut self) {
+        self.now += DELAY;
+        let mut inputs = BTreeMap::<NodeId, (Vec<_>, Vec<_>)>::new();
+        for (from, to, bytes) in std::mem::take(&mut self.in_flight) {
+            if self.processes.contains_key(&to) {
+                inputs.entry(to).or_default().0.push((
+                    Address::control(from),
+                    postcard::from_bytes(&bytes).unwrap(),
+                ));
+            } else if self.refuses_connections {
+                inputs
+                    .entry(from)
+                    .or_default()
+                    .1
+                    .push(Notice::PeerDisconnected(to));
+            }
+        }
+        for (&node, process) in &self.processes {
+            if process.started_at + process.deadline.since_origin() <= self.now {
+                inputs.entry(node).or_default();
+            }
+        }
+        for (node, (messages, notices)) in inputs {
+            self.run_process(node, messages, notices);
+        }
+    }
+
+    fn stop_failed_node(&mut self, node: NodeId, error: &Fatal) {
+        let previous = self.expected_failures.insert(node, Some(error.to_string()));
+        assert_eq!(previous, Some(None), "node {node} has stopped: {error}");
+        self.cut_power(node);
+    }
+
+    fn run_process(
+        &mut self,
+        node: NodeId,
+        messages: Vec<(Address, Message)>,
+        notices: Vec<Notice>,
+    ) {
+        let Some(process) = self.processes.get_mut(&node) else {
+            return;
+        };
+        let now = Instant::from_origin(self.now - process.started_at);
+        let mut outbox = Outbox::default();
+        process.packet_count += messages
+            .iter()
+            .map(|(from, _)| from.node)
+            .collect::<BTreeSet<_>>()
+            .len();
+        for (from, message) in messages {
+            if let Err(error) = process
+                .service
+                .handle_message(now, from, message, &mut outbox)
+            {
+                return self.stop_failed_node(node, &error);
+            }
+        }
+        for notice in notices {
+            process
+                .service
+                .handle_notice(now, notice, &mut outbox)
+                .unwrap();
+        }
+        for poll_count in 0.. {
+            assert!(
+                poll_count < 100,
+                "node {node} keeps asking to be polled at once"
+            );
+            match process.service.poll(now, &mut outbox) {
+                Ok(deadline) => process.deadline = deadline.unwrap(),
+                Err(error) => return self.stop_failed_node(node, &error),
+            }
+            if process.deadline > now {
+                break;
+            }
+        }
+
+        let mut receivers = BTreeSet::new();
+        for output in outbox.drain() {
+            match output {
+                Output::Publish(Notice::View(view)) => process.view = Some(view),
+                Output::Publish(Notice::Complete(epoch)) => {
+                    assert!(
+                        process.complete_epoch.replace(epoch) < Some(epoch),
+                        "epoch {epoch} is announced out of order"
+                    );
+                }
+                Output::Publish(_) => {}
+                Output::Send(envelope) => match (envelope.to.service, envelope.message) {
+                    (
+                        ServiceId::Gateway,
+                        Message::Reply {
+                            request_id,
+                            reply: Reply::Control(result),
+                        },
+                    ) => {
+                        assert!(
+                            self.replies.insert(request_id, result).is_none(),
+                            "{request_id:?} is answered twice"
+                        );
+                    }
+                    (_, _) if self.blocked_links.contains(&(node, envelope.to.node)) => {}
+                    (_, message) => {
+                        receivers.insert(envelope.to.node);
+                        self.in_flight.push_back((
+                            node,
+                            envelope.to.node,
+                            postcard::to_vec(&message).unwrap(),
+                        ));
+                    }
+                },
+            }
+        }
+        process.packet_count += receivers.len();
+    }
+}

@@ -1,0 +1,92 @@
+//! How the metadata leader turns the nodes' files and options into the cluster's settings.
+//!
+//! One node never decides, unless the cluster has fewer than three:
+//!
+//! - The first value of a key, in a new cluster or one that release 0.1.0 stored, is the majority's.
+//! - An option changes a key once every live member runs with it. A majority suffices to keep
+//!   history longer, so that one stale node cannot keep a deletion going.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use gyre_service::control::{ClusterSettings, ClusterView, NodeState, SettingsProposal};
+use gyre_service::{Instant, NodeId};
+
+/// The proposals that have reached the leader, each with the time at which it expires.
+#[derive(Default)]
+pub(super) struct SettingsVote {
+    proposals: BTreeMap<NodeId, (Instant, Arc<SettingsProposal>)>,
+}
+
+impl SettingsVote {
+    pub fn record_proposal(
+        &mut self,
+        node: NodeId,
+        proposal: Arc<SettingsProposal>,
+        expires_at: Instant,
+    ) {
+        self.proposals.insert(node, (expires_at, proposal));
+    }
+
+    /// Returns the view that the proposals ask for, if its settings differ from those of `view`.
+    pub fn plan_view(&mut self, now: Instant, view: &ClusterView) -> Option<ClusterView> {
+        let is_member = |node: &NodeId| {
+            let info = view.nodes.get(node);
+            info.is_some_and(|info| info.state != NodeState::Removed)
+        };
+        self.proposals
+            .retain(|node, (expires_at, _)| now < *expires_at && is_member(node));
+        let proposals = Vec::from_iter(self.proposals.values().map(|(_, proposal)| &**proposal));
+        if proposals.is_empty() {
+            return None;
+        }
+        let members = view.nodes.keys().filter(|node| is_member(node));
+        let member_count = members.clone().count();
+        let live_count = members
+            .filter(|node| view.is_live(**node) || self.proposals.contains_key(node))
+            .count();
+        let majority_count = (live_count / 2 + 1).max(if member_count < 3 { 1 } else { 2 });
+
+        let mut settings = view.settings.as_deref().cloned().unwrap_or_default();
+        if !settings.is_final && proposals.len() >= majority_count {
+            let contested_keys = settings.adopt_majority_values(&proposals, majority_count);
+            settings.is_final = contested_keys.is_empty() || proposals.len() == member_count;
+            if !contested_keys.is_empty() && view.settings.as_deref() != Some(&settings) {
+                tracing::warn!(
+                    ?contested_keys,
+                    "the nodes' files have no majority for these settings, so they are unset; \
+                     start the other nodes or run `gyre settings set`"
+                );
+            }
+        } else if view.settings.is_none() {
+            return None;
+        }
+        let mut vote_counts = BTreeMap::<_, usize>::new();
+        for proposal in &proposals {
+            for option in settings.list_changed_options(proposal) {
+                *vote_counts.entry(option).or_default() += 1;
+            }
+        }
+        for ((key, value), vote_count) in vote_counts {
+            let is_unanimous = vote_count == live_count;
+            if vote_count >= majority_count
+                && (is_unanimous || settings.is_retention_extended(key, value))
+            {
+                settings.adopt_agreed_value(key, value);
+            }
+        }
+        // A declaration must not replace the build that the majority runs.
+        if settings.is_final || (settings.agreed_values).contains_key(ClusterSettings::JOB_BUILDS) {
+            for proposal in proposals {
+                settings.add_equivalent_build(proposal);
+            }
+        }
+        (view.settings.as_deref() != Some(&settings)).then(|| {
+            settings.version += 1;
+            ClusterView {
+                settings: Some(Arc::new(settings)),
+                ..view.clone()
+            }
+        })
+    }
+}

@@ -1,0 +1,112 @@
+//! An instance's subscription to its partitions of the input log.
+
+use std::collections::VecDeque;
+
+use gyre_dataflow::{Epoch, EpochInput, InputBatch};
+use gyre_service::control::ClusterView;
+use gyre_service::input::{InputDelivery, LogMessage};
+use gyre_service::{Address, Outbox, ServiceContext};
+
+/// Takes sealed epochs from the local Log service, as many as can be in flight.
+pub struct InputFeed {
+    log: Address,
+    subscription_id: u64,
+    first_partition: usize,
+    /// The epochs that some other partition has not delivered yet, from `first_partition` on.
+    queues: Vec<VecDeque<InputDelivery>>,
+    #[cfg(feature = "planted-bugs")]
+    from_epoch: Epoch,
+    max_epochs_in_flight: Epoch,
+    /// The last epoch that the Log service may deliver.
+    through_epoch: Epoch,
+}
+
+impl InputFeed {
+    /// Subscribes `worker` to the epochs from `from_epoch` on. If `view` starts the workers from its
+    /// snapshot, that is the input of `from_epoch`.
+    pub fn subscribe(
+        context: &ServiceContext,
+        worker: usize,
+        subscription_id: u64,
+        from_epoch: Epoch,
+        view: &ClusterView,
+        outbox: &mut Outbox,
+    ) -> Self {
+        let log = Address::log(context.node_id);
+        let max_epochs_in_flight = context.settings.max_epochs_in_flight as Epoch;
+        let through_epoch = from_epoch + max_epochs_in_flight;
+        let partitions = view.get_partition_assignment().get_partitions(worker);
+        outbox.send(
+            log,
+            LogMessage::Subscribe {
+                partitions: partitions.clone(),
+                subscription_id,
+                from_epoch,
+                through_epoch,
+                snapshot: view.get_snapshot_start().map(|start| start.snapshot),
+            },
+        );
+        Self {
+            log,
+            subscription_id,
+            first_partition: partitions.start,
+            queues: vec![VecDeque::new(); partitions.len().max(1)],
+            #[cfg(feature = "planted-bugs")]
+            from_epoch,
+            max_epochs_in_flight,
+            through_epoch,
+        }
+    }
+
+    /// Returns the input of the next epoch, if `delivery` is the last part of it to arrive.
+    pub fn accept_delivery(&mut self, delivery: InputDelivery) -> Option<EpochInput> {
+        if delivery.subscription_id != self.subscription_id {
+            return None;
+        }
+        let mut input = EpochInput {
+            epoch: delivery.epoch,
+            batches: Vec::new(),
+            checkpoint: false,
+        };
+        let index = delivery
+            .partition
+            .map_or(0, |partition| partition - self.first_partition);
+        self.queues[index].push_back(delivery);
+        if self.queues.iter().any(VecDeque::is_empty) {
+            return None;
+        }
+        for delivery in self.queues.iter_mut().filter_map(VecDeque::pop_front) {
+            input.checkpoint |= delivery.checkpoint;
+            input.batches.extend(
+                (delivery.batches.into_iter())
+                    .map(|batch| InputBatch::new(batch.offset, batch.event_count, batch.payload)),
+            );
+        }
+        #[cfg(feature = "planted-bugs")]
+        {
+            use gyre_log::planted_bugs::{PlantedBug, is_planted};
+            if is_planted(PlantedBug::SkipReplay)
+                && input.epoch > 0
+                && input.epoch == self.from_epoch
+            {
+                input.batches.clear();
+            }
+        }
+        Some(input)
+    }
+
+    /// Allows the epochs that can be in flight together with `oldest_epoch`.
+    ///
+    /// Credit is granted for twice as many at a time, so that few epochs wake the Log service.
+    pub fn grant_credit(&mut self, oldest_epoch: Epoch, outbox: &mut Outbox) {
+        if self.through_epoch < oldest_epoch + self.max_epochs_in_flight {
+            self.through_epoch = oldest_epoch + 2 * self.max_epochs_in_flight;
+            outbox.send(
+                self.log,
+                LogMessage::Credit {
+                    through_epoch: self.through_epoch,
+                },
+            );
+        }
+    }
+}

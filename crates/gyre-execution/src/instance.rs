@@ -1,0 +1,492 @@
+//! A restored worker, connected to its input, its neighbors and its store.
+
+use std::time::Duration;
+
+use gyre_checkpoint::StoreClient;
+use gyre_dataflow::prefetch::prefetch;
+use gyre_dataflow::{Batch, Epoch, QueryClass, Worker, WorkerError, WorkerEvent, WorkerStatistics};
+use gyre_service::control::{ClusterView, WorkerReport, WorkerWait};
+use gyre_service::execution::{ExchangeMessage, Position, WorkerMessage, WorkerReply};
+use gyre_service::input::InputDelivery;
+use gyre_service::memory::MemoryLimit;
+use gyre_service::{Address, Fatal, Instant, NodeId, Outbox, ServiceContext, WorkerId};
+
+use super::activity::Activity;
+use super::batch_log::BatchLog;
+use super::failure::JobFailure;
+use super::feed::InputFeed;
+use super::metrics::WorkerMetrics;
+use super::progress::ProgressMonitor;
+use super::publisher::{InstanceId, Publisher};
+use super::queries::QueryTarget;
+use super::recomputation::Recomputation;
+use super::replay_check::{ExpectedDigests, ReceivedDigests};
+use super::retention::Retention;
+use super::spill::SpillFiles;
+use super::subscriber::Subscriber;
+use super::tick::TickPolicy;
+
+/// The limit of a poll in steps, for a simulated clock that stands still during a poll.
+const MAX_STEP_COUNT: usize = 4096;
+
+/// The unsaved checkpoints at which the instance stops taking input, which bounds their memory.
+const MAX_UNSAVED_CHECKPOINTS: usize = 2;
+
+/// Why a poll stopped running the dataflow.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RunOutcome {
+    /// It reached its limit of time or steps.
+    Interrupted,
+    /// No epoch can advance without a message.
+    Waiting { has_idle_work: bool },
+}
+
+/// One instance of a worker, from its restore until it is stopped or restored again.
+pub struct Instance {
+    context: ServiceContext,
+    index: usize,
+    /// The workers whose batches this one needs.
+    senders: Vec<usize>,
+    /// The first epoch that the instance may not run.
+    end_epoch: Epoch,
+    store: StoreClient,
+    worker: Worker,
+    /// `None` outside the base group.
+    feed: Option<InputFeed>,
+    publisher: Publisher,
+    subscriber: Subscriber,
+    received_digests: ReceivedDigests,
+    expected_digests: ExpectedDigests,
+    /// Why the instance must be discarded.
+    failure: Option<JobFailure>,
+    progress: ProgressMonitor,
+    tick_policy: TickPolicy,
+    unsaved_checkpoint_count: usize,
+    restored_byte_count: u64,
+    activity: Activity,
+    /// The statistics that `metrics` already include.
+    reported_statistics: WorkerStatistics,
+    metrics: WorkerMetrics,
+}
+
+impl QueryTarget for Instance {
+    fn get_readable_epoch(&self) -> Option<Epoch> {
+        self.get_retired_epoch()
+    }
+
+    fn is_exchanging(&self) -> bool {
+        self.worker.find_exchanging_epoch().is_some()
+    }
+
+    fn classify_query(&self, epoch: Option<Epoch>, request: &[u8]) -> QueryClass {
+        self.worker.classify_query(epoch, request)
+    }
+
+    fn answer_query(&mut self, epoch: Option<Epoch>, request: &[u8]) -> (WorkerReply, Duration) {
+        let start_time = self.context.clock.get_thread_cpu_time();
+        let reply = self.worker.answer_query(epoch, request);
+        let cost = self.context.clock.get_thread_cpu_time() - start_time;
+        self.metrics.query_microseconds.add(cost.as_micros() as u64);
+        (reply, cost)
+    }
+}
+
+impl Instance {
+    /// Subscribes `worker`, which was restored in the session of `store`, to its input, and tells
+    /// its neighbors that it has started. [`Self::adopt_view`] must follow.
+    pub fn start(
+        context: &ServiceContext,
+        store: StoreClient,
+        worker: Worker,
+        restored_byte_count: u64,
+        view: &ClusterView,
+        outbox: &mut Outbox,
+    ) -> Result<Self, Fatal> {
+        let index = store.worker();
+        for neighbor in worker.list_receivers() {
+            for node in view.workers[neighbor]
+                .instances()
+                .filter(|&node| view.is_live(node))
+            {
+                let message = WorkerMessage::Exchange(ExchangeMessage::Started);
+                outbox.send(Address::worker(node, view.generation, neighbor), message);
+            }
+        }
+        let first_epoch = worker.oldest_unretired_epoch();
+        // Spilling stops well before it would cause input to be refused.
+        let reserved_bytes = 2 * context.settings.min_free_disk_bytes;
+        let id = WorkerId {
+            generation: view.generation,
+            index,
+        };
+        let spill_files = SpillFiles::open(context.file_system.clone(), reserved_bytes, id)?;
+        let max_resident_bytes = MemoryLimit::new(context, view)
+            .limit_buffer_bytes(context.settings.max_resident_batch_bytes);
+        let log = BatchLog::new(spill_files, max_resident_bytes);
+        Ok(Self {
+            context: context.clone(),
+            index,
+            senders: worker.list_senders(),
+            end_epoch: Epoch::MAX,
+            store,
+            feed: (worker.group().is_base()).then(|| {
+                InputFeed::subscribe(context, index, store.session(), first_epoch, view, outbox)
+            }),
+            publisher: Publisher::new(
+                (index, context.node_id),
+                view.generation,
+                worker.group().workers(),
+                Retention::new(log, context.settings.min_discarded_batch_bytes),
+                &context.settings,
+            ),
+            worker,
+            subscriber: Subscriber::new(view.generation, store.session()),
+            received_digests: ReceivedDigests::default(),
+            expected_digests: ExpectedDigests::default(),
+            failure: None,
+            progress: ProgressMonitor::new(first_epoch, context.clock.now()),
+            tick_policy: TickPolicy::new(context),
+            unsaved_checkpoint_count: 0,
+            restored_byte_count,
+            activity: Activity::default(),
+            reported_statistics: WorkerStatistics::default(),
+            metrics: WorkerMetrics::new(context, view, index),
+        })
+    }
+
+    /// Returns the last epoch that the instance has retired or restored.
+    pub fn get_retired_epoch(&self) -> Option<Epoch> {
+        self.worker.oldest_unretired_epoch().checked_sub(1)
+    }
+
+    /// Releases the batches that `view` no longer needs, and follows its placement.
+    ///
+    /// An instance subscribes to both instances of each sender and uses whichever batch arrives first,
+    /// so one masks a slow or failed other before any view says so. The target of a move needs only one.
+    pub fn adopt_view(&mut self, view: &ClusterView) -> Result<(), Fatal> {
+        if let Some(epoch) = view.get_released_epoch() {
+            self.publisher.release_through(epoch)?;
+            self.received_digests.release_through(epoch);
+        }
+        let own_role = usize::from(view.workers[self.index].primary != self.context.node_id);
+        let is_permanent = own_role == 0 || view.get_copy_count(&self.context.cluster) > 1;
+        let list_instances = |&sender: &usize| {
+            let placement = &view.workers[sender];
+            let has_two_sources = is_permanent && placement.copy.is_some();
+            let nodes = placement.instances().take(1 + usize::from(has_two_sources));
+            (nodes.enumerate())
+                .map(move |(role, node)| ((sender, node), has_two_sources && role != own_role))
+        };
+        self.subscriber
+            .set_sources(self.senders.iter().flat_map(list_instances));
+        self.publisher
+            .retain_subscribers(|(worker, node)| view.workers[worker].is_hosted_on(node));
+        Ok(())
+    }
+
+    /// Returns the failure of the job after which the instance must be discarded.
+    pub fn take_failure(&mut self) -> Option<JobFailure> {
+        self.failure.take()
+    }
+
+    /// Runs no epoch from `end_epoch` on.
+    pub fn limit_epochs(&mut self, end_epoch: Epoch) {
+        self.end_epoch = end_epoch;
+    }
+
+    /// Passes a sealed epoch to the dataflow.
+    pub fn handle_input(&mut self, delivery: InputDelivery) {
+        if let Some(input) = self
+            .feed
+            .as_mut()
+            .and_then(|feed| feed.accept_delivery(delivery))
+        {
+            self.worker.push_input(input);
+        }
+    }
+
+    /// Records that the oldest unsaved checkpoint is durable on this node.
+    pub fn handle_saved_checkpoint(&mut self) {
+        self.unsaved_checkpoint_count -= 1;
+    }
+
+    /// Gives up disk space, because the store cannot write a checkpoint.
+    pub fn handle_full_disk(&mut self) -> Result<(), Fatal> {
+        Ok(self
+            .publisher
+            .reclaim_space(self.progress.position(), true)?)
+    }
+
+    /// Handles a message from the instance `from`, and returns whether this instance can continue.
+    /// It cannot if `from` needs batches that it has discarded.
+    ///
+    /// # Errors
+    ///
+    /// Fails if a batch is malformed.
+    pub fn handle_exchange(
+        &mut self,
+        from: InstanceId,
+        message: ExchangeMessage,
+    ) -> Result<bool, Fatal> {
+        match message {
+            ExchangeMessage::Subscribe {
+                session,
+                position,
+                skips_large_batches,
+                digests,
+            } => {
+                if let Some(digests) = digests {
+                    self.expected_digests.add_digests(from, session, digests);
+                }
+                return Ok(self
+                    .publisher
+                    .subscribe(from, session, position, skips_large_batches));
+            }
+            ExchangeMessage::Started => {
+                self.subscriber.renew_subscriptions(|source| source == from)
+            }
+            ExchangeMessage::Batches {
+                fragments,
+                needs_credit,
+            } => {
+                if needs_credit {
+                    self.subscriber.handle_credit_request(from);
+                }
+                // Another core wrote the payloads.
+                fragments.iter().for_each(|it| prefetch(&it.data, 0));
+                for fragment in fragments {
+                    let (position, hop) = (fragment.position, usize::from(fragment.hop));
+                    let Some(payload) = self.subscriber.assemble_batch(from, fragment) else {
+                        continue;
+                    };
+                    self.publisher.acknowledge_round(from, position);
+                    if payload.len() as u64 >= self.context.settings.min_large_batch_bytes
+                        && position >= self.progress.get_position_for(from.0, &self.worker)
+                    {
+                        self.subscriber.record_large_batch(from);
+                    }
+                    self.received_digests
+                        .add_batch(from.0, position, &payload)
+                        .map_err(Fatal::new)?;
+                    let Position { epoch, round } = position;
+                    let (sender, receiver) = (from.0, self.index);
+                    let batch = Batch {
+                        sender,
+                        receiver,
+                        epoch,
+                        round,
+                        hop,
+                        payload,
+                    };
+                    if let Err(error) = self.worker.handle_batch(batch) {
+                        self.failure.get_or_insert(error.into());
+                    }
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Subscribes again to the instances on `node`, which forget subscribers when disconnected.
+    pub fn handle_connection(&mut self, node: NodeId) {
+        self.subscriber
+            .renew_subscriptions(|(_, source)| source == node);
+    }
+
+    /// Forgets the subscribers for which `has_lost_messages` returns `true`.
+    pub fn handle_message_loss(&mut self, has_lost_messages: impl Fn(InstanceId) -> bool) {
+        self.publisher
+            .retain_subscribers(|subscriber| !has_lost_messages(subscriber));
+    }
+
+    /// Runs the dataflow for a bounded time and sends what is due. Returns whether work remains.
+    pub fn run(
+        &mut self,
+        view: &ClusterView,
+        recomputation: &mut Recomputation,
+        outbox: &mut Outbox,
+    ) -> Result<bool, Fatal> {
+        // The base group stops at its input instead, and no other group can get ahead of it.
+        let has_to_save =
+            self.feed.is_none() && self.unsaved_checkpoint_count > MAX_UNSAVED_CHECKPOINTS;
+        self.worker
+            .limit_epochs(if has_to_save { 0 } else { self.end_epoch });
+        let start_time = self.context.clock.now();
+        let outcome = match self.run_dataflow(start_time) {
+            Ok(outcome) => outcome,
+            Err(error) => {
+                self.failure = Some(error.into());
+                return Ok(false);
+            }
+        };
+        let end_time = self.context.clock.now();
+        // No summary or checkpoint leaves before the batches that precede it have been checked.
+        let mut deferred_events = Vec::new();
+        while let Some(event) = self.worker.poll_event() {
+            match event {
+                WorkerEvent::Send(_) => self.handle_event(event, outbox),
+                _ => deferred_events.push(event),
+            }
+        }
+        let log = &mut self.publisher.retention_mut().log;
+        if let Some(error) = self.expected_digests.find_difference(&self.worker, log)? {
+            self.failure = Some(error.into());
+            return Ok(false);
+        }
+        for event in deferred_events {
+            if let WorkerEvent::Output { epoch, payload } = event {
+                if let Err(failure) =
+                    recomputation.handle_output(epoch, payload.into(), view, outbox)
+                {
+                    self.failure = Some(failure);
+                    return Ok(false);
+                }
+            } else {
+                self.handle_event(event, outbox);
+            }
+        }
+        self.metrics
+            .busy_microseconds
+            .add((end_time - start_time).as_micros() as u64);
+        // A wait for another group is normal, and does not indicate a straggler.
+        let mut missing_neighbors = self.worker.oldest_epoch_waiting().senders().to_vec();
+        let own_group = self.worker.group().workers();
+        missing_neighbors.retain(|neighbor| own_group.contains(neighbor));
+        self.activity
+            .record_run(start_time, end_time, missing_neighbors, view);
+
+        let position = self.progress.update_position(&self.worker, end_time);
+        if self.unsaved_checkpoint_count < MAX_UNSAVED_CHECKPOINTS
+            && let Some(feed) = &mut self.feed
+        {
+            feed.grant_credit(position.epoch, outbox);
+        }
+        let get_position = |sender| self.progress.get_position_for(sender, &self.worker);
+        self.subscriber
+            .send_subscriptions(get_position, &self.received_digests, outbox);
+        let is_interrupted = outcome == RunOutcome::Interrupted;
+        let tick = (self.tick_policy).choose_tick(
+            start_time,
+            end_time,
+            is_interrupted,
+            self.worker.find_exchanging_epoch().unwrap_or(Epoch::MAX),
+        );
+        self.metrics
+            .sent_bytes
+            .add(self.publisher.send_batches(tick, outbox)?);
+        self.publisher.reclaim_space(position, false)?;
+        let removed_files = self.publisher.retention_mut().log.take_removed_files();
+        if !removed_files.is_empty() {
+            self.store.close_files(removed_files, outbox);
+        }
+        let can_advance = !self.tick_policy.is_postponed() && self.worker.resume_epochs();
+        Ok(match outcome {
+            RunOutcome::Interrupted => true,
+            RunOutcome::Waiting { has_idle_work } => has_idle_work || can_advance,
+        })
+    }
+
+    /// Repeats the subscriptions to the neighbors that the oldest epoch has long been waiting for.
+    pub fn renew_stalled_subscriptions(&mut self, now: Instant) {
+        if self.progress.is_stalled(now) {
+            let waiting = self.worker.oldest_epoch_waiting();
+            for &sender in waiting.senders() {
+                self.subscriber.set_substitute(sender, true);
+            }
+            self.subscriber
+                .renew_subscriptions(|(worker, _)| waiting.senders().contains(&worker));
+        }
+    }
+
+    /// Fails the instance if its oldest epoch has exceeded `max_rounds_per_epoch`.
+    pub fn check_convergence(&mut self) {
+        let max_round_count = self.context.settings.max_rounds_per_epoch;
+        if let Some(progress) = self.worker.progress().first()
+            && let Some(failure) = JobFailure::check_convergence(progress, max_round_count)
+        {
+            self.failure.get_or_insert(failure);
+        }
+    }
+
+    /// Describes the instance to the controller, and updates its metrics.
+    pub fn build_report(&mut self, now: Instant, generation: u64) -> WorkerReport {
+        let statistics = self.worker.statistics();
+        self.metrics
+            .add_statistics(statistics, self.reported_statistics);
+        self.reported_statistics = statistics;
+        self.metrics
+            .resident_batch_bytes
+            .set(self.publisher.retention_mut().log.resident_byte_count());
+        self.metrics
+            .spilled_batch_bytes
+            .set(self.publisher.retention_mut().log.count_spilled_bytes());
+        let mut wait = self.progress.describe_wait(&self.worker, self.index, now);
+        if self.unsaved_checkpoint_count >= MAX_UNSAVED_CHECKPOINTS {
+            let explanation = WorkerWait::UNSAVED_CHECKPOINTS_EXPLANATION;
+            wait.explanation.get_or_insert(explanation.into());
+        }
+        WorkerReport {
+            worker: self.index,
+            generation,
+            is_restoring: false,
+            has_discarded_batches: !self.publisher.retention_mut().is_complete(),
+            refusal_reason: self.worker.refusal_reason().map(str::to_owned),
+            retired_epoch: self.get_retired_epoch(),
+            restored_byte_count: self.restored_byte_count,
+            busy_time: self.activity.busy_time(),
+            thread_times: self.context.clock.get_thread_times(),
+            sent_byte_count: statistics.data_bytes,
+            neighbor_waits: self.activity.list_neighbor_waits(),
+            wait: Some(wait),
+        }
+    }
+
+    /// Advances the epochs in flight for a bounded time, or else does one unit of idle work.
+    fn run_dataflow(&mut self, start_time: Instant) -> Result<RunOutcome, WorkerError> {
+        let max_run_time = self.tick_policy.max_run_time;
+        let mut step_count = 0;
+        while self.worker.advance_epochs()? {
+            step_count += 1;
+            if step_count == MAX_STEP_COUNT
+                || self.worker.take_urgent_flag()
+                || self.context.clock.now() - start_time >= max_run_time
+            {
+                return Ok(RunOutcome::Interrupted);
+            }
+        }
+        // Idle work waits for a poll that has no batches to send.
+        let has_idle_work = if step_count == 0 && !self.tick_policy.is_postponed() {
+            self.worker.do_idle_work()
+        } else {
+            self.worker.has_idle_work()
+        };
+        Ok(RunOutcome::Waiting { has_idle_work })
+    }
+
+    fn handle_event(&mut self, event: WorkerEvent, outbox: &mut Outbox) {
+        match event {
+            WorkerEvent::Send(Batch {
+                receiver,
+                epoch,
+                round,
+                hop,
+                payload,
+                ..
+            }) => {
+                let position = Position { epoch, round };
+                self.progress.record_batch(position, hop);
+                self.publisher
+                    .publish(receiver, position, hop as u8, payload);
+            }
+            WorkerEvent::Output { .. } => unreachable!("an output goes to the recomputation"),
+            WorkerEvent::Retired(epoch) => {
+                self.progress.retire_epoch(epoch);
+                self.metrics.retired_epochs.add(1);
+            }
+            WorkerEvent::Checkpoint(delta) => {
+                self.unsaved_checkpoint_count += 1;
+                self.store.save_delta(delta, outbox);
+            }
+        }
+    }
+}

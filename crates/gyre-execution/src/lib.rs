@@ -1,0 +1,27 @@
+//! The Worker service, which hosts one instance of a logical worker.
+//!
+//! An instance restores the committed checkpoint, then subscribes to its log partition and to the
+//! batches of its grid neighbors from the next epoch on. Every instance retains the batches that
+//! it has produced since the committed checkpoint, and serves any subscriber. Crash recovery,
+//! restarting the whole cluster, moving a worker and a second copy are therefore one mechanism, and
+//! none of them rolls back a healthy worker.
+
+mod activity;
+mod batch_log;
+mod failure;
+mod feed;
+mod instance;
+mod metrics;
+mod progress;
+mod publisher;
+mod queries;
+mod recomputation;
+mod replay_check;
+mod retention;
+mod service;
+mod spill;
+mod subscriber;
+mod tick;
+
+pub use service::WorkerService;
+pub use spill::remove_spill_files;

@@ -1,0 +1,134 @@
+//! How far an instance's oldest epoch has come, and what it waits for.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gyre_dataflow::{Batch, Epoch, EpochProgress, Waiting, Worker};
+use gyre_service::Instant;
+use gyre_service::control::{WaitCause, WorkerWait};
+use gyre_service::execution::Position;
+
+/// The time in one round after which the oldest epoch counts as stalled.
+const STALL_TIME: Duration = Duration::from_millis(200);
+
+/// The time after which the status names the loop of an epoch that is still advancing.
+const MIN_REPORTED_LOOP_TIME: Duration = Duration::from_secs(2);
+
+/// Follows the position of the oldest epoch in flight.
+pub struct ProgressMonitor {
+    /// The last round in which each epoch in flight has sent a batch.
+    rounds: BTreeMap<Epoch, u32>,
+    position: Position,
+    position_reached_at: Instant,
+    /// Whether the oldest epoch has sent one since the last update, which is progress without a round.
+    has_sent_link_batch: bool,
+    /// When the oldest epoch in flight became the oldest.
+    epoch_started_at: Instant,
+}
+
+impl ProgressMonitor {
+    /// Creates the monitor of an instance that starts with `first_epoch`.
+    pub fn new(first_epoch: Epoch, now: Instant) -> Self {
+        Self {
+            rounds: BTreeMap::new(),
+            position: Position::start_of(first_epoch),
+            position_reached_at: now,
+            has_sent_link_batch: false,
+            epoch_started_at: now,
+        }
+    }
+
+    /// Returns the position at the last update.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// Returns the position before which `worker` needs no batch of `sender`.
+    pub fn get_position_for(&self, sender: usize, worker: &Worker) -> Position {
+        match worker.group().workers().contains(&sender) {
+            true => self.position,
+            false => Position {
+                epoch: worker.oldest_unretired_epoch(),
+                round: worker.get_link_position(sender),
+            },
+        }
+    }
+
+    /// Records that the worker has sent a batch at `position`.
+    pub fn record_batch(&mut self, position: Position, hop: usize) {
+        if hop == Batch::LINK_HOP {
+            self.has_sent_link_batch |= position.epoch == self.position.epoch;
+        } else {
+            self.rounds.insert(position.epoch, position.round);
+        }
+    }
+
+    /// Forgets `epoch`.
+    pub fn retire_epoch(&mut self, epoch: Epoch) {
+        self.rounds.remove(&epoch);
+    }
+
+    /// Records and returns the position of `worker` at `now`.
+    pub fn update_position(&mut self, worker: &Worker, now: Instant) -> Position {
+        let epoch = worker.oldest_unretired_epoch();
+        let position = Position {
+            epoch,
+            round: self.rounds.get(&epoch).copied().unwrap_or(0),
+        };
+        if epoch != self.position.epoch || worker.next_input_epoch() == epoch {
+            self.epoch_started_at = now;
+        }
+        if std::mem::take(&mut self.has_sent_link_batch) || position != self.position {
+            (self.position, self.position_reached_at) = (position, now);
+        }
+        position
+    }
+
+    /// Returns whether the position has not changed for [`STALL_TIME`].
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        now - self.position_reached_at >= STALL_TIME
+    }
+
+    /// Describes what `worker`, which has `worker_index`, waits for.
+    pub fn describe_wait(&self, worker: &Worker, worker_index: usize, now: Instant) -> WorkerWait {
+        let progress = worker.progress().into_iter().next();
+        let cause = match progress.as_ref().map(|progress| &progress.waiting) {
+            None if worker.group().is_base() => WaitCause::Input,
+            // The base group knows whether an epoch is due.
+            None => WaitCause::Neighbors(Vec::new()),
+            Some(Waiting::Batches { senders, .. }) => WaitCause::Neighbors(senders.clone()),
+            Some(Waiting::Nothing | Waiting::EarlierEpoch(_)) => WaitCause::Computation,
+        };
+        let explanation = progress
+            .as_ref()
+            .and_then(|progress| progress.explanation.clone());
+        // All workers are in the same loop, so one of them reports it.
+        let loop_time = now - self.epoch_started_at;
+        if worker_index == 0
+            && loop_time >= MIN_REPORTED_LOOP_TIME
+            && !self.is_stalled(now)
+            && let Some(element) = progress.as_ref().and_then(EpochProgress::find_loop)
+        {
+            let default = || format!("loop {} has not converged yet", element.loop_name);
+            return WorkerWait {
+                epoch: self.position.epoch,
+                iteration: Some(element.iteration.counter()),
+                operator: Some(element.operator.clone()),
+                explanation: Some(explanation.unwrap_or_else(default)),
+                cause: WaitCause::Loop,
+                duration: loop_time,
+            };
+        }
+        let element = progress.and_then(|progress| progress.frontier.into_iter().next());
+        WorkerWait {
+            epoch: self.position.epoch,
+            iteration: element
+                .as_ref()
+                .and_then(|e| e.iteration.counters().last().copied()),
+            operator: element.map(|element| element.operator),
+            explanation,
+            cause,
+            duration: now - self.position_reached_at,
+        }
+    }
+}

@@ -1,0 +1,439 @@
+//! Sends retained batches to subscribers, within their credit.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::{Range, RangeBounds};
+
+use bytes::Bytes;
+use gyre_dataflow::{Epoch, SortedMap};
+use gyre_service::execution::{ExchangeMessage, Fragment, Position, WorkerMessage};
+use gyre_service::{Address, NodeId, Outbox, Settings};
+
+use super::retention::Retention;
+use super::tick::Tick;
+
+/// The bytes that a batch counts as in addition to its payload.
+const BATCH_OVERHEAD: usize = 64;
+
+/// The length of a message to another node. More than that travels in the bulk lane, where it
+/// cannot delay heartbeats and log replication.
+const MESSAGE_LENGTH: usize = 256 << 10;
+
+/// An instance of a worker: the worker's index and the instance's node.
+pub type InstanceId = (usize, NodeId);
+
+struct Subscription {
+    session: u64,
+    /// The subscriber needs no batch before this position.
+    position: Position,
+    unsent: SortedMap<Position, ()>,
+    /// The large batches that were not sent, while the subscriber skips those.
+    skipped: Option<Vec<Position>>,
+    /// The size of each batch that was sent and is not known to be consumed.
+    outstanding: SortedMap<Position, u64>,
+    outstanding_byte_count: u64,
+    has_requested_credit: bool,
+}
+
+impl Subscription {
+    fn get_first_unsent(&self) -> Option<Position> {
+        self.unsent.keys().next().copied()
+    }
+
+    fn acknowledge_range(&mut self, range: impl RangeBounds<Position>) {
+        let consumed = self.outstanding.drain(range);
+        self.outstanding_byte_count -= consumed.map(|(_, size)| size).sum::<u64>();
+    }
+
+    fn advance_position(&mut self, position: Position) {
+        self.position = self.position.max(position);
+        self.unsent.drain(..self.position).for_each(drop);
+        self.acknowledge_range(..self.position);
+        if let Some(skipped) = &mut self.skipped {
+            skipped.retain(|&it| it >= self.position);
+        }
+    }
+
+    fn set_skipping(&mut self, skips_large_batches: bool) {
+        if skips_large_batches {
+            self.skipped.get_or_insert_default();
+        } else {
+            for position in self.skipped.take().into_iter().flatten() {
+                self.unsent.insert(position, ());
+            }
+        }
+    }
+
+    /// The next two rounds of the subscriber's oldest epoch always have credit. That epoch waits
+    /// for no other, so a window that is full of later epochs cannot cause a deadlock.
+    fn has_credit(&self, position: Position, window_bytes: u64) -> bool {
+        let reserved = Position {
+            round: self.position.round.saturating_add(1),
+            ..self.position
+        };
+        position <= reserved || self.outstanding_byte_count < window_bytes
+    }
+}
+
+/// The sending side of an instance's exchange with its grid neighbors.
+pub struct Publisher {
+    worker: usize,
+    node: NodeId,
+    generation: u64,
+    /// The workers that share their rounds with this one. The others are behind links.
+    own_group: Range<usize>,
+    retention: Retention,
+    window_bytes: u64,
+    min_large_batch_bytes: u64,
+    subscriptions: BTreeMap<InstanceId, Subscription>,
+}
+
+impl Publisher {
+    /// Creates the publisher of the instance of `worker` on `node`, in `generation`.
+    pub fn new(
+        (worker, node): InstanceId,
+        generation: u64,
+        own_group: Range<usize>,
+        retention: Retention,
+        settings: &Settings,
+    ) -> Self {
+        Self {
+            worker,
+            node,
+            generation,
+            own_group,
+            retention,
+            window_bytes: settings.batch_window_bytes,
+            min_large_batch_bytes: settings.min_large_batch_bytes,
+            subscriptions: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the retained batches.
+    pub fn retention_mut(&mut self) -> &mut Retention {
+        &mut self.retention
+    }
+
+    /// Retains a batch and queues it for the subscribed instances of `receiver`.
+    pub fn publish(&mut self, receiver: usize, position: Position, hop: u8, payload: Bytes) {
+        self.retention.log.insert(receiver, position, hop, payload);
+        let instances = (receiver, NodeId(0))..=(receiver, NodeId(u32::MAX));
+        for (_, subscription) in self.subscriptions.range_mut(instances) {
+            if position >= subscription.position {
+                subscription.unsent.insert(position, ());
+            }
+        }
+    }
+
+    /// Starts a subscription from `position`, or grants credit to an existing one.
+    ///
+    /// Released batches are skipped. A subscriber that needs them is behind the committed
+    /// checkpoint, and restores it as soon as its view says so.
+    ///
+    /// Returns `false` if the subscriber needs batches that were discarded for lack of space.
+    pub fn subscribe(
+        &mut self,
+        subscriber: InstanceId,
+        session: u64,
+        position: Position,
+        skips_large_batches: bool,
+    ) -> bool {
+        if let Some(subscription) = self.subscriptions.get_mut(&subscriber)
+            && subscription.session == session
+        {
+            subscription.advance_position(position);
+            subscription.set_skipping(skips_large_batches);
+            subscription.has_requested_credit = false;
+            // A batch may have been discarded while it was skipped.
+            return (subscription.get_first_unsent())
+                .is_none_or(|it| !self.retention.has_discarded(it));
+        }
+        if self.retention.has_discarded(position) {
+            return false;
+        }
+        let mut unsent = SortedMap::default();
+        for position in self.retention.log.list_positions(subscriber.0, position) {
+            unsent.insert(position, ());
+        }
+        let subscription = Subscription {
+            session,
+            position,
+            unsent,
+            skipped: skips_large_batches.then(Vec::new),
+            outstanding: SortedMap::default(),
+            outstanding_byte_count: 0,
+            has_requested_credit: false,
+        };
+        self.subscriptions.insert(subscriber, subscription);
+        true
+    }
+
+    /// Records that `subscriber` has sent a batch at `position`, so it has consumed that epoch's
+    /// earlier rounds. Instances that keep pace therefore need no messages for credit.
+    pub fn acknowledge_round(&mut self, subscriber: InstanceId, position: Position) {
+        if self.own_group.contains(&subscriber.0)
+            && let Some(subscription) = self.subscriptions.get_mut(&subscriber)
+        {
+            subscription.acknowledge_range(Position::start_of(position.epoch)..position);
+        }
+    }
+
+    /// Forgets the subscribers for which `is_valid` returns `false`.
+    pub fn retain_subscribers(&mut self, is_valid: impl Fn(InstanceId) -> bool) {
+        self.subscriptions
+            .retain(|&subscriber, _| is_valid(subscriber));
+    }
+
+    /// Discards the batches up to and including `epoch`, which is a committed checkpoint.
+    pub fn release_through(&mut self, epoch: Epoch) -> io::Result<()> {
+        for subscription in self.subscriptions.values_mut() {
+            subscription.advance_position(Position::start_of(epoch + 1));
+        }
+        self.retention.release_through(epoch)
+    }
+
+    /// Bounds the memory and disk space of the retained batches. See [`Retention::reclaim_space`].
+    pub fn reclaim_space(&mut self, position: Position, is_disk_needed: bool) -> io::Result<()> {
+        let subscriptions = self.subscriptions.values();
+        let unsent = subscriptions.filter_map(Subscription::get_first_unsent);
+        self.retention
+            .reclaim_space(position, unsent, is_disk_needed)
+    }
+
+    /// Sends queued batches, oldest first, and returns the payload bytes that left the node.
+    ///
+    /// Packets leave one after the other. The subscribers of the same copy therefore come first, and
+    /// each sender starts at another receiver, so that no receiver gets all of its packets last.
+    pub fn send_batches(&mut self, tick: Tick, outbox: &mut Outbox) -> io::Result<u64> {
+        let mut remote_byte_count = 0;
+        let mut pending = Vec::from_iter(
+            (self.subscriptions.iter_mut())
+                .filter_map(|(&id, it)| Some((id, it.get_first_unsent()?, it))),
+        );
+        pending.sort_by_key(|((worker, _), _, it)| (it.skipped.is_some(), worker ^ self.worker));
+        for ((worker, node), first, subscription) in pending {
+            let is_remote = node != self.node;
+            // Holding back a link batch would serialize the groups of a loop.
+            if is_remote && self.own_group.contains(&worker) && !tick.is_due(first.epoch) {
+                continue;
+            }
+            let mut fragments = Vec::new();
+            while let Some(position) = subscription.get_first_unsent()
+                && subscription.has_credit(position, self.window_bytes)
+            {
+                subscription.unsent.remove(&position);
+                if let Some(skipped) = &mut subscription.skipped
+                    && self.retention.log.get_length(worker, position) >= self.min_large_batch_bytes
+                {
+                    skipped.push(position);
+                    continue;
+                }
+                let (hop, data) = self.retention.log.read_batch(worker, position)?;
+                let size = (data.len() + BATCH_OVERHEAD) as u64;
+                subscription.outstanding.insert(position, size);
+                subscription.outstanding_byte_count += size;
+                remote_byte_count += if is_remote { data.len() as u64 } else { 0 };
+                fragments.push(Fragment {
+                    position,
+                    hop,
+                    offset: 0,
+                    is_last: true,
+                    data,
+                });
+            }
+            let needs_credit = !subscription.has_requested_credit
+                && subscription.outstanding_byte_count >= self.window_bytes / 2;
+            subscription.has_requested_credit |= needs_credit;
+
+            let to = Address::worker(node, self.generation, worker);
+            let create_message = |fragments| {
+                WorkerMessage::Exchange(ExchangeMessage::Batches {
+                    fragments,
+                    needs_credit,
+                })
+            };
+            let length: usize = fragments.iter().map(|fragment| fragment.data.len()).sum();
+            if is_remote && length > MESSAGE_LENGTH {
+                for fragments in split_into_messages(fragments) {
+                    outbox.send_bulk(to, create_message(fragments));
+                }
+            } else if needs_credit || !fragments.is_empty() {
+                outbox.send(to, create_message(fragments));
+            }
+        }
+
+        Ok(remote_byte_count)
+    }
+}
+
+/// Groups whole `batches` into messages of [`MESSAGE_LENGTH`] payload bytes, splitting as needed.
+fn split_into_messages(batches: Vec<Fragment>) -> Vec<Vec<Fragment>> {
+    let mut messages = Vec::new();
+    let mut message = Vec::new();
+    let mut free_length = MESSAGE_LENGTH;
+    for mut rest in batches {
+        while rest.data.len() > free_length {
+            let data = rest.data.split_to(free_length);
+            message.push(Fragment {
+                is_last: false,
+                data,
+                ..rest
+            });
+            messages.push(std::mem::take(&mut message));
+            rest.offset += free_length as u64;
+            free_length = MESSAGE_LENGTH;
+        }
+        free_length -= rest.data.len();
+        message.push(rest);
+    }
+    messages.push(message);
+    messages
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use gyre_service::{Message, Output};
+    use gyre_storage::SimulatedFileSystem;
+
+    use super::super::batch_log::BatchLog;
+    use super::super::spill::SpillFiles;
+    use super::*;
+
+    const WINDOW_BYTES: u64 = 4 << 20;
+    const SUBSCRIBER: InstanceId = (1, NodeId(1));
+
+    fn create_publisher() -> Publisher {
+        let spill_files =
+            SpillFiles::open(Arc::new(SimulatedFileSystem::new(0)), 0, Default::default()).unwrap();
+        let mut publisher = Publisher::new(
+            (0, NodeId(0)),
+            0,
+            0..2,
+            Retention::new(BatchLog::new(spill_files, u64::MAX), u64::MAX),
+            &Settings {
+                batch_window_bytes: WINDOW_BYTES,
+                ..Settings::default()
+            },
+        );
+        publisher.subscribe(SUBSCRIBER, 0, Position::start_of(0), false);
+        publisher
+    }
+
+    fn publish(publisher: &mut Publisher, epoch: Epoch, round: u32, length: u64) {
+        publisher.publish(
+            1,
+            Position { epoch, round },
+            0,
+            vec![0; length as usize].into(),
+        );
+    }
+
+    /// Returns the epoch and round of each batch sent, and whether credit was requested.
+    fn send_batches(publisher: &mut Publisher, tick: Tick) -> (Vec<(Epoch, u32)>, bool) {
+        let mut outbox = Outbox::default();
+        publisher.send_batches(tick, &mut outbox).unwrap();
+        let (mut sent, mut has_requested_credit) = (Vec::new(), false);
+        for output in outbox.drain() {
+            if let Output::Send(envelope) = output
+                && let Message::Worker(WorkerMessage::Exchange(message)) = envelope.message
+                && let ExchangeMessage::Batches {
+                    fragments,
+                    needs_credit,
+                } = message
+            {
+                let batches = fragments.iter().filter(|fragment| fragment.is_last);
+                sent.extend(batches.map(|batch| (batch.position.epoch, batch.position.round)));
+                has_requested_credit |= needs_credit;
+            }
+        }
+        (sent, has_requested_credit)
+    }
+
+    #[test]
+    fn younger_epochs_wait_for_the_oldest_epochs_batch() {
+        let mut publisher = create_publisher();
+        publish(&mut publisher, 1, 0, 8);
+        publish(&mut publisher, 2, 0, 8);
+        assert_eq!(send_batches(&mut publisher, Tick::WithEpoch(0)).0, []);
+
+        publish(&mut publisher, 0, 5, 8);
+        assert_eq!(send_batches(&mut publisher, Tick::Postponed).0, []);
+        assert_eq!(
+            send_batches(&mut publisher, Tick::WithEpoch(0)).0,
+            [(0, 5), (1, 0), (2, 0)]
+        );
+
+        publish(&mut publisher, 1, 1, 8);
+        assert_eq!(send_batches(&mut publisher, Tick::WithEpoch(0)).0, []);
+        assert_eq!(send_batches(&mut publisher, Tick::WithEpoch(1)).0, [(1, 1)]);
+    }
+
+    #[test]
+    fn oldest_epoch_has_credit_when_the_window_is_full() {
+        let mut publisher = create_publisher();
+        publish(&mut publisher, 1, 0, WINDOW_BYTES);
+        publish(&mut publisher, 2, 0, 8);
+        assert_eq!(
+            send_batches(&mut publisher, Tick::Always),
+            (vec![(1, 0)], true)
+        );
+
+        (0..4).for_each(|round| publish(&mut publisher, 0, round, 8));
+        assert_eq!(
+            send_batches(&mut publisher, Tick::Always),
+            (vec![(0, 0), (0, 1)], false)
+        );
+
+        publisher.subscribe(SUBSCRIBER, 0, Position { epoch: 0, round: 2 }, false);
+        assert_eq!(
+            send_batches(&mut publisher, Tick::Always),
+            (vec![(0, 2), (0, 3)], true)
+        );
+
+        publisher.subscribe(SUBSCRIBER, 0, Position { epoch: 1, round: 1 }, false);
+        assert_eq!(
+            send_batches(&mut publisher, Tick::Always),
+            (vec![(2, 0)], false)
+        );
+    }
+
+    #[test]
+    fn skipped_batches_are_sent_once_the_subscriber_needs_them() {
+        let mut publisher = create_publisher();
+        publisher.subscribe(SUBSCRIBER, 0, Position::start_of(0), true);
+        for (round, length) in (0..).zip([1 << 20, 8, 1 << 20]) {
+            publish(&mut publisher, 0, round, length);
+        }
+        assert_eq!(send_batches(&mut publisher, Tick::Always).0, [(0, 1)]);
+        publisher.subscribe(SUBSCRIBER, 0, Position { epoch: 0, round: 2 }, false);
+        assert_eq!(send_batches(&mut publisher, Tick::Always).0, [(0, 2)]);
+    }
+
+    #[test]
+    fn discarded_batch_that_was_skipped_needs_a_restart() {
+        let mut publisher = create_publisher();
+        publisher.retention = Retention::new(publisher.retention.log, 0);
+        publisher.subscribe(SUBSCRIBER, 0, Position::start_of(0), true);
+        publish(&mut publisher, 0, 0, 1 << 20);
+        assert_eq!(send_batches(&mut publisher, Tick::Always).0, []);
+        publisher
+            .reclaim_space(Position::start_of(1), true)
+            .unwrap();
+        assert!(!publisher.subscribe(SUBSCRIBER, 0, Position::start_of(0), false));
+    }
+
+    #[test]
+    fn subscriber_that_keeps_pace_is_never_asked_for_credit() {
+        let mut publisher = create_publisher();
+        for round in 0..40 {
+            publish(&mut publisher, 0, round, WINDOW_BYTES / 8);
+            assert_eq!(
+                send_batches(&mut publisher, Tick::Always),
+                (vec![(0, round)], false)
+            );
+            publisher.acknowledge_round(SUBSCRIBER, Position { epoch: 0, round });
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Compares a restored instance's batches with those that its neighbors got from its predecessor.
+//!
+//! A neighbor subscribes from its own position, so it never receives the replayed batches. It sends
+//! a digest of each epoch that it has received instead. The restored instance computes the same
+//! digests from its retained batches. An instance that is never restored only hashes what it receives.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use gyre_dataflow::{BatchDigest, DecodeError, Epoch, SortedMap, Worker, WorkerError};
+use gyre_service::Fatal;
+use gyre_service::execution::Position;
+
+use super::batch_log::BatchLog;
+use super::publisher::InstanceId;
+
+/// The digests of the batches that an instance has received since the released checkpoint.
+#[derive(Default)]
+pub struct ReceivedDigests {
+    /// By epoch and sender.
+    digests: SortedMap<(Epoch, usize), BatchDigest>,
+    /// Batches that overtook an earlier round's, as a small one can on a separate connection.
+    early_batches: BTreeMap<(usize, Position), Bytes>,
+}
+
+impl ReceivedDigests {
+    /// Adds a batch of `sender`, in any order. A duplicate changes nothing.
+    pub fn add_batch(
+        &mut self,
+        sender: usize,
+        position: Position,
+        payload: &Bytes,
+    ) -> Result<(), DecodeError> {
+        let Position { epoch, round } = position;
+        let digest = self
+            .digests
+            .get_or_insert_with((epoch, sender), BatchDigest::default);
+        if round > digest.round_count() {
+            self.early_batches
+                .insert((sender, position), payload.clone());
+        } else if round == digest.round_count() {
+            digest.add_batch(payload)?;
+            let get_next_key = |digest: &BatchDigest| {
+                let round = digest.round_count();
+                (sender, Position { epoch, round })
+            };
+            while let Some(payload) = self.early_batches.remove(&get_next_key(digest)) {
+                digest.add_batch(&payload)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the digest of each epoch of `sender`.
+    pub fn list_digests(&self, sender: usize) -> Vec<(Epoch, BatchDigest)> {
+        (self.digests.range(..))
+            .filter(|(key, digest)| key.1 == sender && digest.round_count() > 0)
+            .map(|(key, digest)| (key.0, digest.clone()))
+            .collect()
+    }
+
+    /// Forgets the epochs up to and including `epoch`, which no instance will replay.
+    pub fn release_through(&mut self, epoch: Epoch) {
+        self.digests.drain(..(epoch + 1, 0)).for_each(drop);
+        self.early_batches.retain(|key, _| key.1.epoch > epoch);
+    }
+}
+
+/// The digests that neighbors have sent, until the instance has produced the batches they cover.
+#[derive(Default)]
+pub struct ExpectedDigests {
+    /// By epoch and receiver.
+    comparisons: BTreeMap<(Epoch, usize), Comparison>,
+    /// The session of each subscriber whose digests have been added.
+    sessions: BTreeMap<InstanceId, u64>,
+}
+
+struct Comparison {
+    expected: BatchDigest,
+    /// The digest of the batches that the instance has produced so far.
+    actual: BatchDigest,
+}
+
+impl ExpectedDigests {
+    /// Records what `subscriber` had received when it first subscribed in `session`. It compares
+    /// later batches itself, if it gets them from two instances.
+    pub fn add_digests(
+        &mut self,
+        subscriber: InstanceId,
+        session: u64,
+        digests: Vec<(Epoch, BatchDigest)>,
+    ) {
+        if self.sessions.insert(subscriber, session) == Some(session) {
+            return;
+        }
+        for (epoch, expected) in digests {
+            let actual = BatchDigest::default();
+            self.comparisons
+                .insert((epoch, subscriber.0), Comparison { expected, actual });
+        }
+    }
+
+    /// Compares the new batches of `worker` in `log`, and returns the first difference.
+    ///
+    /// A channel is checked as soon as possible, before its records spoil another restored worker.
+    pub fn find_difference(
+        &mut self,
+        worker: &Worker,
+        log: &mut BatchLog,
+    ) -> Result<Option<WorkerError>, Fatal> {
+        let is_retired = |epoch| epoch < worker.oldest_unretired_epoch();
+        let started_epochs = ..(worker.next_input_epoch(), 0);
+        for (&(epoch, receiver), Comparison { expected, actual }) in
+            self.comparisons.range_mut(started_epochs)
+        {
+            let previous_round_count = actual.round_count();
+            for round in previous_round_count..expected.round_count() {
+                let position = Position { epoch, round };
+                if log.list_positions(receiver, position).next() != Some(position) {
+                    break;
+                }
+                let (_, payload) = log.read_batch(receiver, position)?;
+                actual.add_batch(&payload).map_err(Fatal::new)?;
+            }
+            // A retired epoch without batches precedes the checkpoint, or has been released.
+            let is_due = actual.round_count() > previous_round_count
+                || is_retired(epoch) && previous_round_count > 0;
+            if is_due && let Err(error) = worker.compare_digests(epoch, expected, actual) {
+                return Ok(Some(error));
+            }
+        }
+        self.comparisons
+            .retain(|&(epoch, _), Comparison { expected, actual }| {
+                !is_retired(epoch) && actual.round_count() < expected.round_count()
+            });
+        Ok(None)
+    }
+}

@@ -1,0 +1,109 @@
+//! Decides which sent batches an instance keeps.
+//!
+//! Normally that is every batch after the committed checkpoint. A bulk load can send more than the
+//! disk holds, and cannot be checkpointed before it ends. The instance then gives up confined
+//! recovery instead of the load: it discards the batches that its neighbors have consumed, and if a
+//! subscriber asks for one after all, it regenerates them by restarting from the checkpoint. Its
+//! own subscriptions spread that restart to the other instances that have discarded batches.
+
+use std::io;
+
+use gyre_dataflow::Epoch;
+use gyre_service::execution::Position;
+
+use super::batch_log::BatchLog;
+
+/// The part of the batches after the committed checkpoint that is not retained.
+#[derive(Clone, Copy)]
+struct Discard {
+    /// The batches before this position are gone.
+    end: Position,
+    /// The rest of this epoch is discarded too, because it is useless without its start. Later
+    /// epochs are retained, so that committing a checkpoint restores confined recovery.
+    last_epoch: Epoch,
+}
+
+/// The retained batches of one instance.
+pub struct Retention {
+    pub log: BatchLog,
+    /// Fewer bytes stay in memory when the disk is short.
+    min_discarded_bytes: u64,
+    /// The batches before this position are covered by the committed checkpoint.
+    released_end: Position,
+    discard: Option<Discard>,
+}
+
+impl Retention {
+    /// Retains batches in `log`, and never discards fewer than `min_discarded_bytes`.
+    pub fn new(log: BatchLog, min_discarded_bytes: u64) -> Self {
+        Self {
+            log,
+            min_discarded_bytes,
+            released_end: Position::start_of(0),
+            discard: None,
+        }
+    }
+
+    /// Returns whether every batch after the committed checkpoint is retained.
+    pub fn is_complete(&self) -> bool {
+        self.discard.is_none()
+    }
+
+    /// Returns whether `position` is after the committed checkpoint, but was discarded.
+    pub fn has_discarded(&self, position: Position) -> bool {
+        self.discard
+            .is_some_and(|discard| (self.released_end..discard.end).contains(&position))
+    }
+
+    /// Removes the batches up to and including `epoch`, which is a committed checkpoint.
+    pub fn release_through(&mut self, epoch: Epoch) -> io::Result<()> {
+        self.released_end = Position::start_of(epoch + 1);
+        self.discard.take_if(|discard| discard.last_epoch <= epoch);
+        self.log.remove_before(self.released_end)
+    }
+
+    /// Spills batches, or discards them if the disk is short or `is_disk_needed` for a checkpoint.
+    ///
+    /// `position` is that of the instance's oldest epoch. The round before it is kept for neighbors
+    /// that reconnect, and so is everything from the `unsent` positions on.
+    pub fn reclaim_space(
+        &mut self,
+        position: Position,
+        unsent: impl Iterator<Item = Position>,
+        is_disk_needed: bool,
+    ) -> io::Result<()> {
+        let is_disk_short = !self.log.spill_excess()? || is_disk_needed;
+        if is_disk_short
+            && self.log.resident_byte_count() + self.log.count_spilled_bytes()
+                >= self.min_discarded_bytes
+        {
+            if self.is_complete() {
+                tracing::warn!(
+                    "discarding retained batches for lack of disk space; a failure before epoch {} \
+                     is checkpointed will restart this worker too",
+                    position.epoch,
+                );
+            }
+            let end = self
+                .discard
+                .map_or(self.released_end, |discard| discard.end);
+            self.discard = Some(Discard {
+                end,
+                last_epoch: position.epoch,
+            });
+        }
+        if let Some(discard) = &mut self.discard {
+            let consumed_end = Position {
+                round: position.round.saturating_sub(1),
+                ..position
+            };
+            let limit = consumed_end.min(Position::start_of(discard.last_epoch + 1));
+            let end = unsent.fold(limit, Position::min);
+            if end > discard.end {
+                discard.end = end;
+                self.log.remove_before(end)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,443 @@
+//! The Worker service, which restores an instance and replaces it when it cannot continue.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gyre_checkpoint::StoreClient;
+use gyre_dataflow::{Epoch, Job, QueryError, Worker, WorkerConfig};
+use gyre_service::checkpoint::{RunInfo, StoreEvent};
+use gyre_service::control::{ClusterView, ControlMessage, Role, WorkerReport};
+use gyre_service::execution::{WorkerMessage, WorkerReply};
+use gyre_service::input::LogMessage;
+use gyre_service::memory::{MemoryGuard, MemoryLimit};
+use gyre_service::{
+    Address, Fatal, Instant, Message, Notice, Outbox, Reply, Service, ServiceContext, ServiceId,
+    WorkerId, memory,
+};
+
+use super::failure::{FailureState, JobFailure};
+use super::instance::Instance;
+use super::metrics::WorkerMetrics;
+use super::queries::{Query, QueryQueue};
+use super::recomputation::Recomputation;
+
+/// The time between reports to the Control service, and between retries.
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Why a query is refused.
+const MOVED_WORKER_REASON: &str = "the worker has moved to another node";
+
+/// Hosts this node's instance of one logical worker.
+pub struct WorkerService {
+    context: ServiceContext,
+    generation: u64,
+    index: usize,
+    /// The version of the job that `generation` runs, from the first view on.
+    job: Arc<dyn Job>,
+    /// The projection for `generation`. The runtime delivers a view before anything else.
+    view: Arc<ClusterView>,
+    store: StoreClient,
+    /// `None` while the service waits for its checkpoint.
+    instance: Option<Box<Instance>>,
+    recomputation: Recomputation,
+    failures: FailureState,
+    queries: QueryQueue,
+    report_time: Instant,
+    memory_limit: MemoryLimit,
+    memory_guard: MemoryGuard,
+}
+
+impl WorkerService {
+    /// Creates the service for the worker `id` of `job`.
+    pub fn new(context: ServiceContext, id: WorkerId, job: Arc<dyn Job>) -> Result<Self, Fatal> {
+        let WorkerId { generation, index } = id;
+        Ok(Self {
+            store: StoreClient::new(context.node_id, index, generation, context.random_seed),
+            recomputation: Recomputation::new(&job, context.node_id, context.random_seed, id),
+            memory_limit: MemoryLimit::new(&context, &ClusterView::default()),
+            queries: QueryQueue::new(context.cluster.is_on_one_machine()),
+            memory_guard: MemoryGuard::default(),
+            context,
+            generation,
+            index,
+            job,
+            view: Arc::default(),
+            instance: None,
+            failures: FailureState::default(),
+            report_time: Instant::ZERO,
+        })
+    }
+
+    /// Returns whether the view runs the worker here. Otherwise the service is about to be stopped.
+    fn is_hosted(&self) -> bool {
+        let placement = self.view.workers.get(self.index);
+        placement.is_some_and(|placement| placement.is_hosted_on(self.context.node_id))
+    }
+
+    /// Discards the instance. The next poll asks the store for the committed checkpoint.
+    fn discard_instance(&mut self, outbox: &mut Outbox) {
+        if self.instance.take().is_some() {
+            outbox.send(Address::log(self.context.node_id), LogMessage::Unsubscribe);
+        }
+        let session = self.store.session().wrapping_add(1);
+        self.store = StoreClient::new(self.context.node_id, self.index, self.generation, session);
+        let id = WorkerId {
+            generation: self.generation,
+            index: self.index,
+        };
+        self.recomputation = Recomputation::new(&self.job, self.context.node_id, session, id);
+        self.report_time = Instant::ZERO;
+    }
+
+    /// Stops the instance, because the view no longer runs the worker here.
+    fn end_session(&mut self, outbox: &mut Outbox) {
+        self.store.close_session(outbox);
+        self.discard_instance(outbox);
+        self.queries.refuse_all(MOVED_WORKER_REASON, outbox);
+    }
+
+    /// Discards the instance if its job has failed.
+    fn handle_job_failure(&mut self, now: Instant, outbox: &mut Outbox) -> Result<(), Fatal> {
+        let Some(instance) = &mut self.instance else {
+            return Ok(());
+        };
+        let Some(failure) = instance.take_failure() else {
+            return Ok(());
+        };
+        self.record_failure(now, failure, outbox)
+    }
+
+    fn record_failure(
+        &mut self,
+        now: Instant,
+        failure: JobFailure,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fatal> {
+        if self.context.settings.stop_on_job_failure && self.view.get_role() == Role::Active {
+            return Err(Fatal::new(failure.message));
+        }
+        tracing::error!(worker = self.index, "{}", failure.message);
+        let retired_epoch = self.instance.as_ref().and_then(|it| it.get_retired_epoch());
+        self.failures.record_failure(now, failure, retired_epoch);
+        self.discard_instance(outbox);
+        Ok(())
+    }
+
+    /// Returns the first epoch that an instance may not run.
+    fn get_end_epoch(&self) -> Epoch {
+        (self.failures.get_end_epoch()).min(self.view.get_job_epochs().end)
+    }
+
+    fn adopt_view(&mut self, view: Arc<ClusterView>, outbox: &mut Outbox) -> Result<(), Fatal> {
+        let was_hosted = self.is_hosted();
+        self.view = view.project(self.generation).unwrap_or_default();
+        self.memory_limit = MemoryLimit::new(&self.context, &self.view);
+        if was_hosted && !self.is_hosted() {
+            self.end_session(outbox);
+            self.failures = FailureState::default();
+        }
+        if !was_hosted {
+            if let Some(version) = self.view.get_current_job() {
+                self.job = (self.job.reconfigure(&version.job_file)).map_err(Fatal::new)?;
+            }
+            self.discard_instance(outbox);
+        }
+        let end_epoch = self.get_end_epoch();
+        match &mut self.instance {
+            // The neighbors have released the batches that the instance still needs.
+            Some(instance) if instance.get_retired_epoch() < self.view.get_released_epoch() => {
+                self.discard_instance(outbox);
+            }
+            Some(instance) => {
+                instance.limit_epochs(end_epoch);
+                instance.adopt_view(&self.view)?;
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn handle_store_event(&mut self, event: StoreEvent, outbox: &mut Outbox) -> Result<(), Fatal> {
+        let current = self.store.session();
+        match (event, &mut self.instance) {
+            (StoreEvent::Opened { session, runs }, None) if session == current => {
+                self.instance = self.restore_instance(&runs, outbox)?;
+                match self.instance {
+                    Some(_) => self.report_time = Instant::ZERO,
+                    None => self.discard_instance(outbox),
+                }
+            }
+            (StoreEvent::Saved { session }, Some(instance)) if session == current => {
+                instance.handle_saved_checkpoint();
+            }
+            (StoreEvent::DiskFull, Some(instance)) => instance.handle_full_disk()?,
+            (StoreEvent::Closed { session }, _) if session == current => {
+                self.discard_instance(outbox)
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn create_worker_config(&self) -> WorkerConfig {
+        WorkerConfig {
+            index: self.index,
+            layout: self.view.get_worker_layout(&self.context.cluster),
+            seed: self.context.cluster.seed,
+            max_epochs_in_flight: self.context.settings.max_epochs_in_flight,
+        }
+    }
+
+    /// Returns a worker restored from `runs`, or `None` if they are corrupt.
+    fn restore_worker(
+        &mut self,
+        runs: &[RunInfo],
+        outbox: &mut Outbox,
+    ) -> Result<Option<Worker>, Fatal> {
+        let context = &self.context;
+        let mut worker = Worker::new(self.create_worker_config(), &*self.job);
+        let restore = || (self.store).restore_worker(context, runs, &mut worker, outbox);
+        let is_restored = self.memory_guard.run(self.memory_limit, restore)?;
+        Ok(is_restored.then_some(worker))
+    }
+
+    /// Returns an instance restored from `runs`, or `None` if they are outdated or corrupt.
+    fn restore_instance(
+        &mut self,
+        runs: &[RunInfo],
+        outbox: &mut Outbox,
+    ) -> Result<Option<Box<Instance>>, Fatal> {
+        let epoch = runs.last().map(|run| run.id.checkpoint.epoch);
+        if epoch < self.view.checkpoint_epoch() {
+            return Ok(None);
+        }
+        let start_time = self.context.clock.now();
+        let worker = match self.view.get_snapshot_start() {
+            // The store has a newer view than this service.
+            Some(_) if epoch.is_some() => None,
+            Some(start) => match self
+                .recomputation
+                .create_worker(self.create_worker_config(), start)
+            {
+                Ok(worker) => Some(worker),
+                Err(failure) => {
+                    self.record_failure(start_time, failure, outbox)?;
+                    None
+                }
+            },
+            None => self.restore_worker(runs, outbox)?,
+        };
+        let Some(worker) = worker else {
+            return Ok(None);
+        };
+        let end_epoch = self.get_end_epoch();
+        let Self {
+            context,
+            index,
+            store,
+            view,
+            ..
+        } = self;
+        store.report_restored(outbox);
+
+        let byte_count = runs.iter().map(|run| run.byte_count).sum();
+        let metrics = WorkerMetrics::new(context, view, *index);
+        if let Some(epoch) = epoch {
+            let duration = context.clock.now() - start_time;
+            tracing::info!(
+                "restored worker {index} to epoch {epoch}: {byte_count} bytes in {duration:?}"
+            );
+            metrics.restores.add(1);
+            metrics.restored_bytes.add(byte_count);
+            metrics
+                .restore_microseconds
+                .add(duration.as_micros() as u64);
+        }
+        let mut instance = Instance::start(context, *store, worker, byte_count, view, outbox)?;
+        instance.limit_epochs(end_epoch);
+        instance.adopt_view(view)?;
+        Ok(Some(Box::new(instance)))
+    }
+
+    /// Returns the error reply to a query for `epoch`, unless it can be answered now or later.
+    fn find_query_error(&self, epoch: Option<Epoch>) -> Option<WorkerReply> {
+        let oldest_epoch = self.view.get_first_exact_epoch();
+        match &self.instance {
+            // A node with a stale view may ask for a pruned epoch that was recomputed inexactly.
+            _ if self.generation > 0 && epoch.is_some_and(|epoch| epoch < oldest_epoch) => {
+                Some(Err(QueryError::EpochNotRetained { oldest_epoch }))
+            }
+            None if let Some(failure) = self.failures.get_divergence() => {
+                Some(Err(QueryError::Unavailable(failure.message.clone())))
+            }
+            None if epoch.is_none() => Some(Err(QueryError::Unavailable(format!(
+                "worker {} is being restored",
+                self.index
+            )))),
+            _ => None,
+        }
+    }
+
+    fn send_report(&mut self, now: Instant, outbox: &mut Outbox) {
+        let generation = self.generation;
+        let mut report = match &mut self.instance {
+            Some(instance) => instance.build_report(now, generation),
+            None => WorkerReport {
+                worker: self.index,
+                generation,
+                is_restoring: true,
+                ..WorkerReport::default()
+            },
+        };
+        report.wait = self.failures.describe_wait(now).or(report.wait);
+        outbox.send(
+            Address::control(self.context.node_id),
+            ControlMessage::WorkerReport(report),
+        );
+    }
+}
+
+impl Service for WorkerService {
+    fn handle_message(
+        &mut self,
+        now: Instant,
+        from: Address,
+        message: Message,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fatal> {
+        let message = match message {
+            Message::Worker(message) => message,
+            Message::Reply {
+                request_id,
+                reply: Reply::Control(result),
+            } => {
+                self.recomputation.handle_reply(request_id, result);
+                if self.instance.is_none() {
+                    self.report_time = now;
+                }
+                return Ok(());
+            }
+            _ => return Ok(()),
+        };
+        match (message, &mut self.instance, from.service) {
+            (WorkerMessage::Exchange(message), Some(instance), ServiceId::Worker(neighbor)) => {
+                if !instance.handle_exchange((neighbor.index, from.node), message)? {
+                    tracing::warn!(
+                        "worker {} restarts to regenerate the discarded batches that {from} needs",
+                        self.index
+                    );
+                    self.discard_instance(outbox);
+                }
+            }
+            (WorkerMessage::Input(delivery), Some(_), _)
+                if delivery.subscription_id == self.store.session() =>
+            {
+                self.recomputation.push_input(delivery);
+            }
+            (WorkerMessage::Store(event), ..) => self.handle_store_event(event, outbox)?,
+            (
+                WorkerMessage::Query {
+                    request_id,
+                    epoch,
+                    request,
+                },
+                ..,
+            ) => {
+                if let Some(reply) = self.find_query_error(epoch) {
+                    outbox.reply(from, request_id, reply);
+                } else {
+                    let query = Query {
+                        from,
+                        request_id,
+                        epoch,
+                        request,
+                    };
+                    (self.queries).push(now, query, self.instance.as_deref_mut(), outbox);
+                }
+            }
+            (WorkerMessage::Exchange(_) | WorkerMessage::Input(_), ..) => {}
+        }
+        Ok(())
+    }
+
+    fn handle_notice(
+        &mut self,
+        _: Instant,
+        notice: Notice,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fatal> {
+        match (notice, &mut self.instance) {
+            (Notice::View(view), _) => self.adopt_view(view, outbox)?,
+            (Notice::PeerConnected(node), Some(instance)) => instance.handle_connection(node),
+            (Notice::PeerDisconnected(node), Some(instance)) => {
+                instance.handle_message_loss(|(_, subscriber_node)| subscriber_node == node);
+            }
+            (Notice::Undeliverable(address), Some(instance)) => {
+                instance.handle_message_loss(|(worker, node)| {
+                    Address::worker(node, self.generation, worker) == address
+                });
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn poll(&mut self, now: Instant, outbox: &mut Outbox) -> Result<Option<Instant>, Fatal> {
+        self.handle_job_failure(now, outbox)?;
+        let is_report_due = now >= self.report_time;
+        if !self.is_hosted() {
+            self.queries.refuse_all(MOVED_WORKER_REASON, outbox);
+            return Ok(None);
+        }
+        if let Err(failure) = (self.recomputation).settle_outputs(&self.view, is_report_due, outbox)
+        {
+            self.record_failure(now, failure, outbox)?;
+        }
+        let mut run_time = None;
+        if let Some(instance) = &mut self.instance {
+            while let Some(delivery) = self.recomputation.pop_input(&self.view, outbox) {
+                instance.handle_input(delivery);
+            }
+            if is_report_due {
+                instance.renew_stalled_subscriptions(now);
+                instance.check_convergence();
+            }
+            run_time = if self.memory_guard.must_pause(self.memory_limit) {
+                Some(now + memory::RETRY_INTERVAL)
+            } else {
+                let run = || instance.run(&self.view, &mut self.recomputation, outbox);
+                self.memory_guard
+                    .run(self.memory_limit, run)?
+                    .then_some(now)
+            };
+            self.handle_job_failure(now, outbox)?;
+        }
+        if self.instance.is_none()
+            && is_report_due
+            && self.failures.get_divergence().is_none()
+            && (self.view.get_snapshot_start()).is_none_or(|start| {
+                self.recomputation
+                    .fetch_summary(start.first_exact_epoch, outbox)
+            })
+        {
+            self.store.open_session(outbox);
+        }
+        if is_report_due {
+            self.send_report(now, outbox);
+            self.report_time = now + REPORT_INTERVAL;
+        }
+        let (target, has_work) = (self.instance.as_deref_mut(), run_time == Some(now));
+        let deadlines = [run_time, self.queries.poll(now, target, has_work, outbox)];
+        Ok(Some(
+            deadlines
+                .into_iter()
+                .flatten()
+                .fold(self.report_time, Instant::min),
+        ))
+    }
+
+    fn stop(&mut self, _: Instant, outbox: &mut Outbox) -> Result<(), Fatal> {
+        self.end_session(outbox);
+        Ok(())
+    }
+}

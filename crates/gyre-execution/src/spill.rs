@@ -1,0 +1,186 @@
+//! Temporary files for retained batches that do not fit in memory.
+//!
+//! The files are never synced, because a restarted instance regenerates its batches.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use gyre_service::WorkerId;
+use gyre_service::execution::Position;
+use gyre_storage::frame::{append_frame, split_frame};
+use gyre_storage::{File, FileSystem, corruption_error};
+
+const ROOT_DIRECTORY: &str = "batches";
+
+/// The length at which a segment is closed. Space is reclaimed a segment at a time.
+const SEGMENT_LENGTH: u64 = 32 << 20;
+
+/// The bytes that are collected for one write call. The worker waits for it, and for its page faults.
+const WRITE_LENGTH: usize = 256 << 10;
+
+/// The number of segments that stay in the page cache. Later ones reuse a few pages, because on a
+/// virtual machine both the first touch of a page and its release can stall the core.
+const CACHED_SEGMENT_COUNT: usize = 8;
+
+/// The bytes between two evictions of a later segment's pages.
+const EVICTION_LENGTH: u64 = 4 << 20;
+
+/// Removes the spill files that an earlier process has left.
+pub fn remove_spill_files(file_system: &dyn FileSystem) -> io::Result<()> {
+    file_system.remove_directory(Path::new(ROOT_DIRECTORY))
+}
+
+/// The checksummed frame that holds one spilled payload.
+#[derive(Clone, Copy, Debug)]
+pub struct SpillLocation {
+    segment: u32,
+    length: u32,
+    offset: u64,
+}
+
+struct Segment {
+    file: Box<dyn File>,
+    length: u64,
+    /// The highest position of any payload in the segment.
+    last_position: Position,
+}
+
+/// The spill files of one worker instance. They are removed when it is dropped.
+pub struct SpillFiles {
+    file_system: Arc<dyn FileSystem>,
+    reserved_bytes: u64,
+    directory: PathBuf,
+    segments: BTreeMap<u32, Segment>,
+    next_segment: u32,
+    /// Files that have been unlinked, and whose space is freed when they are closed.
+    removed_files: Vec<Box<dyn File>>,
+}
+
+impl SpillFiles {
+    /// Refers to the spill directory of `worker`, and removes what an earlier instance left in it.
+    ///
+    /// Writing fails once less than `reserved_bytes` of the disk are free.
+    pub fn open(
+        file_system: Arc<dyn FileSystem>,
+        reserved_bytes: u64,
+        worker: WorkerId,
+    ) -> io::Result<Self> {
+        let directory =
+            Path::new(ROOT_DIRECTORY).join(format!("{}-{}", worker.generation, worker.index));
+        file_system.remove_directory(&directory)?;
+        Ok(Self {
+            file_system,
+            reserved_bytes,
+            directory,
+            segments: BTreeMap::new(),
+            next_segment: 0,
+            removed_files: Vec::new(),
+        })
+    }
+
+    /// Returns the length of all segments.
+    pub fn count_bytes(&self) -> u64 {
+        self.segments.values().map(|segment| segment.length).sum()
+    }
+
+    /// Writes about [`WRITE_LENGTH`] bytes from the start of `payloads` in one call, and returns
+    /// the locations of those that it wrote.
+    pub fn write_payloads<'a>(
+        &mut self,
+        payloads: impl Iterator<Item = (Position, &'a Bytes)>,
+    ) -> io::Result<Vec<SpillLocation>> {
+        self.file_system.check_free_space(self.reserved_bytes)?;
+        if self
+            .segments
+            .values()
+            .next_back()
+            .is_none_or(|last| last.length >= SEGMENT_LENGTH)
+        {
+            self.file_system.create_directory(&self.directory)?;
+            let file = self
+                .file_system
+                .create_file(&self.build_path(self.next_segment))?;
+            self.segments.insert(
+                self.next_segment,
+                Segment {
+                    file,
+                    length: 0,
+                    last_position: Position::start_of(0),
+                },
+            );
+            self.next_segment += 1;
+        }
+        let (&index, segment) = self
+            .segments
+            .iter_mut()
+            .next_back()
+            .expect("a segment is open");
+        let mut frames = Vec::with_capacity(WRITE_LENGTH);
+        let mut locations = Vec::new();
+        for (position, payload) in payloads {
+            let start = frames.len();
+            append_frame(&mut frames, payload);
+            let (offset, length) = (segment.length + start as u64, (frames.len() - start) as u32);
+            locations.push(SpillLocation {
+                segment: index,
+                length,
+                offset,
+            });
+            segment.last_position = segment.last_position.max(position);
+            if frames.len() >= WRITE_LENGTH {
+                break;
+            }
+        }
+        segment.file.write_all_at(&frames, segment.length)?;
+        let previous_length = segment.length;
+        segment.length += frames.len() as u64;
+        if segment.length / EVICTION_LENGTH > previous_length / EVICTION_LENGTH {
+            // The end of the previous segment was still dirty at its last eviction.
+            let uncached_segments = self.segments.values().skip(CACHED_SEGMENT_COUNT);
+            for segment in uncached_segments.rev().take(2) {
+                segment.file.evict_cached_pages();
+            }
+        }
+        Ok(locations)
+    }
+
+    /// Reads and verifies the payload at `location`.
+    pub fn read_payload(&self, location: SpillLocation) -> io::Result<Bytes> {
+        let file = &self.segments[&location.segment].file;
+        let frame = Bytes::from(file.read_range(location.offset, location.length as usize)?);
+        let (payload, _) = split_frame(&frame)
+            .map_err(|error| corruption_error(&self.build_path(location.segment), error))?;
+        Ok(frame.slice_ref(payload))
+    }
+
+    /// Removes the segments that hold only payloads before `position`.
+    pub fn remove_before(&mut self, position: Position) -> io::Result<()> {
+        let is_removed = |_: &u32, segment: &mut Segment| segment.last_position < position;
+        for (index, segment) in Vec::from_iter(self.segments.extract_if(.., is_removed)) {
+            self.file_system.remove_file(&self.build_path(index))?;
+            self.removed_files.push(segment.file);
+        }
+        Ok(())
+    }
+
+    /// Returns the files of the removed segments, for another thread to close.
+    ///
+    /// Closing one frees its cached pages, which after a bulk load would stall every worker.
+    pub fn take_removed_files(&mut self) -> Vec<Box<dyn File>> {
+        std::mem::take(&mut self.removed_files)
+    }
+
+    fn build_path(&self, segment: u32) -> PathBuf {
+        self.directory.join(format!("{segment}.spill"))
+    }
+}
+
+impl Drop for SpillFiles {
+    fn drop(&mut self) {
+        // Files that cannot be removed now are removed when the worker next starts on this node.
+        let _ = self.remove_before(Position::start_of(u64::MAX));
+    }
+}

@@ -1,0 +1,479 @@
+//! Runs Worker and Store services under a seeded schedule, with models of Log and Control.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use gyre_checkpoint::StoreService;
+use gyre_dataflow::{Epoch, codec};
+use gyre_execution::WorkerService;
+use gyre_service::control::{
+    ClusterView, CommittedCheckpoint, ControlMessage, ControlReply, NodeState, StoreReport,
+    WorkerPlacement, build_initial_view,
+};
+use gyre_service::execution::{WorkerMessage, WorkerReply};
+use gyre_service::input::{InputDelivery, LogMessage, SavedBatch};
+use gyre_service::metrics::Registry;
+use gyre_service::{
+    Address, Clock, ClusterConfig, ClusterId, Instant, Lane, Message, NodeDescriptor, NodeId,
+    Notice, Outbox, Output, Reply, RequestId, Service, ServiceContext, ServiceId, Settings,
+};
+use gyre_storage::SimulatedFileSystem;
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::job::{ReplaceJob, Workload};
+
+/// Every epoch that is a multiple of this is checkpointed.
+pub const CHECKPOINT_INTERVAL: Epoch = 4;
+
+/// The virtual time after which [`Cluster::run_until`] fails.
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+struct StoppedClock;
+
+impl Clock for StoppedClock {
+    fn now(&self) -> Instant {
+        Instant::ZERO
+    }
+
+    fn unix_time_micros(&self) -> u64 {
+        0
+    }
+}
+
+struct InputSubscription {
+    id: u64,
+    next_epoch: Epoch,
+    through_epoch: Epoch,
+}
+
+/// One node per worker, and one spare.
+pub struct Cluster {
+    pub random: SmallRng,
+    pub view: ClusterView,
+    /// The job of the instances that start from now on.
+    pub job: ReplaceJob,
+    pub disks: Vec<SimulatedFileSystem>,
+    pub replies: Vec<(RequestId, WorkerReply)>,
+    /// The number of sealed epochs.
+    pub epoch_count: Epoch,
+    /// The number of times that a service flushed messages for another node.
+    pub write_count: u64,
+    workload: Workload,
+    config: Arc<ClusterConfig>,
+    settings: Arc<Settings>,
+    metrics: Vec<Arc<Registry>>,
+    now: Instant,
+    services: BTreeMap<Address, (Box<dyn Service>, Option<Instant>)>,
+    queues: BTreeMap<(Address, NodeId, Lane), VecDeque<(ServiceId, Message)>>,
+    inputs: BTreeMap<Address, InputSubscription>,
+    store_reports: BTreeMap<NodeId, StoreReport>,
+    /// The explanation of the wait that each worker has last reported.
+    pub wait_explanations: BTreeMap<usize, Option<String>>,
+    outputs: BTreeMap<Epoch, u64>,
+}
+
+impl Cluster {
+    pub fn new(worker_count: usize, workload: Workload, settings: Settings, seed: u64) -> Self {
+        let nodes = || (0..=worker_count as u32).map(NodeId);
+        let describe_node = |id: NodeId| NodeDescriptor {
+            id,
+            peer_address: String::new(),
+            http_address: String::new(),
+            is_spare: id.0 as usize == worker_count,
+            zone: None,
+        };
+        let config = ClusterConfig {
+            restored_partition_count: None,
+            cluster_id: ClusterId(0),
+            regions: Vec::new(),
+            copy_count: 1,
+            seed,
+            grid: gyre_dataflow::Grid::for_worker_count(worker_count),
+            job_identity: Vec::new(),
+            founders: nodes().map(describe_node).collect(),
+        };
+        let place_worker = |(primary, holder)| WorkerPlacement {
+            primary,
+            copy: None,
+            checkpoint_holders: vec![primary, holder],
+        };
+        let view = ClusterView {
+            workers: nodes().zip(nodes().skip(1)).map(place_worker).collect(),
+            ..build_initial_view(&config)
+        };
+        let mut cluster = Self {
+            random: SmallRng::seed_from_u64(seed),
+            view,
+            job: ReplaceJob { bias: 0 },
+            disks: nodes()
+                .map(|node| SimulatedFileSystem::new(seed + u64::from(node.0)))
+                .collect(),
+            replies: Vec::new(),
+            epoch_count: 0,
+            write_count: 0,
+            workload,
+            config: Arc::new(config),
+            settings: Arc::new(settings),
+            metrics: nodes().map(|_| Arc::default()).collect(),
+            now: Instant::ZERO,
+            services: BTreeMap::new(),
+            queues: BTreeMap::new(),
+            inputs: BTreeMap::new(),
+            store_reports: BTreeMap::new(),
+            wait_explanations: BTreeMap::new(),
+            outputs: BTreeMap::new(),
+        };
+        cluster.publish_view();
+        cluster
+    }
+
+    /// Returns the sum of all series of the metric `name` on `node`.
+    pub fn get_metric(&self, node: u32, name: &str) -> u64 {
+        let families = self.metrics[node as usize].take_snapshot();
+        let family = families.iter().filter(|family| family.name == name);
+        family
+            .flat_map(|family| &family.samples)
+            .map(|(_, value)| value)
+            .sum()
+    }
+
+    /// Starts and stops services as `self.view` says, and delivers the view to all of them.
+    pub fn publish_view(&mut self) {
+        let view = Arc::new(self.view.clone());
+        let mut expected = Vec::new();
+        for &node in view.nodes.keys().filter(|&&node| view.is_live(node)) {
+            expected.push(Address::store(node));
+            expected.extend(
+                view.hosted_workers(node)
+                    .map(|worker| Address::worker(node, view.generation, worker)),
+            );
+        }
+        let obsolete: Vec<_> = self
+            .services
+            .keys()
+            .filter(|a| !expected.contains(a))
+            .copied()
+            .collect();
+        for address in obsolete {
+            let (mut service, _) = self.services.remove(&address).unwrap();
+            let mut outbox = Outbox::default();
+            service.stop(self.now, &mut outbox).unwrap();
+            self.flush_outbox(address, outbox);
+        }
+        for address in expected {
+            if !self.services.contains_key(&address) {
+                let service = self.create_service(address);
+                self.services.insert(address, (service, None));
+            }
+            self.deliver_notice(address, Notice::View(view.clone()));
+        }
+    }
+
+    /// Cuts the power of `node` and marks it as down. [`Self::publish_view`] must follow.
+    pub fn crash_node(&mut self, node: NodeId) {
+        self.disks[node.0 as usize].lose_power_with_torn_writes();
+        self.services.retain(|address, _| address.node != node);
+        self.inputs.retain(|address, _| address.node != node);
+        self.store_reports.remove(&node);
+        self.set_node_state(node, NodeState::Down);
+        for peer in self.view.nodes.clone().into_keys() {
+            self.disconnect_nodes(node, peer);
+        }
+    }
+
+    pub fn set_node_state(&mut self, node: NodeId, state: NodeState) {
+        self.view.nodes.get_mut(&node).unwrap().state = state;
+    }
+
+    /// Drops the messages in transit between two nodes.
+    pub fn disconnect_nodes(&mut self, first: NodeId, second: NodeId) {
+        for (local, remote) in [(first, second), (second, first)] {
+            self.queues
+                .retain(|(from, to, _), _| (from.node, *to) != (local, remote));
+            let addresses: Vec<_> = self
+                .services
+                .keys()
+                .filter(|a| a.node == local)
+                .copied()
+                .collect();
+            for address in addresses {
+                self.deliver_notice(address, Notice::PeerDisconnected(remote));
+            }
+        }
+    }
+
+    pub fn send_query(&mut self, to: Address, request_id: u64, epoch: Option<Epoch>) {
+        let query = WorkerMessage::Query {
+            request_id: RequestId(request_id),
+
+            epoch,
+            request: vec![7],
+        };
+        self.enqueue(Address::gateway(to.node), to, Lane::Normal, query.into());
+    }
+
+    /// Seals `epoch_count` more epochs and runs until they are complete.
+    pub fn complete_epochs(&mut self, epoch_count: Epoch) {
+        self.epoch_count += epoch_count;
+        self.run_until(|cluster| cluster.outputs.len() as Epoch == cluster.epoch_count);
+    }
+
+    /// Completes `epoch_count` more epochs, runs until their last checkpoint is committed, and
+    /// compares all outputs with the expected ones.
+    pub fn commit_epochs(&mut self, epoch_count: Epoch) {
+        self.complete_epochs(epoch_count);
+        let epoch = (self.epoch_count - 1) / CHECKPOINT_INTERVAL * CHECKPOINT_INTERVAL;
+        self.run_until(|cluster| cluster.view.checkpoint_epoch() == Some(epoch));
+        let expected = self
+            .workload
+            .compute_outputs(self.config.worker_count(), self.epoch_count);
+        assert_eq!(self.outputs.values().copied().collect::<Vec<_>>(), expected);
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let deadline = self.now + duration;
+        self.run_until(|cluster| cluster.now >= deadline);
+    }
+
+    pub fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        let deadline = self.now + TIMEOUT;
+        while !is_done(self) {
+            assert!(
+                self.now < deadline,
+                "timeout with {} outputs in {:?}",
+                self.outputs.len(),
+                self.view
+            );
+            self.run_step();
+        }
+    }
+
+    /// Delivers the messages of one queue, or polls one service, or advances the time.
+    pub fn run_step(&mut self) {
+        self.deliver_inputs();
+        let due = self
+            .services
+            .iter()
+            .filter(|(_, (_, time))| time.is_some_and(|time| time <= self.now));
+        let due = due.map(|(&address, _)| address).choose(&mut self.random);
+        let queue = self.queues.keys().copied().choose(&mut self.random);
+        match (due, queue) {
+            (Some(address), _) if queue.is_none() || self.random.random() => {
+                self.call_service(address, |_, _, _| {});
+            }
+            (_, Some(key @ (from, node, _))) => {
+                let mut messages = self.queues.remove(&key).unwrap();
+                let remaining = messages.split_off(self.random.random_range(1..=messages.len()));
+                self.queues
+                    .extend((!remaining.is_empty()).then_some((key, remaining)));
+                for (service, message) in messages {
+                    self.deliver_message(from, Address::new(node, service), message);
+                }
+            }
+            _ => {
+                let deadlines = self.services.values().filter_map(|(_, deadline)| *deadline);
+                self.now = deadlines.min().unwrap();
+            }
+        }
+    }
+
+    fn create_service(&mut self, address: Address) -> Box<dyn Service> {
+        let context = ServiceContext {
+            node_id: address.node,
+            incarnation: 0,
+            random_seed: self.random.random(),
+            cluster: self.config.clone(),
+            settings: self.settings.clone(),
+            file_system: Arc::new(self.disks[address.node.0 as usize].clone()),
+            clock: Arc::new(StoppedClock),
+            archive: None,
+            directory_marker: None,
+            measure_memory: || None,
+            process_id: 1,
+            metrics: self.metrics[address.node.0 as usize].clone(),
+        };
+        match address.service {
+            ServiceId::Worker(index) => {
+                Box::new(WorkerService::new(context, index, Arc::new(self.job)).unwrap())
+            }
+            _ => Box::new(StoreService::new(context).unwrap()),
+        }
+    }
+
+    /// Calls `handle`, polls the service and queues its messages.
+    fn call_service(
+        &mut self,
+        address: Address,
+        handle: impl FnOnce(&mut dyn Service, Instant, &mut Outbox),
+    ) {
+        let Some((service, deadline)) = self.services.get_mut(&address) else {
+            return;
+        };
+        let mut outbox = Outbox::default();
+        handle(&mut **service, self.now, &mut outbox);
+        *deadline = service.poll(self.now, &mut outbox).unwrap();
+        self.flush_outbox(address, outbox);
+    }
+
+    fn flush_outbox(&mut self, address: Address, mut outbox: Outbox) {
+        let mut peers = std::collections::BTreeSet::new();
+        for output in outbox.drain() {
+            let Output::Send(envelope) = output else {
+                panic!("{address} published a notice");
+            };
+            peers.extend((envelope.to.node != address.node).then_some(envelope.to.node));
+            self.enqueue(address, envelope.to, envelope.lane, envelope.message);
+        }
+        self.write_count += peers.len() as u64;
+    }
+
+    fn enqueue(&mut self, from: Address, to: Address, lane: Lane, message: Message) {
+        self.queues
+            .entry((from, to.node, lane))
+            .or_default()
+            .push_back((to.service, message));
+    }
+
+    fn deliver_notice(&mut self, to: Address, notice: Notice) {
+        self.call_service(to, |service, now, outbox| {
+            service.handle_notice(now, notice, outbox).unwrap()
+        });
+    }
+
+    fn deliver_message(&mut self, from: Address, to: Address, message: Message) {
+        match message {
+            Message::Log(message) => self.handle_log_message(from, message),
+            // The job's earlier outputs are compared below, so none is reported as stored.
+            Message::Control(ControlMessage::Request { request_id, .. }) => {
+                let reply = Reply::Control(Ok(ControlReply::Summaries(Vec::new())));
+                self.enqueue(to, from, Lane::Normal, Message::Reply { request_id, reply });
+            }
+            Message::Control(message) => self.handle_control_message(from.node, message),
+            Message::Reply {
+                request_id,
+                reply: Reply::Worker(reply),
+            } => self.replies.push((request_id, reply)),
+            _ if !self.view.is_live(to.node) => self.disconnect_nodes(from.node, to.node),
+            _ if !self.services.contains_key(&to) => {
+                self.deliver_notice(from, Notice::Undeliverable(to))
+            }
+            _ => self.call_service(to, |service, now, outbox| {
+                service.handle_message(now, from, message, outbox).unwrap();
+            }),
+        }
+    }
+
+    fn handle_log_message(&mut self, from: Address, message: LogMessage) {
+        match message {
+            LogMessage::Subscribe {
+                subscription_id: id,
+                from_epoch: next_epoch,
+                through_epoch,
+                ..
+            } => {
+                self.inputs.insert(
+                    from,
+                    InputSubscription {
+                        id,
+                        next_epoch,
+                        through_epoch,
+                    },
+                );
+            }
+            LogMessage::Credit { through_epoch } => {
+                self.inputs.get_mut(&from).unwrap().through_epoch = through_epoch
+            }
+            _ => drop(self.inputs.remove(&from)),
+        }
+    }
+
+    fn deliver_inputs(&mut self) {
+        let mut deliveries = Vec::new();
+        for (&to, input) in &mut self.inputs {
+            let epoch = input.next_epoch;
+            if let ServiceId::Worker(id) = to.service
+                && let worker = id.index
+                && epoch < self.epoch_count.min(input.through_epoch + 1)
+            {
+                let payload = codec::encode(&self.workload.generate_updates(worker, epoch)).into();
+                let delivery = InputDelivery {
+                    subscription_id: input.id,
+                    partition: Some(worker),
+                    epoch,
+                    checkpoint: worker == 0 && epoch % CHECKPOINT_INTERVAL == 0,
+                    batches: vec![SavedBatch {
+                        epoch,
+                        offset: epoch,
+                        event_count: 1,
+                        payload,
+                    }],
+                };
+                deliveries.push((to, WorkerMessage::Input(delivery)));
+                input.next_epoch += 1;
+            }
+        }
+        for (to, message) in deliveries {
+            self.enqueue(Address::log(to.node), to, Lane::Normal, message.into());
+        }
+    }
+
+    fn handle_control_message(&mut self, from: NodeId, message: ControlMessage) {
+        match message {
+            ControlMessage::OfferSummary(summary) => {
+                let output = codec::decode(&summary.payload).unwrap();
+                assert_eq!(*self.outputs.entry(summary.epoch).or_insert(output), output);
+            }
+            ControlMessage::StoreReport(report) => drop(self.store_reports.insert(from, report)),
+            ControlMessage::WorkerReport(report) => {
+                let explanation = report.wait.and_then(|wait| wait.explanation);
+                self.wait_explanations.insert(report.worker, explanation);
+            }
+            _ => return,
+        }
+        self.commit_checkpoint();
+    }
+
+    /// Returns whether `node` has reported the checkpoint of `worker` at `epoch`.
+    pub fn is_stored(&self, node: NodeId, worker: usize, epoch: Epoch) -> bool {
+        let mut entries = self
+            .store_reports
+            .get(&node)
+            .into_iter()
+            .flat_map(|report| &report.checkpoints);
+        entries.any(|entry| {
+            (entry.worker, entry.generation) == (worker, self.view.generation)
+                && entry.epochs.contains(&epoch)
+        })
+    }
+
+    /// Commits the newest complete checkpoint that all holders of all workers have.
+    fn commit_checkpoint(&mut self) {
+        let holders: Vec<_> = self
+            .view
+            .workers
+            .iter()
+            .map(|w| w.checkpoint_holders.clone())
+            .collect();
+        let is_durable = |&epoch: &Epoch| {
+            let mut workers = holders.iter().enumerate();
+            workers.all(|(worker, nodes)| {
+                nodes
+                    .iter()
+                    .all(|&node| self.is_stored(node, worker, epoch))
+            })
+        };
+        let complete_count = (0..)
+            .take_while(|epoch| self.outputs.contains_key(epoch))
+            .count() as Epoch;
+        let first_epoch = self.view.checkpoint_epoch().unwrap_or(0);
+        let epoch = (first_epoch..complete_count).rfind(is_durable);
+        let checkpoint = epoch.map(|epoch| CommittedCheckpoint { epoch, holders });
+        if checkpoint.is_some() && checkpoint != self.view.committed_checkpoint {
+            self.view.committed_checkpoint = checkpoint;
+            self.publish_view();
+        }
+    }
+}

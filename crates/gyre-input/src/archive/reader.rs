@@ -1,0 +1,126 @@
+//! Completes the reads that a partition's leader has referred to the archive.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gyre_archive::{Archive, ArchiveError, Task};
+use gyre_log::partition::{ArchivedRange, PartitionResponse, RecordPage};
+use gyre_service::input::LogError;
+use gyre_service::metrics::Metric;
+use gyre_service::{Epoch, Instant, ServiceContext};
+
+use super::POLL_INTERVAL;
+use crate::router::PartitionResult;
+
+const READ_TIMEOUT: Duration = Duration::from_secs(7);
+/// A failure is reported this late, because a worker's feed repeats its read at once.
+const FAILURE_DELAY: Duration = Duration::from_millis(500);
+
+struct PendingRead<Owner> {
+    owner: Owner,
+    from_epoch: Epoch,
+    task: Option<Task<RecordPage>>,
+    /// The result at `deadline`.
+    failure: LogError,
+    deadline: Instant,
+}
+
+/// `Owner` tells the caller what a result belongs to.
+pub(crate) struct ArchiveReader<Owner> {
+    archive: Option<Arc<Archive>>,
+    reads: Vec<PendingRead<Owner>>,
+    read_pages: Metric,
+    failed_reads: Metric,
+}
+
+impl<Owner> ArchiveReader<Owner> {
+    pub fn new(context: &ServiceContext) -> Self {
+        let register_counter = |name, help| context.metrics.register_counter(name, help, &[]);
+        Self {
+            archive: context.archive.clone(),
+            reads: Vec::new(),
+            read_pages: register_counter("archive_read_pages", "Pages read from the archive."),
+            failed_reads: register_counter(
+                "archive_failed_reads",
+                "Reads from the archive that failed or timed out.",
+            ),
+        }
+    }
+
+    /// Replaces the archive. The reads in progress end with the previous one, and time out.
+    pub fn set_archive(&mut self, archive: Option<Arc<Archive>>) {
+        self.reads.iter_mut().for_each(|read| read.task = None);
+        self.archive = archive;
+    }
+
+    pub fn start_read(&mut self, now: Instant, owner: Owner, archived: ArchivedRange) {
+        let ArchivedRange {
+            partition,
+            head,
+            range,
+        } = archived;
+        let archive = self.archive.as_ref();
+        let task = archive.map(|archive| archive.read_page(partition, head, range));
+        let (reason, delay) = match task {
+            Some(_) => ("the store did not answer in time", READ_TIMEOUT),
+            None => (
+                "archive_url is unset, or this node has no credentials for it",
+                FAILURE_DELAY,
+            ),
+        };
+        self.reads.push(PendingRead {
+            owner,
+            from_epoch: range.from_epoch,
+            task,
+            failure: LogError::Refused(format_failure(reason)),
+            deadline: now + delay,
+        });
+    }
+
+    /// Returns the finished reads. The epochs before `first_epoch` have been pruned.
+    pub fn poll(&mut self, now: Instant, first_epoch: Epoch) -> Vec<(Owner, PartitionResult)> {
+        let mut results = Vec::new();
+        for mut read in std::mem::take(&mut self.reads) {
+            let epoch = read.from_epoch;
+            match read.task.as_mut().and_then(Task::take_result) {
+                Some(Ok(page)) => {
+                    self.read_pages.add(1);
+                    results.push((read.owner, Ok(PartitionResponse::Records(page))));
+                }
+                Some(Err(ArchiveError::Missing(_))) if epoch < first_epoch => {
+                    results.push((read.owner, Err(LogError::Pruned { epoch })));
+                }
+                Some(Err(error)) => self.reads.push(PendingRead {
+                    task: None,
+                    failure: match error {
+                        ArchiveError::Missing(_) | ArchiveError::Corrupt(_) => {
+                            LogError::Lost(format_failure(error))
+                        }
+                        _ => LogError::Refused(format_failure(error)),
+                    },
+                    deadline: now + FAILURE_DELAY,
+                    ..read
+                }),
+                // The leader may prune an object before this node's view says so.
+                None if now >= read.deadline && epoch < first_epoch => {
+                    results.push((read.owner, Err(LogError::Pruned { epoch })));
+                }
+                None if now >= read.deadline => {
+                    self.failed_reads.add(1);
+                    tracing::warn!(epoch, "{}", read.failure);
+                    results.push((read.owner, Err(read.failure)));
+                }
+                None => self.reads.push(read),
+            }
+        }
+        results
+    }
+
+    pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
+        (!self.reads.is_empty()).then(|| now + POLL_INTERVAL)
+    }
+}
+
+fn format_failure(reason: impl std::fmt::Display) -> String {
+    format!("cannot read archived input: {reason}")
+}

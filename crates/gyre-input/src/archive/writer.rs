@@ -1,0 +1,167 @@
+//! Uploads and prunes the objects of the partitions that this node leads.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use gyre_archive::{Archive, ArchiveError, MAX_OBJECT_BYTES, Task};
+use gyre_log::partition::{ObjectBuilder, ObjectId, Partitions};
+use gyre_service::control::ClusterView;
+use gyre_service::metrics::Metric;
+use gyre_service::{Epoch, Instant, ServiceContext};
+
+use super::POLL_INTERVAL;
+
+const IDLE_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_DELAY: Duration = Duration::from_secs(3);
+
+enum Operation {
+    Upload(Task<(ObjectId, u64)>),
+    /// Deletes the objects before the epoch.
+    Prune(Task<u64>, Epoch),
+}
+
+struct LedPartition {
+    builder: ObjectBuilder,
+    operation: Option<Operation>,
+    /// The store has no object that precedes this epoch.
+    pruned_epoch: Epoch,
+    /// Set if the last operation failed.
+    retry_at: Option<Instant>,
+    /// Whether the last operation was a prune. The two kinds take turns, so that a store that
+    /// refuses deletes still gets the uploads.
+    has_tried_prune: bool,
+}
+
+pub(crate) struct ArchiveWriter {
+    archive: Arc<Archive>,
+    object_bytes: u64,
+    led_partitions: BTreeMap<usize, LedPartition>,
+    next_poll_at: Instant,
+    uploaded_bytes: Metric,
+    deleted_objects: Metric,
+    failing_partitions: Metric,
+}
+
+impl ArchiveWriter {
+    /// Returns `None` if the node has no archive.
+    pub fn new(context: &ServiceContext) -> Option<Self> {
+        let register_counter = |name, help| context.metrics.register_counter(name, help, &[]);
+        // The alert rules expect this series on every node.
+        let failing_partitions = context.metrics.register_gauge(
+            "archive_failing_partitions",
+            "Led partitions whose last upload or deletion failed.",
+            &[],
+        );
+        Some(Self {
+            archive: context.archive.clone()?,
+            object_bytes: (context.settings.archive_object_bytes).clamp(1, MAX_OBJECT_BYTES),
+            led_partitions: BTreeMap::new(),
+            next_poll_at: Instant::ZERO,
+            uploaded_bytes: register_counter(
+                "archive_uploaded_bytes",
+                "Bytes of verified uploads to the archive.",
+            ),
+            deleted_objects: register_counter(
+                "archive_deleted_objects",
+                "Archived objects that pruning has deleted.",
+            ),
+            failing_partitions,
+        })
+    }
+
+    /// Advances each partition by one step, and returns when to call it again.
+    pub fn poll<Ticket>(
+        &mut self,
+        now: Instant,
+        partitions: &mut Partitions<Ticket>,
+        view: &ClusterView,
+    ) -> Instant {
+        if now < self.next_poll_at {
+            return self.next_poll_at;
+        }
+        let mut previous_states = std::mem::take(&mut self.led_partitions);
+        let (mut has_added_records, mut failing_count) = (false, 0);
+        for (partition, head) in partitions.list_archive_heads() {
+            let mut state = previous_states
+                .remove(&partition)
+                .unwrap_or_else(|| LedPartition {
+                    builder: ObjectBuilder::new(partition, head),
+                    operation: None,
+                    pruned_epoch: 0,
+                    retry_at: None,
+                    has_tried_prune: false,
+                });
+            if state.builder.previous() != head {
+                state.builder = ObjectBuilder::new(partition, head);
+            }
+            if state.operation.is_some() {
+                if let Some(result) = self.finish_operation(partition, &mut state, partitions) {
+                    state.operation = None;
+                    state.retry_at = result.err().map(|error| {
+                        tracing::warn!(partition, %error, "cannot update the archive");
+                        now + RETRY_DELAY
+                    });
+                }
+            } else if state.retry_at.is_none_or(|time| now >= time) {
+                self.start_operation(partition, &mut state, view.get_first_required_input_epoch());
+                // A worker that restores reads from the seal of the checkpoint's epoch on. One
+                // read per poll keeps the pause of the service short.
+                has_added_records = has_added_records
+                    || !self.is_object_full(&state)
+                        && (state.builder)
+                            .add_records(partitions.groups(), view.checkpoint_epoch().unwrap_or(0));
+            }
+            failing_count += u64::from(state.retry_at.is_some());
+            self.led_partitions.insert(partition, state);
+        }
+        self.failing_partitions.set(failing_count);
+        let mut states = self.led_partitions.values();
+        let is_busy = has_added_records || states.any(|state| state.operation.is_some());
+        self.next_poll_at = now
+            + if is_busy {
+                POLL_INTERVAL
+            } else {
+                IDLE_INTERVAL
+            };
+        self.next_poll_at
+    }
+
+    fn is_object_full(&self, state: &LedPartition) -> bool {
+        state.builder.count_bytes() >= self.object_bytes
+    }
+
+    fn start_operation(&self, partition: usize, state: &mut LedPartition, first_epoch: Epoch) {
+        let can_upload = self.is_object_full(state);
+        if state.pruned_epoch < first_epoch && !(can_upload && state.has_tried_prune) {
+            let task = self.archive.prune_objects(partition, first_epoch);
+            state.operation = Some(Operation::Prune(task, first_epoch));
+            state.has_tried_prune = true;
+        } else if can_upload {
+            let (previous, pages) = (state.builder.previous(), state.builder.pages().to_vec());
+            let task = (self.archive).upload_object(partition, previous, first_epoch, pages);
+            state.operation = Some(Operation::Upload(task));
+            state.has_tried_prune = false;
+        }
+    }
+
+    fn finish_operation<Ticket>(
+        &self,
+        partition: usize,
+        state: &mut LedPartition,
+        partitions: &mut Partitions<Ticket>,
+    ) -> Option<Result<(), ArchiveError>> {
+        Some(match state.operation.as_mut()? {
+            Operation::Upload(task) => task.take_result()?.map(|(id, byte_count)| {
+                self.uploaded_bytes.add(byte_count);
+                partitions.commit_object(partition, id);
+                // Pruning may have passed the object while it was being uploaded.
+                state.pruned_epoch = state.pruned_epoch.min(id.end.epoch);
+            }),
+            Operation::Prune(task, epoch) => task.take_result()?.map(|object_count| {
+                self.deleted_objects.add(object_count);
+                state.pruned_epoch = *epoch;
+            }),
+        })
+    }
+}

@@ -1,0 +1,332 @@
+//! Translates client requests into partition requests, and their results into replies.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use gyre_log::partition::{
+    PRODUCER_PAGE_LENGTH, PartitionRequest, PartitionResponse, RecordRange, SavedRecord,
+    validate_producer_name,
+};
+use gyre_service::control::ClusterView;
+use gyre_service::input::{
+    ClientKey, LogError, LogReply, LogRequest, LogResponse, REQUEST_TIMEOUT, ReadPage, ReadRequest,
+};
+use gyre_service::{ClusterConfig, Epoch, Instant, NodeId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::router::PartitionResult;
+
+/// The payload bytes that a node holds for batches that are on their way to a leader.
+const MAX_FORWARDED_BYTES: usize = 128 << 20;
+
+/// What to do next for a client request.
+pub(super) enum Action {
+    /// Submit these requests, each to its partition, and report every result.
+    Submit {
+        requests: Vec<(usize, PartitionRequest)>,
+        deadline: Instant,
+    },
+    Wait,
+    Reply(LogReply),
+}
+
+struct PendingClient {
+    deadline: Instant,
+    payload_bytes: usize,
+    missing_result_count: usize,
+    /// Present for a seal.
+    seal_phase: Option<SealPhase>,
+    /// The combined responses so far, for a request to all partitions that is not a seal.
+    combined_response: Option<LogResponse>,
+}
+
+/// The steps of a requested seal.
+#[derive(Clone, Copy)]
+enum SealPhase {
+    /// The highest open epoch anywhere covers every acknowledged batch.
+    FindOpenEpoch {
+        requested_epoch: Option<Epoch>,
+        open_epoch: Epoch,
+    },
+    /// Partition 0 goes first, because its leader finishes the seal if this node fails.
+    SealFirstPartition(Epoch),
+    /// The reply waits for all partitions, so that later batches get later epochs.
+    SealAllPartitions(Epoch),
+}
+
+pub(super) struct Clients {
+    cluster: Arc<ClusterConfig>,
+    anonymous_partition: usize,
+    pending: BTreeMap<ClientKey, PendingClient>,
+    forwarded_bytes: usize,
+}
+
+impl Clients {
+    pub fn new(node: NodeId, initial_view: &ClusterView, cluster: Arc<ClusterConfig>) -> Self {
+        // A node always uses the same partition, which keeps its anonymous batches in order.
+        let mut placements = initial_view.partitions.iter();
+        let led_partition = placements.position(|placement| placement.preferred_leader == node);
+        Self {
+            anonymous_partition: led_partition
+                .unwrap_or(node.0 as usize % cluster.partition_count()),
+            cluster,
+            pending: BTreeMap::new(),
+            forwarded_bytes: 0,
+        }
+    }
+
+    pub fn start_request(&mut self, now: Instant, key: ClientKey, request: LogRequest) -> Action {
+        let payload_bytes = match &request {
+            LogRequest::Append(append) => append.payload.len(),
+            _ => 0,
+        };
+        let seal_phase = match request {
+            LogRequest::Seal { epoch } => Some(SealPhase::FindOpenEpoch {
+                requested_epoch: epoch,
+                open_epoch: 0,
+            }),
+            _ => None,
+        };
+        let combined_response = match request {
+            LogRequest::CountSealedEpochs => Some(LogResponse::SealedEpochCount(Epoch::MAX)),
+            LogRequest::GetOpenEpoch => Some(LogResponse::OpenEpoch(0)),
+            LogRequest::ListProducers(_) => Some(LogResponse::Producers(BTreeMap::new())),
+            LogRequest::DeleteProducers { .. } => Some(LogResponse::Deleted),
+            _ => None,
+        };
+        let requests = match self.translate_request(request) {
+            Ok(requests) => requests,
+            Err(error) => return Action::Reply(Err(error)),
+        };
+        let deadline = now + REQUEST_TIMEOUT;
+        let client = PendingClient {
+            deadline,
+            payload_bytes,
+            missing_result_count: requests.len(),
+            seal_phase,
+            combined_response,
+        };
+        self.forwarded_bytes += payload_bytes;
+        self.pending.insert(key, client);
+        Action::Submit { requests, deadline }
+    }
+
+    fn translate_request(
+        &self,
+        request: LogRequest,
+    ) -> Result<Vec<(usize, PartitionRequest)>, LogError> {
+        let partition_count = self.cluster.partition_count();
+        let find_partition = |name: &str| find_producer_partition(name, &self.cluster);
+        let single_request = match request {
+            LogRequest::Append(append) => {
+                append.validate()?;
+                if self.forwarded_bytes >= MAX_FORWARDED_BYTES {
+                    return Err(LogError::Overloaded {
+                        reason: format!(
+                            "forwarded_bytes {} has reached the limit of {MAX_FORWARDED_BYTES}",
+                            self.forwarded_bytes
+                        ),
+                        retry_after: Duration::from_millis(100),
+                    });
+                }
+                let partition = match &append.producer {
+                    Some(producer) => find_partition(&producer.name),
+                    None => self.anonymous_partition,
+                };
+                (partition, PartitionRequest::Append(append))
+            }
+            LogRequest::GetProducer { name } => {
+                (find_partition(&name), PartitionRequest::GetProducer(name))
+            }
+            LogRequest::RegisterProducer { name } => {
+                validate_producer_name(&name)?;
+                (
+                    find_partition(&name),
+                    PartitionRequest::RegisterProducer(name),
+                )
+            }
+            LogRequest::DeleteProducer { name } => {
+                validate_producer_name(&name)?;
+                (
+                    find_partition(&name),
+                    PartitionRequest::DeleteProducer(name),
+                )
+            }
+            LogRequest::DeleteProducers { prefix } => {
+                validate_producer_name(&prefix)?;
+                let request = PartitionRequest::DeleteProducers(prefix);
+                return Ok(repeat_request(partition_count, &request));
+            }
+            LogRequest::ListProducers(range) => {
+                let request = PartitionRequest::ListProducers(range);
+                return Ok(repeat_request(partition_count, &request));
+            }
+            LogRequest::Read(ReadRequest { partition, .. })
+            | LogRequest::ReadCommands(ReadRequest { partition, .. })
+            | LogRequest::CaptureState { partition }
+                if partition >= partition_count =>
+            {
+                return Err(LogError::Invalid(format!(
+                    "partition {partition} must be less than partition_count {partition_count}"
+                )));
+            }
+            LogRequest::CaptureState { partition } => (partition, PartitionRequest::CaptureState),
+            LogRequest::Read(read) | LogRequest::ReadCommands(read) => {
+                let range = RecordRange {
+                    from_epoch: read.from_epoch,
+                    to_epoch: read.to_epoch,
+                    cursor: read.cursor,
+                    is_blocking: false,
+                    is_raw: matches!(request, LogRequest::ReadCommands(_)),
+                };
+                (read.partition, PartitionRequest::Read(range))
+            }
+            LogRequest::Seal { .. } | LogRequest::CountSealedEpochs | LogRequest::GetOpenEpoch => {
+                return Ok(repeat_request(
+                    partition_count,
+                    &PartitionRequest::GetOpenEpoch,
+                ));
+            }
+        };
+        Ok(vec![single_request])
+    }
+
+    pub fn handle_result(&mut self, key: ClientKey, result: PartitionResult) -> Action {
+        // A seal is answered at its first error, and its other results arrive later.
+        let Some(client) = self.pending.get_mut(&key) else {
+            return Action::Wait;
+        };
+        let action = match result {
+            Err(error) => Action::Reply(Err(client.qualify_error(error))),
+            Ok(response) if client.combined_response.is_some() => client.combine_response(response),
+            Ok(PartitionResponse::Appended(receipt)) => {
+                Action::Reply(Ok(LogResponse::Appended(receipt)))
+            }
+            Ok(PartitionResponse::Producer(status)) => {
+                Action::Reply(Ok(LogResponse::Producer(status)))
+            }
+            Ok(PartitionResponse::State(state)) => Action::Reply(Ok(LogResponse::State(state))),
+            Ok(PartitionResponse::Records(page)) if page.commands.is_some() => {
+                Action::Reply(Ok(LogResponse::Commands(page)))
+            }
+            Ok(PartitionResponse::Records(page)) => {
+                let batches = page.records.into_iter().filter_map(|record| match record {
+                    SavedRecord::Batch(batch) => Some(batch),
+                    SavedRecord::Seal(_) => None,
+                });
+                Action::Reply(Ok(LogResponse::Page(ReadPage {
+                    batches: batches.collect(),
+                    next_cursor: page.cursor.filter(|_| !page.is_last),
+                })))
+            }
+            Ok(PartitionResponse::Deleted) => Action::Reply(Ok(LogResponse::Deleted)),
+            Ok(PartitionResponse::Producers(_)) => {
+                unreachable!("a listing has a combined_response")
+            }
+            Ok(PartitionResponse::OpenEpoch(epoch)) => {
+                if let Some(SealPhase::FindOpenEpoch { open_epoch, .. }) = &mut client.seal_phase {
+                    *open_epoch = epoch.max(*open_epoch);
+                }
+                client.advance_seal(self.cluster.partition_count())
+            }
+            Ok(PartitionResponse::Archived(range)) => {
+                unreachable!("the service resolves {range:?}")
+            }
+            Ok(PartitionResponse::Sealed) => client.advance_seal(self.cluster.partition_count()),
+        };
+        if let Action::Reply(_) = action {
+            self.forwarded_bytes -= client.payload_bytes;
+            self.pending.remove(&key);
+        }
+        action
+    }
+}
+
+impl PendingClient {
+    /// Adds one partition's `response` to `combined_response`, and replies after the last.
+    fn combine_response(&mut self, response: PartitionResponse) -> Action {
+        match (&mut self.combined_response, response) {
+            (Some(LogResponse::SealedEpochCount(count)), PartitionResponse::OpenEpoch(epoch)) => {
+                *count = epoch.min(*count);
+            }
+            (Some(LogResponse::OpenEpoch(max_epoch)), PartitionResponse::OpenEpoch(epoch)) => {
+                *max_epoch = epoch.max(*max_epoch);
+            }
+            (Some(LogResponse::Producers(page)), PartitionResponse::Producers(mut producers)) => {
+                page.append(&mut producers);
+                while page.len() > PRODUCER_PAGE_LENGTH {
+                    page.pop_last();
+                }
+            }
+            (Some(LogResponse::Deleted), PartitionResponse::Deleted) => {}
+            (combined, response) => unreachable!("cannot add {response:?} to {combined:?}"),
+        }
+        self.missing_result_count -= 1;
+        let response = (self.combined_response).take_if(|_| self.missing_result_count == 0);
+        response.map_or(Action::Wait, |response| Action::Reply(Ok(response)))
+    }
+
+    /// Counts one result of the current phase, and starts the next phase after the last.
+    fn advance_seal(&mut self, partition_count: usize) -> Action {
+        self.missing_result_count -= 1;
+        let Some(phase) = self.seal_phase.filter(|_| self.missing_result_count == 0) else {
+            return Action::Wait;
+        };
+        let (next_phase, epoch, partition_count) = match phase {
+            SealPhase::FindOpenEpoch {
+                requested_epoch,
+                open_epoch,
+            } => {
+                let epoch = requested_epoch.unwrap_or(open_epoch);
+                if epoch > open_epoch {
+                    return Action::Reply(Err(LogError::EpochNotOpen { epoch, open_epoch }));
+                }
+                (SealPhase::SealFirstPartition(epoch), epoch, 1)
+            }
+            SealPhase::SealFirstPartition(epoch) => {
+                (SealPhase::SealAllPartitions(epoch), epoch, partition_count)
+            }
+            SealPhase::SealAllPartitions(epoch) => {
+                return Action::Reply(Ok(LogResponse::Sealed(epoch)));
+            }
+        };
+        self.seal_phase = Some(next_phase);
+        self.missing_result_count = partition_count;
+        Action::Submit {
+            requests: repeat_request(partition_count, &PartitionRequest::SealThrough(epoch)),
+            deadline: self.deadline,
+        }
+    }
+
+    /// Returns the error for the client when one partition has failed with `error`.
+    fn qualify_error(&self, error: LogError) -> LogError {
+        match self.seal_phase {
+            Some(SealPhase::SealFirstPartition(epoch) | SealPhase::SealAllPartitions(epoch)) => {
+                LogError::OutcomeUnknown(format!("{error}; retry with epoch={epoch}"))
+            }
+            _ if self.combined_response == Some(LogResponse::Deleted) => {
+                LogError::OutcomeUnknown(format!("{error}; some producers may have been deleted"))
+            }
+            _ => error,
+        }
+    }
+}
+
+/// A name that ends in `@N` selects partition `N` modulo the partition count. Others are hashed.
+fn find_producer_partition(name: &str, cluster: &ClusterConfig) -> usize {
+    let number = name
+        .rsplit_once('@')
+        .and_then(|(_, suffix)| suffix.parse().ok());
+    let number = number.unwrap_or_else(|| xxh3_64_with_seed(name.as_bytes(), cluster.seed));
+    (number % cluster.partition_count() as u64) as usize
+}
+
+fn repeat_request(
+    partition_count: usize,
+    request: &PartitionRequest,
+) -> Vec<(usize, PartitionRequest)> {
+    (0..partition_count)
+        .map(|partition| (partition, request.clone()))
+        .collect()
+}

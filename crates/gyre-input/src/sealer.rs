@@ -1,0 +1,225 @@
+//! Keeps the epochs of all partitions in step.
+//!
+//! Only the leader of partition 0 has a seal timer. It announces each seal to the other nodes in at
+//! most two hops, and every leader seals up to the highest epoch it has heard of. So partitions
+//! cannot drift apart, and one node decides when to hold an epoch open. Nothing is lost by having
+//! one timer: an epoch cannot complete without partition 0 anyway.
+//!
+//! A batch with a `seal_epoch` seals its own partition first. Its leader announces that seal once it
+//! has committed, so no other partition can close the epoch while the batch could still be lost.
+//!
+//! An empty epoch costs as many wakeups as a full one. So an idle cluster seals several epochs at
+//! once, at the same average rate, until a leader reports a batch.
+
+use std::time::Duration;
+
+use gyre_log::partition::{PartitionState, Partitions};
+use gyre_service::control::{ClusterView, ControlMessage};
+use gyre_service::input::{PeerBody, PeerQueue, list_seal_branches};
+use gyre_service::{Address, Epoch, Instant, NodeId, Outbox, Settings};
+
+/// The delay after which the seal of an incomplete epoch is announced again.
+const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// Seals are announced before they commit. This bounds how far a deposed leader can run ahead,
+/// apart from one run of an idle cluster.
+const MAX_UNCOMMITTED_SEALS: u64 = 2;
+/// The cluster is idle after this many epochs without a known batch.
+const IDLE_EPOCH_COUNT: u64 = 50;
+/// The longest time between two runs of seals in an idle cluster.
+const MAX_IDLE_INTERVAL: Duration = Duration::from_millis(400);
+/// A leader reports a batch if none is known in the last one to two times this many epochs. The
+/// count differs between nodes, so that under steady input a few reports suppress all others.
+const REPORT_EPOCH_COUNT: u64 = 20;
+/// The sealed, incomplete input of partition 0, and the input of its open epoch, from which the
+/// input counts as a flood. An epoch of the standard load has about 30 KiB.
+const MIN_FLOOD_BACKLOG_BYTES: u64 = 1 << 20;
+const MIN_FLOOD_EPOCH_BYTES: u64 = 1 << 18;
+
+/// Returns whether large epochs arrive faster than they complete. Such an epoch costs a large part
+/// of a recomputation whatever its size, so a few larger ones finish sooner than many.
+fn is_flooded(state: &PartitionState, first_incomplete_epoch: Epoch) -> bool {
+    let open_bytes = state.count_bytes_from(state.open_epoch());
+    open_bytes >= MIN_FLOOD_EPOCH_BYTES
+        && state.count_bytes_from(first_incomplete_epoch) >= open_bytes + MIN_FLOOD_BACKLOG_BYTES
+}
+
+pub(super) struct Sealer {
+    node: NodeId,
+    interval: Duration,
+    max_epochs_in_flight: u64,
+    /// The last epoch that this node knows some partition to have sealed.
+    sealed_epoch: Option<Epoch>,
+    /// The value of `sealed_epoch` at the last [`Self::report_seal`].
+    reported_epoch: Option<Epoch>,
+    /// A recent epoch with a batch, as far as partition 0's leader has been told.
+    active_epoch: Epoch,
+    /// Present while this node leads partition 0 and the timer runs.
+    next_seal_at: Option<Instant>,
+    /// How long an idle cluster postpones the seal that is due at `next_seal_at`.
+    idle_delay: Duration,
+    announced_epoch: Option<Epoch>,
+    announced_at: Instant,
+    repeat_count: usize,
+}
+
+impl Sealer {
+    pub fn new(node: NodeId, settings: &Settings) -> Self {
+        Self {
+            node,
+            interval: settings.epoch_interval,
+            max_epochs_in_flight: settings.max_epochs_in_flight as u64,
+            sealed_epoch: None,
+            reported_epoch: None,
+            active_epoch: 0,
+            next_seal_at: None,
+            idle_delay: Duration::ZERO,
+            announced_epoch: None,
+            announced_at: Instant::ZERO,
+            repeat_count: 0,
+        }
+    }
+
+    pub fn set_interval(&mut self, interval: Duration) {
+        if std::mem::replace(&mut self.interval, interval) != interval {
+            (self.next_seal_at, self.idle_delay) = (None, Duration::ZERO);
+        }
+    }
+
+    pub fn sealed_epoch(&self) -> Option<Epoch> {
+        self.sealed_epoch
+    }
+
+    pub fn record_sealed_epoch(&mut self, epoch: Option<Epoch>) {
+        self.sealed_epoch = self.sealed_epoch.max(epoch);
+    }
+
+    /// Tells the Control service of a metadata replica about a new seal, for its `sealed_at`.
+    pub fn report_seal(&mut self, now: Instant, view: &ClusterView, outbox: &mut Outbox) {
+        if let Some(epoch) = self.sealed_epoch
+            && self.reported_epoch.replace(epoch) != Some(epoch)
+            && view.metadata_replicas.contains(&self.node)
+        {
+            let message = ControlMessage::Sealed {
+                epoch,
+                since_origin: now.since_origin(),
+            };
+            outbox.send(Address::control(self.node), message);
+        }
+    }
+
+    pub fn active_epoch(&self) -> Epoch {
+        self.active_epoch
+    }
+
+    pub fn record_active_epoch(&mut self, epoch: Epoch) {
+        self.active_epoch = self.active_epoch.max(epoch);
+    }
+
+    /// Notes that a batch has arrived for `partition`, and tells partition 0 if that is news.
+    pub fn record_batch(&mut self, partition: usize, view: &ClusterView, peers: &mut PeerQueue) {
+        let open_epoch = self.sealed_epoch.map_or(0, |epoch| epoch + 1);
+        let max_age = REPORT_EPOCH_COUNT + u64::from(self.node.0) % REPORT_EPOCH_COUNT;
+        if partition == 0 {
+            self.record_active_epoch(open_epoch);
+        } else if open_epoch >= self.active_epoch + max_age && !self.interval.is_zero() {
+            self.active_epoch = open_epoch;
+            let create_body = || PeerBody::Announce {
+                forward_to: Vec::new(),
+            };
+            peers.extend(
+                view.partitions[0]
+                    .replicas
+                    .iter()
+                    .map(|&node| (node, create_body())),
+            );
+        }
+    }
+
+    /// Proposes the seals that are due in the partitions that this node leads.
+    pub fn poll<Ticket>(
+        &mut self,
+        now: Instant,
+        partitions: &mut Partitions<Ticket>,
+        view: &ClusterView,
+        peers: &mut PeerQueue,
+    ) {
+        let open_epoch = partitions.get_highest_open_epoch();
+        let committed_epoch = open_epoch.and_then(|epoch| epoch.checked_sub(1));
+        let is_first_to_know = committed_epoch > self.sealed_epoch;
+        self.record_sealed_epoch(committed_epoch);
+        let first_incomplete_epoch = partitions.environment_mut().first_incomplete_epoch;
+        self.run_timer(now, partitions, first_incomplete_epoch);
+        let Some(sealed_epoch) = self.sealed_epoch else {
+            return;
+        };
+        partitions.seal_through(sealed_epoch);
+
+        let is_new = self.sealed_epoch > self.announced_epoch;
+        let is_stalled =
+            sealed_epoch >= first_incomplete_epoch && now >= self.announced_at + REPEAT_INTERVAL;
+        if is_first_to_know || partitions.get_leader_term(0).is_some() && (is_new || is_stalled) {
+            self.repeat_count = if is_new { 0 } else { self.repeat_count + 1 };
+            self.announced_epoch = self.sealed_epoch;
+            self.announced_at = now;
+            self.announce(view, peers);
+        }
+    }
+
+    fn run_timer<Ticket>(
+        &mut self,
+        now: Instant,
+        partitions: &Partitions<Ticket>,
+        first_incomplete_epoch: Epoch,
+    ) {
+        // Epoch 0 is sealed only on request.
+        let open_epoch = partitions.get_proposed_open_epoch(0);
+        let Some(open_epoch) = open_epoch.filter(|&epoch| epoch > 0 && !self.interval.is_zero())
+        else {
+            self.next_seal_at = None;
+            return;
+        };
+        let seal_at = *self.next_seal_at.get_or_insert(now);
+        let committed_state = partitions.groups().get_state(0);
+        let committed_open_epoch = committed_state.map_or(0, |state| state.open_epoch());
+        let run_length = match open_epoch >= self.active_epoch + IDLE_EPOCH_COUNT {
+            true => ((MAX_IDLE_INTERVAL.as_nanos() / self.interval.as_nanos()) as u64)
+                .min(self.max_epochs_in_flight / 2),
+            false => 1,
+        };
+        // The first batch ends the delay, but the epochs that were postponed are still due.
+        let postponed_time = std::mem::replace(
+            &mut self.idle_delay,
+            self.interval * run_length.saturating_sub(1) as u32,
+        );
+        let due_count =
+            1 + ((now - seal_at).min(postponed_time).as_nanos() / self.interval.as_nanos()) as u64;
+        let end_epoch =
+            (open_epoch + due_count).min(first_incomplete_epoch + self.max_epochs_in_flight);
+        if now >= seal_at + self.idle_delay
+            && open_epoch < end_epoch
+            && open_epoch < committed_open_epoch + MAX_UNCOMMITTED_SEALS
+            && !committed_state.is_some_and(|state| is_flooded(state, first_incomplete_epoch))
+        {
+            self.record_sealed_epoch(Some(end_epoch - 1));
+            let seal_at = seal_at + self.interval * (due_count - 1) as u32;
+            // Keep the rate despite late wake-ups, but do not make up for a long delay.
+            let is_on_time = now - seal_at < self.interval / 2;
+            self.next_seal_at = Some(if is_on_time { seal_at } else { now } + self.interval);
+        }
+    }
+
+    /// Returns when the timer fires. An overdue seal waits for a commit or a completion instead,
+    /// and either causes a poll.
+    pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
+        Some(self.next_seal_at? + self.idle_delay).filter(|&seal_at| seal_at > now)
+    }
+
+    /// Tells every live node with a replica of a partition or of the metadata group. A node that
+    /// misses it hears the epoch in the next message from any other Log service.
+    fn announce(&self, view: &ClusterView, peers: &mut PeerQueue) {
+        for mut branch in list_seal_branches(view, self.node, self.repeat_count) {
+            let forward_to = branch.split_off(1);
+            peers.push((branch[0], PeerBody::Announce { forward_to }));
+        }
+    }
+}

@@ -1,0 +1,543 @@
+//! The Log service's message handling and its poll loop.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use gyre_archive::Archive;
+use gyre_log::partition::{
+    DiskShortage, MemoryBudget, PartitionRequest, PartitionResponse, Partitions, PartitionsConfig,
+};
+use gyre_log::{Groups, GroupsConfig, Placement};
+use gyre_service::control::{
+    ClusterSettings, ClusterView, ControlMessage, PartitionPlacement, build_initial_view,
+};
+use gyre_service::execution::WorkerMessage;
+use gyre_service::input::{
+    Attempt, ClientKey, LogError, LogMessage, LogRequest, PeerBody, PeerMessage, PeerQueue,
+    REQUEST_TIMEOUT,
+};
+use gyre_service::{
+    Address, Fatal, Instant, Message, NodeId, Notice, Outbox, Service, ServiceContext, ServiceId,
+};
+
+use super::archive::{ArchiveReader, ArchiveWriter};
+use super::clients::{Action, Clients};
+use super::feed::Feed;
+use super::health::Health;
+use super::reservations::{Reservations, create_rejection};
+use super::router::{PartitionResult, Router};
+use super::sealer::Sealer;
+use super::searches::PendingSearches;
+
+/// The time between checks of the disk space and the request deadlines, and between reports.
+const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What a routed request belongs to.
+enum Owner {
+    Client(ClientKey),
+    Feed { key: FeedKey, read_id: u64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct FeedKey {
+    worker: ServiceId,
+    partition: usize,
+}
+
+/// A node's replicas of the input log, and its entry point to all partitions.
+pub struct LogService {
+    context: ServiceContext,
+    /// The initial view until the control service has published one.
+    view: Arc<ClusterView>,
+    /// A ticket names the node that sent a request, and its attempt.
+    partitions: Partitions<(NodeId, Attempt)>,
+    router: Router<Owner>,
+    searches: PendingSearches,
+    clients: Clients,
+    reservations: Reservations,
+    feeds: BTreeMap<FeedKey, Feed>,
+    next_read_id: u64,
+    sealer: Sealer,
+    archive_reader: ArchiveReader<Owner>,
+    archive_writer: Option<ArchiveWriter>,
+    health: Health,
+    peers: PeerQueue,
+    disk_shortage: Option<DiskShortage>,
+    next_housekeeping_at: Instant,
+}
+
+impl LogService {
+    /// Recovers the node's replicas from the directory `log`, or creates them.
+    pub fn new(context: ServiceContext) -> Result<Self, Fatal> {
+        let (node, settings) = (context.node_id, &context.settings);
+        let view = build_initial_view(&context.cluster);
+        let groups_config = GroupsConfig {
+            node: node.0,
+            incarnation: context.incarnation,
+            file_system: Arc::clone(&context.file_system),
+            directory: gyre_service::input::DIRECTORY.into(),
+            initial_placements: view.partitions.iter().map(convert_placement).collect(),
+            heartbeat_interval: settings.heartbeat_interval,
+            // A new leader is then in place by the time that the old one's workers are replaced.
+            election_timeout: settings.failure_timeout * 4 / 5,
+            random_seed: context.random_seed,
+        };
+        let groups = Groups::open(groups_config, context.clock.now().since_origin())?;
+        let partitions_config = PartitionsConfig {
+            max_pending_bytes: settings.max_pending_bytes,
+            has_seal_timer: !settings.epoch_interval.is_zero(),
+            checkpoint_interval: settings.checkpoint_interval,
+        };
+        Ok(Self {
+            partitions: Partitions::new(groups, partitions_config),
+            router: Router::new(node, context.incarnation),
+            searches: PendingSearches::default(),
+            clients: Clients::new(node, &view, Arc::clone(&context.cluster)),
+            reservations: Reservations::default(),
+            view: Arc::new(view),
+            feeds: BTreeMap::new(),
+            next_read_id: 0,
+            sealer: Sealer::new(node, settings),
+            archive_reader: ArchiveReader::new(&context),
+            archive_writer: ArchiveWriter::new(&context),
+            health: Health::new(&context.metrics),
+            peers: PeerQueue::new(),
+            disk_shortage: None,
+            next_housekeeping_at: Instant::ZERO,
+            context,
+        })
+    }
+
+    fn adopt_settings(&mut self, settings: &ClusterSettings) {
+        let interval = settings.get_epoch_interval();
+        self.sealer.set_interval(interval);
+        self.partitions.config_mut().has_seal_timer = !interval.is_zero();
+        let key = ClusterSettings::ARCHIVE_URL;
+        let url = settings.get_value(key);
+        if url
+            != self
+                .view
+                .settings
+                .as_ref()
+                .map_or("", |previous| previous.get_value(key))
+        {
+            let connect = || {
+                Archive::connect(url, &self.context.cluster.cluster_id.to_string())
+                    .map(|archive| archive.with_marker(self.context.directory_marker.clone()))
+                    .inspect_err(|error| tracing::error!(url, %error, "cannot use the archive"))
+                    .ok()
+            };
+            self.context.archive = (!url.is_empty()).then(connect).flatten().map(Arc::new);
+            self.archive_reader
+                .set_archive(self.context.archive.clone());
+            self.archive_writer = ArchiveWriter::new(&self.context);
+        }
+    }
+
+    fn adopt_view(&mut self, view: Arc<ClusterView>) {
+        if let Some(settings) = &view.settings {
+            self.adopt_settings(settings);
+        }
+        let groups = self.partitions.groups_mut();
+        for (partition, placement) in view.partitions.iter().enumerate() {
+            groups.set_placement(partition, convert_placement(placement));
+        }
+        groups.set_lost_nodes(view.removed_nodes().map(|node| node.0).collect());
+        let down_nodes = view.nodes.iter().filter(|(_, info)| !info.state.is_live());
+        groups.set_down_nodes(down_nodes.map(|(node, _)| node.0).collect());
+        // The control service announces the last complete epoch before its first view.
+        let environment = self.partitions.environment_mut();
+        environment.is_completion_known = true;
+        environment.first_log_epoch = view.get_first_log_epoch();
+        let memory_reason = view.memory_shortage.map(|shortage| shortage.to_string());
+        environment.refusal_reason = memory_reason.or_else(|| view.job_refusal_reason.clone());
+        environment.memory_budget = view.max_pending_bytes.map(|partition_bytes| MemoryBudget {
+            partition_bytes,
+            total_bytes: partition_bytes * view.partitions.len() as u64,
+        });
+        self.view = view;
+    }
+
+    fn update_clocks(&mut self, now: Instant) {
+        let environment = self.partitions.environment_mut();
+        environment.now = now.since_origin();
+        environment.unix_time_millis = self.context.clock.unix_time_micros() / 1000;
+    }
+
+    fn record_disk_state(&mut self, node: NodeId, shortage: Option<DiskShortage>) {
+        let full_nodes = &mut self.partitions.environment_mut().full_nodes;
+        full_nodes.retain(|&(full_node, _)| full_node != node.0);
+        full_nodes.extend(shortage.map(|shortage| (node.0, shortage)));
+    }
+
+    fn handle_peer_body(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        body: PeerBody,
+        outbox: &mut Outbox,
+    ) {
+        match body {
+            PeerBody::Group(message) => {
+                self.partitions.groups_mut().handle_message(from.0, message)
+            }
+            PeerBody::Reservation(message) => {
+                let environment = self.partitions.environment_mut();
+                let decision =
+                    (self.reservations).handle_message(from, message, environment, &mut self.peers);
+                if let Some((key, result)) = decision {
+                    let action = match result {
+                        Ok(request) => self.clients.start_request(now, key, request),
+                        Err(error) => Action::Reply(Err(error)),
+                    };
+                    self.perform_client_action(now, key, action, outbox);
+                }
+            }
+            PeerBody::Announce { forward_to } => {
+                let create_body = || PeerBody::Announce {
+                    forward_to: Vec::new(),
+                };
+                self.peers
+                    .extend(forward_to.into_iter().map(|node| (node, create_body())));
+            }
+            PeerBody::Locate { partition, origin } => {
+                self.searches.record_search(now, partition, origin);
+                if let Some(leader) = self.partitions.groups().get_leader(partition).map(NodeId)
+                    && from == origin
+                    && leader != self.context.node_id
+                {
+                    self.peers.push((leader, body));
+                }
+            }
+            PeerBody::Leader { partition, term } => {
+                self.router
+                    .handle_leader(now, partition, from, term, &mut self.peers);
+            }
+            PeerBody::Request {
+                attempt,
+                term,
+                origin,
+                request,
+            } => {
+                if matches!(request, PartitionRequest::Append(_)) {
+                    self.sealer
+                        .record_batch(attempt.partition, &self.view, &mut self.peers);
+                }
+                let ticket = (from, attempt);
+                self.partitions
+                    .handle_request(ticket, attempt.partition, term, origin, request);
+            }
+            PeerBody::Outcome { attempt, outcome } => {
+                if let Some((owner, result)) = self.router.handle_outcome(now, attempt, outcome) {
+                    self.handle_result(now, owner, result, outbox);
+                }
+            }
+        }
+    }
+
+    fn handle_result(
+        &mut self,
+        now: Instant,
+        owner: Owner,
+        result: PartitionResult,
+        outbox: &mut Outbox,
+    ) {
+        if let Ok(PartitionResponse::Archived(range)) = result {
+            return self.archive_reader.start_read(now, owner, range);
+        }
+        match owner {
+            Owner::Client(key) => {
+                let action = self.clients.handle_result(key, result);
+                self.perform_client_action(now, key, action, outbox);
+            }
+            Owner::Feed { key, read_id } => {
+                let Some(feed) = self.feeds.get_mut(&key) else {
+                    return;
+                };
+                if !feed.finish_read(read_id) {
+                    return;
+                }
+                let deliveries = result.and_then(|response| match response {
+                    PartitionResponse::Records(page) => feed.consume_page(page),
+                    _ => Ok(Vec::new()),
+                });
+                match deliveries {
+                    Ok(deliveries) => {
+                        let address = Address::new(self.context.node_id, key.worker);
+                        for delivery in deliveries {
+                            outbox.send(address, WorkerMessage::Input(delivery));
+                        }
+                    }
+                    Err(error @ LogError::Pruned { .. }) => {
+                        // The worker is behind the committed checkpoint, and restores again.
+                        tracing::warn!(?key, %error, "ending a worker's subscription");
+                        self.feeds.remove(&key);
+                    }
+                    Err(error @ LogError::Invalid(_)) => {
+                        tracing::error!(?key, %error, "cannot read a worker's input");
+                        self.feeds.remove(&key);
+                    }
+                    // The read timed out, and the next one repeats it.
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn perform_client_action(
+        &mut self,
+        now: Instant,
+        key: ClientKey,
+        action: Action,
+        outbox: &mut Outbox,
+    ) {
+        match action {
+            Action::Submit { requests, deadline } => {
+                for request in requests {
+                    self.router
+                        .submit(now, deadline, Owner::Client(key), request, &mut self.peers);
+                }
+            }
+            Action::Wait => {}
+            Action::Reply(reply) => {
+                self.health.count_reply(&reply);
+                self.reservations
+                    .settle_request(key, &reply, &mut self.peers);
+                outbox.reply(key.0, key.1, reply);
+            }
+        }
+    }
+
+    fn start_feed_reads(&mut self, now: Instant) {
+        for (&key, feed) in &mut self.feeds {
+            let read_id = self.next_read_id;
+            if let Some(range) = feed.start_read(read_id) {
+                self.next_read_id += 1;
+                let (owner, request) =
+                    (Owner::Feed { key, read_id }, PartitionRequest::Read(range));
+                self.router.submit(
+                    now,
+                    now + REQUEST_TIMEOUT,
+                    owner,
+                    (key.partition, request),
+                    &mut self.peers,
+                );
+            }
+        }
+    }
+
+    /// Sends the queued peer messages, and handles those to this node. Messages that result from
+    /// the latter stay queued.
+    fn flush_peers(&mut self, now: Instant, outbox: &mut Outbox) {
+        let outcomes = self.partitions.drain_outcomes().into_iter();
+        let outcomes = outcomes
+            .map(|((node, attempt), outcome)| (node, PeerBody::Outcome { attempt, outcome }));
+        self.peers.extend(outcomes);
+        let messages = self.partitions.groups_mut().drain_messages();
+        self.peers
+            .extend(messages.map(|(node, message)| (NodeId(node), PeerBody::Group(message))));
+
+        for (node, body) in std::mem::take(&mut self.peers) {
+            if node == self.context.node_id {
+                self.handle_peer_body(now, node, body, outbox);
+                continue;
+            }
+            let is_bulk = matches!(&body, PeerBody::Group(message) if message.is_bulk());
+            let message = LogMessage::Peer(PeerMessage {
+                sealed_epoch: self.sealer.sealed_epoch(),
+                active_epoch: self.sealer.active_epoch(),
+                disk_shortage: self.disk_shortage,
+                body,
+            });
+            if is_bulk {
+                outbox.send_bulk(Address::log(node), message);
+            } else {
+                outbox.send(Address::log(node), message);
+            }
+        }
+    }
+
+    fn run_housekeeping(&mut self, now: Instant, outbox: &mut Outbox) -> Result<(), Fatal> {
+        self.next_housekeeping_at = now + HOUSEKEEPING_INTERVAL;
+        let space = self.context.file_system.get_disk_space()?;
+        let min_free_bytes = self.context.settings.min_free_disk_bytes;
+        let usable_bytes = space.available_bytes.saturating_sub(min_free_bytes);
+        (self.health.disk).record_space(now, usable_bytes, space.total_bytes);
+        self.disk_shortage = DiskShortage::from_space(space.available_bytes, min_free_bytes);
+        self.record_disk_state(self.context.node_id, self.disk_shortage);
+
+        for key in self.reservations.expire_requests(now) {
+            self.perform_client_action(now, key, Action::Reply(Err(create_rejection())), outbox);
+        }
+        for (owner, result) in self.router.expire_requests(now) {
+            self.handle_result(now, owner, result, outbox);
+        }
+        self.partitions
+            .prune_before(self.view.get_first_required_input_epoch());
+        self.partitions.prune_archived_records();
+        if let Some(report) = self.health.update_report(&self.partitions) {
+            outbox.send(
+                Address::control(self.context.node_id),
+                ControlMessage::LogReport(report),
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Service for LogService {
+    fn handle_message(
+        &mut self,
+        now: Instant,
+        from: Address,
+        message: Message,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fatal> {
+        self.update_clocks(now);
+        match (message, from.service) {
+            (Message::Log(LogMessage::Peer(message)), ServiceId::Log) => {
+                self.sealer.record_sealed_epoch(message.sealed_epoch);
+                self.sealer.record_active_epoch(message.active_epoch);
+                self.record_disk_state(from.node, message.disk_shortage);
+                self.handle_peer_body(now, from.node, message.body, outbox);
+            }
+            (
+                Message::Log(LogMessage::Request {
+                    request_id,
+                    request,
+                }),
+                _,
+            ) => {
+                let is_append = matches!(request, LogRequest::Append(_));
+                let action = if is_append && self.partitions.groups().is_out_of_space() {
+                    let node = self.context.node_id;
+                    let message = format!("the disk of node {node} is full; free space on it");
+                    Action::Reply(Err(LogError::Refused(message)))
+                } else {
+                    let (key, environment) =
+                        ((from, request_id), self.partitions.environment_mut());
+                    (self.reservations)
+                        .admit_request(key, request, environment, &self.view, &mut self.peers)
+                        .map_or(Action::Wait, |request| {
+                            self.clients.start_request(now, key, request)
+                        })
+                };
+                self.perform_client_action(now, (from, request_id), action, outbox);
+            }
+            (
+                Message::Log(LogMessage::Subscribe {
+                    partitions,
+                    subscription_id,
+                    from_epoch,
+                    through_epoch,
+                    snapshot,
+                }),
+                worker @ ServiceId::Worker(_),
+            ) => {
+                self.feeds.retain(|key, _| key.worker != worker);
+                for partition in partitions.start.min(partitions.end - 1)..partitions.end {
+                    let read_partition = partitions.contains(&partition).then_some(partition);
+                    let feed = Feed::new(
+                        subscription_id,
+                        read_partition,
+                        from_epoch,
+                        through_epoch,
+                        snapshot,
+                    );
+                    self.feeds.insert(FeedKey { worker, partition }, feed);
+                }
+            }
+            (Message::Log(LogMessage::Credit { through_epoch }), worker) => {
+                for (_, feed) in self
+                    .feeds
+                    .iter_mut()
+                    .filter(|(key, _)| key.worker == worker)
+                {
+                    feed.extend_credit(through_epoch);
+                }
+            }
+            (Message::Log(LogMessage::Unsubscribe), worker) => {
+                self.feeds.retain(|key, _| key.worker != worker);
+            }
+            _ => tracing::warn!(%from, "the log service ignored an unexpected message"),
+        }
+        Ok(())
+    }
+
+    fn handle_notice(
+        &mut self,
+        now: Instant,
+        notice: Notice,
+        _outbox: &mut Outbox,
+    ) -> Result<(), Fatal> {
+        match notice {
+            Notice::View(view) => self.adopt_view(view),
+            Notice::Complete(epoch) => {
+                self.partitions.environment_mut().first_incomplete_epoch = epoch + 1;
+                let timeout = self.context.settings.get_stable_election_timeout();
+                (self.partitions.groups_mut()).set_stable_election_timeout(timeout);
+            }
+            Notice::PeerDisconnected(node) => {
+                self.partitions.groups_mut().handle_disconnect(node.0);
+                self.router.handle_disconnect(now, node);
+                self.record_disk_state(node, None);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn poll(&mut self, now: Instant, outbox: &mut Outbox) -> Result<Option<Instant>, Fatal> {
+        self.update_clocks(now);
+        if now >= self.next_housekeeping_at {
+            self.run_housekeeping(now, outbox)?;
+        }
+        for (owner, result) in self
+            .archive_reader
+            .poll(now, self.view.get_first_log_epoch())
+        {
+            self.handle_result(now, owner, result, outbox);
+        }
+        let writer = self.archive_writer.as_mut();
+        let archive_deadline =
+            writer.map(|writer| writer.poll(now, &mut self.partitions, &self.view));
+        // Local requests and seals are proposed first, so that they share this poll's sync.
+        self.router.locate_leaders(now, &self.view, &mut self.peers);
+        self.sealer
+            .poll(now, &mut self.partitions, &self.view, &mut self.peers);
+        self.flush_peers(now, outbox);
+        self.partitions.poll()?;
+        // The poll may have committed a seal or elected a leader.
+        (self.searches).answer_searches(now, &self.partitions, &mut self.peers);
+        self.sealer
+            .poll(now, &mut self.partitions, &self.view, &mut self.peers);
+        self.flush_peers(now, outbox);
+        self.sealer.report_seal(now, &self.view, outbox);
+        self.start_feed_reads(now);
+
+        let groups_deadline = Instant::from_origin(self.partitions.groups().get_deadline());
+        let has_output = !self.peers.is_empty() || self.partitions.has_outcomes();
+        let deadlines = [
+            has_output.then_some(now),
+            self.router.get_deadline(),
+            self.archive_reader.get_deadline(now),
+            archive_deadline,
+            self.sealer.get_deadline(now),
+        ];
+        Ok(Some(
+            deadlines
+                .into_iter()
+                .flatten()
+                .fold(groups_deadline, Instant::min)
+                .max(now),
+        ))
+    }
+}
+
+fn convert_placement(placement: &PartitionPlacement) -> Placement {
+    Placement {
+        replicas: placement.replicas.iter().map(|node| node.0).collect(),
+        preferred_leader: placement.preferred_leader.0,
+    }
+}

@@ -1,0 +1,50 @@
+//! Admission while the workers have little free memory.
+
+use gyre_service::Settings;
+use gyre_service::input::{AppendRequest, LogError, LogRequest};
+
+use crate::cluster::Cluster;
+use crate::workload::create_batch;
+
+/// Starts three partitions with a budget of 1,000 bytes each.
+fn start_cluster() -> Cluster {
+    let mut cluster = Cluster::start(1, 3, 3, Settings::default());
+    cluster.view.max_pending_bytes = Some(1000);
+    cluster.publish_view();
+    cluster
+}
+
+#[test]
+fn compactly_encoded_events_count_at_their_full_size() {
+    let mut cluster = start_cluster();
+    let [accepted, refused] = [200, 201].map(|event_count| {
+        let batch = AppendRequest {
+            event_count,
+            ..create_batch(None, vec![1; 900])
+        };
+        cluster.append(0, batch)
+    });
+    assert_eq!(accepted.unwrap().event_count, 200);
+    assert!(matches!(refused, Err(LogError::Refused(_))), "{refused:?}");
+}
+
+#[test]
+fn concurrent_large_batches_share_one_budget() {
+    let mut cluster = start_cluster();
+    for first_byte in [0, 3] {
+        cluster.is_completion_stalled = true;
+        let request_ids = [0, 1, 2].map(|node| {
+            let payload = vec![first_byte + node as u8; 1400];
+            cluster.send_request(node, LogRequest::Append(create_batch(None, payload)))
+        });
+        cluster.run_for(500);
+        let replies = request_ids.map(|request_id| cluster.take_reply(request_id).unwrap());
+        let errors: Vec<_> = replies.into_iter().filter_map(Result::err).collect();
+        assert!(
+            matches!(errors[..], [LogError::Overloaded { .. }]),
+            "{errors:?}"
+        );
+        cluster.is_completion_stalled = false;
+        cluster.run_for(500);
+    }
+}

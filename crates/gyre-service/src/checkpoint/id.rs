@@ -1,0 +1,108 @@
+//! Identifiers of checkpoints and of the runs that lead from one checkpoint to another.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+use gyre_dataflow::Epoch;
+use serde::{Deserialize, Serialize};
+
+/// Identifies the exact contents of one worker's checkpoint.
+///
+/// The epoch alone does not: operators compact their state at times that depend on the schedule,
+/// so two instances of a worker can write equivalent but different records for one epoch, and a
+/// delta of one instance must not be applied to a checkpoint of the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CheckpointId {
+    /// The checkpoint holds the state at all timestamps up to this epoch.
+    pub epoch: Epoch,
+    /// A hash of all deltas that led to the checkpoint.
+    pub digest: u64,
+}
+
+/// Identifies a run: the sorted changes that turn `parent` into `checkpoint`.
+///
+/// The id determines the bytes of the run's file. Ids are ordered by `checkpoint` first, so every
+/// run follows the runs that lead to its `parent`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RunId {
+    /// The state after the changes.
+    pub checkpoint: CheckpointId,
+    /// The state before the changes; `None` is the empty state.
+    pub parent: Option<CheckpointId>,
+}
+
+/// A run and the length of its file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunInfo {
+    /// The run.
+    pub id: RunId,
+    /// The length of the run's file.
+    pub byte_count: u64,
+}
+
+impl CheckpointId {
+    fn parse(text: &str) -> Option<Self> {
+        let (epoch, digest) = text.split_once('-')?;
+        Some(Self {
+            epoch: epoch.parse().ok()?,
+            digest: u64::from_str_radix(digest, 16).ok()?,
+        })
+    }
+}
+
+impl fmt::Display for CheckpointId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{:016x}", self.epoch, self.digest)
+    }
+}
+
+impl RunId {
+    /// Returns the path of the run's file in `directory`.
+    pub fn build_path(self, directory: &Path) -> PathBuf {
+        directory.join(format!("{self}.run"))
+    }
+
+    /// Returns the run that a file named `file_name` holds, or `None` for any other file.
+    pub fn parse_file_name(file_name: &str) -> Option<Self> {
+        let (parent, checkpoint) = file_name.strip_suffix(".run")?.split_once('_')?;
+        Some(Self {
+            checkpoint: CheckpointId::parse(checkpoint)?,
+            parent: match parent {
+                "empty" => None,
+                _ => Some(CheckpointId::parse(parent)?),
+            },
+        })
+    }
+}
+
+impl fmt::Display for RunId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.parent {
+            Some(parent) => write!(formatter, "{parent}_{}", self.checkpoint),
+            None => write!(formatter, "empty_{}", self.checkpoint),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn file_names_round_trip() {
+        let first = CheckpointId {
+            epoch: 0,
+            digest: 7,
+        };
+        let checkpoint = CheckpointId {
+            epoch: 30,
+            digest: u64::MAX,
+        };
+        for parent in [None, Some(first)] {
+            let id = RunId { checkpoint, parent };
+            let path = id.build_path(Path::new(""));
+            assert_eq!(RunId::parse_file_name(path.to_str().unwrap()), Some(id));
+        }
+        assert_eq!(RunId::parse_file_name("delta.tmp"), None);
+    }
+}

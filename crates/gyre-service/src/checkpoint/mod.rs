@@ -1,0 +1,7 @@
+//! The messages of the Store service, and the identifiers of checkpoints and runs.
+
+mod id;
+mod message;
+
+pub use id::{CheckpointId, RunId, RunInfo};
+pub use message::{LocalRequest, PeerMessage, StoreBody, StoreEvent, StoreMessage};

@@ -1,0 +1,215 @@
+//! The settings that affect results, deletion or access, as committed by the metadata group.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterView, ControlError};
+use crate::Settings;
+
+/// Values by key, as canonical text. An empty value means that the key is unset.
+pub type SettingValues = BTreeMap<String, String>;
+
+/// The settings that every node of a cluster applies, whatever its own files say.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterSettings {
+    /// Increases with every change.
+    pub version: u64,
+    /// The keys that are set.
+    pub values: SettingValues,
+    /// Whether the nodes' files have been evaluated for good. Until then, a key on which they
+    /// disagree is unset, and a further node can still decide it.
+    pub is_final: bool,
+    /// The value on which the nodes' files or options last agreed, for each key that is decided.
+    /// Options count only if they differ from it, so an unchanged command line reverts nothing.
+    pub agreed_values: SettingValues,
+}
+
+/// The settings that one node's files and command line ask for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SettingsProposal {
+    /// The values in the node's files. They count only until the settings are final.
+    pub stored_values: SettingValues,
+    /// The values on the node's command line.
+    pub option_values: SettingValues,
+    /// The hash of the executable, if it contains a user's job.
+    pub job_build: Option<String>,
+    /// Whether the user has declared `job_build` equivalent to the cluster's builds.
+    pub is_build_equivalent: bool,
+}
+
+/// Who has confirmed a node's settings since its process started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SettingsSource {
+    /// Nobody. They are as old as the node's disk.
+    Disk,
+    /// Another node, which had no newer ones.
+    Peer,
+    /// The metadata group.
+    Quorum,
+}
+
+impl ClusterSettings {
+    /// The time between seals, in milliseconds.
+    pub const EPOCH_INTERVAL: &str = "epochs.interval_ms";
+    /// The age at which epochs are pruned.
+    pub const MAX_AGE: &str = "retention.max_age";
+    /// Where old input is archived.
+    pub const ARCHIVE_URL: &str = "archive_url";
+    /// The comma-separated origins whose web pages may call the API.
+    pub const ALLOWED_ORIGINS: &str = "allowed_origins";
+    /// The comma-separated builds of a user's job that may run workers.
+    pub const JOB_BUILDS: &str = "job_builds";
+
+    /// Returns the value of `key`, which is empty if it is unset.
+    pub fn get_value(&self, key: &str) -> &str {
+        self.values.get(key).map_or("", String::as_str)
+    }
+
+    /// Returns whether the comma-separated value of `key` includes `element`.
+    pub fn has_element(&self, key: &str, element: &str) -> bool {
+        let mut elements = self.get_value(key).split_terminator(',');
+        elements.any(|other| other == element)
+    }
+
+    /// Returns the time between seals. Zero means that an epoch is sealed only on request.
+    pub fn get_epoch_interval(&self) -> Duration {
+        match self.get_value(Self::EPOCH_INTERVAL).parse() {
+            Ok(milliseconds) => Duration::from_millis(milliseconds),
+            Err(_) if self.is_final => Settings::default().epoch_interval,
+            // A seal cannot be undone.
+            Err(_) => Duration::ZERO,
+        }
+    }
+
+    /// Returns the age at which epochs are pruned, if there is one.
+    pub fn get_max_age(&self) -> Option<Duration> {
+        humantime::parse_duration(self.get_value(Self::MAX_AGE)).ok()
+    }
+
+    /// Sets `key` to `value`. An empty `value` unsets it.
+    pub fn set_value(&mut self, key: &str, value: &str) {
+        match value {
+            "" => self.values.remove(key),
+            _ => self.values.insert(key.to_owned(), value.to_owned()),
+        };
+    }
+
+    /// Returns the options of `proposal` that differ from the values last agreed on.
+    pub fn list_changed_options<'a>(
+        &self,
+        proposal: &'a SettingsProposal,
+    ) -> Vec<(&'a String, &'a String)> {
+        let options = proposal.option_values.iter();
+        options
+            .filter(|&(key, value)| self.agreed_values.get(key).map_or("", String::as_str) != value)
+            .collect()
+    }
+
+    /// Returns the build of `proposal`, unless it may run workers.
+    pub fn find_unknown_build<'a>(&self, proposal: &'a SettingsProposal) -> Option<&'a str> {
+        let build = proposal.job_build.as_deref();
+        build.filter(|build| !self.has_element(Self::JOB_BUILDS, build))
+    }
+}
+
+impl ClusterView {
+    /// Fails unless the settings have `expected_version`, on which a command is based.
+    fn check_settings_version(&self, expected_version: u64) -> Result<(), ControlError> {
+        match &self.settings {
+            Some(settings) if settings.version == expected_version => Ok(()),
+            _ => Err(ControlError::Unavailable(format!(
+                "the settings have changed since version {expected_version}; retry"
+            ))),
+        }
+    }
+
+    /// Sets `key` to `value`, if `settings_version` is still current.
+    pub fn change_setting(
+        &mut self,
+        key: &str,
+        value: &str,
+        settings_version: u64,
+    ) -> Result<(), ControlError> {
+        let version_check = self.check_settings_version(settings_version);
+        let Some(settings) = self.settings.as_mut().map(Arc::make_mut) else {
+            return version_check;
+        };
+        let is_decided = settings.is_final || settings.agreed_values.contains_key(key);
+        if is_decided && settings.get_value(key) == value {
+            return Ok(());
+        }
+        version_check?;
+        settings.version += 1;
+        settings.set_value(key, value);
+        if !is_decided {
+            settings.agreed_values.insert(key.into(), value.into());
+        }
+        Ok(())
+    }
+}
+
+impl SettingsProposal {
+    /// Returns the proposed value of `key`, which is empty if there is none.
+    pub fn get_value(&self, key: &str) -> &str {
+        let value = match key {
+            ClusterSettings::JOB_BUILDS => self.job_build.as_ref(),
+            _ => self.option_values.get(key).or(self.stored_values.get(key)),
+        };
+        value.map_or("", String::as_str)
+    }
+}
+
+impl ClusterSettings {
+    /// Decides each undecided key on which `majority_count` proposals agree. Returns the others.
+    pub fn adopt_majority_values<'a>(
+        &mut self,
+        proposals: &[&'a SettingsProposal],
+        majority_count: usize,
+    ) -> BTreeSet<&'a str> {
+        let maps = (proposals.iter())
+            .flat_map(|proposal| [&proposal.stored_values, &proposal.option_values]);
+        let mut keys = BTreeSet::from_iter(maps.flatten().map(|(key, _)| key.as_str()));
+        keys.insert(Self::JOB_BUILDS);
+        keys.retain(|&key| {
+            let mut values =
+                Vec::from_iter(proposals.iter().map(|proposal| proposal.get_value(key)));
+            values.sort_unstable();
+            let mut groups = values.chunk_by(|left, right| left == right);
+            if !self.agreed_values.contains_key(key)
+                && let Some(group) = groups.find(|group| group.len() >= majority_count)
+            {
+                self.adopt_agreed_value(key, group[0]);
+            }
+            !self.agreed_values.contains_key(key)
+        });
+        keys
+    }
+
+    /// Returns whether setting `key` to `value` prunes less.
+    pub fn is_retention_extended(&self, key: &str, value: &str) -> bool {
+        let next_max_age = humantime::parse_duration(value).unwrap_or(Duration::MAX);
+        key == Self::MAX_AGE
+            && self
+                .get_max_age()
+                .is_some_and(|max_age| max_age < next_max_age)
+    }
+
+    /// Sets `key` to the `value` on which the nodes agree.
+    pub fn adopt_agreed_value(&mut self, key: &str, value: &str) {
+        self.set_value(key, value);
+        self.agreed_values.insert(key.into(), value.into());
+    }
+
+    /// Adds the build of `proposal` to the known builds, if it is declared equivalent.
+    pub fn add_equivalent_build(&mut self, proposal: &SettingsProposal) {
+        if proposal.is_build_equivalent
+            && let Some(build) = self.find_unknown_build(proposal)
+        {
+            let builds = format!("{},{build}", self.get_value(Self::JOB_BUILDS));
+            self.set_value(Self::JOB_BUILDS, builds.trim_start_matches(','));
+        }
+    }
+}

@@ -1,0 +1,309 @@
+//! The initial placement, and the facts about it that later placement decisions use.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gyre_dataflow::WorkerLayout;
+
+use super::{ClusterView, NodeInfo, NodeState, PartitionPlacement, WorkerPlacement};
+use crate::input::PartitionAssignment;
+use crate::{ClusterConfig, NodeId, Zone, interleave_zones};
+
+/// The number of replicas of each log partition and of the metadata group.
+pub const REPLICA_COUNT: usize = 3;
+
+/// The number of nodes that store each worker's checkpoint.
+pub const CHECKPOINT_COPY_COUNT: usize = 2;
+
+/// The part of the placement that is fixed when a deployment is created.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    /// The worker groups.
+    pub workers: WorkerLayout,
+    /// The node on which each worker was first placed, and then that of each permanent copy.
+    home_nodes: Vec<NodeId>,
+    /// The zones of the founders, by id.
+    zones: Vec<Option<Zone>>,
+    /// See [`ClusterConfig::copy_count`].
+    pub copy_count: usize,
+    /// The most instances that any node was first given.
+    pub nominal_worker_count: usize,
+    /// See [`ClusterConfig::has_dedicated_roles`].
+    pub has_dedicated_roles: bool,
+}
+
+impl Layout {
+    /// Assigns consecutive workers to the founders that are not spares.
+    ///
+    /// # Panics
+    ///
+    /// Panics if every founder is a spare.
+    pub fn new(cluster: &ClusterConfig) -> Self {
+        let founders = cluster.founders.iter();
+        let mut active_nodes: Vec<_> = founders
+            .filter(|node| !node.is_spare)
+            .map(|node| node.id)
+            .collect();
+        assert!(
+            !active_nodes.is_empty(),
+            "all {} founders are spares",
+            cluster.founders.len()
+        );
+        let instance_count = cluster.worker_count() * cluster.copy_count;
+        let node_count = active_nodes.len().min(instance_count);
+        let zones = Vec::from_iter(cluster.founders.iter().map(|node| node.zone.clone()));
+        active_nodes.truncate(node_count);
+        if cluster.copy_count > 1 {
+            // The copies of a worker are half of this list apart.
+            active_nodes.sort_by_key(|node| &zones[node.0 as usize]);
+        }
+        Self {
+            zones,
+            workers: cluster.worker_layout(),
+            home_nodes: spread_instances(&active_nodes[..node_count], instance_count),
+            copy_count: cluster.copy_count,
+            nominal_worker_count: instance_count.div_ceil(node_count),
+            has_dedicated_roles: cluster.has_dedicated_roles(),
+        }
+    }
+
+    /// Returns the layout of the deployment that `view` describes.
+    pub fn for_view(cluster: &ClusterConfig, view: &ClusterView) -> Self {
+        Self::new(cluster).with_deployment(view)
+    }
+
+    /// Like [`Self::for_view`], given the layout of that deployment or of an earlier one.
+    pub fn with_deployment(&self, view: &ClusterView) -> Self {
+        let mut layout = self.clone();
+        if let Some(deployment) = &view.deployments.current {
+            layout.workers = deployment.layout.clone();
+            layout.home_nodes.clone_from(&deployment.home_nodes);
+            layout.copy_count = deployment.copy_count;
+            layout.nominal_worker_count =
+                layout.home_nodes.len().div_ceil(layout.count_home_nodes());
+        }
+        layout
+    }
+
+    /// Returns the number of nodes on which instances were first placed.
+    pub fn count_home_nodes(&self) -> usize {
+        self.home_nodes.chunk_by(PartialEq::eq).count()
+    }
+
+    /// Returns the node on which `worker` was first placed.
+    pub fn home_node(&self, worker: usize) -> NodeId {
+        self.home_nodes[worker]
+    }
+
+    /// Returns the node on which the permanent copy of `worker` was first placed.
+    fn get_copy_node(&self, worker: usize) -> Option<NodeId> {
+        self.home_nodes
+            .get(self.workers.worker_count() + worker)
+            .copied()
+    }
+
+    fn get_zone(&self, founder: NodeId) -> Option<&Zone> {
+        self.zones[founder.0 as usize].as_ref()
+    }
+
+    /// Returns how many of `others` are in the zone of `founder`.
+    fn count_zone_peers(&self, founder: NodeId, others: &[NodeId]) -> usize {
+        let zone = self.get_zone(founder);
+        others
+            .iter()
+            .filter(|&&other| self.get_zone(other) == zone)
+            .count()
+    }
+
+    /// Returns up to [`REPLICA_COUNT`] of the first `candidates`, in as many zones as possible.
+    fn choose_replicas(&self, candidates: &[NodeId]) -> Vec<NodeId> {
+        let mut replicas = Vec::new();
+        for _ in 0..REPLICA_COUNT {
+            let unused_nodes = candidates.iter().filter(|node| !replicas.contains(*node));
+            replicas
+                .extend(unused_nodes.min_by_key(|&&node| self.count_zone_peers(node, &replicas)));
+        }
+        replicas
+    }
+
+    /// Returns the grid neighbors of `worker`.
+    pub fn list_neighbors(&self, worker: usize) -> Vec<usize> {
+        self.workers.find_group(worker).list_neighbors(worker)
+    }
+}
+
+/// Returns the node of each of `instance_count` instances. Each of `nodes` gets consecutive ones.
+pub fn spread_instances(nodes: &[NodeId], instance_count: usize) -> Vec<NodeId> {
+    (0..instance_count)
+        .map(|instance| nodes[instance * nodes.len() / instance_count])
+        .collect()
+}
+
+/// Returns version 0 of the view, which every founder computes on its own.
+///
+/// Later views are stored as differences, so this function is part of the disk format.
+pub fn build_initial_view(cluster: &ClusterConfig) -> ClusterView {
+    let layout = Layout::new(cluster);
+    let node_ids: Vec<_> = cluster.founders.iter().map(|node| node.id).collect();
+    let (storage_nodes, compute_nodes): (Vec<_>, Vec<_>) =
+        (node_ids.iter().copied()).partition(|node| !layout.home_nodes.contains(node));
+    let storage_nodes = interleave_zones(storage_nodes, |&node| layout.get_zone(node));
+    let storage = if layout.has_dedicated_roles {
+        place_on_storage_nodes(&layout, &storage_nodes, &compute_nodes)
+    } else {
+        place_on_neighbors(&layout, &node_ids)
+    };
+    let metadata_replicas = layout.choose_replicas(&[storage_nodes, compute_nodes].concat());
+
+    let place_worker = |(worker, storage): (usize, &WorkerStorage)| {
+        let (primary, copy) = (layout.home_node(worker), layout.get_copy_node(worker));
+        WorkerPlacement {
+            primary,
+            copy,
+            checkpoint_holders: std::iter::once(primary)
+                .chain(copy.or(storage.backup))
+                .collect(),
+        }
+    };
+    let workers = storage.iter().enumerate().map(place_worker).collect();
+    let assignment = PartitionAssignment {
+        partition_count: cluster.partition_count(),
+        base_worker_count: cluster.base_worker_count(),
+    };
+    let partitions = (0..assignment.partition_count)
+        .map(|partition| storage[assignment.get_reader(partition)].replicas.clone())
+        .map(|replicas| PartitionPlacement {
+            preferred_leader: replicas[0],
+            replicas,
+        })
+        .collect();
+    let nodes: BTreeMap<_, _> = (cluster.founders.iter())
+        .map(|node| {
+            let info = NodeInfo::new(
+                &node.peer_address,
+                &node.http_address,
+                node.is_spare,
+                node.zone.clone(),
+            );
+            (node.id, info)
+        })
+        .collect();
+    ClusterView {
+        next_node_id: nodes.len() as u32,
+        nodes,
+        metadata_replicas,
+        workers,
+        partitions,
+        ..ClusterView::default()
+    }
+}
+
+/// The nodes that store one worker's input and second checkpoint copy.
+struct WorkerStorage {
+    /// The replicas of the worker's partition, leader first.
+    replicas: Vec<NodeId>,
+    backup: Option<NodeId>,
+}
+
+/// Lets each worker's node lead its partition. The other replicas and the second checkpoint copy
+/// lie on the nodes of grid neighbors, where replication shares packets with the dataflow.
+fn place_on_neighbors(layout: &Layout, node_ids: &[NodeId]) -> Vec<WorkerStorage> {
+    let node_count = node_ids.len() as u32;
+    let mut replica_counts = vec![0; node_ids.len()];
+    let mut checkpoint_counts = vec![0; node_ids.len()];
+    let mut storage = Vec::new();
+    for (worker, &primary) in (0..layout.workers.worker_count()).zip(&layout.home_nodes) {
+        let mut replicas = vec![primary];
+        let neighbors = layout.list_neighbors(worker);
+        let neighbor_nodes: BTreeSet<_> = neighbors.iter().map(|&n| layout.home_node(n)).collect();
+        while replicas.len() < REPLICA_COUNT.min(node_ids.len()) {
+            let distance = |node: NodeId| (node.0 + node_count - primary.0) % node_count;
+            let replica = (node_ids.iter().copied())
+                .filter(|node| !replicas.contains(node))
+                .min_by_key(|&node| {
+                    (
+                        layout.count_zone_peers(node, &replicas),
+                        !neighbor_nodes.contains(&node),
+                        replica_counts[node.0 as usize],
+                        distance(node),
+                    )
+                });
+            let replica = replica.expect("replicas are fewer than founders");
+            replica_counts[replica.0 as usize] += 1;
+            replicas.push(replica);
+        }
+        // Whichever node takes the worker over then has both its checkpoint and its input.
+        let backup = (replicas[1..].iter().copied())
+            .min_by_key(|&node| {
+                (
+                    layout.count_zone_peers(node, &[primary]),
+                    checkpoint_counts[node.0 as usize],
+                )
+            })
+            .inspect(|node| checkpoint_counts[node.0 as usize] += 1);
+        storage.push(WorkerStorage { replicas, backup });
+    }
+    storage
+}
+
+/// Spreads the partitions and the second checkpoint copies evenly over `storage_nodes`.
+///
+/// If there are enough of them, the first three hold only the metadata group, and the last ones
+/// only the checkpoints of one compute node each. A checkpoint then delays no seal, and a node that
+/// takes workers over has nothing else to give up. A partition's replicas are consecutive nodes,
+/// so each node replicates with at most four others, unless zones require otherwise.
+fn place_on_storage_nodes(
+    layout: &Layout,
+    storage_nodes: &[NodeId],
+    compute_nodes: &[NodeId],
+) -> Vec<WorkerStorage> {
+    let base_node_count =
+        compute_nodes.len() * layout.workers.base_worker_count() / layout.home_nodes.len();
+    let min_log_node_count = REPLICA_COUNT.max(base_node_count / 2);
+    let data_nodes = match storage_nodes.len() >= REPLICA_COUNT + min_log_node_count {
+        true => &storage_nodes[REPLICA_COUNT..],
+        false => storage_nodes,
+    };
+    let partition_count = layout.workers.base_worker_count();
+    let (log_nodes, backup_nodes) =
+        match data_nodes.len() >= compute_nodes.len() + min_log_node_count {
+            // The copies hold the second checkpoints. Empty nodes replace a copy at the least cost.
+            _ if layout.copy_count > 1 => {
+                let count = (data_nodes.len() - data_nodes.len() / 8)
+                    .min(2 * partition_count)
+                    .max(REPLICA_COUNT);
+                (&data_nodes[..count], data_nodes)
+            }
+            true => data_nodes.split_at(data_nodes.len() - compute_nodes.len()),
+            false => (data_nodes, data_nodes),
+        };
+    let place_worker = |(worker, &home_node)| {
+        let first_index = worker * log_nodes.len() / partition_count;
+        let compute_index = compute_nodes.partition_point(|&node| node < home_node);
+        let (earlier_nodes, later_nodes) = log_nodes.split_at(first_index % log_nodes.len());
+        let backup_index = compute_index * backup_nodes.len() / compute_nodes.len();
+        let backups = backup_nodes.iter().copied().cycle().skip(backup_index);
+        WorkerStorage {
+            replicas: layout.choose_replicas(&[later_nodes, earlier_nodes].concat()),
+            backup: (backups.take(backup_nodes.len()))
+                .min_by_key(|&node| layout.count_zone_peers(node, &[home_node])),
+        }
+    };
+    ((0..layout.workers.worker_count()).zip(&layout.home_nodes))
+        .map(place_worker)
+        .collect()
+}
+
+impl NodeInfo {
+    /// Describes a node that is up.
+    pub fn new(peer_address: &str, http_address: &str, is_spare: bool, zone: Option<Zone>) -> Self {
+        Self {
+            peer_address: peer_address.to_owned(),
+            http_address: http_address.to_owned(),
+            state: NodeState::Up,
+            is_spare,
+            zone,
+            join_token: None,
+            drained_incarnation: None,
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! The levels of memory usage at which a node protects itself.
+
+use serde::{Deserialize, Serialize};
+
+/// The percentage of the limit at which a node's workers pause.
+const PAUSE_PERCENT: u64 = 93;
+
+/// A node's resident memory and its limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemoryUsage {
+    /// The resident memory of the process.
+    pub resident_bytes: u64,
+    /// The increase during the last second or so.
+    pub growth_bytes: u64,
+    /// The allocations inside which workers wait, because they would exceed the limit.
+    pub awaited_bytes: u64,
+    /// The memory that the node may use.
+    pub limit_bytes: u64,
+    /// What `limit_bytes` can rise to if the other nodes on the host do not grow.
+    pub max_limit_bytes: u64,
+}
+
+impl MemoryUsage {
+    /// Returns the usage at which input stops. The rest is for epochs in flight and for queries.
+    pub fn threshold_bytes(self) -> u64 {
+        self.limit_bytes / 5 * 4
+    }
+
+    /// Returns the usage that pending input may lead to. The rest is for a table that doubles.
+    pub fn max_planned_bytes(self) -> u64 {
+        self.limit_bytes / 100 * 85
+    }
+
+    /// Returns whether the node's workers must pause.
+    pub fn is_at_pause_level(self) -> bool {
+        self.resident_bytes >= self.limit_bytes / 100 * PAUSE_PERCENT
+    }
+
+    /// Returns whether a second deployment must leave the node, because it would soon stop the input.
+    pub fn is_too_full_to_share(self) -> bool {
+        self.resident_bytes + self.awaited_bytes >= self.threshold_bytes() / 10 * 9
+    }
+
+    /// Returns whether some worker of the node is paused or blocked for lack of memory.
+    pub fn is_exhausted(self) -> bool {
+        self.awaited_bytes > 0 || self.is_at_pause_level()
+    }
+
+    /// Returns whether the node could grow to `resident_bytes` without pausing its workers.
+    pub fn can_grow_to(self, resident_bytes: u64) -> bool {
+        resident_bytes < self.max_limit_bytes / 100 * PAUSE_PERCENT
+    }
+
+    /// Returns the usage by the time that a refusal would take effect.
+    pub fn projected_bytes(self) -> u64 {
+        self.resident_bytes + self.growth_bytes + self.awaited_bytes
+    }
+
+    /// Returns the projected usage in twentieths of the limit.
+    pub fn level(self) -> u64 {
+        self.projected_bytes() * 20 / self.limit_bytes.max(1)
+    }
+}

@@ -1,0 +1,228 @@
+//! Messages that the Control service receives, and its replies to clients.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    ClusterStatus, DeploymentRequest, InputSnapshot, LogReport, PeerMessage, StoreReport,
+    WorkerReport,
+};
+use crate::{Epoch, NodeId, RequestId, Zone};
+
+/// The most summaries that one [`ControlRequest::GetSummaries`] returns.
+pub const MAX_SUMMARIES_PER_REPLY: usize = 256;
+
+/// The payload bytes of the summaries in one message or one cache, unless it holds only one.
+pub const MAX_SUMMARY_LIST_BYTES: usize = 8 << 20;
+
+/// The longest payload of a summary. It leaves room for a view in the same record of the transport.
+pub const MAX_SUMMARY_BYTES: usize = 60 << 20;
+
+/// Returns the first of `summaries`, and the following ones within [`MAX_SUMMARY_LIST_BYTES`].
+pub fn limit_summaries<S>(
+    summaries: impl IntoIterator<Item = S>,
+    get_payload: impl Fn(&S) -> &Bytes,
+) -> impl Iterator<Item = S> {
+    summaries.into_iter().scan(0, move |byte_count, summary| {
+        let is_first = *byte_count == 0;
+        *byte_count += get_payload(&summary).len();
+        (is_first || *byte_count <= MAX_SUMMARY_LIST_BYTES).then_some(summary)
+    })
+}
+
+/// A message to the Control service. Other services address only the Control
+/// service of their own node, which forwards what the leader needs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ControlMessage {
+    /// A client request, answered with one [`ControlResult`].
+    Request {
+        /// Identifies the reply.
+        request_id: RequestId,
+        /// What the client asks for.
+        request: ControlRequest,
+    },
+    /// An instance of worker 0 has finished an epoch. One offer per epoch is
+    /// enough: the local Control service retries until the epoch is announced.
+    OfferSummary(SummaryOffer),
+    /// The Log service of a metadata replica has heard of a seal.
+    Sealed {
+        /// The last sealed epoch.
+        epoch: Epoch,
+        /// The node's monotonic clock at that moment.
+        since_origin: Duration,
+    },
+    /// The state of a worker instance on this node.
+    WorkerReport(WorkerReport),
+    /// The workers whose threads are stuck, including those that the view has since moved.
+    StuckWorkers(Vec<usize>),
+    /// The state of this node's checkpoint store.
+    StoreReport(StoreReport),
+    /// The state of this node's log replicas.
+    LogReport(LogReport),
+    /// A message from the Control service of another node.
+    Peer(PeerMessage),
+}
+
+/// The result of an epoch that is not yet committed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SummaryOffer {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// The version of the job that has computed it.
+    pub job_version: usize,
+    /// The job's output for the epoch.
+    pub payload: Bytes,
+}
+
+/// The result of one complete epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// When the epoch was sealed, in milliseconds since the Unix epoch, by the
+    /// median of the metadata replicas' clocks. It never decreases.
+    pub sealed_at: u64,
+    /// The job's output for the epoch.
+    pub payload: Bytes,
+}
+
+/// A client request. Any node accepts all of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ControlRequest {
+    /// Returns [`ControlReply::Latest`]. Unless `allow_stale` is set, the
+    /// epoch is at least the last one that any node had announced when the
+    /// request was made.
+    GetLatest {
+        /// Answers from this node's own knowledge, without a quorum.
+        allow_stale: bool,
+    },
+    /// Returns [`ControlReply::Summaries`] for epochs `from`, `from + step`,
+    /// ... up to `to`. The reply stops early at the last epoch that this node
+    /// knows to be complete, at [`MAX_SUMMARIES_PER_REPLY`] and at
+    /// [`MAX_SUMMARY_LIST_BYTES`]. To prove an
+    /// epoch incomplete, send [`ControlRequest::GetLatest`] first.
+    GetSummaries {
+        /// The first epoch.
+        from: Epoch,
+        /// The last epoch, inclusive.
+        to: Epoch,
+        /// The distance between epochs; at least 1.
+        step: u64,
+    },
+    /// Returns [`ControlReply::Summaries`] with the last complete epoch sealed
+    /// at or before `time`, or with none.
+    GetSummaryAt {
+        /// Milliseconds since the Unix epoch.
+        time: u64,
+    },
+    /// Returns [`ControlReply::Status`], with or without a quorum.
+    GetStatus,
+    /// Returns [`ControlReply::Settings`], with or without a quorum.
+    GetSettings,
+    /// Changes the membership or the retained history. Returns
+    /// [`ControlReply::Applied`] once the change is committed.
+    Administer(AdminCommand),
+}
+
+/// A change that an operator requests.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminCommand {
+    /// Adds a node under an unused id. A member with the same `peer_address`
+    /// is removed, which is how a wiped machine returns.
+    Join {
+        /// A random number. A retry with the same value gets the same id.
+        join_token: u64,
+        /// The `host:port` for connections from other nodes.
+        peer_address: String,
+        /// The `host:port` of the HTTP API.
+        http_address: String,
+        /// Keeps the node free of workers until another node fails.
+        is_spare: bool,
+        /// The node's failure domain.
+        zone: Option<Zone>,
+    },
+    /// Starts moving everything off a node.
+    Drain(NodeId),
+    /// Lets a draining node take work again.
+    Undrain(NodeId),
+    /// Forgets a node that is drained or down.
+    Remove(NodeId),
+    /// Deletes the summaries of the epochs before this one, up to the first pin.
+    PruneBefore(Epoch),
+    /// Changes one of the cluster's settings.
+    ChangeSetting {
+        /// The key.
+        key: String,
+        /// The new value, or an empty one to unset the key.
+        value: String,
+        /// It must still be current, so that a delayed duplicate cannot undo a later change.
+        settings_version: u64,
+    },
+    /// Exempts a complete epoch from pruning.
+    Pin(Epoch),
+    /// Ends an epoch's exemption from pruning.
+    Unpin(Epoch),
+    /// Lets the input log delete the epochs that a stored snapshot covers.
+    CommitSnapshot(InputSnapshot),
+    /// Starts to replace the active deployment.
+    Deploy(DeploymentRequest),
+    /// Ends the wait of a rollout for its snapshot.
+    StartCandidate {
+        /// The number of the rollout's request.
+        number: u64,
+        /// The snapshot, or `None` to replay the whole retained log.
+        snapshot: Option<InputSnapshot>,
+    },
+    /// Aborts the rollout of the request with this number.
+    CancelDeployment(u64),
+}
+
+/// The outcome of a [`ControlRequest`].
+pub type ControlResult = Result<ControlReply, ControlError>;
+
+/// The reply to a successful [`ControlRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ControlReply {
+    /// The last complete epoch's summary; `None` before epoch 0 is complete.
+    Latest(Option<Summary>),
+    /// Summaries by ascending epoch.
+    Summaries(Vec<Summary>),
+    /// The cluster's health.
+    Status(Box<ClusterStatus>),
+    /// The newest settings that this node knows, if the cluster has any yet.
+    Settings(
+        Option<std::sync::Arc<super::ClusterSettings>>,
+        super::SettingsSource,
+    ),
+    /// An [`AdminCommand`] has been committed.
+    Applied {
+        /// The node that the command concerned; for a join, the assigned id.
+        node: Option<NodeId>,
+        /// A view that includes the change.
+        view: std::sync::Arc<super::ClusterView>,
+    },
+}
+
+/// Why a [`ControlRequest`] failed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ControlError {
+    /// The metadata group did not answer in time. A command may still take effect.
+    #[error("the metadata group is unavailable: {0}")]
+    Unavailable(String),
+    /// The epoch has been pruned.
+    #[error("epoch {epoch} is not retained: oldest_epoch is {oldest_epoch}; request a later epoch")]
+    Pruned {
+        /// The requested epoch.
+        epoch: Epoch,
+        /// The oldest epoch that is retained.
+        oldest_epoch: Epoch,
+    },
+    /// The request changed nothing, and may succeed later.
+    #[error("{0}")]
+    Postponed(String),
+    /// The request is invalid and changed nothing.
+    #[error("{0}")]
+    Invalid(String),
+}

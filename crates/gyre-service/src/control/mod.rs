@@ -1,0 +1,45 @@
+//! The cluster view, and the messages and reports of the Control service.
+
+mod cluster_settings;
+mod deployment;
+mod layout;
+mod memory_usage;
+mod message;
+#[allow(missing_docs, reason = "the other fields are described by their names")]
+mod protocol;
+mod query_routes;
+mod report;
+mod retention;
+mod rollout;
+mod status;
+mod view;
+#[allow(missing_docs, reason = "the other fields are described by their names")]
+mod view_delta;
+
+pub use cluster_settings::{ClusterSettings, SettingValues, SettingsProposal, SettingsSource};
+pub use deployment::{Computation, Deployment, Deployments, JobVersion, Role};
+pub use layout::{
+    CHECKPOINT_COPY_COUNT, Layout, REPLICA_COUNT, build_initial_view, spread_instances,
+};
+pub use memory_usage::MemoryUsage;
+pub use message::{
+    AdminCommand, ControlError, ControlMessage, ControlReply, ControlRequest, ControlResult,
+    MAX_SUMMARIES_PER_REPLY, MAX_SUMMARY_BYTES, MAX_SUMMARY_LIST_BYTES, Summary, SummaryOffer,
+    limit_summaries,
+};
+pub use protocol::{ClockRequest, PeerMessage, Position, Root, Update, send_to_peer};
+pub use query_routes::{QueryRoute, QueryRoutes};
+pub use report::{
+    InstanceReport, LogReport, NeighborWait, NodeReport, PartitionReport, StoreReport,
+    StoredCheckpoints, WaitCause, WorkerLoad, WorkerReport, WorkerWait, count_epochs,
+};
+pub use retention::{InputSnapshot, MAX_PIN_COUNT, SnapshotStart};
+pub use rollout::{DeploymentRequest, Rollout, RolloutPhase};
+pub use status::{
+    BlockReason, BlockedOn, ClusterStatus, NodeRole, NodeStatus, Redundancy, WorkerStatus,
+};
+pub use view::{
+    ClusterView, CommittedCheckpoint, HostFailures, MemoryShortage, NodeInfo, NodeState,
+    PartitionPlacement, WorkerPlacement,
+};
+pub use view_delta::ViewDelta;

@@ -1,0 +1,147 @@
+//! Messages between the Control services of different nodes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gyre_log::GroupMessage;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    ClusterView, ControlMessage, ControlRequest, ControlResult, NodeReport, Summary, SummaryOffer,
+    ViewDelta,
+};
+use crate::{Address, Epoch, NodeId, Outbox};
+
+/// A message from one Control service to another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// Asks for a [`PeerMessage::Pong`].
+    Ping {
+        /// Set by a node without a path to the leader, whose view may name only former members.
+        stale_view_version: Option<u64>,
+        /// The history that the sender's files belong to, if it has ever seen a leader.
+        history_id: Option<u64>,
+    },
+    /// Proves that the link works in both directions.
+    Pong {
+        /// The sender's path to the leader, if it has one.
+        root: Option<Root>,
+        /// The sender's view, if it is newer than the `stale_view_version` of the ping.
+        view: Option<Arc<ClusterView>>,
+        /// As in a ping.
+        history_id: Option<u64>,
+    },
+    /// A new leader tells the nodes that attach to it, which may not miss the old one yet.
+    NewLeader(Root),
+    /// Child to parent. It starts or renews the child's subscription.
+    Heartbeat {
+        /// What the child has received.
+        position: Position,
+        /// Reports from the child's subtree, on their way to the leader.
+        reports: Vec<NodeReport>,
+    },
+    /// Parent to child: whatever has been committed since the last update.
+    Update(Update),
+    /// Child to parent: summaries on their way to the leader.
+    Offer(Vec<SummaryOffer>),
+    /// Child to parent or relay: asks for a position that is current.
+    Read {
+        /// Identifies the reply.
+        read_id: u64,
+        /// The Raft term of the sender, if it votes in the metadata group.
+        voter_term: Option<u64>,
+    },
+    /// Parent to child. `position` covers everything committed before the read was sent.
+    ReadReply {
+        /// The id of the read.
+        read_id: u64,
+        /// The leader's position.
+        position: Position,
+    },
+    /// Child to parent: a client request that the child cannot answer.
+    Request {
+        /// Identifies the response.
+        forward_id: u64,
+        /// The request.
+        request: ControlRequest,
+        /// The answer must cover the epochs before this one.
+        next_epoch: Epoch,
+    },
+    /// Parent to child: the answer to a [`PeerMessage::Request`].
+    Response {
+        /// The id of the request.
+        forward_id: u64,
+        /// The answer.
+        result: ControlResult,
+    },
+    /// Child to parent: what a node asks the cluster's settings to be.
+    ProposeSettings(NodeId, Arc<super::SettingsProposal>),
+    /// An operator has declared the node lost for good, and no leader can commit that.
+    DeclareLost(NodeId),
+    /// Asks another metadata replica for a [`PeerMessage::ClockReading`].
+    ReadClock(ClockRequest),
+    /// The answer to a [`PeerMessage::ReadClock`].
+    ClockReading {
+        /// The request.
+        request: ClockRequest,
+        /// The sender's wall clock.
+        unix_time_micros: i64,
+    },
+    /// A message between replicas of the metadata group.
+    Raft(GroupMessage),
+}
+
+/// Identifies a request for a peer's clock. The reply repeats it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClockRequest {
+    /// The run of the sender's process.
+    pub incarnation: u64,
+    /// The sender's monotonic clock.
+    pub sent_at: Duration,
+}
+
+/// A node's path to the metadata leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Root {
+    pub leader: NodeId,
+    pub term: u64,
+    /// The random number with which the leader's log starts.
+    pub history_id: u64,
+    /// The number of hops to the leader. Its bound breaks cycles.
+    pub depth: u8,
+    /// Whether the leader has seen the whole cluster running.
+    pub has_started: bool,
+}
+
+/// How much of the metadata group's output a node has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub view_version: u64,
+    /// The first epoch not known to be complete.
+    pub next_epoch: Epoch,
+}
+
+impl Position {
+    /// Returns whether this position is at least `other` in both components.
+    pub fn covers(self, other: Self) -> bool {
+        self.view_version >= other.view_version && self.next_epoch >= other.next_epoch
+    }
+}
+
+/// What a parent sends to bring a child up to date.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Update {
+    pub root: Option<Root>,
+    /// The whole view, if the child is too far behind for `view_deltas`.
+    pub view: Option<Arc<ClusterView>>,
+    pub view_deltas: Vec<Arc<ViewDelta>>,
+    /// The version of the sender's view.
+    pub view_version: u64,
+    /// Consecutive summaries that end with the latest.
+    pub summaries: Vec<Summary>,
+}
+
+/// Queues `message` for the Control service of `node`.
+pub fn send_to_peer(outbox: &mut Outbox, node: NodeId, message: PeerMessage) {
+    outbox.send(Address::control(node), ControlMessage::Peer(message));
+}

@@ -1,0 +1,190 @@
+//! Which epochs are retained, and how much of the input log they need.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterView, ControlError, Role, count_epochs};
+use crate::Epoch;
+
+/// The most epochs that can be pinned at once.
+pub const MAX_PIN_COUNT: usize = 16;
+
+/// The location of a compacted copy of the input before `next_epoch`.
+///
+/// Its parts are batches in any partitions of the input log; see
+/// [`SavedBatch::is_snapshot_part`](crate::input::SavedBatch::is_snapshot_part).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputSnapshot {
+    /// The first epoch that the snapshot does not cover. The log deletes the earlier ones.
+    pub next_epoch: Epoch,
+    /// A random number that distinguishes the parts from those of other snapshots.
+    pub id: u64,
+    /// The epoch that holds the first part.
+    pub first_part_epoch: Epoch,
+    /// The epoch that holds the last part.
+    pub last_part_epoch: Epoch,
+    /// The number of parts.
+    pub part_count: u32,
+    /// The total size of the parts.
+    pub byte_count: u64,
+}
+
+impl InputSnapshot {
+    /// Returns sealed epochs that the log retains, and that hold all parts.
+    pub fn get_part_epochs(&self) -> RangeInclusive<Epoch> {
+        match self.part_count {
+            0 => self.next_epoch..=self.next_epoch,
+            _ => self.first_part_epoch..=self.last_part_epoch,
+        }
+    }
+}
+
+/// Where the workers of a pruned cluster start if they have no checkpoint.
+///
+/// It determines their batches, so it does not change until a checkpoint is committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotStart {
+    /// The input of their first epoch.
+    pub snapshot: InputSnapshot,
+    /// The epoch from which their results are exact, and that of their first checkpoint. The
+    /// workers refuse queries of earlier epochs.
+    pub first_exact_epoch: Epoch,
+}
+
+impl ClusterView {
+    /// Returns where a worker starts, unless that is the committed checkpoint or epoch 0.
+    pub fn get_snapshot_start(&self) -> Option<SnapshotStart> {
+        if self.committed_checkpoint.is_some() {
+            return None;
+        }
+        if self.get_role() == Role::Candidate {
+            return self.deployments.current.as_ref()?.start;
+        }
+        Some(SnapshotStart {
+            snapshot: self.input_snapshot?,
+            first_exact_epoch: self.get_first_exact_epoch(),
+        })
+    }
+
+    /// Returns the first epoch that the workers must compute exactly. It is complete unless it is 0.
+    /// The earlier ones are pruned, or are left to rebuilds.
+    pub fn get_first_exact_epoch(&self) -> Epoch {
+        let first_epoch = (self.deployments.current.as_ref()).map_or(0, |it| it.first_exact_epoch);
+        first_epoch.max(self.get_first_stored_epoch())
+    }
+
+    /// Fails if a command has changed this view into `next` in a way that moves the start of workers
+    /// without a checkpoint.
+    pub fn check_snapshot_start(&self, next: &Self) -> Result<(), ControlError> {
+        if self.get_snapshot_start() != next.get_snapshot_start() {
+            let message = "the workers are recomputing their state from the retained history, so \
+                           nothing was pruned; retry once the status has a checkpoint_epoch";
+            return Err(ControlError::Postponed(message.to_owned()));
+        }
+        if let Some(rollout) = self.get_pending_rollout()
+            && (rollout.other.as_ref()).is_none_or(|it| it.committed_checkpoint.is_none())
+            && (next.input_snapshot != self.input_snapshot
+                || next.get_first_stored_epoch() > rollout.first_exact_epoch)
+        {
+            let message = "a deployment is loading the retained history, so nothing was pruned; \
+                           retry once it is active";
+            return Err(ControlError::Postponed(message.to_owned()));
+        }
+        Ok(())
+    }
+
+    /// Returns the first epoch whose input a rebuild or a restored worker may read. Without a
+    /// committed checkpoint, nothing further may be deleted.
+    pub fn get_first_required_input_epoch(&self) -> Epoch {
+        let other_epoch = self.get_other_computation().map_or(Epoch::MAX, |other| {
+            let checkpoint_epoch = other.committed_checkpoint.as_ref().map(|it| it.epoch);
+            other.replay_epoch.unwrap_or(count_epochs(checkpoint_epoch))
+        });
+        (self.get_first_log_epoch().min(other_epoch)).min(count_epochs(self.get_released_epoch()))
+    }
+
+    /// Returns the first epoch that lies in the window of a stored epoch of a deployed job version.
+    /// No snapshot may cover it.
+    pub fn get_first_window_epoch(&self) -> Epoch {
+        let epoch = self.get_first_stored_epoch();
+        let versions =
+            &self.deployments.job_versions[self.find_job_version(epoch).saturating_sub(1)..];
+        let window_epochs = versions.iter().map(|it| it.window_epochs).max();
+        (epoch + 1).saturating_sub(window_epochs.unwrap_or(1))
+    }
+
+    /// Returns the first epoch whose summary is stored: `oldest_epoch`, or an earlier pin.
+    pub fn get_first_stored_epoch(&self) -> Epoch {
+        let first_pin = self.pins.first().copied();
+        self.oldest_epoch.min(first_pin.unwrap_or(Epoch::MAX))
+    }
+
+    /// Returns the first epoch that the input log must keep for rebuilds.
+    pub fn get_first_log_epoch(&self) -> Epoch {
+        self.input_snapshot
+            .map_or(0, |snapshot| snapshot.next_epoch)
+    }
+
+    /// Returns [`ControlError::Pruned`] if `epoch` is before `oldest_epoch` and is not pinned.
+    pub fn check_retained(&self, epoch: Epoch) -> Result<(), ControlError> {
+        if epoch < self.oldest_epoch && !self.pins.contains(&epoch) {
+            return Err(ControlError::Pruned {
+                epoch,
+                oldest_epoch: self.oldest_epoch,
+            });
+        }
+        Ok(())
+    }
+
+    /// Exempts `epoch` from pruning.
+    pub fn add_pin(&mut self, epoch: Epoch) -> Result<(), ControlError> {
+        self.check_retained(epoch)?;
+        if self.pins.len() >= MAX_PIN_COUNT && !self.pins.contains(&epoch) {
+            return Err(ControlError::Invalid(format!(
+                "at most {MAX_PIN_COUNT} epochs can be pinned; delete a pin first"
+            )));
+        }
+        self.pins.insert(epoch);
+        Ok(())
+    }
+
+    /// Replaces the snapshot, unless the current one covers at least as many epochs.
+    pub fn commit_snapshot(&mut self, snapshot: InputSnapshot) -> Result<(), ControlError> {
+        let (next_epoch, first_stored_epoch) = (snapshot.next_epoch, self.get_first_stored_epoch());
+        if next_epoch > first_stored_epoch {
+            return Err(ControlError::Invalid(format!(
+                "the snapshot's next_epoch {next_epoch} exceeds the retained epoch {first_stored_epoch}"
+            )));
+        }
+        if next_epoch > self.get_first_log_epoch() {
+            if next_epoch > self.get_first_window_epoch() {
+                let message = "a deployment has extended the job's window beyond the snapshot";
+                return Err(ControlError::Postponed(message.to_owned()));
+            }
+            self.input_snapshot = Some(snapshot);
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn snapshot_never_covers_a_retained_epoch() {
+        let create_snapshot = |next_epoch| InputSnapshot {
+            next_epoch,
+            ..InputSnapshot::default()
+        };
+        let mut view = ClusterView::default();
+        view.add_pin(5).unwrap();
+        view.oldest_epoch = 10;
+        assert!(view.add_pin(6).is_err());
+        assert!(view.commit_snapshot(create_snapshot(6)).is_err());
+        view.commit_snapshot(create_snapshot(5)).unwrap();
+        view.commit_snapshot(create_snapshot(3)).unwrap();
+        assert_eq!(view.get_first_log_epoch(), 5);
+    }
+}

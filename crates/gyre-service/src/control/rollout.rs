@@ -1,0 +1,258 @@
+//! The steps by which one deployment replaces another, as changes of the view.
+//!
+//! ```text
+//! Snapshotting ─► Placing ─► CatchingUp ─► Active
+//!       └────────────┴───────────┴───────► Aborted
+//! ```
+//!
+//! Each step is one committed view, so any metadata leader can take the next.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use gyre_dataflow::{HISTORY_EPOCHS, WorkerLayout};
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterView, Computation, ControlError, InputSnapshot, JobVersion, SnapshotStart};
+use crate::{Epoch, NodeId};
+
+/// A shorter stretch of the log is replayed instead of being replaced by a snapshot.
+const MIN_SNAPSHOT_EPOCHS: Epoch = 100;
+
+/// Each worker has a thread, and buffers for every other.
+const MAX_WORKERS_PER_NODE: usize = 256;
+
+/// What an operator asks the cluster to run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeploymentRequest {
+    /// Counts the requests from 1, so that a delayed duplicate cannot undo a later one.
+    pub number: u64,
+    /// The worker groups, which must suit the job.
+    pub layout: WorkerLayout,
+    /// The number of instances of each worker: 1 or 2.
+    pub copy_count: usize,
+    /// The number of nodes that run them, if the cluster has as many.
+    pub node_count: usize,
+    /// The new settings of the job, if they change its results.
+    pub job_file: Option<String>,
+    /// The number of epochs up to a result whose input no snapshot can replace. It is
+    /// [`Epoch::MAX`] for a job without snapshots.
+    pub window_epochs: Epoch,
+}
+
+/// One attempt to replace the active deployment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rollout {
+    /// What replaces it.
+    pub request: DeploymentRequest,
+    /// How far the attempt has got.
+    pub phase: RolloutPhase,
+    /// The epoch from which the candidate's results must be exact.
+    pub first_exact_epoch: Epoch,
+    /// The candidate, or after the takeover its predecessor, as long as that runs.
+    pub other: Option<Computation>,
+    /// The candidate's workers, each with a node that has failed under it.
+    pub failed_hosts: BTreeSet<(usize, NodeId)>,
+}
+
+/// The state of a [`Rollout`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RolloutPhase {
+    /// It waits for [`AdminCommand::StartCandidate`](super::AdminCommand::StartCandidate).
+    Snapshotting {
+        /// The first epoch that the snapshot must not cover.
+        next_epoch: Epoch,
+    },
+    /// The controller is about to place the candidate, which starts here or from epoch 0.
+    Placing(Option<SnapshotStart>),
+    /// The candidate runs beside the active deployment.
+    CatchingUp,
+    /// The candidate has taken over.
+    Active {
+        /// The first epoch that was incomplete at that moment.
+        first_epoch: Epoch,
+    },
+    /// Nothing was replaced, for this reason.
+    Aborted(String),
+}
+
+impl Rollout {
+    /// Returns whether the attempt has neither taken over nor been aborted.
+    pub fn is_pending(&self) -> bool {
+        !matches!(
+            self.phase,
+            RolloutPhase::Active { .. } | RolloutPhase::Aborted(_)
+        )
+    }
+}
+
+impl ClusterView {
+    /// Returns the rollout that is in progress.
+    pub fn get_pending_rollout(&self) -> Option<&Rollout> {
+        self.deployments
+            .rollout
+            .as_ref()
+            .filter(|it| it.is_pending())
+    }
+
+    /// Returns the most recent rollout, which must exist.
+    pub fn get_rollout_mut(&mut self) -> &mut Rollout {
+        let rollout = Arc::make_mut(&mut self.deployments).rollout.as_mut();
+        rollout.expect("a deployment has been requested")
+    }
+
+    /// Starts the rollout of `request`, unless it is a retry.
+    pub fn start_rollout(
+        &mut self,
+        request: &DeploymentRequest,
+        complete_epoch: Option<Epoch>,
+    ) -> Result<(), ControlError> {
+        self.check_deployment_number(request.number)?;
+        match &self.deployments.rollout {
+            Some(rollout) if rollout.request == *request => return Ok(()),
+            Some(rollout) if rollout.request.number == request.number => {
+                let message = format!(
+                    "another deployment has the number {}; deploy again",
+                    request.number
+                );
+                return Err(ControlError::Invalid(message));
+            }
+            _ => {}
+        }
+        // With the same job, the candidate takes over the queries of the recent epochs too.
+        let first_exact_epoch = match (complete_epoch.unwrap_or(0), &request.job_file) {
+            (epoch, Some(_)) => epoch,
+            (epoch, None) => epoch
+                .saturating_sub(HISTORY_EPOCHS)
+                .max(self.get_first_exact_epoch()),
+        };
+        let next_epoch = (first_exact_epoch + 1).saturating_sub(request.window_epochs);
+        self.check_request(request, next_epoch)
+            .map_err(ControlError::Invalid)?;
+
+        // The parts of a snapshot can be read only after the next seal.
+        let has_timer =
+            (self.settings.as_ref()).is_some_and(|it| !it.get_epoch_interval().is_zero());
+        let deployments = Arc::make_mut(&mut self.deployments);
+        deployments
+            .job_versions
+            .extend(request.job_file.clone().map(|job_file| JobVersion {
+                first_epoch: Epoch::MAX,
+                job_file,
+                window_epochs: request.window_epochs,
+            }));
+        deployments.rollout = Some(Rollout {
+            request: request.clone(),
+            phase: RolloutPhase::Snapshotting { next_epoch },
+            first_exact_epoch,
+            other: None,
+            failed_hosts: BTreeSet::new(),
+        });
+        if !has_timer || next_epoch < self.get_first_log_epoch() + MIN_SNAPSHOT_EPOCHS {
+            self.start_candidate(request.number, None);
+        }
+        Ok(())
+    }
+
+    /// Fails unless `number` is that of the latest deployment, or of the successor of a finished one.
+    pub fn check_deployment_number(&self, number: u64) -> Result<(), ControlError> {
+        let last_number = (self.deployments.rollout.as_ref()).map_or(0, |it| it.request.number);
+        let message = match self.get_pending_rollout() {
+            _ if number == last_number && number > 0 => return Ok(()),
+            None if number == last_number + 1 => return Ok(()),
+            None => format!(
+                "the next deployment has the number {}, got {number}",
+                last_number + 1
+            ),
+            Some(_) => format!(
+                "deployment {last_number} is in progress; wait for it, or run `gyre deploy --cancel`"
+            ),
+        };
+        Err(ControlError::Invalid(message))
+    }
+
+    /// Fails unless the nodes suffice for `request`, and the log has its input from `first_input_epoch` on.
+    fn check_request(
+        &self,
+        request: &DeploymentRequest,
+        first_input_epoch: Epoch,
+    ) -> Result<(), String> {
+        let up_count = self.nodes.keys().filter(|&&node| self.is_up(node)).count();
+        let (first_log_epoch, copy_count) = (self.get_first_log_epoch(), request.copy_count);
+        let instance_count = request.layout.worker_count() * copy_count;
+        let node_count = up_count.min(request.node_count);
+        if instance_count > node_count * MAX_WORKERS_PER_NODE {
+            Err(format!(
+                "{instance_count} workers on {node_count} nodes exceed {MAX_WORKERS_PER_NODE} per node; \
+                 add nodes, or choose smaller groups"
+            ))
+        } else if up_count < copy_count {
+            Err(format!(
+                "{copy_count} copies need as many nodes that are up, got {up_count}"
+            ))
+        } else if first_input_epoch < first_log_epoch {
+            Err(format!(
+                "the job's window needs the input from epoch {first_input_epoch} on, but the log is pruned \
+                 before epoch {first_log_epoch}; choose a shorter window, or stop pruning for a while"
+            ))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Starts the candidate of rollout `number` from `snapshot`, or else from the start of the log.
+    pub fn start_candidate(&mut self, number: u64, snapshot: Option<InputSnapshot>) {
+        if let Some(rollout) = self
+            .get_pending_rollout()
+            .filter(|it| it.request.number == number)
+            && let RolloutPhase::Snapshotting { .. } = rollout.phase
+        {
+            let first_exact_epoch = rollout.first_exact_epoch;
+            let start = (snapshot.or(self.input_snapshot)).map(|snapshot| SnapshotStart {
+                snapshot,
+                first_exact_epoch,
+            });
+            self.get_rollout_mut().phase = RolloutPhase::Placing(start);
+        }
+    }
+
+    /// Aborts the rollout of the request with this `number`.
+    pub fn cancel_rollout(&mut self, number: u64) -> Result<(), ControlError> {
+        let rollout = (self.deployments.rollout.as_ref()).filter(|it| it.request.number == number);
+        match rollout.map(|it| &it.phase) {
+            None | Some(RolloutPhase::Active { .. }) => {
+                let message =
+                    format!("deployment {number} is not in progress; to undo one, deploy again");
+                return Err(ControlError::Invalid(message));
+            }
+            Some(RolloutPhase::Aborted(_)) => {}
+            Some(_) => self.abort_rollout("it was canceled".to_owned()),
+        }
+        Ok(())
+    }
+
+    /// Ends the pending rollout, and leaves the active deployment as it is.
+    pub fn abort_rollout(&mut self, reason: String) {
+        tracing::warn!("aborting the deployment: {reason}");
+        let version = self.get_current_job_version();
+        Arc::make_mut(&mut self.deployments)
+            .job_versions
+            .truncate(version);
+        let rollout = self.get_rollout_mut();
+        (rollout.phase, rollout.other) = (RolloutPhase::Aborted(reason), None);
+    }
+
+    /// Makes the candidate the active deployment from `first_epoch` on, and retires its predecessor.
+    pub fn activate_candidate(&mut self, first_epoch: Epoch) {
+        tracing::info!(first_epoch, "the new deployment takes over");
+        *self = self.project_other().expect("a candidate runs");
+        self.host_failures = None;
+        self.get_rollout_mut().phase = RolloutPhase::Active { first_epoch };
+        let deployments = Arc::make_mut(&mut self.deployments);
+        deployments.is_projection = false;
+        deployments.former_generations.clear();
+        if let Some(version) = deployments.job_versions.last_mut() {
+            version.first_epoch = version.first_epoch.min(first_epoch);
+        }
+    }
+}

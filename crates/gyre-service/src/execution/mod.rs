@@ -1,0 +1,5 @@
+//! The messages of the Worker service.
+
+mod message;
+
+pub use message::{ExchangeMessage, Fragment, Position, WorkerMessage, WorkerReply};

@@ -1,0 +1,34 @@
+//! What the services of a node share: the [`Service`] trait, every [`Message`], and the cluster view.
+//!
+//! A node is a set of sans-I/O services that only exchange messages. Each is implemented in a crate
+//! of its own. This crate has a module of the same name with the types that the others may use.
+
+mod address;
+pub mod checkpoint;
+mod config;
+pub mod control;
+mod disk_forecast;
+pub mod execution;
+pub mod input;
+pub mod memory;
+mod message;
+pub mod metrics;
+mod service;
+mod settings;
+#[cfg(any(test, feature = "testing"))]
+pub mod testing;
+mod time;
+mod zone;
+
+pub use address::{Address, NodeId, ServiceId, WorkerId};
+pub use config::{ClusterConfig, ClusterId, JobMismatch, NodeDescriptor, is_format_key};
+pub use disk_forecast::{DiskForecast, DiskForecaster};
+pub use memory::{GuardedAllocator, MemoryReading, set_release_hook};
+pub use message::{Message, Notice, Reply, RequestId};
+pub use service::{Delivery, Envelope, Fatal, Lane, Outbox, Output, Service, ServiceContext};
+pub use settings::Settings;
+pub use time::{Clock, Instant, ThreadTimes};
+pub use zone::{InvalidZone, Zone, interleave_zones};
+
+/// The number of an input epoch.
+pub type Epoch = u64;

@@ -1,0 +1,240 @@
+//! Stops a worker before its allocations exceed the node's memory limit.
+//!
+//! Input is refused long before that, but the memory that an epoch needs cannot be known in
+//! advance, and a failover adds a whole worker. A stopped worker stalls completion, whereas a killed
+//! node would also lose its queries and pass the same load on to the next node.
+//!
+//! A worker that is near the limit pauses between two steps, and keeps answering queries. If a
+//! single step or a restore would exceed the limit, the thread waits inside the allocation.
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::{Cell, OnceCell};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use super::MemoryLimit;
+use crate::control::MemoryUsage;
+
+/// The time between two measurements while a worker is paused or blocked.
+pub const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The percentage of the limit that no guarded allocation may exceed.
+const BLOCK_PERCENT: u64 = 96;
+
+/// A thread measures again after allocating this fraction of the headroom, which leaves room for
+/// the node's other threads.
+const HEADROOM_DIVISOR: u64 = 8;
+const MIN_BUDGET_BYTES: u64 = 1 << 20;
+
+/// The measurements after which a blocked thread starts to call its [handler](set_block_handler).
+const HANDLER_RETRY_COUNT: u32 = 10;
+
+thread_local! {
+    /// The bytes that the thread may allocate before it measures the memory. Frees are not counted.
+    static BUDGET_BYTES: Cell<usize> = const { Cell::new(usize::MAX) };
+    /// Set during [`MemoryGuard::run`].
+    static LIMIT: Cell<Option<MemoryLimit>> = const { Cell::new(None) };
+    /// Whether a measurement since the last [`MemoryGuard::run`] began was at the pause level.
+    static IS_NEAR_LIMIT: Cell<bool> = const { Cell::new(false) };
+    static BLOCK_HANDLER: OnceCell<Box<dyn Fn()>> = const { OnceCell::new() };
+}
+
+static AWAITED_BYTES: AtomicU64 = AtomicU64::new(0);
+
+static RELEASE_HOOK: OnceLock<fn()> = OnceLock::new();
+
+/// Sets the function that returns the calling thread's free pages to the operating system.
+///
+/// A worker calls it near the limit. Other threads free its checkpoints and batches, but only it can
+/// release their pages, so a waiting worker could otherwise wait for its own garbage.
+pub fn set_release_hook(hook: fn()) {
+    _ = RELEASE_HOOK.set(hook);
+}
+
+/// Measures the usage, after releasing this thread's free pages if it is above the threshold.
+fn measure_after_release(limit: MemoryLimit) -> Option<MemoryUsage> {
+    let usage = limit.measure_usage()?;
+    match RELEASE_HOOK.get() {
+        Some(release_pages) if usage.resident_bytes >= usage.threshold_bytes() => {
+            release_pages();
+            limit.measure_usage()
+        }
+        _ => Some(usage),
+    }
+}
+
+/// Returns the size of the allocations inside which threads are waiting for memory.
+pub(super) fn count_awaited_bytes() -> u64 {
+    AWAITED_BYTES.load(Ordering::Relaxed)
+}
+
+/// Returns whether a thread is waiting for memory inside an allocation. It cannot be joined.
+pub fn is_any_thread_blocked() -> bool {
+    count_awaited_bytes() > 0
+}
+
+/// Makes this thread call `handler` periodically once an allocation has waited for a second.
+pub fn set_block_handler(handler: impl Fn() + 'static) {
+    BLOCK_HANDLER.with(|cell| _ = cell.set(Box::new(handler)));
+}
+
+/// A global allocator that keeps the workers of a node within its memory limit.
+///
+/// It passes every request to `A`, and affects no other thread. Without it, a node still refuses
+/// input near its limit, but its workers never wait.
+#[derive(Debug)]
+pub struct GuardedAllocator<A>(pub A);
+
+// SAFETY: Every method passes its arguments to `A`, and returns its result. `charge_bytes` does not
+// unwind, and its own allocations are not charged.
+unsafe impl<A: GlobalAlloc> GlobalAlloc for GuardedAllocator<A> {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        charge_bytes(layout.size());
+        // SAFETY: The caller upholds the contract of `alloc`.
+        unsafe { self.0.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        charge_bytes(layout.size());
+        // SAFETY: The caller upholds the contract of `alloc_zeroed`.
+        unsafe { self.0.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: The caller upholds the contract of `dealloc`.
+        unsafe { self.0.dealloc(pointer, layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        charge_bytes(new_size);
+        // SAFETY: The caller upholds the contract of `realloc`.
+        unsafe { self.0.realloc(pointer, layout, new_size) }
+    }
+}
+
+#[inline]
+fn charge_bytes(byte_count: usize) {
+    match BUDGET_BYTES.get().checked_sub(byte_count) {
+        Some(budget_bytes) => BUDGET_BYTES.set(budget_bytes),
+        None => wait_for_memory(byte_count as u64),
+    }
+}
+
+/// Waits until `byte_count` more bytes fit in the limit, and renews the thread's budget.
+///
+/// The C ABI turns a panic into an abort, because an allocator must not unwind.
+#[cold]
+extern "C" fn wait_for_memory(byte_count: u64) {
+    BUDGET_BYTES.set(usize::MAX);
+    let mut retry_count = 0;
+    while let Some(limit) = LIMIT.get()
+        && let Some(usage) = measure_after_release(limit)
+    {
+        IS_NEAR_LIMIT.set(limit.requires_pause(usage));
+        let needed_bytes = usage.resident_bytes.saturating_add(byte_count);
+        if let Some(headroom) = (usage.limit_bytes / 100 * BLOCK_PERCENT).checked_sub(needed_bytes)
+        {
+            let budget_bytes = (headroom / HEADROOM_DIVISOR).max(MIN_BUDGET_BYTES);
+            BUDGET_BYTES.set(usize::try_from(budget_bytes).unwrap_or(usize::MAX));
+            break;
+        }
+        if retry_count == 0 {
+            AWAITED_BYTES.fetch_add(byte_count, Ordering::Relaxed);
+        } else if retry_count >= HANDLER_RETRY_COUNT {
+            BLOCK_HANDLER.with(|cell| cell.get().map(|handler| handler()));
+        }
+        retry_count += 1;
+        std::thread::sleep(RETRY_INTERVAL);
+    }
+    if retry_count > 0 {
+        AWAITED_BYTES.fetch_sub(byte_count, Ordering::Relaxed);
+    }
+}
+
+/// Applies the node's memory limit to the work of one worker service.
+#[derive(Debug, Default)]
+pub struct MemoryGuard {
+    budget_bytes: usize,
+    is_near_limit: bool,
+}
+
+impl MemoryGuard {
+    /// Returns whether the worker must not take another step yet.
+    pub fn must_pause(&mut self, limit: MemoryLimit) -> bool {
+        if self.is_near_limit {
+            self.is_near_limit =
+                measure_after_release(limit).is_some_and(|usage| limit.requires_pause(usage));
+        }
+        self.is_near_limit
+    }
+
+    /// Calls `work`, whose allocations wait while they would exceed `limit`. It must not allocate
+    /// while it holds a lock.
+    pub fn run<T>(&mut self, limit: MemoryLimit, work: impl FnOnce() -> T) -> T {
+        /// Ends the guarded section, also if `work` panics.
+        struct Section<'a>(&'a mut MemoryGuard);
+
+        impl Drop for Section<'_> {
+            fn drop(&mut self) {
+                self.0.budget_bytes = BUDGET_BYTES.replace(usize::MAX);
+                self.0.is_near_limit |= IS_NEAR_LIMIT.take();
+                LIMIT.set(None);
+            }
+        }
+
+        LIMIT.set(Some(limit));
+        BUDGET_BYTES.set(self.budget_bytes);
+        let _section = Section(self);
+        work()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryReading;
+
+    static RESIDENT_MEBIBYTES: AtomicU64 = AtomicU64::new(0);
+
+    const LIMIT: MemoryLimit = MemoryLimit {
+        configured_bytes: 1000 << 20,
+        sharing_node_count: 1,
+        is_shared_candidate: false,
+        measure_memory: || {
+            Some(MemoryReading {
+                resident_bytes: RESIDENT_MEBIBYTES.load(Ordering::Relaxed) << 20,
+                available_bytes: 1 << 40,
+                mappable_bytes: u64::MAX,
+            })
+        },
+    };
+
+    #[test]
+    fn worker_pauses_near_the_limit_and_an_allocation_beyond_it_waits() {
+        let mut guard = MemoryGuard::default();
+        for (resident_mebibytes, expected) in [(800, false), (930, true), (500, false)] {
+            RESIDENT_MEBIBYTES.store(resident_mebibytes, Ordering::Relaxed);
+            guard.run(LIMIT, || charge_bytes(25 << 20));
+            assert_eq!(
+                guard.must_pause(LIMIT),
+                expected,
+                "at {resident_mebibytes} MiB"
+            );
+        }
+
+        charge_bytes(600 << 20);
+        let thread = std::thread::spawn(move || guard.run(LIMIT, || charge_bytes(600 << 20)));
+        while !is_any_thread_blocked() {
+            assert!(!thread.is_finished(), "the allocation did not wait");
+            std::thread::yield_now();
+        }
+        assert_eq!(LIMIT.measure_usage().unwrap().awaited_bytes, 600 << 20);
+        RESIDENT_MEBIBYTES.store(300, Ordering::Relaxed);
+        thread.join().unwrap();
+    }
+}

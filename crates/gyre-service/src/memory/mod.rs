@@ -1,0 +1,98 @@
+//! How much memory the process uses, and how much more the system would give it.
+
+mod guard;
+#[cfg(target_os = "linux")]
+mod linux;
+
+pub use guard::{GuardedAllocator, set_release_hook};
+pub use guard::{MemoryGuard, RETRY_INTERVAL, is_any_thread_blocked, set_block_handler};
+use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
+
+use crate::ServiceContext;
+use crate::control::{ClusterView, MemoryUsage, Role};
+
+/// One reading of the node's memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MemoryReading {
+    /// The resident bytes of the process.
+    pub resident_bytes: u64,
+    /// The bytes that both the machine and the process's control groups can still provide.
+    pub available_bytes: u64,
+    /// The further resident bytes that fit in `RLIMIT_DATA` and `RLIMIT_AS`, which are per process.
+    pub mappable_bytes: u64,
+}
+
+/// What a node's memory limit is derived from.
+#[derive(Clone, Copy, Debug)]
+pub struct MemoryLimit {
+    /// The setting `memory_limit_bytes`.
+    configured_bytes: u64,
+    /// Nodes on one host divide its available memory, so that together they do not exceed it.
+    sharing_node_count: u64,
+    /// Whether the view describes a candidate that shares the node with the active deployment.
+    is_shared_candidate: bool,
+    measure_memory: fn() -> Option<MemoryReading>,
+}
+
+impl MemoryLimit {
+    /// Returns the limit of the node of `context` in `view`.
+    pub fn new(context: &ServiceContext, view: &ClusterView) -> Self {
+        let get_host = |node| Some(view.nodes.get(node)?.peer_address.rsplit_once(':')?.0);
+        let host = get_host(&context.node_id);
+        let sharing_nodes =
+            (view.nodes.keys()).filter(|&node| view.is_live(*node) && get_host(node) == host);
+        Self {
+            configured_bytes: context.settings.memory_limit_bytes,
+            sharing_node_count: sharing_nodes.count().max(1) as u64,
+            is_shared_candidate: view.get_role() == Role::Candidate
+                && view.is_shared(context.node_id),
+            measure_memory: context.measure_memory,
+        }
+    }
+
+    /// Returns whether a worker must pause at `usage`.
+    fn requires_pause(self, usage: MemoryUsage) -> bool {
+        usage.is_at_pause_level() || (self.is_shared_candidate && usage.is_too_full_to_share())
+    }
+
+    /// Returns `max_bytes`, or less if one buffer of that size per worker would crowd out the state.
+    pub fn limit_buffer_bytes(self, max_bytes: u64) -> u64 {
+        (self.measure_usage()).map_or(max_bytes, |usage| max_bytes.min(usage.limit_bytes / 64))
+    }
+
+    /// Reads the node's usage and limit, with `growth_bytes` 0.
+    pub fn measure_usage(self) -> Option<MemoryUsage> {
+        let reading = (self.measure_memory)()?;
+        let get_limit = |available_bytes: u64| {
+            let system_bytes = reading.resident_bytes + available_bytes.min(reading.mappable_bytes);
+            match self.configured_bytes {
+                0 => system_bytes,
+                configured_bytes => configured_bytes.min(system_bytes),
+            }
+        };
+        Some(MemoryUsage {
+            resident_bytes: reading.resident_bytes,
+            growth_bytes: 0,
+            awaited_bytes: guard::count_awaited_bytes(),
+            limit_bytes: get_limit(reading.available_bytes / self.sharing_node_count),
+            max_limit_bytes: get_limit(reading.available_bytes),
+        })
+    }
+}
+
+/// Reads the operating system's figures. Returns `None` on a system that has none.
+pub fn measure_memory() -> Option<MemoryReading> {
+    let mut system = System::new().ok()?;
+    system.refresh_memory_specifics(MemoryRefreshKind::nothing().with_ram());
+    let process_id = sysinfo::get_current_pid().ok()?;
+    let details = ProcessRefreshKind::nothing().with_memory().without_tasks();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[process_id]), false, details);
+    let reading = MemoryReading {
+        resident_bytes: system.process(process_id)?.memory(),
+        available_bytes: system.available_memory(),
+        mappable_bytes: u64::MAX,
+    };
+    #[cfg(target_os = "linux")]
+    let reading = linux::apply_process_limits(reading);
+    Some(reading)
+}

@@ -1,0 +1,130 @@
+//! A node's timers and limits.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::control::SettingsProposal;
+
+/// Timers and limits. They never affect results and may differ after a restart.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// What the node asks the cluster's settings to be. With it, the node acts only once the
+    /// metadata group has settings, and those replace `epoch_interval` and `archive_url`.
+    #[serde(skip)]
+    pub proposal: Option<Arc<SettingsProposal>>,
+    /// The time between seals. Zero means that an epoch is sealed only on request.
+    pub epoch_interval: Duration,
+    /// The time between checkpoints.
+    pub checkpoint_interval: Duration,
+    /// The number of epochs that a worker processes concurrently.
+    pub max_epochs_in_flight: usize,
+    /// The rounds after which an epoch is abandoned because its loop does not converge. An iteration
+    /// takes one round per exchange. The limit bounds the batches that are retained for the epoch.
+    pub max_rounds_per_epoch: u32,
+    /// Whether a panic of an operator, a nondeterministic one or an endless loop stops the node.
+    ///
+    /// It turns even a failure that a retry would hide into an exit. It is off because the failover
+    /// repeats the failure, until no node is left. Turn it on in tests. See `journal/job-api.md`.
+    pub stop_on_job_failure: bool,
+    /// The time between heartbeats on an otherwise idle link.
+    pub heartbeat_interval: Duration,
+    /// The silence after which a node is marked down.
+    pub failure_timeout: Duration,
+    /// The bytes of accepted but incomplete input per partition above which input is refused.
+    pub max_pending_bytes: u64,
+    /// The free disk space below which input is refused.
+    pub min_free_disk_bytes: u64,
+    /// Where old input is archived, as `s3://BUCKET[/PREFIX]`. If empty, it stays on the disks.
+    pub archive_url: String,
+    /// The input of one partition that is uploaded as one object, up to 64 MiB.
+    pub archive_object_bytes: u64,
+    /// The resident memory at 80% of which input is refused. The node's share of what the machine
+    /// and its control group have available is a limit too, and the only one if this is 0.
+    pub memory_limit_bytes: u64,
+    /// Whether workers are moved off a node that the others keep waiting for.
+    pub move_stragglers: bool,
+    /// Whether the batches of younger epochs wait to share a write with the oldest epoch's.
+    pub shared_tick: bool,
+    /// Whether workers have real-time priority while they are idle for much of the time. It has no
+    /// effect if all nodes share a machine, or without the operating system's permission.
+    pub realtime_workers: bool,
+    /// The bytes of sent batches that a worker retains in memory. The rest goes to disk.
+    pub max_resident_batch_bytes: u64,
+    /// The bytes of retained batches from which a worker discards them when its disk is short.
+    /// A failure then restarts that worker too, until the next checkpoint is committed.
+    pub min_discarded_batch_bytes: u64,
+    /// The bytes that a worker may have to hold of one sender's batches that it cannot process yet.
+    pub batch_window_bytes: u64,
+    /// A batch of this length comes from only one copy of its sender, because it costs more to
+    /// receive twice than the faster copy would save.
+    pub min_large_batch_bytes: u64,
+    /// The most that the rebuild of one old epoch may add to the node's resident memory. Three
+    /// quarters of the memory left before input is refused is a limit too, and the only one if this
+    /// is 0.
+    pub max_rebuild_bytes: u64,
+    /// The pause between background verifications of the stored checkpoints.
+    pub checkpoint_scrub_interval: Duration,
+    /// Whether a node without credentials may listen on an address other than loopback.
+    ///
+    /// It saves the CPU time of TLS. It is off because anyone who reaches the peer port can then
+    /// read and change all data; turn it on only for measurements on an isolated network. See
+    /// `journal/transport.md`.
+    pub allow_plaintext_peers: bool,
+    /// Whether the cluster's configuration was generated for this start, so that the node need not
+    /// wait for members of an existing cluster. See `journal/cluster-formation.md`.
+    #[serde(skip)]
+    pub is_new_cluster: bool,
+    /// The number of node ids that the cluster is known to have assigned, from a source other than
+    /// the data directory. A node whose view has fewer does not form the metadata group.
+    #[serde(skip)]
+    pub min_next_node_id: u32,
+}
+
+impl Settings {
+    /// Returns the election timeout of a Raft group that has had no election for a few seconds.
+    ///
+    /// It applies once epoch 0 is complete, because the initial load saturates the nodes.
+    pub fn get_stable_election_timeout(&self) -> Duration {
+        self.failure_timeout * 2 / 5
+    }
+
+    /// Returns the free disk space that checkpoints leave for the logs.
+    pub fn get_reserved_disk_bytes(&self) -> u64 {
+        self.min_free_disk_bytes / 4
+    }
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            proposal: None,
+            epoch_interval: Duration::from_millis(100),
+            checkpoint_interval: Duration::from_secs(3),
+            max_epochs_in_flight: 16,
+            max_rounds_per_epoch: 1_000_000,
+            stop_on_job_failure: false,
+            heartbeat_interval: Duration::from_millis(200),
+            failure_timeout: Duration::from_millis(1000),
+            max_pending_bytes: 64 << 20,
+            min_free_disk_bytes: 256 << 20,
+            archive_url: String::new(),
+            archive_object_bytes: 8 << 20,
+            memory_limit_bytes: 0,
+            move_stragglers: true,
+            shared_tick: true,
+            realtime_workers: true,
+            max_resident_batch_bytes: 32 << 20,
+            min_discarded_batch_bytes: 64 << 20,
+            batch_window_bytes: 4 << 20,
+            min_large_batch_bytes: 64 << 10,
+            max_rebuild_bytes: 0,
+            checkpoint_scrub_interval: Duration::from_secs(600),
+            allow_plaintext_peers: false,
+            is_new_cluster: false,
+            min_next_node_id: 0,
+        }
+    }
+}

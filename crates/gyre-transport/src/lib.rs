@@ -1,0 +1,230 @@
+//! Connections between nodes.
+//!
+//! Two nodes share one TCP connection, which the first message opens. A service's thread encodes
+//! its messages and writes them to the socket itself. One network thread does everything that
+//! would block it: connecting, reading, and writing what did not fit.
+
+mod credentials;
+mod descriptors;
+mod frame;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
+mod link;
+mod packet;
+mod reactor;
+mod stream;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashMap;
+use std::io;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use parking_lot::{Mutex, RwLock};
+
+pub use self::credentials::{
+    CertificateAuthority, Credentials, CredentialsError, PeerTls, is_certificate_trusted,
+};
+pub use self::descriptors::DescriptorShares;
+pub use self::frame::Priority;
+use self::frame::RecordBuffer;
+use self::link::Link;
+pub use self::packet::Packet;
+pub use self::reactor::resolve_address;
+use gyre_service::metrics::{Metric, Registry};
+use gyre_service::{ClusterConfig, Fatal, Lane, NodeId, ServiceId};
+
+use self::reactor::{Command, CommandSender, Reactor};
+
+/// The name of the thread that connects, reads and finishes writes.
+pub const NETWORK_THREAD_NAME: &str = "network";
+
+/// Consumes what the network thread receives. No method may block.
+pub trait PacketHandler: Send + 'static {
+    /// Handles a packet that took `byte_count` bytes. An error closes the connection.
+    fn handle_packet(&mut self, peer: NodeId, packet: Packet, byte_count: usize) -> io::Result<()>;
+
+    /// Handles a new connection, before any of its packets.
+    fn handle_connect(&mut self, peer: NodeId);
+
+    /// Handles a closed connection or a failed attempt to connect.
+    fn handle_disconnect(&mut self, peer: NodeId);
+
+    /// Called when the network thread has nothing more to deliver for now.
+    fn finish_batch(&mut self);
+
+    /// Handles an error after which the network thread stops.
+    fn handle_failure(&mut self, error: Fatal);
+}
+
+/// What a node needs in order to talk to the others.
+#[allow(missing_docs, reason = "the other fields are described by their names")]
+pub struct TransportConfig {
+    pub node_id: NodeId,
+    pub incarnation: u64,
+    pub cluster: Arc<ClusterConfig>,
+    pub listener: TcpListener,
+    pub tls: Option<PeerTls>,
+    pub metrics: Arc<Registry>,
+}
+
+/// The sending side of a node's connections.
+pub struct Transport {
+    links: RwLock<HashMap<NodeId, Arc<Mutex<Link>>>>,
+    peer_addresses: RwLock<HashMap<NodeId, String>>,
+    commands: CommandSender,
+    traffic: [TrafficMetrics; TRAFFIC_CLASSES.len()],
+}
+
+/// The receiving side of a node's connections, before its thread is started.
+pub struct NetworkThread(Reactor);
+
+impl Transport {
+    /// Creates both sides. The founders' addresses are known from the start.
+    pub fn new(config: TransportConfig) -> io::Result<(Arc<Self>, NetworkThread)> {
+        let poll = mio::Poll::new()?;
+        let (commands, command_receiver) = CommandSender::new(&poll)?;
+        let founders = config.cluster.founders.iter();
+        let peer_addresses = founders.map(|node| (node.id, node.peer_address.clone()));
+        let transport = Arc::new(Self {
+            links: RwLock::default(),
+            peer_addresses: RwLock::new(peer_addresses.collect()),
+            commands,
+            traffic: TRAFFIC_CLASSES.map(|class| TrafficMetrics::register(&config.metrics, class)),
+        });
+        let reactor = Reactor::new(config, poll, command_receiver, Arc::clone(&transport))?;
+        Ok((transport, NetworkThread(reactor)))
+    }
+
+    /// Records the address of `peer`. A node keeps its address for life.
+    pub fn add_peer(&self, peer: NodeId, peer_address: &str) {
+        let mut peer_addresses = self.peer_addresses.write();
+        peer_addresses
+            .entry(peer)
+            .or_insert_with(|| peer_address.to_owned());
+    }
+
+    /// Closes all connections and ends the network thread.
+    pub fn stop(&self) {
+        self.commands.send(Command::Stop);
+    }
+
+    /// Writes the records that are queued for `peer`, without blocking.
+    pub fn write_queue(&self, peer: NodeId) {
+        let request = self.get_link(peer).lock().send();
+        if let Some(request) = request {
+            self.commands.send(Command::Link(peer, request));
+        }
+    }
+
+    fn get_link(&self, peer: NodeId) -> Arc<Mutex<Link>> {
+        if let Some(link) = self.links.read().get(&peer) {
+            return Arc::clone(link);
+        }
+        Arc::clone(self.links.write().entry(peer).or_default())
+    }
+}
+
+impl NetworkThread {
+    /// Starts delivering to `handler`, until [`Transport::stop`].
+    pub fn spawn(self, handler: impl PacketHandler) -> io::Result<JoinHandle<()>> {
+        let builder = std::thread::Builder::new().name(NETWORK_THREAD_NAME.to_owned());
+        builder.spawn(move || self.0.run(handler))
+    }
+}
+
+/// Collects one thread's packets, so that each peer gets one write per flush.
+#[derive(Default)]
+pub struct PacketWriter {
+    /// The first `peer_count` entries are in use. The others keep their buffers for reuse.
+    buffers: Vec<(NodeId, RecordBuffer)>,
+    peer_count: usize,
+}
+
+impl PacketWriter {
+    /// Encodes `packet` for `peer`.
+    ///
+    /// # Errors
+    ///
+    /// Returns an error if the packet exceeds the size limit, which is a bug in its sender.
+    pub fn push(
+        &mut self,
+        transport: &Transport,
+        peer: NodeId,
+        lane: Lane,
+        packet: &Packet,
+    ) -> Result<(), Fatal> {
+        let priority = packet.get_priority(lane);
+        let byte_count = packet::encode_record(self.get_buffer(peer), priority, packet)
+            .map_err(|error| Fatal::new(format!("message to {}: {error}", packet.to)))?;
+        let traffic = &transport.traffic[classify_packet(packet)];
+        traffic.message_count.add(1);
+        traffic.byte_count.add(byte_count as u64);
+        Ok(())
+    }
+
+    /// Sends everything that was pushed, without blocking.
+    pub fn flush(&mut self, transport: &Transport) {
+        for peer in self.enqueue(transport) {
+            transport.write_queue(peer);
+        }
+    }
+
+    /// Queues everything that was pushed, and returns the peers that need a
+    /// [`Transport::write_queue`]. Any other thread's write to such a peer carries it too.
+    pub fn enqueue(&mut self, transport: &Transport) -> Vec<NodeId> {
+        let buffers = &mut self.buffers[..std::mem::take(&mut self.peer_count)];
+        for (peer, records) in &mut *buffers {
+            transport.get_link(*peer).lock().enqueue(records);
+        }
+        buffers.iter().map(|(peer, _)| *peer).collect()
+    }
+
+    fn get_buffer(&mut self, peer: NodeId) -> &mut RecordBuffer {
+        let used_buffers = &self.buffers[..self.peer_count];
+        let index = used_buffers.iter().rposition(|(id, _)| *id == peer);
+        let index = index.unwrap_or_else(|| {
+            match self.buffers.get_mut(self.peer_count) {
+                Some((id, _)) => *id = peer,
+                None => self.buffers.push((peer, RecordBuffer::default())),
+            }
+            self.peer_count += 1;
+            self.peer_count - 1
+        });
+        &mut self.buffers[index].1
+    }
+}
+
+const TRAFFIC_CLASSES: [&str; 5] = ["query", "control", "checkpoint", "log", "dataflow"];
+
+/// Returns the index of the packet's class in [`TRAFFIC_CLASSES`].
+fn classify_packet(packet: &Packet) -> usize {
+    let classify_service = |service| match service {
+        ServiceId::Gateway => 0,
+        ServiceId::Control => 1,
+        ServiceId::Store => 2,
+        ServiceId::Log => 3,
+        ServiceId::Worker(_) => 4,
+    };
+    classify_service(packet.from).min(classify_service(packet.to))
+}
+
+struct TrafficMetrics {
+    message_count: Metric,
+    byte_count: Metric,
+}
+
+impl TrafficMetrics {
+    fn register(registry: &Registry, class: &str) -> Self {
+        let register = |name, help| registry.register_counter(name, help, &[("class", class)]);
+        Self {
+            message_count: register("sent_messages", "Messages sent to other nodes."),
+            byte_count: register(
+                "sent_bytes",
+                "Encoded bytes of messages sent to other nodes.",
+            ),
+        }
+    }
+}

@@ -1,0 +1,279 @@
+//! Tests of the transport over loopback sockets.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Duration;
+
+use gyre_service::control::{ControlReply, Summary};
+use gyre_service::{ClusterId, Message, NodeDescriptor, Reply, RequestId};
+
+use super::*;
+use crate::CertificateAuthority;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Debug, PartialEq)]
+enum Event {
+    Connected(NodeId),
+    Disconnected(NodeId),
+    Received { sequence: u64, length: usize },
+}
+
+impl PacketHandler for Sender<Event> {
+    fn handle_packet(&mut self, _: NodeId, packet: Packet, _: usize) -> io::Result<()> {
+        let Some(Message::Reply {
+            reply: Reply::Control(Ok(ControlReply::Latest(Some(summary)))),
+            ..
+        }) = packet.message
+        else {
+            panic!("unexpected packet {packet:?}");
+        };
+        assert!(
+            summary
+                .payload
+                .iter()
+                .all(|&byte| byte == summary.epoch as u8)
+        );
+        _ = self.send(Event::Received {
+            sequence: summary.epoch,
+            length: summary.payload.len(),
+        });
+        Ok(())
+    }
+
+    fn handle_connect(&mut self, peer: NodeId) {
+        _ = self.send(Event::Connected(peer));
+    }
+
+    fn handle_disconnect(&mut self, peer: NodeId) {
+        _ = self.send(Event::Disconnected(peer));
+    }
+
+    fn finish_batch(&mut self) {}
+
+    fn handle_failure(&mut self, error: Fatal) {
+        panic!("{error}");
+    }
+}
+
+/// Two listening sockets, and a cluster whose founders have their addresses.
+struct Fixture {
+    cluster: ClusterConfig,
+    listeners: [TcpListener; 2],
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let describe_node = |index: usize, host: &str| NodeDescriptor {
+            id: NodeId(index as u32),
+            peer_address: format!("{host}:{}", listeners[index].local_addr().unwrap().port()),
+            http_address: String::new(),
+            is_spare: false,
+            zone: None,
+        };
+        let founders = vec![describe_node(0, "127.0.0.1"), describe_node(1, "localhost")];
+        Self {
+            cluster: ClusterConfig::generate(founders, 2, Vec::new()),
+            listeners,
+        }
+    }
+
+    fn start_endpoint(&self, index: usize, authority: Option<&CertificateAuthority>) -> Endpoint {
+        let credentials = authority.map(|authority| authority.issue_credentials(&[]).unwrap());
+        let metrics = Arc::new(Registry::default());
+        let (transport, network_thread) = Transport::new(TransportConfig {
+            node_id: NodeId(index as u32),
+            incarnation: rand::random(),
+            cluster: Arc::new(self.cluster.clone()),
+            listener: self.listeners[index].try_clone().unwrap(),
+            tls: credentials.map(|credentials| PeerTls::new(&credentials).unwrap()),
+            metrics: Arc::clone(&metrics),
+        })
+        .unwrap();
+        let (sender, events) = mpsc::channel();
+        let thread = Some(network_thread.spawn(sender).unwrap());
+        Endpoint {
+            peer: NodeId(1 - index as u32),
+            transport,
+            thread,
+            events,
+            metrics,
+        }
+    }
+}
+
+struct Endpoint {
+    peer: NodeId,
+    transport: Arc<Transport>,
+    thread: Option<JoinHandle<()>>,
+    events: Receiver<Event>,
+    metrics: Arc<Registry>,
+}
+
+impl Endpoint {
+    /// Sends one packet per (lane, sequence, length) with a single flush.
+    fn send_packets(&self, packets: impl IntoIterator<Item = (Lane, u64, usize)>) {
+        let mut writer = PacketWriter::default();
+        for (lane, sequence, length) in packets {
+            let payload = vec![sequence as u8; length].into();
+            let summary = Summary {
+                epoch: sequence,
+                sealed_at: 0,
+                payload,
+            };
+            let reply = Reply::Control(Ok(ControlReply::Latest(Some(summary))));
+            let message = Some(Message::Reply {
+                request_id: RequestId(0),
+                reply,
+            });
+            let packet = Packet {
+                from: ServiceId::Log,
+                to: ServiceId::Log,
+                message,
+            };
+            writer
+                .push(&self.transport, self.peer, lane, &packet)
+                .unwrap();
+        }
+        writer.flush(&self.transport);
+    }
+
+    #[track_caller]
+    fn expect_event(&self, expected: Event) {
+        assert_eq!(self.events.recv_timeout(TIMEOUT), Ok(expected));
+    }
+
+    #[track_caller]
+    fn expect_refusal(&self) {
+        self.send_packets([(Lane::Normal, 0, 1)]);
+        self.expect_event(Event::Disconnected(self.peer));
+    }
+
+    fn connect_to(&self, other: &Self) {
+        self.send_packets([(Lane::Normal, 0, 1)]);
+        self.expect_event(Event::Connected(self.peer));
+        other.expect_event(Event::Connected(other.peer));
+        other.expect_event(Event::Received {
+            sequence: 0,
+            length: 1,
+        });
+    }
+}
+
+impl Drop for Endpoint {
+    fn drop(&mut self) {
+        self.transport.stop();
+        self.thread.take().unwrap().join().unwrap();
+    }
+}
+
+#[test]
+fn simultaneous_senders_share_one_connection_and_lose_nothing() {
+    let authority = CertificateAuthority::generate().unwrap();
+    for attempt in 0..60 {
+        let fixture = Fixture::new();
+        let authority = (attempt % 2 == 0).then_some(&authority);
+        let endpoints = [0, 1].map(|index| fixture.start_endpoint(index, authority));
+        let get_length = |sequence: u64| if sequence % 10 == 3 { 700_000 } else { 100 };
+        for sequence in 0..40 {
+            for endpoint in &endpoints {
+                endpoint.send_packets([(Lane::Normal, sequence, get_length(sequence))]);
+            }
+        }
+        for endpoint in &endpoints {
+            endpoint.expect_event(Event::Connected(endpoint.peer));
+            for sequence in 0..40 {
+                endpoint.expect_event(Event::Received {
+                    sequence,
+                    length: get_length(sequence),
+                });
+            }
+        }
+    }
+}
+
+#[test]
+fn normal_packet_passes_queued_bulk_packet() {
+    let fixture = Fixture::new();
+    let [sender, receiver] = [0, 1].map(|index| fixture.start_endpoint(index, None));
+    sender.connect_to(&receiver);
+    sender.send_packets([(Lane::Bulk, 1, 20 << 20), (Lane::Normal, 2, 10)]);
+    receiver.expect_event(Event::Received {
+        sequence: 2,
+        length: 10,
+    });
+    receiver.expect_event(Event::Received {
+        sequence: 1,
+        length: 20 << 20,
+    });
+}
+
+#[test]
+fn flush_of_many_packets_is_one_socket_write() {
+    for authority in [None, Some(&CertificateAuthority::generate().unwrap())] {
+        let fixture = Fixture::new();
+        let [sender, receiver] = [0, 1].map(|index| fixture.start_endpoint(index, authority));
+        sender.connect_to(&receiver);
+        // The network thread counts its write before it releases the link.
+        drop(sender.transport.get_link(sender.peer).lock());
+        let write_count = sender.metrics.register_counter("socket_writes", "", &[]);
+        let initial_write_count = write_count.get();
+        sender.send_packets((0..100).map(|sequence| (Lane::Normal, sequence, 200)));
+        assert_eq!(write_count.get() - initial_write_count, 1);
+    }
+}
+
+#[test]
+fn restarted_peer_is_reported_and_reachable_again() {
+    let fixture = Fixture::new();
+    let [first, second] = [0, 1].map(|index| fixture.start_endpoint(index, None));
+    first.connect_to(&second);
+    drop(second);
+    first.expect_event(Event::Disconnected(NodeId(1)));
+    first.connect_to(&fixture.start_endpoint(1, None));
+}
+
+#[test]
+fn unresponsive_peer_is_reported() {
+    let fixture = Fixture::new();
+    fixture.start_endpoint(0, None).expect_refusal();
+}
+
+#[test]
+fn node_of_another_cluster_or_job_is_refused() {
+    let mut fixture = Fixture::new();
+    let member = fixture.start_endpoint(0, None);
+    fixture
+        .cluster
+        .job_identity
+        .push(("rank.iterations".to_owned(), "5".to_owned()));
+    fixture.start_endpoint(1, None).expect_refusal();
+    fixture.cluster.job_identity.clear();
+    fixture.cluster.cluster_id = ClusterId(!fixture.cluster.cluster_id.0);
+    fixture.start_endpoint(1, None).expect_refusal();
+    assert!(member.events.try_recv().is_err());
+}
+
+#[test]
+fn node_without_the_clusters_certificate_is_refused() {
+    let fixture = Fixture::new();
+    let member = fixture.start_endpoint(0, Some(&CertificateAuthority::generate().unwrap()));
+    fixture.start_endpoint(1, None).expect_refusal();
+    let stranger = fixture.start_endpoint(1, Some(&CertificateAuthority::generate().unwrap()));
+    stranger.expect_refusal();
+    assert!(member.events.try_recv().is_err());
+    member.expect_refusal();
+}
+
+#[test]
+fn http_request_to_the_peer_port_is_closed_without_affecting_peers() {
+    let fixture = Fixture::new();
+    let [first, second] = [0, 1].map(|index| fixture.start_endpoint(index, None));
+    let mut socket = TcpStream::connect(fixture.listeners[0].local_addr().unwrap()).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    socket.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+    socket.read_to_end(&mut Vec::new()).unwrap();
+    first.connect_to(&second);
+}
