@@ -1,5 +1,6 @@
 //! What an application's `build` function declares.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 
 use gyre_collections::Data;
@@ -20,8 +21,8 @@ pub struct JobBuilder<'a> {
     /// The parameters that the job has read, with their effective values.
     pub(crate) parameters: BTreeMap<String, Value>,
     pub(crate) results: Vec<PublishedResult>,
-    /// `None` unless the dataflow has the social job's operators.
-    pub(crate) social_results: Option<gyre_social::ResultStreams>,
+    /// `None` unless the dataflow has a base job's operators.
+    pub(crate) base_streams: Option<Box<dyn Any>>,
     /// The first invalid declaration.
     pub(crate) error: Option<ConfigurationError>,
     pub(crate) snapshot_rule: Option<SnapshotRule>,
@@ -34,7 +35,7 @@ impl<'a> JobBuilder<'a> {
             given_parameters: parameters,
             parameters: BTreeMap::new(),
             results: Vec::new(),
-            social_results: None,
+            base_streams: None,
             error: None,
             snapshot_rule: None,
         }
@@ -115,6 +116,13 @@ impl<'a> JobBuilder<'a> {
     /// Returns the worker's graph, for low-level operators, loops and regions.
     pub fn dataflow(&self) -> &'a Dataflow {
         self.dataflow
+    }
+
+    /// Takes the [`streams`](crate::BaseOperators::streams) of the base job. There are none while the
+    /// application's own operators are built in order to identify them.
+    #[doc(hidden)]
+    pub fn take_base_streams<T: 'static>(&mut self) -> Option<T> {
+        Some(*self.base_streams.take()?.downcast().ok()?)
     }
 
     fn report_error(&mut self, error: ConfigurationError) {

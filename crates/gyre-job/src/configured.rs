@@ -6,12 +6,11 @@ use gyre_dataflow::{
     Dataflow, DecodeError, Epoch, GraphError, Grid, Job, LayoutRequest, QueryHandler, Worker,
     WorkerLayout,
 };
+use gyre_model::JobSettings;
 use gyre_model::api::ResultTotals;
-use gyre_model::{EventFormat, JobSettings};
-use gyre_social::SocialJob;
 
 use crate::results::{self, ResultHandler};
-use crate::{Application, JobBuilder, ResultReader, SnapshotRule};
+use crate::{Application, BaseJob, JobBuilder, ResultReader, SnapshotRule};
 
 /// The version of the checkpoint tables and exchanged records of this crate and of
 /// `gyre-collections`, and of the summary payload.
@@ -67,7 +66,7 @@ pub struct ConfiguredJob {
     identity: Vec<(String, String)>,
     results: Vec<ResultReader>,
     snapshot_rule: Option<SnapshotRule>,
-    social_job: SocialJob,
+    base: Option<Arc<dyn BaseJob>>,
 }
 
 impl Application {
@@ -96,12 +95,13 @@ impl Application {
             });
         }
 
-        let mut identity = match self.event_format {
-            EventFormat::Social => SocialJob::new(settings.clone()).identity(),
-            EventFormat::Json(_) if settings.has_social_settings() => {
+        let base = self.create_base.map(|create_base| create_base(&settings));
+        let mut identity = match &base {
+            Some(base) => base.as_job().identity(),
+            None if settings.has_social_settings() => {
                 return Err(ConfigurationError::UnusedSocialSettings);
             }
-            EventFormat::Json(_) => Vec::new(),
+            None => Vec::new(),
         };
         let results: Vec<_> = (builder.results.into_iter())
             .map(|result| result.reader)
@@ -126,9 +126,9 @@ impl Application {
             let graph_hash = format!("{:016x}", dataflow.hash_graph());
             identity.push(("operator_graph".to_owned(), graph_hash));
         }
-        let snapshot_rule = match self.event_format {
-            EventFormat::Json(_) => builder.snapshot_rule,
-            EventFormat::Social => (builder.snapshot_rule.map(|it| it.window_epochs))
+        let snapshot_rule = match base {
+            None => builder.snapshot_rule,
+            Some(_) => (builder.snapshot_rule.map(|it| it.window_epochs))
                 .or(self.is_built_in().then_some(1))
                 .map(|window_epochs| SnapshotRule {
                     window_epochs: window_epochs.max(settings.trending.window_epochs),
@@ -137,7 +137,7 @@ impl Application {
         };
         let job = ConfiguredJob {
             snapshot_rule,
-            social_job: SocialJob::new(settings.clone()),
+            base,
             application: self.clone(),
             settings,
             identity,
@@ -194,6 +194,12 @@ impl ConfiguredJob {
     pub fn decode_totals(&self, output: &[u8]) -> Result<ResultTotals, DecodeError> {
         results::decode_totals(output, &self.results)
     }
+
+    /// Returns the base job if the application adds nothing to it.
+    fn get_unextended_job(&self) -> Option<&dyn Job> {
+        let base = self.base.as_ref()?;
+        self.application.is_built_in().then(|| base.as_job())
+    }
 }
 
 impl Job for ConfiguredJob {
@@ -202,27 +208,25 @@ impl Job for ConfiguredJob {
     }
 
     fn build(&self, dataflow: &Dataflow) -> Box<dyn QueryHandler> {
-        let social_job = &self.social_job;
-        let Some(build) = &self.application.build else {
-            return social_job.build(dataflow);
-        };
-        let mut builder = JobBuilder::new(dataflow, &self.settings.parameters);
-        let (mut social_summaries, mut social_handler) = (None, None);
-        if let EventFormat::Social = self.application.event_format {
-            let social = social_job.build_operators(dataflow);
-            (social_summaries, social_handler) = (Some(social.summaries), Some(social.handler));
-            builder.social_results = Some(social.results);
+        if let Some(job) = self.get_unextended_job() {
+            return job.build(dataflow);
         }
-        build(&mut builder);
-        results::build_summary(dataflow, &builder.results, social_summaries.as_ref());
-        Box::new(ResultHandler::new(builder.results, social_handler))
+        let mut builder = JobBuilder::new(dataflow, &self.settings.parameters);
+        let (mut base_summaries, mut base_handler) = (None, None);
+        if let Some(base) = &self.base {
+            let operators = base.build_operators(dataflow);
+            (base_summaries, base_handler) = (Some(operators.summaries), Some(operators.handler));
+            builder.base_streams = Some(operators.streams);
+        }
+        if let Some(build) = &self.application.build {
+            build(&mut builder);
+        }
+        results::build_summary(dataflow, &builder.results, base_summaries.as_ref());
+        Box::new(ResultHandler::new(builder.results, base_handler))
     }
 
     fn list_layouts(&self, request: &LayoutRequest) -> Vec<WorkerLayout> {
-        match self.application.event_format {
-            EventFormat::Social => SocialJob::new(self.settings.clone()).list_layouts(request),
-            EventFormat::Json(_) => Vec::new(),
-        }
+        (self.base.as_ref()).map_or_else(Vec::new, |base| base.as_job().list_layouts(request))
     }
 
     fn resume_from_snapshot(
@@ -237,9 +241,9 @@ impl Job for ConfiguredJob {
         }
         let mut job =
             (self.application.configure(self.settings.clone())).map_err(DecodeError::new)?;
-        if let EventFormat::Social = self.application.event_format {
-            Arc::get_mut(&mut job).expect("job is new").social_job =
-                self.social_job.resume(epoch, stored_output)?;
+        if let Some(base) = &self.base {
+            Arc::get_mut(&mut job).expect("job is new").base =
+                Some(base.resume(epoch, stored_output)?);
         }
         Ok(job)
     }
@@ -249,12 +253,12 @@ impl Job for ConfiguredJob {
     }
 
     fn is_from_same_input(&self, stored_output: &[u8], output: &[u8]) -> bool {
-        !self.application.is_built_in() || self.social_job.is_from_same_input(stored_output, output)
+        (self.get_unextended_job()).is_none_or(|job| job.is_from_same_input(stored_output, output))
     }
 
     fn is_output_expected(&self, stored_output: &[u8], output: &[u8]) -> bool {
         stored_output == output
-            || self.application.is_built_in()
-                && self.social_job.is_output_expected(stored_output, output)
+            || (self.get_unextended_job())
+                .is_some_and(|job| job.is_output_expected(stored_output, output))
     }
 }

@@ -5,20 +5,19 @@
 //! and queries. It performs no I/O; the `gyre` crate runs an application on a cluster.
 
 mod application;
+mod base;
 mod builder;
 mod configured;
 mod events;
 mod results;
 mod snapshots;
-mod social;
 pub mod testing;
 mod upsert;
 
 pub use application::Application;
+pub use base::{BaseFactory, BaseJob, BaseOperators};
 pub use builder::JobBuilder;
 pub use configured::{ConfigurationError, ConfiguredJob};
-pub use gyre_social::Account;
 pub use results::{PageRequest, ResultChange, ResultReader};
 pub use snapshots::{EventEffect, SnapshotRule};
-pub use social::Social;
 pub use upsert::upsert;

@@ -6,7 +6,7 @@ use gyre_dataflow::{Epoch, Stream, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{JobBuilder, Social};
+use crate::JobBuilder;
 
 /// What an event contributes to the results once it has left the job's window.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,7 +26,7 @@ type ClassifyFunction = dyn Fn(&[u8]) -> serde_json::Result<EventEffect<Vec<u8>>
 pub struct SnapshotRule {
     /// The number of epochs up to a result whose events all count. It is at least 1.
     pub window_epochs: Epoch,
-    /// Returns the effect of a line of JSON, with its key encoded. `None` for the social job's events.
+    /// Returns the effect of a line of JSON, with its key encoded. `None` for a base job's events.
     pub classify_event: Option<Arc<ClassifyFunction>>,
 }
 
@@ -69,13 +69,11 @@ impl JobBuilder<'_> {
             classify_event: Some(Arc::new(classify_line)),
         });
     }
-}
 
-impl Social {
-    /// Like [`JobBuilder::enable_snapshots`]. It declares that the results of `job` depend only on the
-    /// current edges, seeds and built-in results, and on the events of the last `window_epochs` epochs.
-    pub fn enable_snapshots(&self, job: &mut JobBuilder, window_epochs: Epoch) {
-        job.snapshot_rule = Some(SnapshotRule {
+    /// Like [`Self::enable_snapshots`], for a job whose base job compacts the events.
+    #[doc(hidden)]
+    pub fn enable_base_snapshots(&mut self, window_epochs: Epoch) {
+        self.snapshot_rule = Some(SnapshotRule {
             window_epochs,
             classify_event: None,
         });

@@ -73,15 +73,15 @@ pub struct TestJob {
 impl TestJob {
     /// Starts `application` with the default [`TestOptions`].
     #[track_caller]
-    pub fn new(application: Application) -> Self {
+    pub fn new(application: impl Into<Application>) -> Self {
         Self::with_options(application, TestOptions::default())
     }
 
     /// Starts `application` with `options`.
     #[track_caller]
-    pub fn with_options(application: Application, options: TestOptions) -> Self {
+    pub fn with_options(application: impl Into<Application>, options: TestOptions) -> Self {
         let settings = expect_ok(JobSettings::from_toml(options.job_file));
-        let job = expect_ok(application.configure(settings));
+        let job = expect_ok(application.into().configure(settings));
         let layout = draw_layout(&*job, options.worker_count, options.seed);
         Self {
             cluster: TestCluster::new(job.clone(), layout.clone(), options.seed),

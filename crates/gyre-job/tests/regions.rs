@@ -65,18 +65,6 @@ fn bounded_loop_gives_the_same_rows_in_every_layout() {
 }
 
 #[test]
-fn extended_social_job_gives_the_same_rows_in_every_layout() {
-    let application =
-        Application::extend_social("edges", |social, job| job.publish("rows", social.follows()));
-    let events = [
-        json!({"type": "add_seed", "source": 1}),
-        json!({"type": "follow", "source": 1, "target": 2}),
-        json!({"type": "follow", "source": 2, "target": 3}),
-    ];
-    assert_rows_in_random_layouts(&application, &events, &[(1, 2), (2, 3)]);
-}
-
-#[test]
 fn result_inside_a_region_is_refused() {
     let application = Application::new("remote", |numbers: Stream<u64>, job| {
         let numbers = numbers.link_to(&job.dataflow().new_region("side"), Route::to(|_| 0));

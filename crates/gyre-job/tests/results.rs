@@ -115,45 +115,6 @@ proptest! {
 }
 
 #[test]
-fn social_streams_follow_the_built_in_semantics() {
-    let mut job = TestJob::new(Application::extend_social("test", |social, job| {
-        job.publish("follows", social.follows());
-        job.publish(
-            "seeds",
-            social.seeds().map(|(seed, count)| ((seed, ()), count)),
-        );
-        job.publish("messages", social.messages().map(|message| (message, 1)));
-    }));
-    let edge = |kind, source, target| json!({"type": kind, "source": source, "target": target});
-    job.push_epoch([
-        edge("follow", 1, 2),
-        edge("follow", 1, 2),
-        edge("follow", 3, 3),
-        edge("add_seed", 1, 0),
-    ]);
-    job.push_epoch([
-        edge("unfollow", 1, 2),
-        edge("unfollow", 4, 5),
-        edge("remove_seed", 1, 0),
-    ]);
-    job.push_epoch([
-        edge("follow", 4, 5),
-        json!({"type": "message", "source": 4, "topics": ["é"]}),
-    ]);
-
-    let expected_follows = [vec![(1, 2)], vec![], vec![(4, 5)]];
-    assert_eq!(
-        [0, 1, 2].map(|epoch| job.get_rows("follows", epoch)),
-        expected_follows
-    );
-    assert_eq!(
-        [0, 1].map(|epoch| job.get_rows("seeds", epoch)),
-        [vec![(1, ())], vec![]]
-    );
-    assert_eq!(job.get_rows("messages", 2), [(4, vec!["é".to_owned()])]);
-}
-
-#[test]
 fn provisional_value_follows_the_iterations_of_a_collection_loop() {
     let mut job = TestJob::new(Application::new("test", |updates: Stream<Update>, job| {
         let limits = Collection::from(updates);

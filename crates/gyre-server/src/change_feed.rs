@@ -16,7 +16,8 @@ use serde::Deserialize;
 use tokio::sync::Semaphore;
 use utoipa::IntoParams;
 
-use crate::social::{decode_summary, format_json_lines};
+use crate::download::format_json_lines;
+use crate::social::decode_summary;
 use crate::{ApiError, EpochSource, JobContext};
 
 /// The most bytes of changes in one `complete` event.

@@ -1,20 +1,15 @@
-//! The interface between the job-independent routes and one job.
+//! What the routes of a job's results share.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::http::Uri;
 use bytes::Bytes;
-use futures::future::BoxFuture;
-use futures::stream::BoxStream;
 use gyre_cluster::NodeHandle;
-use gyre_model::Epoch;
 use gyre_model::api::ErrorCode;
 use gyre_service::control::Summary;
 use jiff::Timestamp;
-use serde_json::value::RawValue;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
-use utoipa_axum::router::OpenApiRouter;
 
 use crate::body::BodyBudget;
 use crate::calls::CallRouter;
@@ -28,7 +23,7 @@ const MAX_SAMPLE_PAUSE: Duration = Duration::from_millis(250);
 /// and every worker waits for the slowest, so a large cluster is sampled less often.
 const MIN_PAUSE_PER_WORKER: Duration = Duration::from_millis(1);
 
-/// What a [`JobApi`] is built from.
+/// What a [`JobApi`](crate::JobApi) is built from.
 #[derive(Clone)]
 pub struct JobContext {
     /// The local node.
@@ -41,28 +36,8 @@ pub struct JobContext {
     pub(crate) first_job: Arc<gyre_job::ConfiguredJob>,
     pub(crate) calls: CallRouter,
     pub(crate) body_budget: BodyBudget,
-}
-
-/// The part of the HTTP API that depends on the job.
-pub trait JobApi: Send + Sync + 'static {
-    /// Validates the `body` of `POST /v1/events` and converts it to the job's input encoding.
-    ///
-    /// `media_type` is the request's `Content-Type` without parameters, or empty. Equal bodies must
-    /// give equal payloads, because the log recognizes a retry by its payload.
-    fn encode_batch(&self, media_type: &str, body: Bytes) -> Result<EncodedBatch, ApiError>;
-
-    /// Converts the job's output for a complete epoch to JSON on one line.
-    fn render_summary(&self, summary: &Summary) -> Result<Box<RawValue>, ApiError>;
-
-    /// Returns the name and the description of each of the job's own query parameters of
-    /// `GET /v1/subscribe`. They are repeatable.
-    fn list_subscription_parameters(&self) -> Vec<(&'static str, &'static str)>;
-
-    /// Interprets the job's own query parameters in the `uri` of `GET /v1/subscribe`.
-    fn open_subscription(&self, uri: &Uri) -> Result<Box<dyn Subscription>, ApiError>;
-
-    /// Returns the job's own routes. Every valid token can call them.
-    fn create_routes(&self) -> OpenApiRouter;
+    /// Bounds the concurrent exports and downloads of events.
+    pub(crate) download_limit: Arc<Semaphore>,
 }
 
 /// A batch that is ready for the input log.
@@ -75,21 +50,6 @@ pub struct EncodedBatch {
     pub required_scope: Scope,
     /// Whether every event removes data, so that the batch is accepted while memory is short.
     pub is_removal: bool,
-}
-
-/// Produces the data of one subscriber's events, each as JSON on one line.
-pub trait Subscription: Send + Sync {
-    /// Returns the most rows that are added to one event.
-    fn count_rows(&self) -> usize;
-
-    /// Returns the data of the `complete` event for `summary`.
-    fn render_complete<'a>(
-        &'a self,
-        summary: &'a Summary,
-    ) -> BoxFuture<'a, Result<String, ApiError>>;
-
-    /// Returns the epoch and the data of each `provisional` event. It may skip iterations.
-    fn stream_provisional(&self, budget: ReplyBudget) -> BoxStream<'static, (Epoch, String)>;
 }
 
 /// Returns the reply to a batch with an invalid event.

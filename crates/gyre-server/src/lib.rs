@@ -1,8 +1,7 @@
 //! The HTTP API of a Gyre node.
 //!
 //! [`create_router`] combines the routes that every job has (ingest, sealing, summaries,
-//! subscriptions, status, probes, metrics and membership) with those of a [`JobApi`].
-//! [`SocialApi`] is the implementation for the built-in job, and `results` has that of a user's job.
+//! subscriptions, status, probes, metrics and membership) with those of the job's results.
 //! [`serve`] runs the router on a socket.
 
 mod access;
@@ -11,6 +10,7 @@ mod calls;
 mod change_feed;
 mod connection;
 mod dashboard;
+mod download;
 mod epoch_request;
 mod epochs;
 mod error;
@@ -34,13 +34,13 @@ pub use error::ApiError;
 pub use history::{
     EpochFolding, EpochSource, History, InputCompactor, InputFolding, RebuildMethod, Replica,
 };
-pub use job::{EncodedBatch, JobApi, JobContext, Subscription};
+use job::{EncodedBatch, JobContext};
+use results::{JobApi, Subscription};
 pub use routes::{
     ClusterDescription, HistoryDescription, NodeCertificates, ServerConfig, convert_regions,
     create_router, describe_regions,
 };
 pub use settings::{list_job_values, parse_setting};
-pub use social::SocialApi;
 pub use tokens::{
     AccessConfig, Scope, TOKEN_ID_LENGTH, Tokens, format_token_key, generate_token, hash_token,
 };

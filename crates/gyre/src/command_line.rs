@@ -5,9 +5,9 @@
 
 use std::process::ExitCode;
 
+use crate::Application;
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
-use gyre_job::Application;
 use gyre_model::EventFormat;
 use gyre_tools::{JobCommand, SocialCommand, print_outcome};
 

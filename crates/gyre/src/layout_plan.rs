@@ -153,7 +153,7 @@ pub fn plan_layout(
 
 #[cfg(test)]
 mod tests {
-    use gyre_job::Application;
+    use crate::Application;
 
     use super::*;
     use crate::job_file::configure_job;

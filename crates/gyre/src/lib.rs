@@ -53,6 +53,7 @@
 
 mod address;
 mod allocator;
+mod application;
 mod backup;
 mod bundle;
 mod certificate;
@@ -71,14 +72,18 @@ mod options;
 mod process;
 mod prune;
 mod settings;
+mod social;
 mod tuning;
 mod up;
 
+pub use application::Application;
 pub use command_line::run;
 pub use gyre_collections::{self as collections, Arrangement, Collection, Data, Keyed, Time};
 pub use gyre_dataflow::{self as dataflow, Epoch, Stream};
-pub use gyre_job::{Account, Application, EventEffect, JobBuilder, Social, testing, upsert};
+pub use gyre_job::{EventEffect, JobBuilder, testing, upsert};
 pub use gyre_model::AccountId;
+pub use gyre_social::Account;
+pub use social::Social;
 
 #[cfg(feature = "global-allocator")]
 #[global_allocator]

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::PublishedResult;
 
-/// The last byte of a request for a named result. No request of the social job ends with it.
+/// The last byte of a request for a named result. No request of the base job ends with it.
 const RESULT_REQUEST_TAG: u8 = u8::MAX;
 
 /// A request about one result.
@@ -44,17 +44,17 @@ pub(super) struct Estimate<V> {
     pub values: Vec<V>,
 }
 
-/// Passes each request to its result, or to the social job.
+/// Passes each request to its result, or to the base job.
 pub(crate) struct ResultHandler {
     results: Vec<Box<dyn QueryHandler>>,
-    social: Box<dyn QueryHandler>,
+    base: Box<dyn QueryHandler>,
 }
 
 impl ResultHandler {
-    pub fn new(results: Vec<PublishedResult>, social: Option<Box<dyn QueryHandler>>) -> Self {
+    pub fn new(results: Vec<PublishedResult>, base: Option<Box<dyn QueryHandler>>) -> Self {
         Self {
             results: results.into_iter().map(|result| result.handler).collect(),
-            social: social.unwrap_or_else(|| Box::new(())),
+            base: base.unwrap_or_else(|| Box::new(())),
         }
     }
 }
@@ -62,7 +62,7 @@ impl ResultHandler {
 impl QueryHandler for ResultHandler {
     fn classify_request(&self, epoch: Epoch, request: &[u8]) -> QueryClass {
         let Some(request) = request.strip_suffix(&[RESULT_REQUEST_TAG]) else {
-            return self.social.classify_request(epoch, request);
+            return self.base.classify_request(epoch, request);
         };
         match codec::decode::<(usize, ResultRequest)>(request) {
             Ok((_, ResultRequest::ListChanges { .. })) => QueryClass::Changes,
@@ -77,7 +77,7 @@ impl QueryHandler for ResultHandler {
 
     fn answer(&mut self, epoch: Option<Epoch>, request: &[u8]) -> Result<Vec<u8>, QueryError> {
         let Some(mut request) = request.strip_suffix(&[RESULT_REQUEST_TAG]) else {
-            return self.social.answer(epoch, request);
+            return self.base.answer(epoch, request);
         };
         let index: usize = codec::decode_next(&mut request)?;
         match self.results.get_mut(index) {

@@ -1,6 +1,6 @@
 //! Each epoch's output: the event count, and the size and digest of every named result.
 //!
-//! The output is the social job's summary, if the job includes it, then an encoded [`JobTotals`],
+//! The output is the base job's summary, if there is one, then an encoded [`JobTotals`],
 //! then the length of that encoding as a little-endian `u32`.
 
 use gyre_dataflow::{

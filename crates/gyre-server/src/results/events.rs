@@ -10,10 +10,10 @@ use gyre_model::{Epoch, JSON_LINES_CONTENT_TYPE, split_typed_lines};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::Results;
+use super::JobApi;
+use crate::download::{reserve_download, stream_chunks};
 use crate::extract::Query;
 use crate::log_scan::{BatchKind, LogScan, resolve_epochs};
-use crate::social::{reserve_download, stream_chunks};
 use crate::{ApiError, ReplyBudget};
 
 const CHUNK_BYTES: usize = 256 << 10;
@@ -36,14 +36,14 @@ pub(super) struct EpochRange {
     )),
 )]
 pub(super) async fn read_events(
-    State(results): State<Arc<Results>>,
+    State(results): State<Arc<JobApi>>,
     Query(range): Query<EpochRange>,
     budget: ReplyBudget,
 ) -> Result<Response, ApiError> {
     let node = &results.context.node;
     let epochs = resolve_epochs(&results.context, range.from_epoch, range.to_epoch).await?;
     let partitions = Vec::from_iter(0..node.cluster().partition_count());
-    let permit = reserve_download(&results.download_limit, partitions.len())?;
+    let permit = reserve_download(&results.context.download_limit, partitions.len())?;
     let mut scan = LogScan::open(node.clone(), partitions, epochs, BatchKind::Events).await?;
     let chunks = async_stream::try_stream! {
         let mut chunk = Vec::new();

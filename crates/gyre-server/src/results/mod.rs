@@ -1,4 +1,5 @@
-//! The API of a user's job: its events and named results, and the social job's API if it extends it.
+//! The API of any job: its events, its summary, its named results, and those of the social job if
+//! it includes that.
 
 mod events;
 mod folding;
@@ -9,7 +10,6 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{FromRef, State};
-use axum::http::Uri;
 use bytes::Bytes;
 use gyre_job::{ConfiguredJob, ResultReader};
 use gyre_model::api::{ErrorCode, JobSummary, ResultStatus};
@@ -18,34 +18,25 @@ use gyre_service::control::Summary;
 use serde::Serialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
-use tokio::sync::Semaphore;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub(crate) use self::folding::KeyedFolding;
-use self::subscription::ResultSubscription;
+pub(crate) use self::subscription::Subscription;
 use crate::extract::Query;
 use crate::job::{convert_seal_time, reject_event};
 use crate::settings::{JobParameters, find_job_settings};
-use crate::social::MAX_CONCURRENT_DOWNLOADS;
-use crate::{
-    ApiError, EncodedBatch, EpochSource, EpochTracker, JobApi, JobContext, Scope, SocialApi,
-    Subscription,
-};
+use crate::social::{self, Social};
+use crate::{ApiError, EncodedBatch, EpochSource, EpochTracker, JobContext, Scope};
 
-/// The [`JobApi`] of a job that is not built in.
-pub(crate) struct ResultsApi {
-    results: Arc<Results>,
-    social: Option<SocialApi>,
-}
-
-struct Results {
+/// The part of the HTTP API that depends on the job.
+pub(crate) struct JobApi {
     context: JobContext,
     job: Arc<ConfiguredJob>,
-    download_limit: Arc<Semaphore>,
+    social: Option<Arc<Social>>,
 }
 
-impl Results {
+impl JobApi {
     /// Returns the result that is called `name`, or a 404 error.
     fn find_result(&self, name: &str) -> Result<&ResultReader, ApiError> {
         self.job.find_result(name).ok_or_else(|| {
@@ -60,56 +51,51 @@ impl Results {
         self.context.history.select_source(summary).await
     }
 
-    fn decode_summary(&self, summary: &Summary) -> Result<JobSummary, ApiError> {
-        let totals = self.job.decode_totals(&summary.payload);
-        Ok(JobSummary {
-            status: ResultStatus::Complete,
-            epoch: summary.epoch,
-            sealed_at: Some(convert_seal_time(summary)),
-            totals: totals.map_err(|error| ApiError::new(ErrorCode::Internal, error))?,
-        })
-    }
-
-    /// Returns the JSON of `summary`, which extends `social_json` if the job has one.
-    fn render_summary(
+    /// Returns the JSON of `summary`, which extends `social_part` if the job has one.
+    fn extend_summary(
         &self,
         summary: &Summary,
-        social_json: Option<&str>,
+        social_part: Option<impl Serialize>,
     ) -> Result<String, ApiError> {
-        let summary = self.decode_summary(summary)?;
-        Ok(match social_json {
-            Some(json) => append_field(json, "results", &summary.totals.results),
-            None => format_json(&summary),
+        let decode_totals = || self.job.decode_totals(&summary.payload);
+        Ok(match social_part {
+            Some(part) if self.job.application().is_built_in() => format_json(&part),
+            Some(part) => append_field(&format_json(&part), "results", &decode_totals()?.results),
+            None => format_json(&JobSummary {
+                status: ResultStatus::Complete,
+                epoch: summary.epoch,
+                sealed_at: Some(convert_seal_time(summary)),
+                totals: decode_totals()?,
+            }),
         })
     }
 }
 
-impl FromRef<Arc<Results>> for EpochTracker {
-    fn from_ref(results: &Arc<Results>) -> Self {
+impl FromRef<Arc<JobApi>> for EpochTracker {
+    fn from_ref(results: &Arc<JobApi>) -> Self {
         results.context.epochs.clone()
     }
 }
 
-impl ResultsApi {
-    /// Creates the API of a node that runs `job`.
-    pub fn new(context: JobContext, job: Arc<ConfiguredJob>) -> Self {
+impl JobApi {
+    pub fn new(context: JobContext) -> Self {
+        let job = Arc::clone(&context.first_job);
         let is_social = matches!(job.application().event_format(), EventFormat::Social);
         Self {
-            social: is_social.then(|| SocialApi::new(context.clone(), job.settings().clone())),
-            results: Arc::new(Results {
-                context,
-                job,
-                download_limit: Arc::new(Semaphore::new(MAX_CONCURRENT_DOWNLOADS)),
-            }),
+            social: is_social.then(|| Social::start(context.clone())),
+            context,
+            job,
         }
     }
-}
 
-impl JobApi for ResultsApi {
-    fn encode_batch(&self, media_type: &str, body: Bytes) -> Result<EncodedBatch, ApiError> {
-        let application = self.results.job.application();
+    /// Validates the `body` of `POST /v1/events` and converts it to the job's input encoding.
+    ///
+    /// `media_type` is the request's `Content-Type` without parameters, or empty. Equal bodies give
+    /// equal payloads, because the log recognizes a retry by its payload.
+    pub fn encode_batch(&self, media_type: &str, body: Bytes) -> Result<EncodedBatch, ApiError> {
+        let application = self.job.application();
         let EventFormat::Json(events) = application.event_format() else {
-            return crate::social::encode_batch(media_type, body);
+            return social::encode_batch(media_type, body);
         };
         if media_type == BATCH_CONTENT_TYPE {
             return Err(ApiError::invalid_request(format!(
@@ -125,34 +111,33 @@ impl JobApi for ResultsApi {
         })
     }
 
-    fn render_summary(&self, summary: &Summary) -> Result<Box<RawValue>, ApiError> {
-        let social = self.social.as_ref();
-        let social_json = social.map(|api| api.render_summary(summary)).transpose()?;
-        let json =
-            (self.results).render_summary(summary, social_json.as_deref().map(RawValue::get))?;
+    /// Converts the job's output for a complete epoch to JSON on one line.
+    pub fn render_summary(&self, summary: &Summary) -> Result<Box<RawValue>, ApiError> {
+        let social_part = (self.social.as_ref()).map(|_| social::decode_summary(summary));
+        let json = self.extend_summary(summary, social_part.transpose()?)?;
         Ok(RawValue::from_string(json).expect("a summary is valid JSON"))
     }
 
-    fn list_subscription_parameters(&self) -> Vec<(&'static str, &'static str)> {
+    /// Returns the name and the description of each repeatable query parameter that a
+    /// [`Subscription`] reads.
+    pub fn list_subscription_parameters(&self) -> Vec<(&'static str, &'static str)> {
+        let key = ("key", "Add the values of `RESULT/KEY` to each event.");
         (self.social.iter())
-            .flat_map(|social| social.list_subscription_parameters())
-            .chain([("key", "Add the values of `RESULT/KEY` to each event.")])
+            .flat_map(|_| Social::SUBSCRIPTION_PARAMETERS)
+            .chain((!self.job.application().is_built_in()).then_some(key))
             .collect()
     }
 
-    fn open_subscription(&self, uri: &Uri) -> Result<Box<dyn Subscription>, ApiError> {
-        let social = self.social.as_ref();
-        let social = social.map(|api| api.open_subscription(uri)).transpose()?;
-        let results = Arc::clone(&self.results);
-        Ok(Box::new(ResultSubscription::parse(results, social, uri)?))
-    }
-
-    fn create_routes(&self) -> OpenApiRouter {
-        let routes = OpenApiRouter::new()
-            .routes(routes!(queries::list_rows))
-            .routes(routes!(queries::get_values))
-            .routes(routes!(queries::get_provisional_values));
-        let state = Arc::clone(&self.results);
+    /// Returns the job's own routes. Every valid token can call them.
+    pub fn create_routes(self: &Arc<Self>) -> OpenApiRouter {
+        let mut routes = OpenApiRouter::new();
+        if !self.job.application().is_built_in() {
+            routes = routes
+                .routes(routes!(queries::list_rows))
+                .routes(routes!(queries::get_values))
+                .routes(routes!(queries::get_provisional_values));
+        }
+        let state = Arc::clone(self);
         match &self.social {
             Some(social) => routes.with_state(state).merge(social.create_routes()),
             None => routes
@@ -179,7 +164,7 @@ fn append_field(object: &str, name: &str, value: &impl Serialize) -> String {
     responses((status = 200, description = "The job file.", body = Object)),
 )]
 async fn get_job_settings(
-    State(results): State<Arc<Results>>,
+    State(results): State<Arc<JobApi>>,
     Query(parameters): Query<JobParameters>,
 ) -> Result<Json<Value>, ApiError> {
     let settings = find_job_settings(&results.context, parameters).await?;

@@ -10,7 +10,7 @@ use gyre_service::control::Summary;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::Results;
+use super::JobApi;
 use crate::epoch_request::{EpochPath, WaitParameters};
 use crate::extract::{Path, Query};
 use crate::{ApiError, CompleteEpoch, ReplyBudget};
@@ -58,7 +58,7 @@ impl PageParameters {
     }
 }
 
-impl Results {
+impl JobApi {
     async fn get_values(
         &self,
         summary: &Summary,
@@ -93,7 +93,7 @@ impl Results {
     responses((status = 200, description = "One page of rows.", body = Complete<ResultPage>)),
 )]
 pub(super) async fn list_rows(
-    State(results): State<Arc<Results>>,
+    State(results): State<Arc<JobApi>>,
     Path(ResultPath { name }): Path<ResultPath>,
     Query(page): Query<PageParameters>,
     CompleteEpoch(summary): CompleteEpoch,
@@ -113,7 +113,7 @@ pub(super) async fn list_rows(
     responses((status = 200, description = "One page of values.", body = Complete<ResultValues>)),
 )]
 pub(super) async fn get_values(
-    State(results): State<Arc<Results>>,
+    State(results): State<Arc<JobApi>>,
     Path(path): Path<KeyPath>,
     Query(page): Query<PageParameters>,
     CompleteEpoch(summary): CompleteEpoch,
@@ -130,7 +130,7 @@ pub(super) async fn get_values(
     responses((status = 200, description = "An estimate, which may change.", body = ProvisionalValues)),
 )]
 pub(super) async fn get_provisional_values(
-    State(results): State<Arc<Results>>,
+    State(results): State<Arc<JobApi>>,
     Path(path): Path<KeyPath>,
     budget: ReplyBudget,
 ) -> Result<Json<ProvisionalValues>, ApiError> {

@@ -4,34 +4,34 @@ use std::sync::Arc;
 
 use axum::extract::Query;
 use axum::http::Uri;
-use futures::future::{BoxFuture, OptionFuture, join_all, try_join_all};
+use futures::StreamExt;
+use futures::future::{OptionFuture, join_all, try_join_all};
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt};
 use gyre_job::PageRequest;
 use gyre_model::Epoch;
 use gyre_service::control::Summary;
 use tokio::time::Instant;
 
 use super::queries::{DEFAULT_LIMIT, KeyPath};
-use super::{Results, append_field, format_json};
+use super::{JobApi, append_field, format_json};
 use crate::job::{pause_after_sample, sample_rows};
-use crate::{ApiError, ReplyBudget, Subscription};
+use crate::social::SocialSubscription;
+use crate::{ApiError, ReplyBudget};
 
 const MAX_KEYS: usize = 100;
 
-pub(super) struct ResultSubscription {
-    results: Arc<Results>,
-    social: Option<Box<dyn Subscription>>,
+/// Produces the data of one subscriber's events, each as JSON on one line.
+pub(crate) struct Subscription {
+    results: Arc<JobApi>,
+    social: Option<SocialSubscription>,
     keys: Vec<KeyPath>,
 }
 
-impl ResultSubscription {
-    /// Reads the repeatable parameter `key=NAME/KEY` of `uri`.
-    pub fn parse(
-        results: Arc<Results>,
-        social: Option<Box<dyn Subscription>>,
-        uri: &Uri,
-    ) -> Result<Self, ApiError> {
+impl Subscription {
+    /// Reads the repeatable parameter `key=NAME/KEY` of `uri`, and those of the social job.
+    pub fn parse(results: Arc<JobApi>, uri: &Uri) -> Result<Self, ApiError> {
+        let social = (results.social.clone()).map(|social| SocialSubscription::parse(social, uri));
+        let social = social.transpose()?;
         let Query(parameters) = Query::<Vec<(String, String)>>::try_from_uri(uri)?;
         let mut keys = Vec::new();
         for (_, text) in parameters.iter().filter(|(name, _)| name == "key") {
@@ -57,12 +57,11 @@ impl ResultSubscription {
         })
     }
 
-    async fn render_event(&self, summary: &Summary) -> Result<String, ApiError> {
-        let social = (self.social.as_ref()).map(|social| social.render_complete(summary));
-        let social_json = OptionFuture::from(social).await.transpose()?;
-        let json = self
-            .results
-            .render_summary(summary, social_json.as_deref())?;
+    /// Returns the data of the `complete` event for `summary`.
+    pub async fn render_complete(&self, summary: &Summary) -> Result<String, ApiError> {
+        let social = (self.social.as_ref()).map(|social| social.create_complete_event(summary));
+        let social_event = OptionFuture::from(social).await.transpose()?;
+        let json = self.results.extend_summary(summary, social_event)?;
         if self.keys.is_empty() {
             return Ok(json);
         }
@@ -78,22 +77,15 @@ impl ResultSubscription {
         }
         Ok(append_field(&json, "keys", &try_join_all(lookups).await?))
     }
-}
 
-impl Subscription for ResultSubscription {
-    fn count_rows(&self) -> usize {
+    /// Returns the most rows that are added to one event.
+    pub fn count_rows(&self) -> usize {
         let social_row_count = self.social.as_ref().map_or(0, |social| social.count_rows());
         social_row_count + self.keys.len() * DEFAULT_LIMIT
     }
 
-    fn render_complete<'a>(
-        &'a self,
-        summary: &'a Summary,
-    ) -> BoxFuture<'a, Result<String, ApiError>> {
-        self.render_event(summary).boxed()
-    }
-
-    fn stream_provisional(&self, budget: ReplyBudget) -> BoxStream<'static, (Epoch, String)> {
+    /// Returns the epoch and the data of each `provisional` event. It may skip iterations.
+    pub fn stream_provisional(&self, budget: ReplyBudget) -> BoxStream<'static, (Epoch, String)> {
         let (results, keys) = (Arc::clone(&self.results), self.keys.clone());
         let node = results.context.node.clone();
         let social = (self.social.as_ref()).map(|social| social.stream_provisional(budget.clone()));

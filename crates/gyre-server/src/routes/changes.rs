@@ -10,9 +10,9 @@ use gyre_model::api::{Change, END_OF_CHANGES};
 
 use super::Server;
 use crate::change_feed::SelectionParameters;
+use crate::download::{reserve_download, stream_chunks};
 use crate::epoch_request::{EpochPath, WaitParameters};
 use crate::extract::Query;
-use crate::social::{reserve_download, stream_chunks};
 use crate::{ApiError, CompleteEpoch, ReplyBudget};
 
 /// List the changes of an epoch.

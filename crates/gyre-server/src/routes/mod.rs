@@ -25,6 +25,7 @@ use bytes::Bytes;
 use gyre_cluster::NodeHandle;
 use gyre_job::ConfiguredJob;
 use gyre_model::api::ErrorCode;
+use tokio::sync::Semaphore;
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -36,13 +37,11 @@ use crate::body::BodyBudget;
 use crate::calls::CallRouter;
 use crate::change_feed::ChangeFeed;
 use crate::connection::{ReadLimit, limit_reads};
+use crate::download::MAX_CONCURRENT_DOWNLOADS;
 use crate::history::Environment;
 use crate::metrics::{self, ServerMetrics};
 use crate::request_check::RejectUndeclaredInput;
-use crate::results::ResultsApi;
-
-use crate::History;
-use crate::{AccessConfig, ApiError, EpochTracker, JobApi, JobContext, SocialApi, access, openapi};
+use crate::{AccessConfig, ApiError, EpochTracker, History, JobApi, JobContext, access, openapi};
 
 /// The configuration of a node's HTTP server.
 #[derive(Clone, Debug)]
@@ -59,7 +58,7 @@ pub struct ServerConfig {
 
 struct Server {
     node: NodeHandle,
-    job: Arc<dyn JobApi>,
+    job: Arc<JobApi>,
     /// The job with the settings that the cluster was created with.
     first_job: Arc<ConfiguredJob>,
     epochs: EpochTracker,
@@ -104,14 +103,11 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
         node: node.clone(),
         epochs: epochs.clone(),
         body_budget: body_budget.clone(),
+        download_limit: Arc::new(Semaphore::new(MAX_CONCURRENT_DOWNLOADS)),
     };
     let history = Arc::clone(&context.history);
     let change_feed = Arc::new(ChangeFeed::new(context.clone(), Arc::clone(&job)));
-    let job: Arc<dyn JobApi> = if job.application().is_built_in() {
-        Arc::new(SocialApi::new(context, job.settings().clone()))
-    } else {
-        Arc::new(ResultsApi::new(context, job))
-    };
+    let job = Arc::new(JobApi::new(context));
     let job_routes = job.create_routes();
     let server = Arc::new(Server {
         history,
@@ -133,7 +129,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
         .routes(routes!(summaries::get_summary))
         .routes(routes!(summaries::find_summaries))
         .routes(routes!(changes::list_changes))
-        .routes(subscribe::create_route(&*server.job))
+        .routes(subscribe::create_route(&server.job))
         .with_state(Arc::clone(&server))
         .merge(job_routes)
         .route_layer(from_fn_with_state(ReadLimit::default(), limit_reads));

@@ -57,7 +57,7 @@ pub(super) struct SubscribeParameters {
 }
 
 /// Creates the route, whose description includes the parameters that `job` adds.
-pub(super) fn create_route(job: &dyn JobApi) -> UtoipaMethodRouter<Arc<Server>> {
+pub(super) fn create_route(job: &JobApi) -> UtoipaMethodRouter<Arc<Server>> {
     let (schemas, mut paths, router) = routes!(subscribe);
     for operation in paths.paths.values_mut().flat_map(|item| &mut item.get) {
         for (name, description) in job.list_subscription_parameters() {
@@ -89,7 +89,7 @@ async fn subscribe(
     headers: HeaderMap,
     budget: ReplyBudget,
 ) -> Result<impl IntoResponse, ApiError> {
-    let subscription = server.job.open_subscription(&uri)?;
+    let subscription = Subscription::parse(Arc::clone(&server.job), &uri)?;
     let selection = server.change_feed.parse_selection(selection)?;
     if !parameters.changes && selection != ChangeSelection::default() {
         return Err(ApiError::invalid_request(
@@ -173,7 +173,7 @@ async fn confirm_incomplete(epochs: &EpochTracker, epoch: Epoch, allow_stale: bo
 struct Subscriber {
     epochs: EpochTracker,
     allow_stale: bool,
-    subscription: Box<dyn Subscription>,
+    subscription: Subscription,
     changes: Option<(Arc<ChangeFeed>, ChangeSelection)>,
     provisional_events: BoxStream<'static, (Epoch, String)>,
     next_epoch: Epoch,

@@ -34,7 +34,7 @@ pub(super) async fn validate_events(
     scope.require(Scope::Write, "validating events")?;
     let body = server.body_budget.read_body(body, MAX_BATCH_BYTES).await?;
     let task = tokio::task::spawn_blocking(move || {
-        let invalid_lines = find_invalid_lines(&*server.job, scope, &body.bytes);
+        let invalid_lines = find_invalid_lines(&server.job, scope, &body.bytes);
         drop(body);
         Json(ValidationReply { invalid_lines })
     });
@@ -42,7 +42,7 @@ pub(super) async fn validate_events(
         .map_err(|error| ApiError::new(ErrorCode::Internal, error))
 }
 
-fn find_invalid_lines(job: &dyn JobApi, scope: Scope, body: &Bytes) -> Vec<InvalidLine> {
+fn find_invalid_lines(job: &JobApi, scope: Scope, body: &Bytes) -> Vec<InvalidLine> {
     let check_line = |line: &[u8]| {
         let batch = job.encode_batch(JSON_LINES_CONTENT_TYPE, body.slice_ref(line))?;
         scope.require(batch.required_scope, "the event")

@@ -13,8 +13,8 @@ use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
 use super::account_events::search_log;
-use super::download::{format_json_lines, stream_chunks};
 use super::{Social, decode_batch};
+use crate::download::{format_json_lines, reserve_download, stream_chunks};
 use crate::extract::Query;
 use crate::log_scan::{BatchKind, LogScan, resolve_epochs};
 use crate::{ApiError, ReplyBudget};
@@ -81,7 +81,7 @@ pub(super) async fn read_events(
                 matches.payload,
             )
         });
-        let permit = social.reserve_download(0)?;
+        let permit = reserve_download(&social.context.download_limit, 0)?;
         return stream_chunks(
             JSON_LINES_CONTENT_TYPE,
             chunks.try_flatten().boxed(),
@@ -91,7 +91,7 @@ pub(super) async fn read_events(
         .await;
     }
     let partition_count = node.cluster().partition_count();
-    let permit = social.reserve_download(partition_count)?;
+    let permit = reserve_download(&social.context.download_limit, partition_count)?;
     let partitions = (0..partition_count).collect();
     let scan = LogScan::open(node.clone(), partitions, epochs, BatchKind::Events).await?;
     let batches = stream::try_unfold(scan, |mut scan| async {

@@ -12,9 +12,9 @@ use gyre_social::Reader;
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
-use super::download::{format_json_lines, stream_chunks};
 use super::export_leases::ExportLease;
 use super::{Social, decode_summary};
+use crate::download::{format_json_lines, reserve_download, stream_chunks};
 use crate::epoch_request::{EpochPath, WaitParameters};
 use crate::extract::{Path, Query};
 use crate::{ApiError, CompleteEpoch, EpochSource, ReplyBudget};
@@ -87,7 +87,7 @@ pub(super) async fn export_epoch(
         }
         source => source?,
     };
-    let permit = social.reserve_download(0)?;
+    let permit = reserve_download(&social.context.download_limit, 0)?;
     let lease = match (&source, social.context.history.get_retention_time(&summary)) {
         (EpochSource::Workers(..), Some(retention_time)) => {
             Some(ExportLease::acquire(&social.context.node, duration, retention_time).await?)

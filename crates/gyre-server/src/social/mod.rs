@@ -1,7 +1,6 @@
 //! The API of the built-in job: communities, rank and trending.
 
 mod account_events;
-mod download;
 mod events;
 mod export;
 mod export_leases;
@@ -14,7 +13,6 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{FromRef, State};
-use axum::http::Uri;
 use bytes::Bytes;
 use gyre_model::api::ErrorCode;
 use gyre_model::{
@@ -22,32 +20,22 @@ use gyre_model::{
 };
 use gyre_service::control;
 use gyre_social::Reader;
-use serde_json::value::RawValue;
-use tokio::sync::Semaphore;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub(crate) use self::download::{
-    MAX_CONCURRENT_DOWNLOADS, format_json_lines, reserve_download, stream_chunks,
-};
 pub(crate) use self::folding::SocialFolding;
 use self::provisional::ProvisionalFeed;
-use self::subscription::SocialSubscription;
+pub(crate) use self::subscription::SocialSubscription;
 use crate::extract::Query;
 use crate::job::{convert_seal_time, reject_event};
 use crate::settings::{JobParameters, find_job_settings};
-use crate::{
-    ApiError, EncodedBatch, EpochSource, EpochTracker, JobApi, JobContext, Scope, Subscription,
-};
+use crate::{ApiError, EncodedBatch, EpochSource, EpochTracker, JobContext, Scope};
 
-/// The [`JobApi`] of the built-in job.
-pub struct SocialApi(Arc<Social>);
-
-struct Social {
+/// The social job's part of the [`JobApi`](crate::JobApi).
+pub(crate) struct Social {
     context: JobContext,
     first_top_k: usize,
     provisional_feed: ProvisionalFeed,
-    download_limit: Arc<Semaphore>,
 }
 
 impl Social {
@@ -78,45 +66,25 @@ impl FromRef<Arc<Social>> for EpochTracker {
     }
 }
 
-impl SocialApi {
-    /// Creates the API of a node that runs the job with `settings`.
-    pub fn new(context: JobContext, settings: JobSettings) -> Self {
+impl Social {
+    /// The name and the description of each query parameter that [`SocialSubscription`] reads.
+    pub const SUBSCRIPTION_PARAMETERS: [(&str, &str); 2] = [
+        ("accounts", "Add these accounts to each event."),
+        ("communities", "Add these communities to each event."),
+    ];
+
+    /// Starts to serve the calls of other nodes.
+    pub fn start(context: JobContext) -> Arc<Self> {
         account_events::serve_filter_requests(&context);
         export_leases::serve_lease_requests(&context);
-        Self(Arc::new(Social {
+        Arc::new(Self {
             provisional_feed: ProvisionalFeed::start(context.node.clone()),
+            first_top_k: context.first_job.settings().trending.top_k,
             context,
-            first_top_k: settings.trending.top_k,
-            download_limit: Arc::new(Semaphore::new(MAX_CONCURRENT_DOWNLOADS)),
-        }))
-    }
-}
-
-impl JobApi for SocialApi {
-    fn encode_batch(&self, media_type: &str, body: Bytes) -> Result<EncodedBatch, ApiError> {
-        encode_batch(media_type, body)
+        })
     }
 
-    fn render_summary(&self, summary: &control::Summary) -> Result<Box<RawValue>, ApiError> {
-        Ok(serde_json::value::to_raw_value(&decode_summary(summary)?)
-            .expect("a summary is serializable"))
-    }
-
-    fn list_subscription_parameters(&self) -> Vec<(&'static str, &'static str)> {
-        vec![
-            ("accounts", "Add these accounts to each event."),
-            ("communities", "Add these communities to each event."),
-        ]
-    }
-
-    fn open_subscription(&self, uri: &Uri) -> Result<Box<dyn Subscription>, ApiError> {
-        Ok(Box::new(SocialSubscription::parse(
-            Arc::clone(&self.0),
-            uri,
-        )?))
-    }
-
-    fn create_routes(&self) -> OpenApiRouter {
+    pub fn create_routes(self: &Arc<Self>) -> OpenApiRouter {
         OpenApiRouter::new()
             .routes(routes!(get_job_settings))
             .routes(routes!(queries::get_account))
@@ -131,11 +99,11 @@ impl JobApi for SocialApi {
             .routes(routes!(events::read_events))
             .routes(routes!(provisional::get_provisional))
             .routes(routes!(provisional::get_provisional_account))
-            .with_state(Arc::clone(&self.0))
+            .with_state(Arc::clone(self))
     }
 }
 
-/// Implements [`JobApi::encode_batch`] for the social job's events.
+/// Implements [`JobApi::encode_batch`](crate::JobApi::encode_batch) for the social job's events.
 pub(crate) fn encode_batch(media_type: &str, body: Bytes) -> Result<EncodedBatch, ApiError> {
     let (event_count, has_seed_events, payload) = if media_type == BATCH_CONTENT_TYPE {
         let batch = Batch::validate(&body).map_err(reject_event)?;

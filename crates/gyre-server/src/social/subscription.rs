@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use axum::extract::Query;
 use axum::http::Uri;
-use futures::future::{BoxFuture, try_join, try_join_all};
+use futures::StreamExt;
+use futures::future::{try_join, try_join_all};
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt};
 use gyre_model::api::{CompleteEvent, ProvisionalEvent, ProvisionalReply};
 use gyre_model::text_format::parse_account_id;
 use gyre_model::{AccountId, Epoch};
@@ -14,13 +14,13 @@ use gyre_service::control::Summary;
 
 use super::{Social, decode_summary};
 use crate::job::sample_rows;
-use crate::{ApiError, ReplyBudget, Subscription};
+use crate::{ApiError, ReplyBudget};
 
 const MAX_ACCOUNTS: usize = 1000;
 const MAX_COMMUNITIES: usize = 100;
 
 /// The accounts and communities whose rows are added to each event.
-pub(super) struct SocialSubscription {
+pub(crate) struct SocialSubscription {
     social: Arc<Social>,
     accounts: Vec<AccountId>,
     communities: Vec<AccountId>,
@@ -37,7 +37,10 @@ impl SocialSubscription {
         })
     }
 
-    async fn create_complete_event(&self, summary: &Summary) -> Result<CompleteEvent, ApiError> {
+    pub async fn create_complete_event(
+        &self,
+        summary: &Summary,
+    ) -> Result<CompleteEvent, ApiError> {
         let mut event = CompleteEvent {
             summary: decode_summary(summary)?,
             accounts: Vec::new(),
@@ -84,23 +87,12 @@ fn parse_id_list(
     Ok(ids)
 }
 
-impl Subscription for SocialSubscription {
-    fn count_rows(&self) -> usize {
+impl SocialSubscription {
+    pub fn count_rows(&self) -> usize {
         self.accounts.len() + self.communities.len() * self.social.get_top_k()
     }
 
-    fn render_complete<'a>(
-        &'a self,
-        summary: &'a Summary,
-    ) -> BoxFuture<'a, Result<String, ApiError>> {
-        async move {
-            let event = self.create_complete_event(summary).await?;
-            Ok(serde_json::to_string(&event).expect("an event is serializable"))
-        }
-        .boxed()
-    }
-
-    fn stream_provisional(&self, budget: ReplyBudget) -> BoxStream<'static, (Epoch, String)> {
+    pub fn stream_provisional(&self, budget: ReplyBudget) -> BoxStream<'static, (Epoch, String)> {
         let mut samples = self.social.provisional_feed.subscribe();
         let (node, account_ids) = (self.social.context.node.clone(), self.accounts.clone());
         samples.mark_changed();

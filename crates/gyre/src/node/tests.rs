@@ -4,9 +4,9 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use crate::Application;
 use clap::Parser;
 use futures::FutureExt;
-use gyre_job::Application;
 use gyre_service::NodeId;
 use gyre_testing::list_files;
 

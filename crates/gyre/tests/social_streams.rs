@@ -1,10 +1,12 @@
 //! Checks the streams of the social job's results against the reference.
 
-use gyre_collections::Collection;
-use gyre_job::Application;
-use gyre_job::testing::{TestJob, TestOptions};
+use std::collections::BTreeSet;
+
+use gyre::testing::{TestJob, TestOptions};
+use gyre::{Application, Collection};
 use gyre_model::{Event, JobSettings, mix};
 use gyre_reference::Reference;
+use serde_json::json;
 
 fn define_application() -> Application {
     Application::extend_social("mirror", |social, job| {
@@ -84,4 +86,71 @@ fn streams_add_up_to_the_results_of_the_reference() {
         }
         job.check_determinism();
     }
+}
+
+#[test]
+fn social_streams_follow_the_built_in_semantics() {
+    let mut job = TestJob::new(Application::extend_social("test", |social, job| {
+        job.publish("follows", social.follows());
+        job.publish(
+            "seeds",
+            social.seeds().map(|(seed, count)| ((seed, ()), count)),
+        );
+        job.publish("messages", social.messages().map(|message| (message, 1)));
+    }));
+    let edge = |kind, source, target| json!({"type": kind, "source": source, "target": target});
+    job.push_epoch([
+        edge("follow", 1, 2),
+        edge("follow", 1, 2),
+        edge("follow", 3, 3),
+        edge("add_seed", 1, 0),
+    ]);
+    job.push_epoch([
+        edge("unfollow", 1, 2),
+        edge("unfollow", 4, 5),
+        edge("remove_seed", 1, 0),
+    ]);
+    job.push_epoch([
+        edge("follow", 4, 5),
+        json!({"type": "message", "source": 4, "topics": ["é"]}),
+    ]);
+
+    let expected_follows = [vec![(1, 2)], vec![], vec![(4, 5)]];
+    assert_eq!(
+        [0, 1, 2].map(|epoch| job.get_rows("follows", epoch)),
+        expected_follows
+    );
+    assert_eq!(
+        [0, 1].map(|epoch| job.get_rows("seeds", epoch)),
+        [vec![(1, ())], vec![]]
+    );
+    assert_eq!(job.get_rows("messages", 2), [(4, vec!["é".to_owned()])]);
+}
+
+#[test]
+fn extended_social_job_gives_the_same_rows_in_every_layout() {
+    let application =
+        Application::extend_social("edges", |social, job| job.publish("rows", social.follows()));
+    let mut group_counts = BTreeSet::new();
+    for seed in 0..16 {
+        let options = TestOptions {
+            seed,
+            ..TestOptions::default()
+        };
+        let mut job = TestJob::with_options(application.clone(), options);
+        group_counts.insert(job.layout().groups().count());
+        let mut epoch = 0;
+        for event in [
+            json!({"type": "add_seed", "source": 1}),
+            json!({"type": "follow", "source": 1, "target": 2}),
+            json!({"type": "follow", "source": 2, "target": 3}),
+        ] {
+            epoch = job.push_epoch([event]);
+            job.run_actions(100);
+            job.fail_worker(job.layout().worker_count() - 1);
+        }
+        assert_eq!(job.get_rows("rows", epoch), [(1, 2), (2, 3)], "seed {seed}");
+        job.check_determinism();
+    }
+    assert!(group_counts.len() >= 4, "{group_counts:?}");
 }

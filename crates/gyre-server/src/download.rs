@@ -13,7 +13,6 @@ use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
-use super::Social;
 use crate::{ApiError, ReplyBudget};
 
 /// Bounds the memory of a node's downloads.
@@ -26,16 +25,6 @@ const PAGES_PER_DOWNLOAD: usize = 32;
 const FIRST_CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
 
 type Chunks = BoxStream<'static, Result<Vec<u8>, ApiError>>;
-
-impl Social {
-    /// Admits a download that buffers `page_count` pages of the log, or returns a 429 error.
-    pub(super) fn reserve_download(
-        &self,
-        page_count: usize,
-    ) -> Result<OwnedSemaphorePermit, ApiError> {
-        reserve_download(&self.download_limit, page_count)
-    }
-}
 
 /// Takes the permits of `limit` for a download that buffers `page_count` pages, or returns a 429 error.
 pub(crate) fn reserve_download(

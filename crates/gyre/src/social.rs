@@ -1,13 +1,40 @@
-//! The social job's input and results, as streams for additional results.
+//! The social job as a base job, and its input and results as streams for additional results.
 
 use std::cell::OnceCell;
+use std::sync::Arc;
 
 use gyre_collections::Data;
-use gyre_dataflow::{InputBatch, Stream};
-use gyre_model::{AccountId, Batch, GraphEvent};
-use gyre_social::{Account, ResultStreams};
+use gyre_dataflow::{Dataflow, DecodeError, Epoch, InputBatch, Job, Stream};
+use gyre_job::{BaseJob, BaseOperators, JobBuilder, upsert};
+use gyre_model::{AccountId, Batch, EventFormat, GraphEvent};
+use gyre_social::{Account, ResultStreams, SocialJob};
 
-use crate::upsert;
+pub(crate) fn define_social_job() -> gyre_job::Application {
+    gyre_job::Application::from_base("social", EventFormat::Social, |settings| {
+        Arc::new(SocialBase(SocialJob::new(settings.clone())))
+    })
+}
+
+struct SocialBase(SocialJob);
+
+impl BaseJob for SocialBase {
+    fn as_job(&self) -> &dyn Job {
+        &self.0
+    }
+
+    fn build_operators(&self, dataflow: &Dataflow) -> BaseOperators {
+        let operators = self.0.build_operators(dataflow);
+        BaseOperators {
+            summaries: operators.summaries,
+            handler: operators.handler,
+            streams: Box::new(operators.results),
+        }
+    }
+
+    fn resume(&self, epoch: Epoch, stored_output: &[u8]) -> Result<Arc<dyn BaseJob>, DecodeError> {
+        Ok(Arc::new(Self(self.0.resume(epoch, stored_output)?)))
+    }
+}
 
 /// The input and the results of the social job on one worker. A stream costs nothing unless it is
 /// requested.
@@ -20,10 +47,10 @@ pub struct Social {
 }
 
 impl Social {
-    pub(crate) fn new(input: Stream<InputBatch>, results: Option<ResultStreams>) -> Self {
+    pub(crate) fn new(job: &mut JobBuilder) -> Self {
         Self {
-            input,
-            results,
+            input: job.dataflow().input(),
+            results: job.take_base_streams(),
             follows: OnceCell::new(),
             seeds: OnceCell::new(),
         }
@@ -72,8 +99,8 @@ impl Social {
     /// unless you need them. The stream has no state of its own.
     ///
     /// ```
-    /// use gyre_job::Application;
-    /// use gyre_job::testing::TestJob;
+    /// use gyre::Application;
+    /// use gyre::testing::TestJob;
     /// use serde_json::json;
     ///
     /// let mut job = TestJob::new(Application::extend_social("unranked", |social, job| {
@@ -102,6 +129,12 @@ impl Social {
     /// When a community's name changes, all its members have updates in that epoch.
     pub fn communities(&self) -> Stream<((AccountId, AccountId), i64)> {
         self.read_results(ResultStreams::list_memberships)
+    }
+
+    /// Like [`JobBuilder::enable_snapshots`]. It declares that the results of `job` depend only on the
+    /// current edges, seeds and built-in results, and on the events of the last `window_epochs` epochs.
+    pub fn enable_snapshots(&self, job: &mut JobBuilder, window_epochs: Epoch) {
+        job.enable_base_snapshots(window_epochs);
     }
 
     fn read_results<T: Clone + 'static>(
