@@ -226,7 +226,7 @@ def compute_max_rounds(samples: list[Sample]) -> float:
     return max(ratios)
 
 
-def print_run(cluster: Cluster, run: Run, load: str, verdict: str) -> None:
+def print_run(cluster: Cluster, run: Run, load: str, verification: str) -> None:
     report, bytes_per_edge = run.report, cluster.list_bytes_per_edge(run.samples)
     stale_seconds = [row["second"] for row in report["series"] if row["freshness_p99_ms"] >= 1000]
     spreads = [spread for spread in (report["balance"] or {}).values() if spread]
@@ -238,7 +238,7 @@ def print_run(cluster: Cluster, run: Run, load: str, verdict: str) -> None:
         f"{compute_max_rounds(run.samples):.0f}",
         ", ".join(f"{spread['max_over_mean']:.2f}" for spread in spreads),
         f"{max(bytes_per_edge):.0f}, {bytes_per_edge[-1]:.0f}",
-        verdict,
+        verification,
     )
     for explanation in sorted({text for sample in run.samples for text in sample.explanations}):
         print(f"{run.name}: the status said: {explanation}", file=sys.stderr)

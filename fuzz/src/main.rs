@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 
 use gyre_dataflow::testing::job_from_fn;
 use gyre_dataflow::{EpochInput, Grid, InputBatch, Job, Worker, WorkerConfig, WorkerEvent};
-use gyre_model::{Batch, Event, parse_json_lines};
+use gyre_model::{EventBatch, Event, parse_json_lines};
 
 type Decoder = fn(&[u8]);
 
@@ -42,13 +42,13 @@ fn check_json_lines(data: &[u8]) {
         assert_eq!(payload, encode(&[b"{\"unknown\":0,\"", rest].concat()));
     }
     if let Some(payload) = payload {
-        Batch::validate(&payload).expect("a parsed batch is valid");
+        EventBatch::validate(&payload).expect("a parsed batch is valid");
     }
 }
 
 /// A valid batch must hold only events that JSON can express.
 fn check_event_batch(data: &[u8]) {
-    let Ok(batch) = Batch::validate(data) else {
+    let Ok(batch) = EventBatch::validate(data) else {
         return;
     };
     let events: Vec<Event> = batch.events().collect();
@@ -56,7 +56,7 @@ fn check_event_batch(data: &[u8]) {
     let format_line = |event| serde_json::to_string(event).unwrap() + "\n";
     let text: String = events.iter().map(format_line).collect();
     let payload = parse_json_lines(text.as_bytes()).unwrap().finish();
-    assert!(Batch::validate(&payload).unwrap().events().eq(events));
+    assert!(EventBatch::validate(&payload).unwrap().events().eq(events));
 }
 
 /// Replaces the payload of the first batch between two workers.

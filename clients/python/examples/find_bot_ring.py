@@ -1,4 +1,4 @@
-"""Plants a bot ring in a synthetic network, gets an alert from the cluster, and removes the ring.
+"""Adds a bot ring to a synthetic network, gets an alert from the cluster, and removes the ring.
 
 Run `bot-ring up` with a new data directory, then this script. `GYRE_URL` selects another cluster.
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt};
 use gyre_model::api::SavedBatchHeader;
-use gyre_model::{Batch, Epoch, Event};
+use gyre_model::{Epoch, Event, EventBatch};
 use reqwest::Method;
 
 use crate::cluster::Cluster;
@@ -119,7 +119,7 @@ fn read_batch(reader: &mut impl Read) -> Result<Option<SavedBatch>> {
     }
     let mut payload = vec![0; byte_count as usize];
     reader.read_exact(&mut payload)?;
-    let events = Batch::validate(&payload)?.events().collect();
+    let events = EventBatch::validate(&payload)?.events().collect();
     Ok(Some(SavedBatch {
         epoch,
         partition,

@@ -6,7 +6,7 @@ use std::io;
 use gyre_dataflow::{Epoch, StateDelta, TableDelta};
 use gyre_service::checkpoint::{CheckpointId, RunId, RunInfo};
 
-use super::run::{Key, PendingFile, Record, RunWriter};
+use super::run::{Key, PendingFile, RunRecord, RunWriter};
 
 /// Packs an entry's first key bytes above its offset, so that one integer sort orders a table except
 /// for keys that agree in those bytes. They are 12 unless the table exceeds 4 GiB.
@@ -82,7 +82,7 @@ impl DeltaWriter {
                     return Ok(false);
                 }
                 let (key, value) = table.get_entry(layout.get_offset(sort_key));
-                self.writer.append_record(Record {
+                self.writer.append_record(RunRecord {
                     key: Key::new(key),
                     value,
                 });

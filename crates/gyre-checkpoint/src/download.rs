@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
-use gyre_service::checkpoint::{CheckpointId, PeerMessage, RunId, RunInfo};
+use gyre_service::checkpoint::{CheckpointId, RunId, RunInfo, StorePeerMessage};
 use gyre_service::{Instant, NodeId};
 
 use super::SLICE_LENGTH;
@@ -119,7 +119,7 @@ impl Download {
         now: Instant,
         directory: &RunDirectory,
         mode: TransferMode,
-        mut send: impl FnMut(PeerMessage),
+        mut send: impl FnMut(StorePeerMessage),
     ) -> Result<Option<RunInfo>, RunError> {
         let run = self.runs[0];
         self.pacer.mode = mode;
@@ -139,7 +139,7 @@ impl Download {
             {
                 let offset = self.requested_length;
                 let length = max_length.min(run.byte_count - offset);
-                send(PeerMessage::Read {
+                send(StorePeerMessage::Read {
                     run: run.id,
                     offset,
                     length: length as u32,

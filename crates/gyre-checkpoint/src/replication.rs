@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gyre_dataflow::Epoch;
-use gyre_service::checkpoint::{CheckpointId, PeerMessage, RunInfo, StoreBody, StoreMessage};
+use gyre_service::checkpoint::{CheckpointId, RunInfo, StoreBody, StoreMessage, StorePeerMessage};
 use gyre_service::control::ClusterView;
 use gyre_service::{Address, Instant, NodeId, Outbox};
 
@@ -38,9 +38,9 @@ struct Sender {
 }
 
 impl Sender {
-    fn send(self, to: NodeId, message: PeerMessage, outbox: &mut Outbox) {
+    fn send(self, to: NodeId, message: StorePeerMessage, outbox: &mut Outbox) {
         let Self { worker, generation } = self;
-        let is_bulk = matches!(message, PeerMessage::Chunk { .. });
+        let is_bulk = matches!(message, StorePeerMessage::Chunk { .. });
         let message = StoreMessage {
             worker,
             generation,
@@ -116,25 +116,26 @@ impl Replicator {
         self.deferred_offer.take_if(|(source, _)| *source == node);
     }
 
-    /// Handles every `message` except [`PeerMessage::Verify`].
+    /// Handles every `message` except [`StorePeerMessage::Verify`].
     pub fn handle_message(
         &mut self,
         now: Instant,
         from: NodeId,
-        message: PeerMessage,
+        message: StorePeerMessage,
         catalog: &Catalog,
         directory: &RunDirectory,
         outbox: &mut Outbox,
     ) -> Result<(), RunError> {
         match message {
-            PeerMessage::Request { epoch } => {
+            StorePeerMessage::Request { epoch } => {
                 if let Some(checkpoint) = catalog.find_checkpoint(epoch) {
                     let runs = catalog.find_path(checkpoint);
-                    self.sender.send(from, PeerMessage::Offer { runs }, outbox);
+                    self.sender
+                        .send(from, StorePeerMessage::Offer { runs }, outbox);
                 }
             }
-            PeerMessage::Offer { runs } => self.deferred_offer = Some((from, runs)),
-            PeerMessage::Read {
+            StorePeerMessage::Offer { runs } => self.deferred_offer = Some((from, runs)),
+            StorePeerMessage::Read {
                 run,
                 offset,
                 length,
@@ -145,21 +146,21 @@ impl Replicator {
                 }
                 let data = directory.read_range(run, offset, length as usize)?.into();
                 self.sender
-                    .send(from, PeerMessage::Chunk { run, offset, data }, outbox);
+                    .send(from, StorePeerMessage::Chunk { run, offset, data }, outbox);
             }
-            PeerMessage::Chunk { run, offset, data } => {
+            StorePeerMessage::Chunk { run, offset, data } => {
                 if let Some(mut download) = self.download.take_if(|d| d.source() == from) {
                     download.handle_chunk(now, run, offset, &data)?;
                     self.download = Some(download);
                 }
             }
-            PeerMessage::Acknowledge { checkpoint } => {
+            StorePeerMessage::Acknowledge { checkpoint } => {
                 self.readers.remove(&from);
                 if let Some(holder) = self.holders.get_mut(&from) {
                     holder.acknowledged = Some(checkpoint);
                 }
             }
-            PeerMessage::Read { .. } | PeerMessage::Verify { .. } => {}
+            StorePeerMessage::Read { .. } | StorePeerMessage::Verify { .. } => {}
         }
         Ok(())
     }
@@ -192,7 +193,8 @@ impl Replicator {
             }
             if holder.offered != Some(head) || now >= holder.retry_time {
                 let runs = catalog.find_path(head);
-                self.sender.send(node, PeerMessage::Offer { runs }, outbox);
+                self.sender
+                    .send(node, StorePeerMessage::Offer { runs }, outbox);
                 holder.offered = Some(head);
                 holder.retry_time = now + RETRY_INTERVAL;
             }
@@ -229,7 +231,7 @@ impl Replicator {
         if now >= self.request_time && !sources.is_empty() {
             let source = sources[self.request_count % sources.len()];
             self.sender
-                .send(source, PeerMessage::Request { epoch }, outbox);
+                .send(source, StorePeerMessage::Request { epoch }, outbox);
             self.request_count += 1;
             self.request_time = now + RETRY_INTERVAL;
         }
@@ -256,7 +258,7 @@ impl Replicator {
         let stored_run = match download.advance(now, directory, mode, send) {
             Err(RunError::Corrupt { run, source: error }) => {
                 tracing::warn!("the copy of a run from node {source} failed verification: {error}");
-                sender.send(source, PeerMessage::Verify { run }, outbox);
+                sender.send(source, StorePeerMessage::Verify { run }, outbox);
                 return Ok(None);
             }
             result => result?,
@@ -264,7 +266,7 @@ impl Replicator {
         match stored_run {
             Some(run) if download.is_finished() => {
                 let checkpoint = run.id.checkpoint;
-                sender.send(source, PeerMessage::Acknowledge { checkpoint }, outbox);
+                sender.send(source, StorePeerMessage::Acknowledge { checkpoint }, outbox);
                 self.request_count = 0;
             }
             _ => self.download = Some(download),
@@ -310,7 +312,7 @@ impl Replicator {
         }
         let checkpoint = runs.last()?.id.checkpoint;
         self.sender
-            .send(source, PeerMessage::Acknowledge { checkpoint }, outbox);
+            .send(source, StorePeerMessage::Acknowledge { checkpoint }, outbox);
         None
     }
 }

@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use gyre_dataflow::Epoch;
-use gyre_service::checkpoint::{LocalRequest, PeerMessage, RunId, StoreBody, StoreEvent};
+use gyre_service::checkpoint::{LocalRequest, RunId, StoreBody, StoreEvent, StorePeerMessage};
 use gyre_service::control::{ClusterView, StoredCheckpoints};
 use gyre_service::execution::WorkerMessage;
 use gyre_service::{Address, Instant, NodeId, Outbox, ServiceContext};
@@ -138,11 +138,11 @@ impl WorkerStore {
     ) -> io::Result<()> {
         match body {
             StoreBody::Local(request) => self.handle_request(request),
-            StoreBody::Peer(PeerMessage::Verify { run }) => {
+            StoreBody::Peer(StorePeerMessage::Verify { run }) => {
                 self.scrubber.prioritize_run(now, run);
                 Ok(())
             }
-            StoreBody::Peer(PeerMessage::Request { .. }) if self.is_loading() => Ok(()),
+            StoreBody::Peer(StorePeerMessage::Request { .. }) if self.is_loading() => Ok(()),
             StoreBody::Peer(message) => {
                 let (catalog, directory) = (&self.catalog, &self.directory);
                 let result = self

@@ -15,33 +15,33 @@ use tokio::time::{Instant, sleep, timeout};
 
 const PROBE_PATH: &str = "/healthz?quorum=true";
 
-/// The silence after which a node is probed, and for which a verdict holds.
+/// The silence after which a node is probed, and for which a probe result holds.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The time without an answer to a probe after which the next node is probed too.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(150);
 
-/// The time after which two unanswered probes are abandoned without a verdict.
+/// The time after which two unanswered probes are abandoned without a probe result.
 const COMPARISON_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The slowest expected upload. A probe would queue behind the request's body.
 const MIN_UPLOAD_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
 
-/// The last verdict on each node, which concurrent requests share.
+/// The last probe result on each node, which concurrent requests share.
 pub(crate) struct NodeMonitor {
-    verdicts: Vec<Arc<Mutex<Option<Verdict>>>>,
+    probe_results: Vec<Arc<Mutex<Option<ProbeResult>>>>,
 }
 
 #[derive(Clone, Copy)]
-struct Verdict {
+struct ProbeResult {
     has_failed: bool,
     reached_at: Instant,
 }
 
 impl NodeMonitor {
     pub fn new(node_count: usize) -> Self {
-        let verdicts = (0..node_count).map(|_| Arc::default()).collect();
-        Self { verdicts }
+        let probe_results = (0..node_count).map(|_| Arc::default()).collect();
+        Self { probe_results }
     }
 
     /// Waits until `urls[node_index]`, to which `body_bytes` are being sent, has failed while the next
@@ -64,9 +64,9 @@ impl NodeMonitor {
         loop {
             sleep(PROBE_INTERVAL).await;
             // A caller that stops polling must not keep the lock, so a task holds it.
-            let verdict = Arc::clone(&self.verdicts[node_index]);
-            let task = tokio::spawn(update_verdict(
-                verdict,
+            let probe_result = Arc::clone(&self.probe_results[node_index]);
+            let task = tokio::spawn(update_probe_result(
+                probe_result,
                 http.clone(),
                 url.clone(),
                 next_url.clone(),
@@ -78,22 +78,22 @@ impl NodeMonitor {
     }
 }
 
-/// Returns whether `url` has failed, and probes it unless `verdict` is recent.
-async fn update_verdict(
-    verdict: Arc<Mutex<Option<Verdict>>>,
+/// Returns whether `url` has failed, and probes it unless `probe_result` is recent.
+async fn update_probe_result(
+    probe_result: Arc<Mutex<Option<ProbeResult>>>,
     http: reqwest::Client,
     url: String,
     next_url: String,
 ) -> bool {
-    let mut verdict = verdict.lock().await;
-    if verdict.is_none_or(|verdict| verdict.reached_at.elapsed() >= PROBE_INTERVAL) {
+    let mut probe_result = probe_result.lock().await;
+    if probe_result.is_none_or(|probe_result| probe_result.reached_at.elapsed() >= PROBE_INTERVAL) {
         let comparison = has_only_first_failed(&http, &url, &next_url);
-        *verdict = Some(Verdict {
+        *probe_result = Some(ProbeResult {
             has_failed: timeout(COMPARISON_TIMEOUT, comparison).await == Ok(true),
             reached_at: Instant::now(),
         });
     }
-    verdict.is_some_and(|verdict| verdict.has_failed)
+    probe_result.is_some_and(|probe_result| probe_result.has_failed)
 }
 
 async fn has_only_first_failed(http: &reqwest::Client, url: &str, next_url: &str) -> bool {

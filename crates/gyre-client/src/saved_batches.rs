@@ -37,7 +37,7 @@ impl Client {
 }
 
 impl SavedBatches {
-    /// Returns the next batch that has events, for [`gyre_model::Batch`], or `None` at the end.
+    /// Returns the next batch that has events, for [`gyre_model::EventBatch`], or `None` at the end.
     ///
     /// # Errors
     ///
@@ -66,7 +66,7 @@ impl SavedBatches {
                 Ok((header, payload)) => {
                     self.reader = Some(reader);
                     let position = Some((header.epoch, header.partition, header.offset));
-                    let batch = gyre_model::Batch::new(&payload)
+                    let batch = gyre_model::EventBatch::new(&payload)
                         .map_err(|error| ClientError::InvalidReply(error.to_string()))?;
                     // An empty batch has the same offset as its successor.
                     if position > self.position && batch.event_count() > 0 {

@@ -49,7 +49,7 @@ pub struct NodeConfig {
     /// The cluster that the node belongs to.
     pub cluster: ClusterConfig,
     /// The view in which the node became a member. [`DataDirectory::create`] stores it as the node's
-    /// last known view, so it is `None` in an opened directory, and for a founder.
+    /// last known view, so it is `None` in an opened directory, and for an initial member.
     pub join_view: Option<Arc<ClusterView>>,
 }
 

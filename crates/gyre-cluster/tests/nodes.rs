@@ -151,7 +151,7 @@ impl Cluster {
         authority: Option<&CertificateAuthority>,
     ) -> Self {
         let mut machines: Vec<_> = (0..node_count).map(|_| Machine::new()).collect();
-        let founders = (0..).zip(&machines).map(|(id, machine)| NodeDescriptor {
+        let initial_members = (0..).zip(&machines).map(|(id, machine)| NodeDescriptor {
             id: NodeId(id),
             peer_address: machine.get_address(),
             http_address: format!("node-{id}:7400"),
@@ -159,8 +159,8 @@ impl Cluster {
             zone: None,
         });
         let identity = RunningSumJob { factor: 1 }.identity();
-        let cluster = ClusterConfig::generate(founders.collect(), worker_count, identity);
-        for (machine, node) in machines.iter_mut().zip(cluster.founders.clone()) {
+        let cluster = ClusterConfig::generate(initial_members.collect(), worker_count, identity);
+        for (machine, node) in machines.iter_mut().zip(cluster.initial_members.clone()) {
             let config = NodeConfig {
                 node,
                 cluster: cluster.clone(),

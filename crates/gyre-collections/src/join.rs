@@ -13,7 +13,7 @@ use crate::time::{DelayQueue, get_time};
 use crate::{Arrangement, Collection, Data, Diff, Time};
 
 /// The updates of an [`Arrangement`] at one timestamp, or those of one of its keys.
-type Batch<K, V> = [((K, V), Diff)];
+type UpdateBatch<K, V> = [((K, V), Diff)];
 
 /// Builds the operator that emits `combine` of each match. Its output has `partitioning`.
 pub(crate) fn build_join<K: Data, V: Data, W: Data, L: Time, I>(
@@ -68,15 +68,15 @@ impl<T: Data, L: Time> Matches<'_, T, L> {
     /// Joins `batch` with `index` minus `excluded`, a batch that `index` received at this time.
     fn probe_index<K: Data, V: Data, W: Data, I: IntoIterator<Item = T>>(
         &mut self,
-        batch: &Batch<K, V>,
+        batch: &UpdateBatch<K, V>,
         index: &Index<K, W, impl Time>,
-        excluded: &Batch<K, W>,
+        excluded: &UpdateBatch<K, W>,
         combine: impl Fn(&K, &V, &W) -> I,
     ) {
         if batch.is_empty() {
             return;
         }
-        let excluded: HashMap<&K, &Batch<K, W>> = split_by_key(excluded).collect();
+        let excluded: HashMap<&K, &UpdateBatch<K, W>> = split_by_key(excluded).collect();
         let (mut groups, mut slots) = (Vec::new(), Vec::new());
         index.find_slots(split_by_key(batch), |group, slot| {
             groups.push(group);
@@ -119,6 +119,8 @@ impl<T: Data, L: Time> Matches<'_, T, L> {
     }
 }
 
-fn split_by_key<K: Eq, V>(batch: &Batch<K, V>) -> impl Iterator<Item = (&K, &Batch<K, V>)> {
+fn split_by_key<K: Eq, V>(
+    batch: &UpdateBatch<K, V>,
+) -> impl Iterator<Item = (&K, &UpdateBatch<K, V>)> {
     (batch.chunk_by(|left, right| left.0.0 == right.0.0)).map(|group| (&group[0].0.0, group))
 }

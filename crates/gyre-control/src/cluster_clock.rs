@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::control::{ClockRequest, ClusterView, PeerMessage, send_to_peer};
+use gyre_service::control::{ClockRequest, ClusterView, ControlPeerMessage, send_to_peer};
 use gyre_service::{Instant, NodeId, Outbox, ServiceContext};
 
 /// The time between two readings of a peer's clock.
@@ -64,7 +64,7 @@ impl ClusterClock {
                     incarnation: context.incarnation,
                     sent_at: now.since_origin(),
                 };
-                send_to_peer(outbox, peer, PeerMessage::ReadClock(request));
+                send_to_peer(outbox, peer, ControlPeerMessage::ReadClock(request));
             }
         }
         self.update_holdover(now, context, view);
@@ -126,8 +126,10 @@ impl ClusterClock {
         view: &ClusterView,
     ) -> Option<(Offset, Offset)> {
         let local_offset = read_local_offset(context);
-        #[cfg(feature = "planted-bugs")]
-        if gyre_log::planted_bugs::is_planted(gyre_log::planted_bugs::PlantedBug::TrustLocalClock) {
+        #[cfg(feature = "injected-bugs")]
+        if gyre_log::injected_bugs::is_injected(
+            gyre_log::injected_bugs::InjectedBug::TrustLocalClock,
+        ) {
             return Some((local_offset, local_offset));
         }
         // Synchronized clocks thus yield exactly the local time, whatever the network's delay.
@@ -169,8 +171,8 @@ pub(super) fn answer_clock_request(
     now: Instant,
     context: &ServiceContext,
     request: ClockRequest,
-) -> PeerMessage {
-    PeerMessage::ClockReading {
+) -> ControlPeerMessage {
+    ControlPeerMessage::ClockReading {
         request,
         unix_time_micros: read_local_offset(context) + convert_to_micros(now),
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use gyre_service::Epoch;
 use gyre_service::control::{
-    ClusterView, Position, Summary, Update, ViewDelta, count_epochs, limit_summaries,
+    ClusterView, FeedPosition, Summary, Update, ViewDelta, count_epochs, limit_summaries,
 };
 
 /// Older summaries are read from the metadata group's log.
@@ -18,7 +18,7 @@ const MAX_SUMMARIES_PER_UPDATE: usize = 64;
 const MAX_CACHED_DELTAS: usize = 16;
 
 /// Holds only committed facts, so it accepts them from any source and in any order.
-pub(super) struct Feed {
+pub(super) struct MetadataFeed {
     view: Arc<ClusterView>,
     /// The deltas that led to `view`, oldest first.
     deltas: VecDeque<Arc<ViewDelta>>,
@@ -26,7 +26,7 @@ pub(super) struct Feed {
     summaries: VecDeque<Summary>,
 }
 
-impl Feed {
+impl MetadataFeed {
     pub fn new(view: Arc<ClusterView>) -> Self {
         Self {
             view,
@@ -47,8 +47,8 @@ impl Feed {
         self.latest_summary().map(|summary| summary.epoch)
     }
 
-    pub fn position(&self) -> Position {
-        Position {
+    pub fn position(&self) -> FeedPosition {
+        FeedPosition {
             view_version: self.view.version,
             next_epoch: count_epochs(self.complete_epoch()),
         }
@@ -120,7 +120,7 @@ impl Feed {
     }
 
     /// Returns an update, without a root, that brings a node at `position` to this node's position.
-    pub fn build_update(&self, position: Position) -> Update {
+    pub fn build_update(&self, position: FeedPosition) -> Update {
         let mut update = Update {
             view_version: self.view.version,
             ..Update::default()

@@ -6,7 +6,7 @@ use std::time::Duration;
 use gyre_service::control::{MAX_SUMMARIES_PER_REPLY, SummaryOffer, limit_summaries};
 use gyre_service::{Epoch, Fatal, Instant};
 
-use super::feed::Feed;
+use super::feed::MetadataFeed;
 
 /// Every node on the path to the leader keeps an offer, and repeats it, until it is announced.
 pub(super) struct Offers {
@@ -36,7 +36,7 @@ impl Offers {
     pub fn add_summary(
         &mut self,
         now: Instant,
-        feed: &Feed,
+        feed: &MetadataFeed,
         summary: SummaryOffer,
     ) -> Result<(), Fatal> {
         let epoch = summary.epoch;

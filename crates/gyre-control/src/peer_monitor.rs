@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use gyre_service::control::{ClusterView, NodeState, PeerMessage, send_to_peer};
+use gyre_service::control::{ClusterView, ControlPeerMessage, NodeState, send_to_peer};
 use gyre_service::{Instant, NodeId, Outbox, Settings};
 
 /// A node to which there is no connection yet gets this many failure timeouts to accept one. On
@@ -186,7 +186,7 @@ impl PeerMonitor {
         &mut self,
         now: Instant,
         view: &ClusterView,
-        ping: &PeerMessage,
+        ping: &ControlPeerMessage,
         outbox: &mut Outbox,
     ) {
         self.answered_at

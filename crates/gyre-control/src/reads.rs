@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use gyre_service::Instant;
-use gyre_service::control::Position;
+use gyre_service::control::FeedPosition;
 
 /// With only one, a reader would wait for up to one more round trip at each level of the tree.
 const MAX_READS_IN_FLIGHT: u64 = 4;
@@ -32,7 +32,7 @@ pub(super) struct ReadBatcher<Reader> {
     next_retry_at: Instant,
     waiters: VecDeque<Waiter<Reader>>,
     /// Readers that wait for the local feed to reach their position.
-    confirmed: VecDeque<(Position, Waiter<Reader>)>,
+    confirmed: VecDeque<(FeedPosition, Waiter<Reader>)>,
 }
 
 impl<Reader> ReadBatcher<Reader> {
@@ -71,8 +71,8 @@ impl<Reader> ReadBatcher<Reader> {
     /// Returns when a new reader can have its read, or else when the last read is overdue.
     pub fn get_deadline(&self) -> Option<Instant> {
         let (oldest, newest) = (self.waiters.front()?, self.waiters.back()?);
-        let has_room = self.next_read_number - oldest.read_number < MAX_READS_IN_FLIGHT;
-        match has_room && newest.read_number == self.next_read_number {
+        let is_below_limit = self.next_read_number - oldest.read_number < MAX_READS_IN_FLIGHT;
+        match is_below_limit && newest.read_number == self.next_read_number {
             true => Some(self.next_read_at),
             false => Some(self.next_retry_at),
         }
@@ -96,7 +96,7 @@ impl<Reader> ReadBatcher<Reader> {
     }
 
     /// Records the answer to `read_id`, which serves every reader that arrived before it was sent.
-    pub fn record_reply(&mut self, read_id: u64, position: Position) {
+    pub fn record_reply(&mut self, read_id: u64, position: FeedPosition) {
         let read_number = read_id.wrapping_sub(self.id_offset);
         if read_number >= self.next_read_number {
             return;
@@ -110,7 +110,7 @@ impl<Reader> ReadBatcher<Reader> {
     }
 
     /// Removes a reader whose confirmed position `local_position` covers.
-    pub fn pop_ready_reader(&mut self, local_position: Position) -> Option<Reader> {
+    pub fn pop_ready_reader(&mut self, local_position: FeedPosition) -> Option<Reader> {
         let entry = self
             .confirmed
             .pop_front_if(|(position, _)| local_position.covers(*position));
@@ -135,7 +135,7 @@ mod tests {
 
     #[test]
     fn readers_share_a_read_only_once_the_window_is_full() {
-        let (now, position) = (Instant::ZERO, Position::default());
+        let (now, position) = (Instant::ZERO, FeedPosition::default());
         let mut reads = ReadBatcher::new(0, Duration::from_secs(4), Duration::from_secs(1));
         let start_read = |reader| {
             reads.add_reader(now, reader);

@@ -5,7 +5,7 @@ use std::io;
 
 use bytes::Bytes;
 use gyre_dataflow::{Epoch, SortedMap};
-use gyre_service::execution::Position;
+use gyre_service::execution::RoundPosition;
 use gyre_storage::File;
 
 use super::spill::{SpillFiles, SpillLocation};
@@ -29,7 +29,7 @@ struct RetainedBatch {
 struct Batches(SortedMap<usize, SortedMap<Epoch, SortedMap<u32, RetainedBatch>>>);
 
 impl Batches {
-    fn get(&self, receiver: usize, position: Position) -> &RetainedBatch {
+    fn get(&self, receiver: usize, position: RoundPosition) -> &RetainedBatch {
         let rounds = (self.0.get(&receiver)).and_then(|epochs| epochs.get(&position.epoch));
         (rounds.and_then(|rounds| rounds.get(&position.round)))
             .unwrap_or_else(|| panic!("no batch for receiver {receiver} at {position:?}"))
@@ -52,7 +52,7 @@ impl Batches {
 pub struct BatchLog {
     batches: Batches,
     /// The keys and lengths of the resident batches, in order of production.
-    resident: VecDeque<(usize, Position, usize)>,
+    resident: VecDeque<(usize, RoundPosition, usize)>,
     resident_byte_count: u64,
     max_resident_bytes: u64,
     spill_files: SpillFiles,
@@ -90,7 +90,7 @@ impl BatchLog {
     /// # Panics
     ///
     /// Panics if there is one already.
-    pub fn insert(&mut self, receiver: usize, position: Position, hop: u8, payload: Bytes) {
+    pub fn insert(&mut self, receiver: usize, position: RoundPosition, hop: u8, payload: Bytes) {
         self.resident_byte_count += payload.len() as u64;
         self.resident.push_back((receiver, position, payload.len()));
         let batch = RetainedBatch {
@@ -112,23 +112,25 @@ impl BatchLog {
     pub fn list_positions(
         &self,
         receiver: usize,
-        start: Position,
-    ) -> impl Iterator<Item = Position> {
+        start: RoundPosition,
+    ) -> impl Iterator<Item = RoundPosition> {
         (self.batches.0.get(&receiver).into_iter())
             .flat_map(move |epochs| epochs.range(start.epoch..))
             .flat_map(|&(epoch, ref rounds)| {
-                rounds.keys().map(move |&round| Position { epoch, round })
+                rounds
+                    .keys()
+                    .map(move |&round| RoundPosition { epoch, round })
             })
             .skip_while(move |&position| position < start)
     }
 
     /// Returns the length of the retained batch for `receiver` at `position`.
-    pub fn get_length(&self, receiver: usize, position: Position) -> u64 {
+    pub fn get_length(&self, receiver: usize, position: RoundPosition) -> u64 {
         self.batches.get(receiver, position).length
     }
 
     /// Returns the hop and payload of the retained batch for `receiver` at `position`.
-    pub fn read_batch(&self, receiver: usize, position: Position) -> io::Result<(u8, Bytes)> {
+    pub fn read_batch(&self, receiver: usize, position: RoundPosition) -> io::Result<(u8, Bytes)> {
         let batch = self.batches.get(receiver, position);
         let payload = match &batch.payload {
             Payload::Resident(payload) => payload.clone(),
@@ -165,7 +167,7 @@ impl BatchLog {
     }
 
     /// Removes the batches before `end`.
-    pub fn remove_before(&mut self, end: Position) -> io::Result<()> {
+    pub fn remove_before(&mut self, end: RoundPosition) -> io::Result<()> {
         for epochs in self.batches.0.values_mut() {
             epochs.drain(..end.epoch).for_each(drop);
             if let Some(rounds) = epochs.get_mut(&end.epoch) {
@@ -201,17 +203,17 @@ mod tests {
         let spill_files = SpillFiles::open(Arc::new(disk.clone()), 0, Default::default()).unwrap();
         let mut log = BatchLog::new(spill_files, MAX_RESIDENT_BYTES);
         for epoch in 0..epoch_count {
-            log.insert(1, Position::start_of(epoch), 0, create_payload(epoch));
+            log.insert(1, RoundPosition::start_of(epoch), 0, create_payload(epoch));
             log.spill_excess().unwrap();
         }
         log
     }
 
     fn assert_retains(log: &BatchLog, epochs: std::ops::Range<Epoch>) {
-        let positions: Vec<_> = log.list_positions(1, Position::start_of(0)).collect();
+        let positions: Vec<_> = log.list_positions(1, RoundPosition::start_of(0)).collect();
         assert_eq!(
             positions,
-            epochs.map(Position::start_of).collect::<Vec<_>>()
+            epochs.map(RoundPosition::start_of).collect::<Vec<_>>()
         );
         for position in positions {
             assert_eq!(
@@ -228,11 +230,11 @@ mod tests {
         assert_retains(&log, 0..200);
 
         let spilled_byte_count = log.count_spilled_bytes();
-        log.remove_before(Position::start_of(150)).unwrap();
+        log.remove_before(RoundPosition::start_of(150)).unwrap();
         assert_retains(&log, 150..200);
         assert!(log.count_spilled_bytes() < spilled_byte_count);
 
-        log.remove_before(Position::start_of(200)).unwrap();
+        log.remove_before(RoundPosition::start_of(200)).unwrap();
         assert_eq!(
             (log.resident_byte_count(), log.count_spilled_bytes()),
             (0, 0)

@@ -14,7 +14,7 @@ pub struct InputFeed {
     first_partition: usize,
     /// The epochs that some other partition has not delivered yet, from `first_partition` on.
     queues: Vec<VecDeque<InputDelivery>>,
-    #[cfg(feature = "planted-bugs")]
+    #[cfg(feature = "injected-bugs")]
     from_epoch: Epoch,
     max_epochs_in_flight: Epoch,
     /// The last epoch that the Log service may deliver.
@@ -51,7 +51,7 @@ impl InputFeed {
             subscription_id,
             first_partition: partitions.start,
             queues: vec![VecDeque::new(); partitions.len().max(1)],
-            #[cfg(feature = "planted-bugs")]
+            #[cfg(feature = "injected-bugs")]
             from_epoch,
             max_epochs_in_flight,
             through_epoch,
@@ -82,10 +82,10 @@ impl InputFeed {
                     .map(|batch| InputBatch::new(batch.offset, batch.event_count, batch.payload)),
             );
         }
-        #[cfg(feature = "planted-bugs")]
+        #[cfg(feature = "injected-bugs")]
         {
-            use gyre_log::planted_bugs::{PlantedBug, is_planted};
-            if is_planted(PlantedBug::SkipReplay)
+            use gyre_log::injected_bugs::{InjectedBug, is_injected};
+            if is_injected(InjectedBug::SkipReplay)
                 && input.epoch > 0
                 && input.epoch == self.from_epoch
             {

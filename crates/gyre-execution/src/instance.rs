@@ -6,7 +6,7 @@ use gyre_checkpoint::StoreClient;
 use gyre_dataflow::prefetch::prefetch;
 use gyre_dataflow::{Batch, Epoch, QueryClass, Worker, WorkerError, WorkerEvent, WorkerStatistics};
 use gyre_service::control::{ClusterView, WorkerReport, WorkerWait};
-use gyre_service::execution::{ExchangeMessage, Position, WorkerMessage, WorkerReply};
+use gyre_service::execution::{ExchangeMessage, RoundPosition, WorkerMessage, WorkerReply};
 use gyre_service::input::InputDelivery;
 use gyre_service::memory::MemoryLimit;
 use gyre_service::{Address, Fatal, Instant, NodeId, Outbox, ServiceContext, WorkerId};
@@ -15,16 +15,16 @@ use super::activity::Activity;
 use super::batch_log::BatchLog;
 use super::failure::JobFailure;
 use super::feed::InputFeed;
+use super::flush::FlushScheduler;
 use super::metrics::WorkerMetrics;
 use super::progress::ProgressMonitor;
-use super::publisher::{InstanceId, Publisher};
+use super::publisher::{BatchPublisher, InstanceId};
 use super::queries::QueryTarget;
 use super::recomputation::Recomputation;
 use super::replay_check::{ExpectedDigests, ReceivedDigests};
 use super::retention::Retention;
 use super::spill::SpillFiles;
 use super::subscriber::Subscriber;
-use super::tick::TickPolicy;
 
 /// The limit of a poll in steps, for a simulated clock that stands still during a poll.
 const MAX_STEP_COUNT: usize = 4096;
@@ -53,14 +53,14 @@ pub struct Instance {
     worker: Worker,
     /// `None` outside the base group.
     feed: Option<InputFeed>,
-    publisher: Publisher,
+    publisher: BatchPublisher,
     subscriber: Subscriber,
     received_digests: ReceivedDigests,
     expected_digests: ExpectedDigests,
     /// Why the instance must be discarded.
     failure: Option<JobFailure>,
     progress: ProgressMonitor,
-    tick_policy: TickPolicy,
+    flush_scheduler: FlushScheduler,
     unsaved_checkpoint_count: usize,
     restored_byte_count: u64,
     activity: Activity,
@@ -132,7 +132,7 @@ impl Instance {
             feed: (worker.group().is_base()).then(|| {
                 InputFeed::subscribe(context, index, store.session(), first_epoch, view, outbox)
             }),
-            publisher: Publisher::new(
+            publisher: BatchPublisher::new(
                 (index, context.node_id),
                 view.generation,
                 worker.group().workers(),
@@ -145,7 +145,7 @@ impl Instance {
             expected_digests: ExpectedDigests::default(),
             failure: None,
             progress: ProgressMonitor::new(first_epoch, context.clock.now()),
-            tick_policy: TickPolicy::new(context),
+            flush_scheduler: FlushScheduler::new(context),
             unsaved_checkpoint_count: 0,
             restored_byte_count,
             activity: Activity::default(),
@@ -268,7 +268,7 @@ impl Instance {
                     self.received_digests
                         .add_batch(from.0, position, &payload)
                         .map_err(Fatal::new)?;
-                    let Position { epoch, round } = position;
+                    let RoundPosition { epoch, round } = position;
                     let (sender, receiver) = (from.0, self.index);
                     let batch = Batch {
                         sender,
@@ -365,7 +365,7 @@ impl Instance {
         self.subscriber
             .send_subscriptions(get_position, &self.received_digests, outbox);
         let is_interrupted = outcome == RunOutcome::Interrupted;
-        let tick = (self.tick_policy).choose_tick(
+        let flush_policy = (self.flush_scheduler).choose_policy(
             start_time,
             end_time,
             is_interrupted,
@@ -373,13 +373,13 @@ impl Instance {
         );
         self.metrics
             .sent_bytes
-            .add(self.publisher.send_batches(tick, outbox)?);
+            .add(self.publisher.send_batches(flush_policy, outbox)?);
         self.publisher.reclaim_space(position, false)?;
         let removed_files = self.publisher.retention_mut().log.take_removed_files();
         if !removed_files.is_empty() {
             self.store.close_files(removed_files, outbox);
         }
-        let can_advance = !self.tick_policy.is_postponed() && self.worker.resume_epochs();
+        let can_advance = !self.flush_scheduler.is_postponed() && self.worker.resume_epochs();
         Ok(match outcome {
             RunOutcome::Interrupted => true,
             RunOutcome::Waiting { has_idle_work } => has_idle_work || can_advance,
@@ -443,7 +443,7 @@ impl Instance {
 
     /// Advances the epochs in flight for a bounded time, or else does one unit of idle work.
     fn run_dataflow(&mut self, start_time: Instant) -> Result<RunOutcome, WorkerError> {
-        let max_run_time = self.tick_policy.max_run_time;
+        let max_run_time = self.flush_scheduler.max_run_time;
         let mut step_count = 0;
         while self.worker.advance_epochs()? {
             step_count += 1;
@@ -455,7 +455,7 @@ impl Instance {
             }
         }
         // Idle work waits for a poll that has no batches to send.
-        let has_idle_work = if step_count == 0 && !self.tick_policy.is_postponed() {
+        let has_idle_work = if step_count == 0 && !self.flush_scheduler.is_postponed() {
             self.worker.do_idle_work()
         } else {
             self.worker.has_idle_work()
@@ -473,7 +473,7 @@ impl Instance {
                 payload,
                 ..
             }) => {
-                let position = Position { epoch, round };
+                let position = RoundPosition { epoch, round };
                 self.progress.record_batch(position, hop);
                 self.publisher
                     .publish(receiver, position, hop as u8, payload);

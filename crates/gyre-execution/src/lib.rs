@@ -10,6 +10,7 @@ mod activity;
 mod batch_log;
 mod failure;
 mod feed;
+mod flush;
 mod instance;
 mod metrics;
 mod progress;
@@ -21,7 +22,6 @@ mod retention;
 mod service;
 mod spill;
 mod subscriber;
-mod tick;
 
 pub use service::WorkerService;
 pub use spill::remove_spill_files;

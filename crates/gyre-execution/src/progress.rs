@@ -6,7 +6,7 @@ use std::time::Duration;
 use gyre_dataflow::{Batch, Epoch, EpochProgress, Waiting, Worker};
 use gyre_service::Instant;
 use gyre_service::control::{WaitCause, WorkerWait};
-use gyre_service::execution::Position;
+use gyre_service::execution::RoundPosition;
 
 /// The time in one round after which the oldest epoch counts as stalled.
 const STALL_TIME: Duration = Duration::from_millis(200);
@@ -18,7 +18,7 @@ const MIN_REPORTED_LOOP_TIME: Duration = Duration::from_secs(2);
 pub struct ProgressMonitor {
     /// The last round in which each epoch in flight has sent a batch.
     rounds: BTreeMap<Epoch, u32>,
-    position: Position,
+    position: RoundPosition,
     position_reached_at: Instant,
     /// Whether the oldest epoch has sent one since the last update, which is progress without a round.
     has_sent_link_batch: bool,
@@ -31,7 +31,7 @@ impl ProgressMonitor {
     pub fn new(first_epoch: Epoch, now: Instant) -> Self {
         Self {
             rounds: BTreeMap::new(),
-            position: Position::start_of(first_epoch),
+            position: RoundPosition::start_of(first_epoch),
             position_reached_at: now,
             has_sent_link_batch: false,
             epoch_started_at: now,
@@ -39,15 +39,15 @@ impl ProgressMonitor {
     }
 
     /// Returns the position at the last update.
-    pub fn position(&self) -> Position {
+    pub fn position(&self) -> RoundPosition {
         self.position
     }
 
     /// Returns the position before which `worker` needs no batch of `sender`.
-    pub fn get_position_for(&self, sender: usize, worker: &Worker) -> Position {
+    pub fn get_position_for(&self, sender: usize, worker: &Worker) -> RoundPosition {
         match worker.group().workers().contains(&sender) {
             true => self.position,
-            false => Position {
+            false => RoundPosition {
                 epoch: worker.oldest_unretired_epoch(),
                 round: worker.get_link_position(sender),
             },
@@ -55,7 +55,7 @@ impl ProgressMonitor {
     }
 
     /// Records that the worker has sent a batch at `position`.
-    pub fn record_batch(&mut self, position: Position, hop: usize) {
+    pub fn record_batch(&mut self, position: RoundPosition, hop: usize) {
         if hop == Batch::LINK_HOP {
             self.has_sent_link_batch |= position.epoch == self.position.epoch;
         } else {
@@ -69,9 +69,9 @@ impl ProgressMonitor {
     }
 
     /// Records and returns the position of `worker` at `now`.
-    pub fn update_position(&mut self, worker: &Worker, now: Instant) -> Position {
+    pub fn update_position(&mut self, worker: &Worker, now: Instant) -> RoundPosition {
         let epoch = worker.oldest_unretired_epoch();
-        let position = Position {
+        let position = RoundPosition {
             epoch,
             round: self.rounds.get(&epoch).copied().unwrap_or(0),
         };

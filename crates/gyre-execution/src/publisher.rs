@@ -6,11 +6,11 @@ use std::ops::{Range, RangeBounds};
 
 use bytes::Bytes;
 use gyre_dataflow::{Epoch, SortedMap};
-use gyre_service::execution::{ExchangeMessage, Fragment, Position, WorkerMessage};
+use gyre_service::execution::{ExchangeMessage, Fragment, RoundPosition, WorkerMessage};
 use gyre_service::{Address, NodeId, Outbox, Settings};
 
+use super::flush::FlushPolicy;
 use super::retention::Retention;
-use super::tick::Tick;
 
 /// The bytes that a batch counts as in addition to its payload.
 const BATCH_OVERHEAD: usize = 64;
@@ -25,27 +25,27 @@ pub type InstanceId = (usize, NodeId);
 struct Subscription {
     session: u64,
     /// The subscriber needs no batch before this position.
-    position: Position,
-    unsent: SortedMap<Position, ()>,
+    position: RoundPosition,
+    unsent: SortedMap<RoundPosition, ()>,
     /// The large batches that were not sent, while the subscriber skips those.
-    skipped: Option<Vec<Position>>,
+    skipped: Option<Vec<RoundPosition>>,
     /// The size of each batch that was sent and is not known to be consumed.
-    outstanding: SortedMap<Position, u64>,
+    outstanding: SortedMap<RoundPosition, u64>,
     outstanding_byte_count: u64,
     has_requested_credit: bool,
 }
 
 impl Subscription {
-    fn get_first_unsent(&self) -> Option<Position> {
+    fn get_first_unsent(&self) -> Option<RoundPosition> {
         self.unsent.keys().next().copied()
     }
 
-    fn acknowledge_range(&mut self, range: impl RangeBounds<Position>) {
+    fn acknowledge_range(&mut self, range: impl RangeBounds<RoundPosition>) {
         let consumed = self.outstanding.drain(range);
         self.outstanding_byte_count -= consumed.map(|(_, size)| size).sum::<u64>();
     }
 
-    fn advance_position(&mut self, position: Position) {
+    fn advance_position(&mut self, position: RoundPosition) {
         self.position = self.position.max(position);
         self.unsent.drain(..self.position).for_each(drop);
         self.acknowledge_range(..self.position);
@@ -66,8 +66,8 @@ impl Subscription {
 
     /// The next two rounds of the subscriber's oldest epoch always have credit. That epoch waits
     /// for no other, so a window that is full of later epochs cannot cause a deadlock.
-    fn has_credit(&self, position: Position, window_bytes: u64) -> bool {
-        let reserved = Position {
+    fn has_credit(&self, position: RoundPosition, window_bytes: u64) -> bool {
+        let reserved = RoundPosition {
             round: self.position.round.saturating_add(1),
             ..self.position
         };
@@ -76,7 +76,7 @@ impl Subscription {
 }
 
 /// The sending side of an instance's exchange with its grid neighbors.
-pub struct Publisher {
+pub struct BatchPublisher {
     worker: usize,
     node: NodeId,
     generation: u64,
@@ -88,7 +88,7 @@ pub struct Publisher {
     subscriptions: BTreeMap<InstanceId, Subscription>,
 }
 
-impl Publisher {
+impl BatchPublisher {
     /// Creates the publisher of the instance of `worker` on `node`, in `generation`.
     pub fn new(
         (worker, node): InstanceId,
@@ -115,7 +115,7 @@ impl Publisher {
     }
 
     /// Retains a batch and queues it for the subscribed instances of `receiver`.
-    pub fn publish(&mut self, receiver: usize, position: Position, hop: u8, payload: Bytes) {
+    pub fn publish(&mut self, receiver: usize, position: RoundPosition, hop: u8, payload: Bytes) {
         self.retention.log.insert(receiver, position, hop, payload);
         let instances = (receiver, NodeId(0))..=(receiver, NodeId(u32::MAX));
         for (_, subscription) in self.subscriptions.range_mut(instances) {
@@ -135,7 +135,7 @@ impl Publisher {
         &mut self,
         subscriber: InstanceId,
         session: u64,
-        position: Position,
+        position: RoundPosition,
         skips_large_batches: bool,
     ) -> bool {
         if let Some(subscription) = self.subscriptions.get_mut(&subscriber)
@@ -170,11 +170,11 @@ impl Publisher {
 
     /// Records that `subscriber` has sent a batch at `position`, so it has consumed that epoch's
     /// earlier rounds. Instances that keep pace therefore need no messages for credit.
-    pub fn acknowledge_round(&mut self, subscriber: InstanceId, position: Position) {
+    pub fn acknowledge_round(&mut self, subscriber: InstanceId, position: RoundPosition) {
         if self.own_group.contains(&subscriber.0)
             && let Some(subscription) = self.subscriptions.get_mut(&subscriber)
         {
-            subscription.acknowledge_range(Position::start_of(position.epoch)..position);
+            subscription.acknowledge_range(RoundPosition::start_of(position.epoch)..position);
         }
     }
 
@@ -187,13 +187,17 @@ impl Publisher {
     /// Discards the batches up to and including `epoch`, which is a committed checkpoint.
     pub fn release_through(&mut self, epoch: Epoch) -> io::Result<()> {
         for subscription in self.subscriptions.values_mut() {
-            subscription.advance_position(Position::start_of(epoch + 1));
+            subscription.advance_position(RoundPosition::start_of(epoch + 1));
         }
         self.retention.release_through(epoch)
     }
 
     /// Bounds the memory and disk space of the retained batches. See [`Retention::reclaim_space`].
-    pub fn reclaim_space(&mut self, position: Position, is_disk_needed: bool) -> io::Result<()> {
+    pub fn reclaim_space(
+        &mut self,
+        position: RoundPosition,
+        is_disk_needed: bool,
+    ) -> io::Result<()> {
         let subscriptions = self.subscriptions.values();
         let unsent = subscriptions.filter_map(Subscription::get_first_unsent);
         self.retention
@@ -204,7 +208,11 @@ impl Publisher {
     ///
     /// Packets leave one after the other. The subscribers of the same copy therefore come first, and
     /// each sender starts at another receiver, so that no receiver gets all of its packets last.
-    pub fn send_batches(&mut self, tick: Tick, outbox: &mut Outbox) -> io::Result<u64> {
+    pub fn send_batches(
+        &mut self,
+        flush_policy: FlushPolicy,
+        outbox: &mut Outbox,
+    ) -> io::Result<u64> {
         let mut remote_byte_count = 0;
         let mut pending = Vec::from_iter(
             (self.subscriptions.iter_mut())
@@ -214,7 +222,7 @@ impl Publisher {
         for ((worker, node), first, subscription) in pending {
             let is_remote = node != self.node;
             // Holding back a link batch would serialize the groups of a loop.
-            if is_remote && self.own_group.contains(&worker) && !tick.is_due(first.epoch) {
+            if is_remote && self.own_group.contains(&worker) && !flush_policy.is_due(first.epoch) {
                 continue;
             }
             let mut fragments = Vec::new();
@@ -304,10 +312,10 @@ mod tests {
     const WINDOW_BYTES: u64 = 4 << 20;
     const SUBSCRIBER: InstanceId = (1, NodeId(1));
 
-    fn create_publisher() -> Publisher {
+    fn create_publisher() -> BatchPublisher {
         let spill_files =
             SpillFiles::open(Arc::new(SimulatedFileSystem::new(0)), 0, Default::default()).unwrap();
-        let mut publisher = Publisher::new(
+        let mut publisher = BatchPublisher::new(
             (0, NodeId(0)),
             0,
             0..2,
@@ -317,23 +325,26 @@ mod tests {
                 ..Settings::default()
             },
         );
-        publisher.subscribe(SUBSCRIBER, 0, Position::start_of(0), false);
+        publisher.subscribe(SUBSCRIBER, 0, RoundPosition::start_of(0), false);
         publisher
     }
 
-    fn publish(publisher: &mut Publisher, epoch: Epoch, round: u32, length: u64) {
+    fn publish(publisher: &mut BatchPublisher, epoch: Epoch, round: u32, length: u64) {
         publisher.publish(
             1,
-            Position { epoch, round },
+            RoundPosition { epoch, round },
             0,
             vec![0; length as usize].into(),
         );
     }
 
     /// Returns the epoch and round of each batch sent, and whether credit was requested.
-    fn send_batches(publisher: &mut Publisher, tick: Tick) -> (Vec<(Epoch, u32)>, bool) {
+    fn send_batches(
+        publisher: &mut BatchPublisher,
+        flush_policy: FlushPolicy,
+    ) -> (Vec<(Epoch, u32)>, bool) {
         let mut outbox = Outbox::default();
-        publisher.send_batches(tick, &mut outbox).unwrap();
+        publisher.send_batches(flush_policy, &mut outbox).unwrap();
         let (mut sent, mut has_requested_credit) = (Vec::new(), false);
         for output in outbox.drain() {
             if let Output::Send(envelope) = output
@@ -356,18 +367,27 @@ mod tests {
         let mut publisher = create_publisher();
         publish(&mut publisher, 1, 0, 8);
         publish(&mut publisher, 2, 0, 8);
-        assert_eq!(send_batches(&mut publisher, Tick::WithEpoch(0)).0, []);
+        assert_eq!(
+            send_batches(&mut publisher, FlushPolicy::WithEpoch(0)).0,
+            []
+        );
 
         publish(&mut publisher, 0, 5, 8);
-        assert_eq!(send_batches(&mut publisher, Tick::Postponed).0, []);
+        assert_eq!(send_batches(&mut publisher, FlushPolicy::Postponed).0, []);
         assert_eq!(
-            send_batches(&mut publisher, Tick::WithEpoch(0)).0,
+            send_batches(&mut publisher, FlushPolicy::WithEpoch(0)).0,
             [(0, 5), (1, 0), (2, 0)]
         );
 
         publish(&mut publisher, 1, 1, 8);
-        assert_eq!(send_batches(&mut publisher, Tick::WithEpoch(0)).0, []);
-        assert_eq!(send_batches(&mut publisher, Tick::WithEpoch(1)).0, [(1, 1)]);
+        assert_eq!(
+            send_batches(&mut publisher, FlushPolicy::WithEpoch(0)).0,
+            []
+        );
+        assert_eq!(
+            send_batches(&mut publisher, FlushPolicy::WithEpoch(1)).0,
+            [(1, 1)]
+        );
     }
 
     #[test]
@@ -376,25 +396,25 @@ mod tests {
         publish(&mut publisher, 1, 0, WINDOW_BYTES);
         publish(&mut publisher, 2, 0, 8);
         assert_eq!(
-            send_batches(&mut publisher, Tick::Always),
+            send_batches(&mut publisher, FlushPolicy::Always),
             (vec![(1, 0)], true)
         );
 
         (0..4).for_each(|round| publish(&mut publisher, 0, round, 8));
         assert_eq!(
-            send_batches(&mut publisher, Tick::Always),
+            send_batches(&mut publisher, FlushPolicy::Always),
             (vec![(0, 0), (0, 1)], false)
         );
 
-        publisher.subscribe(SUBSCRIBER, 0, Position { epoch: 0, round: 2 }, false);
+        publisher.subscribe(SUBSCRIBER, 0, RoundPosition { epoch: 0, round: 2 }, false);
         assert_eq!(
-            send_batches(&mut publisher, Tick::Always),
+            send_batches(&mut publisher, FlushPolicy::Always),
             (vec![(0, 2), (0, 3)], true)
         );
 
-        publisher.subscribe(SUBSCRIBER, 0, Position { epoch: 1, round: 1 }, false);
+        publisher.subscribe(SUBSCRIBER, 0, RoundPosition { epoch: 1, round: 1 }, false);
         assert_eq!(
-            send_batches(&mut publisher, Tick::Always),
+            send_batches(&mut publisher, FlushPolicy::Always),
             (vec![(2, 0)], false)
         );
     }
@@ -402,26 +422,32 @@ mod tests {
     #[test]
     fn skipped_batches_are_sent_once_the_subscriber_needs_them() {
         let mut publisher = create_publisher();
-        publisher.subscribe(SUBSCRIBER, 0, Position::start_of(0), true);
+        publisher.subscribe(SUBSCRIBER, 0, RoundPosition::start_of(0), true);
         for (round, length) in (0..).zip([1 << 20, 8, 1 << 20]) {
             publish(&mut publisher, 0, round, length);
         }
-        assert_eq!(send_batches(&mut publisher, Tick::Always).0, [(0, 1)]);
-        publisher.subscribe(SUBSCRIBER, 0, Position { epoch: 0, round: 2 }, false);
-        assert_eq!(send_batches(&mut publisher, Tick::Always).0, [(0, 2)]);
+        assert_eq!(
+            send_batches(&mut publisher, FlushPolicy::Always).0,
+            [(0, 1)]
+        );
+        publisher.subscribe(SUBSCRIBER, 0, RoundPosition { epoch: 0, round: 2 }, false);
+        assert_eq!(
+            send_batches(&mut publisher, FlushPolicy::Always).0,
+            [(0, 2)]
+        );
     }
 
     #[test]
     fn discarded_batch_that_was_skipped_needs_a_restart() {
         let mut publisher = create_publisher();
         publisher.retention = Retention::new(publisher.retention.log, 0);
-        publisher.subscribe(SUBSCRIBER, 0, Position::start_of(0), true);
+        publisher.subscribe(SUBSCRIBER, 0, RoundPosition::start_of(0), true);
         publish(&mut publisher, 0, 0, 1 << 20);
-        assert_eq!(send_batches(&mut publisher, Tick::Always).0, []);
+        assert_eq!(send_batches(&mut publisher, FlushPolicy::Always).0, []);
         publisher
-            .reclaim_space(Position::start_of(1), true)
+            .reclaim_space(RoundPosition::start_of(1), true)
             .unwrap();
-        assert!(!publisher.subscribe(SUBSCRIBER, 0, Position::start_of(0), false));
+        assert!(!publisher.subscribe(SUBSCRIBER, 0, RoundPosition::start_of(0), false));
     }
 
     #[test]
@@ -430,10 +456,10 @@ mod tests {
         for round in 0..40 {
             publish(&mut publisher, 0, round, WINDOW_BYTES / 8);
             assert_eq!(
-                send_batches(&mut publisher, Tick::Always),
+                send_batches(&mut publisher, FlushPolicy::Always),
                 (vec![(0, round)], false)
             );
-            publisher.acknowledge_round(SUBSCRIBER, Position { epoch: 0, round });
+            publisher.acknowledge_round(SUBSCRIBER, RoundPosition { epoch: 0, round });
         }
     }
 }

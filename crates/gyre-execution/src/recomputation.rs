@@ -11,8 +11,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use gyre_dataflow::{Epoch, Job, Worker, WorkerConfig};
 use gyre_service::control::{
-    ClusterView, ControlMessage, ControlReply, ControlRequest, ControlResult, Role, SnapshotStart,
-    SummaryOffer,
+    ClusterView, ControlMessage, ControlReply, ControlRequest, ControlResult, DeploymentRole,
+    SnapshotStart, SummaryOffer,
 };
 use gyre_service::input::InputDelivery;
 use gyre_service::{Address, NodeId, Outbox, RequestId, WorkerId};
@@ -182,7 +182,7 @@ impl Recomputation {
                 }
             } else if epoch < view.get_first_exact_epoch() {
                 continue;
-            } else if view.get_role() == Role::Candidate {
+            } else if view.get_role() == DeploymentRole::Candidate {
                 self.unsettled_outputs.push_front((epoch, payload));
                 if may_fetch {
                     self.fetch_summary(epoch, outbox);

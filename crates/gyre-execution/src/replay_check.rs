@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use gyre_dataflow::{BatchDigest, DecodeError, Epoch, SortedMap, Worker, WorkerError};
 use gyre_service::Fatal;
-use gyre_service::execution::Position;
+use gyre_service::execution::RoundPosition;
 
 use super::batch_log::BatchLog;
 use super::publisher::InstanceId;
@@ -20,7 +20,7 @@ pub struct ReceivedDigests {
     /// By epoch and sender.
     digests: SortedMap<(Epoch, usize), BatchDigest>,
     /// Batches that overtook an earlier round's, as a small one can on a separate connection.
-    early_batches: BTreeMap<(usize, Position), Bytes>,
+    early_batches: BTreeMap<(usize, RoundPosition), Bytes>,
 }
 
 impl ReceivedDigests {
@@ -28,10 +28,10 @@ impl ReceivedDigests {
     pub fn add_batch(
         &mut self,
         sender: usize,
-        position: Position,
+        position: RoundPosition,
         payload: &Bytes,
     ) -> Result<(), DecodeError> {
-        let Position { epoch, round } = position;
+        let RoundPosition { epoch, round } = position;
         let digest = self
             .digests
             .get_or_insert_with((epoch, sender), BatchDigest::default);
@@ -42,7 +42,7 @@ impl ReceivedDigests {
             digest.add_batch(payload)?;
             let get_next_key = |digest: &BatchDigest| {
                 let round = digest.round_count();
-                (sender, Position { epoch, round })
+                (sender, RoundPosition { epoch, round })
             };
             while let Some(payload) = self.early_batches.remove(&get_next_key(digest)) {
                 digest.add_batch(&payload)?;
@@ -115,7 +115,7 @@ impl ExpectedDigests {
         {
             let previous_round_count = actual.round_count();
             for round in previous_round_count..expected.round_count() {
-                let position = Position { epoch, round };
+                let position = RoundPosition { epoch, round };
                 if log.list_positions(receiver, position).next() != Some(position) {
                     break;
                 }

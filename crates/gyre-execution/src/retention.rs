@@ -9,7 +9,7 @@
 use std::io;
 
 use gyre_dataflow::Epoch;
-use gyre_service::execution::Position;
+use gyre_service::execution::RoundPosition;
 
 use super::batch_log::BatchLog;
 
@@ -17,7 +17,7 @@ use super::batch_log::BatchLog;
 #[derive(Clone, Copy)]
 struct Discard {
     /// The batches before this position are gone.
-    end: Position,
+    end: RoundPosition,
     /// The rest of this epoch is discarded too, because it is useless without its start. Later
     /// epochs are retained, so that committing a checkpoint restores confined recovery.
     last_epoch: Epoch,
@@ -29,7 +29,7 @@ pub struct Retention {
     /// Fewer bytes stay in memory when the disk is short.
     min_discarded_bytes: u64,
     /// The batches before this position are covered by the committed checkpoint.
-    released_end: Position,
+    released_end: RoundPosition,
     discard: Option<Discard>,
 }
 
@@ -39,7 +39,7 @@ impl Retention {
         Self {
             log,
             min_discarded_bytes,
-            released_end: Position::start_of(0),
+            released_end: RoundPosition::start_of(0),
             discard: None,
         }
     }
@@ -50,14 +50,14 @@ impl Retention {
     }
 
     /// Returns whether `position` is after the committed checkpoint, but was discarded.
-    pub fn has_discarded(&self, position: Position) -> bool {
+    pub fn has_discarded(&self, position: RoundPosition) -> bool {
         self.discard
             .is_some_and(|discard| (self.released_end..discard.end).contains(&position))
     }
 
     /// Removes the batches up to and including `epoch`, which is a committed checkpoint.
     pub fn release_through(&mut self, epoch: Epoch) -> io::Result<()> {
-        self.released_end = Position::start_of(epoch + 1);
+        self.released_end = RoundPosition::start_of(epoch + 1);
         self.discard.take_if(|discard| discard.last_epoch <= epoch);
         self.log.remove_before(self.released_end)
     }
@@ -68,8 +68,8 @@ impl Retention {
     /// that reconnect, and so is everything from the `unsent` positions on.
     pub fn reclaim_space(
         &mut self,
-        position: Position,
-        unsent: impl Iterator<Item = Position>,
+        position: RoundPosition,
+        unsent: impl Iterator<Item = RoundPosition>,
         is_disk_needed: bool,
     ) -> io::Result<()> {
         let is_disk_short = !self.log.spill_excess()? || is_disk_needed;
@@ -93,12 +93,12 @@ impl Retention {
             });
         }
         if let Some(discard) = &mut self.discard {
-            let consumed_end = Position {
+            let consumed_end = RoundPosition {
                 round: position.round.saturating_sub(1),
                 ..position
             };
-            let limit = consumed_end.min(Position::start_of(discard.last_epoch + 1));
-            let end = unsent.fold(limit, Position::min);
+            let limit = consumed_end.min(RoundPosition::start_of(discard.last_epoch + 1));
+            let end = unsent.fold(limit, RoundPosition::min);
             if end > discard.end {
                 discard.end = end;
                 self.log.remove_before(end)?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use gyre_checkpoint::StoreClient;
 use gyre_dataflow::{Epoch, Job, QueryError, Worker, WorkerConfig};
 use gyre_service::checkpoint::{RunInfo, StoreEvent};
-use gyre_service::control::{ClusterView, ControlMessage, Role, WorkerReport};
+use gyre_service::control::{ClusterView, ControlMessage, DeploymentRole, WorkerReport};
 use gyre_service::execution::{WorkerMessage, WorkerReply};
 use gyre_service::input::LogMessage;
 use gyre_service::memory::{MemoryGuard, MemoryLimit};
@@ -113,7 +113,9 @@ impl WorkerService {
         failure: JobFailure,
         outbox: &mut Outbox,
     ) -> Result<(), Fatal> {
-        if self.context.settings.stop_on_job_failure && self.view.get_role() == Role::Active {
+        if self.context.settings.stop_on_job_failure
+            && self.view.get_role() == DeploymentRole::Active
+        {
             return Err(Fatal::new(failure.message));
         }
         tracing::error!(worker = self.index, "{}", failure.message);

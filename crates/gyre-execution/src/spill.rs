@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use gyre_service::WorkerId;
-use gyre_service::execution::Position;
+use gyre_service::execution::RoundPosition;
 use gyre_storage::frame::{append_frame, split_frame};
 use gyre_storage::{File, FileSystem, corruption_error};
 
@@ -45,7 +45,7 @@ struct Segment {
     file: Box<dyn File>,
     length: u64,
     /// The highest position of any payload in the segment.
-    last_position: Position,
+    last_position: RoundPosition,
 }
 
 /// The spill files of one worker instance. They are removed when it is dropped.
@@ -90,7 +90,7 @@ impl SpillFiles {
     /// the locations of those that it wrote.
     pub fn write_payloads<'a>(
         &mut self,
-        payloads: impl Iterator<Item = (Position, &'a Bytes)>,
+        payloads: impl Iterator<Item = (RoundPosition, &'a Bytes)>,
     ) -> io::Result<Vec<SpillLocation>> {
         self.file_system.check_free_space(self.reserved_bytes)?;
         if self
@@ -108,7 +108,7 @@ impl SpillFiles {
                 Segment {
                     file,
                     length: 0,
-                    last_position: Position::start_of(0),
+                    last_position: RoundPosition::start_of(0),
                 },
             );
             self.next_segment += 1;
@@ -157,7 +157,7 @@ impl SpillFiles {
     }
 
     /// Removes the segments that hold only payloads before `position`.
-    pub fn remove_before(&mut self, position: Position) -> io::Result<()> {
+    pub fn remove_before(&mut self, position: RoundPosition) -> io::Result<()> {
         let is_removed = |_: &u32, segment: &mut Segment| segment.last_position < position;
         for (index, segment) in Vec::from_iter(self.segments.extract_if(.., is_removed)) {
             self.file_system.remove_file(&self.build_path(index))?;
@@ -181,6 +181,6 @@ impl SpillFiles {
 impl Drop for SpillFiles {
     fn drop(&mut self) {
         // Files that cannot be removed now are removed when the worker next starts on this node.
-        let _ = self.remove_before(Position::start_of(u64::MAX));
+        let _ = self.remove_before(RoundPosition::start_of(u64::MAX));
     }
 }

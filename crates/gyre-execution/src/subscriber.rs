@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::{Bytes, BytesMut};
-use gyre_service::execution::{ExchangeMessage, Fragment, Position};
+use gyre_service::execution::{ExchangeMessage, Fragment, RoundPosition};
 use gyre_service::{Address, NodeId, Outbox};
 
 use super::publisher::InstanceId;
@@ -13,7 +13,7 @@ use super::replay_check::ReceivedDigests;
 #[derive(Default)]
 struct Source {
     /// The position in the last `Subscribe`, or `None` if one has to be sent.
-    subscribed_position: Option<Position>,
+    subscribed_position: Option<RoundPosition>,
     needs_credit: bool,
     /// Whether the sender's other instance should provide the large batches.
     is_secondary: bool,
@@ -29,7 +29,7 @@ pub struct Subscriber {
     /// The fragments so far of each sender's incomplete batch.
     ///
     /// A former source keeps sending, and repeats nothing if it becomes a source again.
-    partial_batches: BTreeMap<InstanceId, (Position, BytesMut)>,
+    partial_batches: BTreeMap<InstanceId, (RoundPosition, BytesMut)>,
 }
 
 impl Subscriber {
@@ -124,7 +124,7 @@ impl Subscriber {
     /// Sends the subscriptions and credit that are due, given the position for each sender.
     pub fn send_subscriptions(
         &mut self,
-        get_position: impl Fn(usize) -> Position,
+        get_position: impl Fn(usize) -> RoundPosition,
         received: &ReceivedDigests,
         outbox: &mut Outbox,
     ) {
@@ -167,7 +167,7 @@ mod tests {
         let (former_source, source) = ((1, NodeId(1)), (1, NodeId(2)));
         let receive_fragment = |subscriber: &mut Subscriber, epoch, offset| {
             let fragment = Fragment {
-                position: Position::start_of(epoch),
+                position: RoundPosition::start_of(epoch),
                 hop: 0,
                 offset,
                 is_last: offset == 1,

@@ -9,7 +9,7 @@ use gyre_service::input::{InputDelivery, LogError, SavedBatch, SnapshotPartDecod
 ///
 /// It keeps one blocking read outstanding at the partition's leader, which answers as soon as the
 /// next seal commits. A read names its position, so any leader can continue it.
-pub(super) struct Feed {
+pub(super) struct PartitionFeed {
     subscription_id: u64,
     /// `None` if the worker needs only the seals.
     partition: Option<usize>,
@@ -24,7 +24,7 @@ pub(super) struct Feed {
     snapshot: Option<(InputSnapshot, SnapshotPartDecoder)>,
 }
 
-impl Feed {
+impl PartitionFeed {
     pub fn new(
         subscription_id: u64,
         partition: Option<usize>,

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_log::partition::Environment;
+use gyre_log::partition::PartitionEnvironment;
 use gyre_service::control::ClusterView;
 use gyre_service::input::{
     ClientKey, LogError, LogReply, LogRequest, LogResponse, PeerBody, PeerQueue, REQUEST_TIMEOUT,
@@ -56,7 +56,7 @@ impl Reservations {
         &mut self,
         key: ClientKey,
         request: LogRequest,
-        environment: &Environment,
+        environment: &PartitionEnvironment,
         view: &ClusterView,
         peers: &mut PeerQueue,
     ) -> Option<LogRequest> {
@@ -84,7 +84,7 @@ impl Reservations {
         &mut self,
         from: NodeId,
         ReservationMessage { key, step }: ReservationMessage,
-        environment: &Environment,
+        environment: &PartitionEnvironment,
         peers: &mut PeerQueue,
     ) -> Option<(ClientKey, Result<LogRequest, LogError>)> {
         match step {
@@ -109,7 +109,12 @@ impl Reservations {
         None
     }
 
-    fn try_grant(&mut self, key: ClientKey, byte_count: u64, environment: &Environment) -> bool {
+    fn try_grant(
+        &mut self,
+        key: ClientKey,
+        byte_count: u64,
+        environment: &PartitionEnvironment,
+    ) -> bool {
         let now = Instant::from_origin(environment.now);
         self.grants.retain(|_, (_, expiry)| match *expiry {
             Expiry::Timeout(deadline) => now < deadline,

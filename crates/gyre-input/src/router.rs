@@ -27,7 +27,7 @@ const SEARCH_INTERVAL: Duration = Duration::from_millis(6);
 pub(super) type PartitionResult = Result<PartitionResponse, LogError>;
 
 /// `Owner` tells the caller what a result belongs to.
-pub(super) struct Router<Owner> {
+pub(super) struct PartitionRouter<Owner> {
     node: NodeId,
     session: u64,
     next_request_number: u64,
@@ -62,7 +62,7 @@ struct PendingRequest<Owner> {
     was_sent: bool,
 }
 
-impl<Owner> Router<Owner> {
+impl<Owner> PartitionRouter<Owner> {
     /// `session` must differ for each run of the process.
     pub fn new(node: NodeId, session: u64) -> Self {
         Self {
@@ -299,7 +299,7 @@ mod tests {
     #[test]
     fn searches_for_all_partitions_are_paced_and_precede_their_retries() {
         let view = build_initial_view(&build_cluster(648, 352, 648));
-        let (mut router, mut peers) = (Router::new(NodeId(700), 0), PeerQueue::new());
+        let (mut router, mut peers) = (PartitionRouter::new(NodeId(700), 0), PeerQueue::new());
         let (mut now, deadline) = (Instant::ZERO, Instant::ZERO + REQUEST_TIMEOUT);
         for partition in 0..648 {
             let request = (partition, PartitionRequest::GetOpenEpoch);

@@ -31,16 +31,16 @@ const MAX_IDLE_INTERVAL: Duration = Duration::from_millis(400);
 /// count differs between nodes, so that under steady input a few reports suppress all others.
 const REPORT_EPOCH_COUNT: u64 = 20;
 /// The sealed, incomplete input of partition 0, and the input of its open epoch, from which the
-/// input counts as a flood. An epoch of the standard load has about 30 KiB.
-const MIN_FLOOD_BACKLOG_BYTES: u64 = 1 << 20;
-const MIN_FLOOD_EPOCH_BYTES: u64 = 1 << 18;
+/// input counts as an overload. An epoch of the standard load has about 30 KiB.
+const MIN_OVERLOAD_BACKLOG_BYTES: u64 = 1 << 20;
+const MIN_OVERLOAD_EPOCH_BYTES: u64 = 1 << 18;
 
 /// Returns whether large epochs arrive faster than they complete. Such an epoch costs a large part
 /// of a recomputation whatever its size, so a few larger ones finish sooner than many.
-fn is_flooded(state: &PartitionState, first_incomplete_epoch: Epoch) -> bool {
+fn is_overloaded(state: &PartitionState, first_incomplete_epoch: Epoch) -> bool {
     let open_bytes = state.count_bytes_from(state.open_epoch());
-    open_bytes >= MIN_FLOOD_EPOCH_BYTES
-        && state.count_bytes_from(first_incomplete_epoch) >= open_bytes + MIN_FLOOD_BACKLOG_BYTES
+    open_bytes >= MIN_OVERLOAD_EPOCH_BYTES
+        && state.count_bytes_from(first_incomplete_epoch) >= open_bytes + MIN_OVERLOAD_BACKLOG_BYTES
 }
 
 pub(super) struct Sealer {
@@ -198,7 +198,7 @@ impl Sealer {
         if now >= seal_at + self.idle_delay
             && open_epoch < end_epoch
             && open_epoch < committed_open_epoch + MAX_UNCOMMITTED_SEALS
-            && !committed_state.is_some_and(|state| is_flooded(state, first_incomplete_epoch))
+            && !committed_state.is_some_and(|state| is_overloaded(state, first_incomplete_epoch))
         {
             self.record_sealed_epoch(Some(end_epoch - 1));
             let seal_at = seal_at + self.interval * (due_count - 1) as u32;

@@ -14,7 +14,7 @@ use gyre_service::control::{
 };
 use gyre_service::execution::WorkerMessage;
 use gyre_service::input::{
-    Attempt, ClientKey, LogError, LogMessage, LogRequest, PeerBody, PeerMessage, PeerQueue,
+    Attempt, ClientKey, LogError, LogMessage, LogPeerMessage, LogRequest, PeerBody, PeerQueue,
     REQUEST_TIMEOUT,
 };
 use gyre_service::{
@@ -23,10 +23,10 @@ use gyre_service::{
 
 use super::archive::{ArchiveReader, ArchiveWriter};
 use super::clients::{Action, Clients};
-use super::feed::Feed;
+use super::feed::PartitionFeed;
 use super::health::Health;
 use super::reservations::{Reservations, create_rejection};
-use super::router::{PartitionResult, Router};
+use super::router::{PartitionResult, PartitionRouter};
 use super::sealer::Sealer;
 use super::searches::PendingSearches;
 
@@ -52,11 +52,11 @@ pub struct LogService {
     view: Arc<ClusterView>,
     /// A ticket names the node that sent a request, and its attempt.
     partitions: Partitions<(NodeId, Attempt)>,
-    router: Router<Owner>,
+    router: PartitionRouter<Owner>,
     searches: PendingSearches,
     clients: Clients,
     reservations: Reservations,
-    feeds: BTreeMap<FeedKey, Feed>,
+    feeds: BTreeMap<FeedKey, PartitionFeed>,
     next_read_id: u64,
     sealer: Sealer,
     archive_reader: ArchiveReader<Owner>,
@@ -91,7 +91,7 @@ impl LogService {
         };
         Ok(Self {
             partitions: Partitions::new(groups, partitions_config),
-            router: Router::new(node, context.incarnation),
+            router: PartitionRouter::new(node, context.incarnation),
             searches: PendingSearches::default(),
             clients: Clients::new(node, &view, Arc::clone(&context.cluster)),
             reservations: Reservations::default(),
@@ -344,7 +344,7 @@ impl LogService {
                 continue;
             }
             let is_bulk = matches!(&body, PeerBody::Group(message) if message.is_bulk());
-            let message = LogMessage::Peer(PeerMessage {
+            let message = LogMessage::Peer(LogPeerMessage {
                 sealed_epoch: self.sealer.sealed_epoch(),
                 active_epoch: self.sealer.active_epoch(),
                 disk_shortage: self.disk_shortage,
@@ -438,7 +438,7 @@ impl Service for LogService {
                 self.feeds.retain(|key, _| key.worker != worker);
                 for partition in partitions.start.min(partitions.end - 1)..partitions.end {
                     let read_partition = partitions.contains(&partition).then_some(partition);
-                    let feed = Feed::new(
+                    let feed = PartitionFeed::new(
                         subscription_id,
                         read_partition,
                         from_epoch,

@@ -53,9 +53,9 @@
 
 mod codec;
 mod group;
+#[cfg(feature = "injected-bugs")]
+pub mod injected_bugs;
 pub mod partition;
-#[cfg(feature = "planted-bugs")]
-pub mod planted_bugs;
 mod storage;
 
 pub use group::{

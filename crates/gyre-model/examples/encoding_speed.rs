@@ -8,7 +8,7 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use gyre_model::{Batch, parse_json_lines};
+use gyre_model::{EventBatch, parse_json_lines};
 
 const REPETITIONS: usize = 51;
 
@@ -26,7 +26,7 @@ fn report_time<T>(step: &str, event_count: usize, run_step: impl Fn() -> T) {
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let body = std::fs::read(std::env::args().nth(1).ok_or("pass a JSON Lines file")?)?;
     let payload = parse_json_lines(&body)?.finish();
-    let batch = Batch::new(&payload)?;
+    let batch = EventBatch::new(&payload)?;
     let event_count = batch.event_count();
     let [json_bytes, encoded_bytes] =
         [body.len(), payload.len()].map(|length| length as f64 / event_count as f64);
@@ -38,7 +38,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         parse_json_lines(black_box(&body)).map(|writer| writer.finish())
     });
     report_time("validate binary", event_count, || {
-        Batch::validate(black_box(&payload))
+        EventBatch::validate(black_box(&payload))
     });
     report_time("iterate", event_count, || {
         let topics = batch.messages().flat_map(|message| message.topics);

@@ -23,7 +23,7 @@ pub mod text_format;
 
 pub use arithmetic::{dither, fnv1a_64, mix, normalize_rank, weight};
 pub use batch::{
-    BATCH_CONTENT_TYPE, Batch, BatchError, BatchWriter, GraphEvents, Message, Messages, Topics,
+    BATCH_CONTENT_TYPE, BatchError, BatchWriter, EventBatch, GraphEvents, Message, Messages, Topics,
 };
 pub use event::{
     AccountId, Epoch, Event, GraphEvent, MAX_BATCH_BYTES, MAX_TOPIC_BYTES, MAX_TOPICS_PER_MESSAGE,

@@ -1,6 +1,6 @@
 //! The JSON Lines parser and the batch encoding.
 
-use gyre_model::{Batch, BatchError, BatchWriter, Event, GraphEvent, parse_json_lines};
+use gyre_model::{BatchError, BatchWriter, Event, EventBatch, GraphEvent, parse_json_lines};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -45,7 +45,7 @@ fn encode_events(events: &[Event]) -> Vec<u8> {
 
 fn parse_events(body: &str) -> Vec<Event> {
     let payload = parse_json_lines(body.as_bytes()).unwrap().finish();
-    Batch::validate(&payload).unwrap().events().collect()
+    EventBatch::validate(&payload).unwrap().events().collect()
 }
 
 fn format_message(topics: &[String]) -> String {
@@ -58,7 +58,7 @@ proptest! {
         let body: String = events.iter().map(|event| serde_json::to_string(event).unwrap() + "\n").collect();
         let payload = parse_json_lines(body.as_bytes()).unwrap().finish();
         prop_assert_eq!(&payload, &encode_events(&events));
-        let decoded: Vec<_> = Batch::validate(&payload).unwrap().events().collect();
+        let decoded: Vec<_> = EventBatch::validate(&payload).unwrap().events().collect();
         let expected: Vec<_> = events.into_iter().map(remove_repeated_topics).collect();
         prop_assert_eq!(decoded, expected);
     }
@@ -72,7 +72,7 @@ proptest! {
         for (index, byte) in corruptions {
             *index.get_mut(&mut payload) = byte;
         }
-        if let Ok(batch) = Batch::validate(&payload) {
+        if let Ok(batch) = EventBatch::validate(&payload) {
             let decoded: Vec<_> = batch.events().collect();
             prop_assert_eq!(decoded.len(), batch.event_count());
             let normalized: Vec<_> = decoded.iter().cloned().map(remove_repeated_topics).collect();
@@ -84,7 +84,7 @@ proptest! {
     fn truncated_payload_is_rejected(events in vec(generate_event(), 0..10)) {
         let payload = encode_events(&events);
         for length in 0..payload.len() {
-            prop_assert!(Batch::validate(&payload[..length]).is_err());
+            prop_assert!(EventBatch::validate(&payload[..length]).is_err());
         }
     }
 
@@ -98,7 +98,7 @@ proptest! {
             *index.get_mut(&mut line) = byte;
         }
         if let Ok(writer) = parse_json_lines(&line) {
-            prop_assert!(Batch::validate(&writer.finish()).is_ok());
+            prop_assert!(EventBatch::validate(&writer.finish()).is_ok());
         }
     }
 }
@@ -123,7 +123,7 @@ fn version_1_layout_is_stable() {
 
     payload[0] = 2;
     assert_eq!(
-        Batch::new(&payload).unwrap_err(),
+        EventBatch::new(&payload).unwrap_err(),
         BatchError::UnsupportedVersion(2)
     );
 }

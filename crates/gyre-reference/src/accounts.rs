@@ -11,14 +11,14 @@ const LOOKUP_GROUP_SIZE: usize = 256;
 #[derive(Clone)]
 pub(crate) struct Accounts {
     ids: Vec<AccountId>,
-    shards: [Shard; SHARD_COUNT],
+    shards: [AccountShard; SHARD_COUNT],
 }
 
 impl Accounts {
     pub fn new() -> Self {
         Self {
             ids: Vec::new(),
-            shards: std::array::from_fn(|_| Shard::new(2)),
+            shards: std::array::from_fn(|_| AccountShard::new(2)),
         }
     }
 
@@ -98,13 +98,13 @@ impl Slot {
 /// A hash table with linear probing. Unlike in `HashMap`, a lookup usually reads one cache line,
 /// whose address is known beforehand.
 #[derive(Clone)]
-struct Shard {
+struct AccountShard {
     /// The length is a power of two, and at least a quarter of the slots are empty.
     slots: Vec<Slot>,
     account_count: usize,
 }
 
-impl Shard {
+impl AccountShard {
     fn new(slot_count: usize) -> Self {
         Self {
             slots: vec![Slot::EMPTY; slot_count],

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 /// Identifies a node together with its data directory.
 ///
-/// Founders are numbered from 0. A node that joins, including a wiped one, gets an unused id.
+/// Initial members are numbered from 0. A node that joins, including a wiped one, gets an unused id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u32);
 

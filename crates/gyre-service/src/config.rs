@@ -60,7 +60,8 @@ pub struct ClusterConfig {
     /// The job's name and the settings that determine its results.
     pub job_identity: Vec<(String, String)>,
     /// The initial members, in order of id from 0. They determine the first view.
-    pub founders: Vec<NodeDescriptor>,
+    #[serde(rename = "founders")]
+    pub initial_members: Vec<NodeDescriptor>,
 }
 
 fn get_default_copy_count() -> usize {
@@ -72,23 +73,26 @@ impl ClusterConfig {
     ///
     /// # Panics
     ///
-    /// Panics unless there is a founder and a worker, and the founders' ids count from 0.
+    /// Panics unless there is an initial member and a worker, and the initial members' ids count from 0.
     pub fn generate(
-        founders: Vec<NodeDescriptor>,
+        initial_members: Vec<NodeDescriptor>,
         worker_count: usize,
         job_identity: Vec<(String, String)>,
     ) -> Self {
         assert!(
-            !founders.is_empty() && worker_count > 0,
+            !initial_members.is_empty() && worker_count > 0,
             "a cluster needs a node and a worker"
         );
-        for (index, founder) in founders.iter().enumerate() {
+        for (index, initial_member) in initial_members.iter().enumerate() {
             assert_eq!(
-                founder.id.0 as usize, index,
-                "founder ids must count from 0"
+                initial_member.id.0 as usize, index,
+                "initial member ids must count from 0"
             );
         }
-        let active_count = founders.iter().filter(|founder| !founder.is_spare).count();
+        let active_count = initial_members
+            .iter()
+            .filter(|initial_member| !initial_member.is_spare)
+            .count();
         let grid = if worker_count.is_multiple_of(active_count) {
             Grid::for_nodes(active_count, worker_count / active_count)
         } else {
@@ -103,7 +107,7 @@ impl ClusterConfig {
             copy_count: 1,
             restored_partition_count: None,
             job_identity,
-            founders,
+            initial_members,
         }
     }
 
@@ -135,23 +139,26 @@ impl ClusterConfig {
             .unwrap_or(self.grid.worker_count())
     }
 
-    /// Returns the number of founders that start without workers.
+    /// Returns the number of initial members that start without workers.
     pub fn count_spares(&self) -> usize {
-        self.founders.iter().filter(|node| node.is_spare).count()
+        self.initial_members
+            .iter()
+            .filter(|node| node.is_spare)
+            .count()
     }
 
-    /// Returns whether the founders without workers are numerous enough to store the log, the
+    /// Returns whether the initial members without workers are numerous enough to store the log, the
     /// backup checkpoints and the metadata, so that the other nodes only compute.
     pub fn has_dedicated_roles(&self) -> bool {
         let spare_count = self.count_spares();
-        let base_node_count = (self.founders.len() - spare_count) * self.base_worker_count()
+        let base_node_count = (self.initial_members.len() - spare_count) * self.base_worker_count()
             / (self.worker_count() * self.copy_count);
         spare_count >= MIN_STORAGE_NODE_COUNT.max(base_node_count / 2)
     }
 
     /// Returns whether the nodes share one machine, because they use loopback addresses.
     pub fn is_on_one_machine(&self) -> bool {
-        let addresses = self.founders.iter().map(|node| &node.peer_address);
+        let addresses = self.initial_members.iter().map(|node| &node.peer_address);
         (addresses.filter_map(|address| address.parse::<SocketAddr>().ok()))
             .any(|address| address.ip().is_loopback())
     }

@@ -2,9 +2,9 @@
 
 use crate::{ClusterConfig, ClusterId, NodeDescriptor, NodeId};
 
-/// Returns a cluster whose last `spare_count` founders are spares.
+/// Returns a cluster whose last `spare_count` initial members are spares.
 pub fn build_cluster(active_count: u32, spare_count: u32, worker_count: usize) -> ClusterConfig {
-    let founders = (0..active_count + spare_count).map(|id| NodeDescriptor {
+    let initial_members = (0..active_count + spare_count).map(|id| NodeDescriptor {
         id: NodeId(id),
         peer_address: format!("host-{id}:7500"),
         http_address: format!("host-{id}:7400"),
@@ -19,6 +19,6 @@ pub fn build_cluster(active_count: u32, spare_count: u32, worker_count: usize) -
         seed: 1,
         grid: gyre_dataflow::Grid::for_worker_count(worker_count),
         job_identity: Vec::new(),
-        founders: founders.collect(),
+        initial_members: initial_members.collect(),
     }
 }

@@ -139,7 +139,7 @@ mod tests {
     ) -> Report {
         let scenario = Scenario {
             max_first_contact_delay: Duration::ZERO,
-            ..Scenario::for_rehearsal(seed, 6, 3)
+            ..Scenario::for_scale_test(seed, 6, 3)
         };
         let report = run_world(&scenario, async move |handle| {
             (0..6).for_each(|machine| handle.world().start_process(machine));

@@ -10,7 +10,7 @@ use gyre_service::input::list_seal_relays;
 use crate::faults::{list_pairs, mark_faulty, record_fault, set_blocked};
 use crate::handle::WorldHandle;
 use crate::operator::{get_status, wait_for_health, wait_until};
-use crate::rehearsal::{check_verdicts, run_with_clients};
+use crate::scale_test::{check_outcome, run_with_clients};
 use crate::world::Shutdown;
 use crate::{Report, Scenario, Violation, run_world, writers};
 
@@ -22,7 +22,7 @@ const SETTLING_DURATION: Duration = Duration::from_secs(8);
 
 /// The role of the node that fails, in a cluster with dedicated roles.
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
-pub enum Role {
+pub enum FailedRole {
     /// The leader of the metadata group.
     MetadataLeader,
     /// The metadata follower that relays reads.
@@ -56,7 +56,7 @@ pub enum Outage {
 /// Besides the usual promises, no other node may be marked down or slow.
 pub fn run_failovers(
     scenario: &Scenario,
-    failures: Vec<(Role, Outage)>,
+    failures: Vec<(FailedRole, Outage)>,
 ) -> (Report, Vec<Duration>) {
     let gaps = Rc::new(RefCell::new(Vec::new()));
     let shared_gaps = Rc::clone(&gaps);
@@ -79,7 +79,7 @@ pub fn run_failovers(
 
 async fn measure_failover(
     handle: &WorldHandle,
-    role: Role,
+    role: FailedRole,
     outage: Outage,
 ) -> Result<Duration, Violation> {
     handle.sleep(SETTLING_DURATION).await;
@@ -105,13 +105,13 @@ async fn measure_failover(
     handle.world().set_paused(machine, false);
     handle.world().start_process(machine);
     wait_for_health(handle).await?;
-    check_verdicts(handle)?;
+    check_outcome(handle)?;
     let mut gaps = std::mem::take(&mut handle.world().checker.longest_node_gaps);
     gaps.remove(&node);
     Ok(gaps.into_values().max().unwrap_or_default())
 }
 
-async fn find_node(handle: &WorldHandle, role: Role) -> Result<NodeId, Violation> {
+async fn find_node(handle: &WorldHandle, role: FailedRole) -> Result<NodeId, Violation> {
     let get_leader = async || Ok((get_status(handle).await).and_then(|it| it.metadata_leader));
     let leader = wait_until(handle, "a metadata leader", get_leader).await?;
     let view = handle.world().checker.view.clone();
@@ -119,15 +119,15 @@ async fn find_node(handle: &WorldHandle, role: Role) -> Result<NodeId, Violation
     let timer_node = view.partitions[0].preferred_leader;
     let find_other = |nodes: &[NodeId], node| nodes.iter().copied().find(|&other| other != node);
     let node = match role {
-        Role::MetadataLeader => Some(leader),
-        Role::ReadRelay => find_other(&view.metadata_replicas, leader),
-        Role::SealTimer => Some(timer_node),
-        Role::LogLeader => Some(view.partitions[view.partitions.len() / 2].preferred_leader),
-        Role::SealRelay => {
+        FailedRole::MetadataLeader => Some(leader),
+        FailedRole::ReadRelay => find_other(&view.metadata_replicas, leader),
+        FailedRole::SealTimer => Some(timer_node),
+        FailedRole::LogLeader => Some(view.partitions[view.partitions.len() / 2].preferred_leader),
+        FailedRole::SealRelay => {
             let relays = list_seal_relays(&view, timer_node);
             relays.get(relays.len() / 2).copied()
         }
-        Role::InnerNode => find_other(&view.partitions[0].replicas, timer_node),
+        FailedRole::InnerNode => find_other(&view.partitions[0].replicas, timer_node),
     };
     Ok(node.expect("the cluster has at least three nodes"))
 }

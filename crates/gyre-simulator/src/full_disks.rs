@@ -38,7 +38,7 @@ fn second_full_disk_does_not_stall_a_small_cluster() {
     for (node_count, machines, frees_previous) in
         [(3, [0, 1], true), (4, [1, 2], false), (5, [3, 0], false)]
     {
-        let scenario = Scenario::for_rehearsal(1, node_count, node_count);
+        let scenario = Scenario::for_scale_test(1, node_count, node_count);
         let report = run_world(&scenario, async move |handle| {
             (0..node_count).for_each(|machine| handle.world().start_process(machine));
             let workload = async {

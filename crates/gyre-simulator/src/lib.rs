@@ -21,7 +21,7 @@ mod full_disks;
 mod handle;
 mod operator;
 mod readers;
-mod rehearsal;
+mod scale_test;
 mod scenario;
 mod schedule;
 mod settings;
@@ -41,10 +41,10 @@ use futures::future::{Either, select, select_all};
 use futures::task::LocalSpawnExt;
 use gyre_dataflow::Epoch;
 
-pub use crate::failovers::{Outage, Role, run_failovers};
+pub use crate::failovers::{FailedRole, Outage, run_failovers};
 use crate::handle::WorldHandle;
 use crate::operator::wait_until;
-pub use crate::rehearsal::{Phase, run_rehearsal};
+pub use crate::scale_test::{TrafficPhase, run_scale_test};
 pub use crate::scenario::{Profile, Scenario};
 use crate::world::World;
 

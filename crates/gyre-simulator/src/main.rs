@@ -8,7 +8,7 @@ use std::thread::available_parallelism;
 
 use clap::{Parser, ValueEnum};
 use gyre_simulator::{
-    Outage, Profile, Report, Role, Scenario, run_failovers, run_rehearsal, run_simulations,
+    FailedRole, Outage, Profile, Report, Scenario, run_failovers, run_scale_test, run_simulations,
 };
 
 use tracing_subscriber::EnvFilter;
@@ -40,15 +40,15 @@ struct Arguments {
     /// Prints the gaps in completions for each kind of single fault.
     #[arg(long)]
     gaps: bool,
-    /// Rehearses one cluster of this many nodes instead, and prints its traffic.
+    /// Simulates one cluster of this many nodes instead, and prints its traffic.
     #[arg(long, value_name = "NODES", requires = "workers", value_parser = clap::value_parser!(u16).range(5..))]
-    rehearse: Option<u16>,
-    /// The nodes of the rehearsal that run a worker.
-    #[arg(long, requires = "rehearse")]
+    scale_test: Option<u16>,
+    /// The nodes of the scale test that run a worker.
+    #[arg(long, requires = "scale_test")]
     workers: Option<NonZero<usize>>,
-    /// Rehearses every kind of outage of the node with this role instead, and prints the gaps.
-    #[arg(long, value_name = "ROLE", requires = "rehearse")]
-    fail: Option<Role>,
+    /// Simulates every kind of outage of the node with this role instead, and prints the gaps.
+    #[arg(long, value_name = "ROLE", requires = "scale_test")]
+    fail: Option<FailedRole>,
 }
 
 fn main() -> ExitCode {
@@ -59,8 +59,8 @@ fn main() -> ExitCode {
         .without_time()
         .with_ansi(false)
         .init();
-    if let (Some(node_count), Some(worker_count)) = (arguments.rehearse, arguments.workers) {
-        return rehearse_cluster(
+    if let (Some(node_count), Some(worker_count)) = (arguments.scale_test, arguments.workers) {
+        return test_large_cluster(
             arguments.seed,
             node_count.into(),
             worker_count.get(),
@@ -125,20 +125,20 @@ fn main() -> ExitCode {
     }
 }
 
-fn rehearse_cluster(
+fn test_large_cluster(
     seed: u64,
     node_count: usize,
     worker_count: usize,
-    failed_role: Option<Role>,
+    failed_role: Option<FailedRole>,
 ) -> ExitCode {
     if worker_count > node_count {
         eprintln!("--workers must be at most the {node_count} nodes, got {worker_count}");
         return ExitCode::FAILURE;
     }
-    let scenario = Scenario::for_rehearsal(seed, node_count, worker_count);
+    let scenario = Scenario::for_scale_test(seed, node_count, worker_count);
     let report = match failed_role {
         Some(role) => print_failovers(&scenario, role),
-        None => print_rehearsal(&scenario),
+        None => print_scale_test(&scenario),
     };
     println!("{report}");
     match report.violation {
@@ -147,8 +147,8 @@ fn rehearse_cluster(
     }
 }
 
-fn print_rehearsal(scenario: &Scenario) -> Report {
-    let (report, phases) = run_rehearsal(scenario);
+fn print_scale_test(scenario: &Scenario) -> Report {
+    let (report, phases) = run_scale_test(scenario);
     for phase in phases {
         print!("{phase}");
     }
@@ -161,7 +161,7 @@ fn print_rehearsal(scenario: &Scenario) -> Report {
     report
 }
 
-fn print_failovers(scenario: &Scenario, role: Role) -> Report {
+fn print_failovers(scenario: &Scenario, role: FailedRole) -> Report {
     let outages = Outage::value_variants();
     let failures = outages.iter().map(|&outage| (role, outage)).collect();
     let (report, gaps) = run_failovers(scenario, failures);

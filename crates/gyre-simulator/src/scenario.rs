@@ -37,9 +37,9 @@ pub struct Scenario {
     pub profile: Profile,
     /// The number of faults, or of bursts of overlapping faults.
     pub fault_count: usize,
-    /// The number of founders, spares included.
+    /// The number of initial members, spares included.
     pub node_count: usize,
-    /// The number of founders that start without workers.
+    /// The number of initial members that start without workers.
     pub spare_count: usize,
     /// The worker groups.
     pub layout: WorkerLayout,
@@ -177,7 +177,7 @@ impl Scenario {
 
     /// Returns a cluster with default settings in which `worker_count` of `node_count` nodes run
     /// one worker each. Its graph is small and rank has few iterations, so that epochs are cheap.
-    pub fn for_rehearsal(seed: u64, node_count: usize, worker_count: usize) -> Self {
+    pub fn for_scale_test(seed: u64, node_count: usize, worker_count: usize) -> Self {
         let mut job = JobSettings::default();
         job.rank.iterations = 2;
         Self {

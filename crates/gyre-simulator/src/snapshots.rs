@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 
 use gyre_dataflow::Epoch;
-use gyre_model::{Batch, BatchWriter, GraphEvent};
+use gyre_model::{BatchWriter, EventBatch, GraphEvent};
 use gyre_service::control::{AdminCommand, InputSnapshot};
 use gyre_service::input::{AppendRequest, LogRequest, LogResponse, encode_snapshot_part};
 
@@ -71,7 +71,7 @@ fn fold_input(handle: &WorldHandle, next_epoch: Epoch) -> Vec<GraphEvent> {
         let partitions = 0..world.scenario.layout.base_worker_count();
         let batches = partitions.flat_map(|index| world.checker.input.get_epoch(index, epoch));
         for batch in batches.flatten() {
-            let batch = Batch::new(&batch.payload).expect("a client encoded the payload");
+            let batch = EventBatch::new(&batch.payload).expect("a client encoded the payload");
             for event in batch.graph_events() {
                 match event {
                     GraphEvent::Follow { source, target } => {

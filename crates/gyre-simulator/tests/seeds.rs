@@ -1,7 +1,7 @@
 //! A fixed set of seeds that is quick enough for every commit.
 
 use gyre_simulator::{
-    Outage, Role, Scenario, run_failovers, run_rehearsal, run_simulation, run_simulations,
+    FailedRole, Outage, Scenario, run_failovers, run_scale_test, run_simulation, run_simulations,
 };
 
 #[test]
@@ -32,7 +32,7 @@ fn seed_determines_the_whole_run() {
 
 #[test]
 fn staggered_start_and_slow_first_contacts_cause_no_failover() {
-    let (report, phases) = run_rehearsal(&Scenario::for_rehearsal(1, 60, 6));
+    let (report, phases) = run_scale_test(&Scenario::for_scale_test(1, 60, 6));
     assert!(report.violation.is_none(), "{report}");
     assert_eq!((phases.len(), report.faults.len()), (5, 2));
     let message_rate = phases[2].get_max_message_rate("control");
@@ -42,11 +42,11 @@ fn staggered_start_and_slow_first_contacts_cause_no_failover() {
 #[test]
 fn silent_failure_of_a_leader_or_relay_interrupts_announcements_only_briefly() {
     let failures = [
-        (Role::InnerNode, Outage::Freeze),
-        (Role::MetadataLeader, Outage::Freeze),
-        (Role::SealTimer, Outage::InboundPartition),
+        (FailedRole::InnerNode, Outage::Freeze),
+        (FailedRole::MetadataLeader, Outage::Freeze),
+        (FailedRole::SealTimer, Outage::InboundPartition),
     ];
-    let (report, gaps) = run_failovers(&Scenario::for_rehearsal(1, 32, 2), failures.into());
+    let (report, gaps) = run_failovers(&Scenario::for_scale_test(1, 32, 2), failures.into());
     assert!(report.violation.is_none(), "{report}");
     assert!(
         gaps.len() == 3 && gaps.iter().all(|gap| gap.as_millis() <= 600),

@@ -19,7 +19,7 @@ const STATE_FORMAT_VERSION: u32 = 6;
 
 /// The job that keeps communities, rank and trending topics exact for every epoch.
 ///
-/// Its input payloads are [`gyre_model::Batch`]es, its output is one encoded
+/// Its input payloads are [`gyre_model::EventBatch`]es, its output is one encoded
 /// [`gyre_model::SummaryContent`] per epoch, and a [`Reader`](crate::Reader) queries it.
 #[derive(Clone, Debug)]
 pub struct SocialJob {

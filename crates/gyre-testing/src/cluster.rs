@@ -160,14 +160,14 @@ impl Cluster {
         sum.unwrap_or_else(|| panic!("no node has the metric {name}"))
     }
 
-    /// Returns the process id of founder `index`.
+    /// Returns the process id of initial member `index`.
     pub fn get_pid(&self, index: usize) -> u32 {
         wait_for("a pid", || {
             self.get_api(index).get("/v1/status").expect_json()["nodes"][index]["pid"].as_u64()
         }) as u32
     }
 
-    /// Kills the process of founder `index` with SIGKILL.
+    /// Kills the process of initial member `index` with SIGKILL.
     pub fn kill_node(&self, index: usize) {
         send_signal(self.get_pid(index), libc::SIGKILL);
     }

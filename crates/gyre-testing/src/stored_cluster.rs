@@ -97,7 +97,7 @@ impl StoredCluster {
         cluster
     }
 
-    /// Rewrites the founders' addresses. The metadata keeps the old ones, but only to report them.
+    /// Rewrites the initial members' addresses. The metadata keeps the old ones, but only to report them.
     fn replace_ports(&self, first_port: u64) {
         let state_path = self.path().join("data/up.json");
         let mut state: Value = read_json(&state_path);
@@ -113,8 +113,8 @@ impl StoredCluster {
             let path = self.path().join(format!("data/node-{index}/node.json"));
             let mut config: Value = read_json(&path);
             replace_addresses(&mut config["node"]);
-            let founders = config["cluster"]["founders"].as_array_mut().unwrap();
-            founders.iter_mut().for_each(replace_addresses);
+            let initial_members = config["cluster"]["founders"].as_array_mut().unwrap();
+            initial_members.iter_mut().for_each(replace_addresses);
             write_json(&path, &config);
         }
     }

@@ -45,7 +45,7 @@ pub enum Priority {
 
 /// A violation of the wire format, after which the connection is closed.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum FrameError {
+pub enum WireError {
     #[error("the stream does not start with the Gyre preamble; check the port and the TLS setup")]
     Magic,
     #[error("the peer has wire version {0}, but this node has {WIRE_VERSION}")]
@@ -58,8 +58,8 @@ pub enum FrameError {
     RecordTooLarge { length: usize, limit: usize },
 }
 
-impl From<FrameError> for std::io::Error {
-    fn from(error: FrameError) -> Self {
+impl From<WireError> for std::io::Error {
+    fn from(error: WireError) -> Self {
         Self::new(std::io::ErrorKind::InvalidData, error)
     }
 }
@@ -75,12 +75,12 @@ impl RecordBuffer {
     ///
     /// # Errors
     ///
-    /// Returns [`FrameError::RecordTooLarge`], and appends nothing, above [`MAX_RECORD_BYTES`].
+    /// Returns [`WireError::RecordTooLarge`], and appends nothing, above [`MAX_RECORD_BYTES`].
     pub fn push_record(
         &mut self,
         priority: Priority,
         write_body: impl FnOnce(&mut BytesMut),
-    ) -> Result<usize, FrameError> {
+    ) -> Result<usize, WireError> {
         let stream = &mut self.streams[priority as usize];
         let start = stream.len();
         stream.put_u32_le(0);
@@ -89,7 +89,7 @@ impl RecordBuffer {
         if length > MAX_RECORD_BYTES {
             stream.truncate(start);
             let limit = MAX_RECORD_BYTES;
-            return Err(FrameError::RecordTooLarge { length, limit });
+            return Err(WireError::RecordTooLarge { length, limit });
         }
         stream[start..start + LENGTH_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
         Ok(LENGTH_BYTES + length)
@@ -191,7 +191,7 @@ impl FrameDecoder {
     }
 
     /// Returns the next record, or `None` if more input is needed.
-    pub fn next_record(&mut self) -> Result<Option<BytesMut>, FrameError> {
+    pub fn next_record(&mut self) -> Result<Option<BytesMut>, WireError> {
         if !self.read_preamble()? {
             return Ok(None);
         }
@@ -207,34 +207,34 @@ impl FrameDecoder {
         }
     }
 
-    fn read_preamble(&mut self) -> Result<bool, FrameError> {
+    fn read_preamble(&mut self) -> Result<bool, WireError> {
         if !self.has_preamble && self.input.len() >= PREAMBLE_BYTES {
             if self.input.split_to(MAGIC.len()) != MAGIC[..] {
-                return Err(FrameError::Magic);
+                return Err(WireError::Magic);
             }
             match self.input.get_u32_le() {
                 WIRE_VERSION => self.has_preamble = true,
-                version => return Err(FrameError::Version(version)),
+                version => return Err(WireError::Version(version)),
             }
         }
         Ok(self.has_preamble)
     }
 
     /// Moves one frame's payload to its stream, and returns whether a whole frame had arrived.
-    fn read_frame(&mut self) -> Result<bool, FrameError> {
+    fn read_frame(&mut self) -> Result<bool, WireError> {
         let Some(mut header) = self.input.get(..HEADER_BYTES) else {
             return Ok(false);
         };
         let (descriptor, checksum) = (header.get_u32_le(), header.get_u32_le());
         let (priority, length) = ((descriptor >> 24) as usize, descriptor as usize & 0xFF_FFFF);
         if priority >= PRIORITY_COUNT || !(1..=MAX_FRAME_BYTES).contains(&length) {
-            return Err(FrameError::Header(descriptor));
+            return Err(WireError::Header(descriptor));
         }
         let Some(payload) = self.input.get(HEADER_BYTES..HEADER_BYTES + length) else {
             return Ok(false);
         };
         if compute_checksum(descriptor, payload) != checksum {
-            return Err(FrameError::Checksum);
+            return Err(WireError::Checksum);
         }
         self.streams[priority].extend_from_slice(payload);
         self.input.advance(HEADER_BYTES + length);
@@ -242,14 +242,14 @@ impl FrameDecoder {
     }
 }
 
-fn split_record(stream: &mut BytesMut, limit: usize) -> Result<Option<BytesMut>, FrameError> {
+fn split_record(stream: &mut BytesMut, limit: usize) -> Result<Option<BytesMut>, WireError> {
     let Some(mut prefix) = stream.get(..LENGTH_BYTES) else {
         release_if_idle(stream);
         return Ok(None);
     };
     let length = prefix.get_u32_le() as usize;
     if length > limit {
-        return Err(FrameError::RecordTooLarge { length, limit });
+        return Err(WireError::RecordTooLarge { length, limit });
     }
     if stream.len() < LENGTH_BYTES + length {
         return Ok(None);
@@ -301,7 +301,7 @@ mod tests {
         wire
     }
 
-    fn decode_in_chunks(wire: &[u8], chunk_bytes: usize) -> (Vec<Vec<u8>>, Option<FrameError>) {
+    fn decode_in_chunks(wire: &[u8], chunk_bytes: usize) -> (Vec<Vec<u8>>, Option<WireError>) {
         let mut decoder = FrameDecoder::new(MAX_RECORD_BYTES);
         let mut records = Vec::new();
         for chunk in wire.chunks(chunk_bytes) {
@@ -344,11 +344,11 @@ mod tests {
     fn decoder_rejects_other_protocol_and_version() {
         assert_eq!(
             decode_in_chunks(b"GET / HTTP/1.1\r\n", 3).1,
-            Some(FrameError::Magic)
+            Some(WireError::Magic)
         );
         assert_eq!(
             decode_in_chunks(b"GYRE\x09\0\0\0", 3).1,
-            Some(FrameError::Version(9))
+            Some(WireError::Version(9))
         );
     }
 
@@ -358,7 +358,7 @@ mod tests {
         let (length, limit) = (u32::MAX as usize, MAX_RECORD_BYTES);
         assert_eq!(
             decode_in_chunks(&wire, 1).1,
-            Some(FrameError::RecordTooLarge { length, limit })
+            Some(WireError::RecordTooLarge { length, limit })
         );
     }
 

@@ -30,13 +30,13 @@ pub use self::credentials::{
 pub use self::descriptors::DescriptorShares;
 pub use self::frame::Priority;
 use self::frame::RecordBuffer;
-use self::link::Link;
+use self::link::PeerLink;
 pub use self::packet::Packet;
 pub use self::reactor::resolve_address;
 use gyre_service::metrics::{Metric, Registry};
 use gyre_service::{ClusterConfig, Fatal, Lane, NodeId, ServiceId};
 
-use self::reactor::{Command, CommandSender, Reactor};
+use self::reactor::{CommandSender, Reactor, ReactorCommand};
 
 /// The name of the thread that connects, reads and finishes writes.
 pub const NETWORK_THREAD_NAME: &str = "network";
@@ -72,7 +72,7 @@ pub struct TransportConfig {
 
 /// The sending side of a node's connections.
 pub struct Transport {
-    links: RwLock<HashMap<NodeId, Arc<Mutex<Link>>>>,
+    links: RwLock<HashMap<NodeId, Arc<Mutex<PeerLink>>>>,
     peer_addresses: RwLock<HashMap<NodeId, String>>,
     commands: CommandSender,
     traffic: [TrafficMetrics; TRAFFIC_CLASSES.len()],
@@ -82,12 +82,12 @@ pub struct Transport {
 pub struct NetworkThread(Reactor);
 
 impl Transport {
-    /// Creates both sides. The founders' addresses are known from the start.
+    /// Creates both sides. The initial members' addresses are known from the start.
     pub fn new(config: TransportConfig) -> io::Result<(Arc<Self>, NetworkThread)> {
         let poll = mio::Poll::new()?;
         let (commands, command_receiver) = CommandSender::new(&poll)?;
-        let founders = config.cluster.founders.iter();
-        let peer_addresses = founders.map(|node| (node.id, node.peer_address.clone()));
+        let initial_members = config.cluster.initial_members.iter();
+        let peer_addresses = initial_members.map(|node| (node.id, node.peer_address.clone()));
         let transport = Arc::new(Self {
             links: RwLock::default(),
             peer_addresses: RwLock::new(peer_addresses.collect()),
@@ -108,18 +108,18 @@ impl Transport {
 
     /// Closes all connections and ends the network thread.
     pub fn stop(&self) {
-        self.commands.send(Command::Stop);
+        self.commands.send(ReactorCommand::Stop);
     }
 
     /// Writes the records that are queued for `peer`, without blocking.
     pub fn write_queue(&self, peer: NodeId) {
         let request = self.get_link(peer).lock().send();
         if let Some(request) = request {
-            self.commands.send(Command::Link(peer, request));
+            self.commands.send(ReactorCommand::Link(peer, request));
         }
     }
 
-    fn get_link(&self, peer: NodeId) -> Arc<Mutex<Link>> {
+    fn get_link(&self, peer: NodeId) -> Arc<Mutex<PeerLink>> {
         if let Some(link) = self.links.read().get(&peer) {
             return Arc::clone(link);
         }

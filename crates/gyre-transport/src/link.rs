@@ -3,17 +3,17 @@
 use std::io;
 
 use super::frame::{FrameEncoder, RecordBuffer};
-use super::stream::Stream;
+use super::stream::PeerStream;
 
 /// The queued bytes above which a connection is closed.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 
 #[derive(Debug, Default)]
-enum Phase {
+enum LinkPhase {
     #[default]
     Idle,
     Connecting,
-    Established(Stream),
+    Established(PeerStream),
     /// A sending thread hit the error, and the network thread has yet to close the connection.
     Failed(io::Error),
 }
@@ -27,12 +27,12 @@ pub enum LinkRequest {
 
 /// The sending side of the connection to one peer.
 #[derive(Debug, Default)]
-pub struct Link {
-    phase: Phase,
+pub struct PeerLink {
+    phase: LinkPhase,
     encoder: FrameEncoder,
 }
 
-impl Link {
+impl PeerLink {
     /// Takes `records`, which the next [`Self::send`] writes.
     pub fn enqueue(&mut self, records: &mut RecordBuffer) {
         self.encoder.append(records);
@@ -42,11 +42,11 @@ impl Link {
     pub fn send(&mut self) -> Option<LinkRequest> {
         let queued_bytes = self.encoder.pending_byte_count();
         let result = match self.phase {
-            Phase::Idle => {
-                self.phase = Phase::Connecting;
+            LinkPhase::Idle => {
+                self.phase = LinkPhase::Connecting;
                 return Some(LinkRequest::Connect);
             }
-            Phase::Failed(_) => {
+            LinkPhase::Failed(_) => {
                 self.encoder = FrameEncoder::default();
                 return None;
             }
@@ -55,43 +55,43 @@ impl Link {
             ))),
             _ => self.flush(),
         };
-        self.phase = Phase::Failed(result.err()?);
+        self.phase = LinkPhase::Failed(result.err()?);
         Some(LinkRequest::Close)
     }
 
     /// Writes as much of the queue as the socket has room for.
     pub fn flush(&mut self) -> io::Result<()> {
         match &mut self.phase {
-            Phase::Established(stream) => stream.write_frames(&mut self.encoder),
+            LinkPhase::Established(stream) => stream.write_frames(&mut self.encoder),
             _ => Ok(()),
         }
     }
 
     /// Returns the connection's stream, once it is established and until it fails.
-    pub fn stream_mut(&mut self) -> Option<&mut Stream> {
+    pub fn stream_mut(&mut self) -> Option<&mut PeerStream> {
         match &mut self.phase {
-            Phase::Established(stream) => Some(stream),
+            LinkPhase::Established(stream) => Some(stream),
             _ => None,
         }
     }
 
     /// Returns whether records wait for a connection.
     pub fn is_connecting(&self) -> bool {
-        matches!(self.phase, Phase::Connecting)
+        matches!(self.phase, LinkPhase::Connecting)
     }
 
     /// Returns the error that a sending thread hit.
     pub fn failure(&self) -> Option<&io::Error> {
         match &self.phase {
-            Phase::Failed(error) => Some(error),
+            LinkPhase::Failed(error) => Some(error),
             _ => None,
         }
     }
 
     /// Starts using `stream`, on which the handshake has finished. A failed link closes it.
-    pub fn establish(&mut self, stream: Stream) {
+    pub fn establish(&mut self, stream: PeerStream) {
         if self.failure().is_none() {
-            self.phase = Phase::Established(stream);
+            self.phase = LinkPhase::Established(stream);
         }
     }
 }

@@ -8,7 +8,7 @@ use gyre_service::{ClusterConfig, ClusterId, Lane, Message, NodeId, ServiceId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::frame::{FrameError, Priority, RecordBuffer};
+use super::frame::{Priority, RecordBuffer, WireError};
 
 /// A unit of traffic between services on different nodes.
 #[derive(Debug, Serialize, Deserialize)]
@@ -121,7 +121,7 @@ pub fn encode_record(
     records: &mut RecordBuffer,
     priority: Priority,
     value: &impl Serialize,
-) -> Result<usize, FrameError> {
+) -> Result<usize, WireError> {
     records.push_record(priority, |buffer| {
         let result = postcard::serialize_with_flavor(value, BufferFlavor(buffer));
         result.expect("messages are serializable");

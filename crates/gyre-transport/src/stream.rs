@@ -36,13 +36,13 @@ impl SocketMetrics {
 
 /// One end of a connection.
 #[derive(Debug)]
-pub struct Stream {
+pub struct PeerStream {
     socket: TcpStream,
     tls: Option<Box<rustls::Connection>>,
     metrics: SocketMetrics,
 }
 
-impl Stream {
+impl PeerStream {
     /// Configures `socket` for latency and for prompt detection of a lost peer.
     pub fn new(
         socket: TcpStream,

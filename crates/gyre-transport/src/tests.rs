@@ -57,7 +57,7 @@ impl PacketHandler for Sender<Event> {
     }
 }
 
-/// Two listening sockets, and a cluster whose founders have their addresses.
+/// Two listening sockets, and a cluster whose initial members have their addresses.
 struct Fixture {
     cluster: ClusterConfig,
     listeners: [TcpListener; 2],
@@ -73,9 +73,9 @@ impl Fixture {
             is_spare: false,
             zone: None,
         };
-        let founders = vec![describe_node(0, "127.0.0.1"), describe_node(1, "localhost")];
+        let initial_members = vec![describe_node(0, "127.0.0.1"), describe_node(1, "localhost")];
         Self {
-            cluster: ClusterConfig::generate(founders, 2, Vec::new()),
+            cluster: ClusterConfig::generate(initial_members, 2, Vec::new()),
             listeners,
         }
     }

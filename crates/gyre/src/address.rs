@@ -63,8 +63,8 @@ impl NodeAddress {
         .to_string()
     }
 
-    /// Describes the founder with index `index` at this address.
-    pub fn describe_founder(&self, index: usize, is_spare: bool) -> NodeDescriptor {
+    /// Describes the initial member with index `index` at this address.
+    pub fn describe_initial_member(&self, index: usize, is_spare: bool) -> NodeDescriptor {
         NodeDescriptor {
             id: NodeId(index as u32),
             peer_address: self.peer_address(),

@@ -2,9 +2,9 @@
 //!
 //! | Entry | Content | Needed by |
 //! |---|---|---|
-//! | `cluster.json` | The founders, the job and the hashes of the tokens | Every founder |
-//! | `nodes/ID.json` | One founder's certificate and key | That founder |
-//! | `growth/ID.json` | The number of assigned node ids, which a founder writes after a join | That founder |
+//! | `cluster.json` | The initial members, the job and the hashes of the tokens | Every initial member |
+//! | `nodes/ID.json` | One initial member's certificate and key | That initial member |
+//! | `growth/ID.json` | The number of assigned node ids, which an initial member writes after a join | That initial member |
 //! | `authority.json` | The key that signs certificates | A joining node |
 //! | `client/` | `ca.pem`, `urls` and one `SCOPE.token` per scope | Clients, a joining node |
 
@@ -22,7 +22,7 @@ use crate::certificate::Authorities;
 use crate::files::{read_json, write_json, write_text};
 use crate::node::{ServerFile, create_data_directory};
 
-/// Everything that a founder needs, except for its credentials.
+/// Everything that an initial member needs, except for its credentials.
 #[derive(Serialize, Deserialize)]
 pub struct BootstrapConfig {
     pub cluster: ClusterConfig,
@@ -31,15 +31,15 @@ pub struct BootstrapConfig {
 }
 
 impl BootstrapConfig {
-    /// Creates the data directory of `founder` at `path`.
-    pub fn create_founder(
+    /// Creates the data directory of `initial_member` at `path`.
+    pub fn create_initial_member(
         &self,
         path: &Path,
-        founder: &NodeDescriptor,
+        initial_member: &NodeDescriptor,
         credentials: Option<&Credentials>,
     ) -> Result<()> {
         let config = NodeConfig {
-            node: founder.clone(),
+            node: initial_member.clone(),
             cluster: self.cluster.clone(),
             join_view: None,
         };
@@ -89,7 +89,7 @@ impl Bundle<'_> {
         self.0.join("client/ca.pem")
     }
 
-    /// Returns the path of the founders' comma-separated URLs.
+    /// Returns the path of the initial members' comma-separated URLs.
     pub fn urls_path(&self) -> PathBuf {
         self.0.join("client/urls")
     }

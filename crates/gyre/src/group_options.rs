@@ -68,7 +68,7 @@ impl GroupOptions {
     /// Applies the overrides to a new `cluster`, whose workers so far stand for all copies.
     pub fn configure_cluster(&self, cluster: &mut ClusterConfig, job: &dyn Job) -> Result<()> {
         cluster.copy_count =
-            self.get_copy_count(cluster.founders.len() - cluster.count_spares())?;
+            self.get_copy_count(cluster.initial_members.len() - cluster.count_spares())?;
         if !self.groups.is_empty() || cluster.copy_count > 1 {
             cluster.set_worker_layout(
                 &self.build_layout(job, cluster.worker_count() / cluster.copy_count)?,

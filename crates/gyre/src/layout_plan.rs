@@ -47,7 +47,7 @@ impl SizingOptions {
         spare_count: usize,
         copy_count: Option<u8>,
     ) -> bool {
-        let node_count = cluster.founders.len();
+        let node_count = cluster.initial_members.len();
         let workers_per_node = cluster.worker_count() / (node_count - cluster.count_spares());
         let resources = self.describe_resources(node_count, spare_count, workers_per_node);
         let Some(plan) = plan_layout(job, resources, copy_count.map(usize::from)) else {
@@ -55,7 +55,7 @@ impl SizingOptions {
         };
         cluster.set_worker_layout(&plan.layout);
         cluster.copy_count = plan.copy_count;
-        let nodes = &mut cluster.founders;
+        let nodes = &mut cluster.initial_members;
         let indexes = interleave_zones((0..node_count).collect(), |&it| nodes[it].zone.as_ref());
         for (position, index) in indexes.into_iter().enumerate() {
             nodes[index].is_spare = position >= plan.compute_node_count;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use gyre_collections::Data;
 use gyre_dataflow::{Dataflow, DecodeError, Epoch, InputBatch, Job, Stream};
 use gyre_job::{BaseJob, BaseOperators, JobBuilder, upsert};
-use gyre_model::{AccountId, Batch, EventFormat, GraphEvent};
+use gyre_model::{AccountId, EventBatch, EventFormat, GraphEvent};
 use gyre_social::{Account, ResultStreams, SocialJob};
 
 pub(crate) fn define_social_job() -> gyre_job::Application {
@@ -159,7 +159,7 @@ impl Social {
     }
 }
 
-fn open_batch(input: &InputBatch) -> Batch<'_> {
-    Batch::new(&input.payload)
+fn open_batch(input: &InputBatch) -> EventBatch<'_> {
+    EventBatch::new(&input.payload)
         .unwrap_or_else(|error| panic!("the batch at offset {} is invalid: {error}", input.offset))
 }

@@ -11,7 +11,7 @@ use crate::history::{History, MARKER_ACCOUNT, Operation, Receipt, SentBatch, Tim
 use crate::saved_log::SavedBatch;
 
 /// The epoch, partition and offset of an event. Events apply in this order.
-type Position = (Epoch, u32, u64);
+type InputPosition = (Epoch, u32, u64);
 
 /// All attempts to save one batch.
 pub(super) struct Attempts<'a> {
@@ -123,10 +123,10 @@ pub(super) fn check_receipts(history: &History, report: &mut Report) {
 /// The recorder's part of the log.
 #[derive(Default)]
 pub(super) struct SavedInput {
-    last_position: Position,
+    last_position: InputPosition,
     next_offsets: HashMap<u32, u64>,
-    own_events: HashMap<Position, Event>,
-    marker_positions: BTreeMap<String, Vec<Position>>,
+    own_events: HashMap<InputPosition, Event>,
+    marker_positions: BTreeMap<String, Vec<InputPosition>>,
 }
 
 impl SavedInput {
@@ -179,7 +179,7 @@ impl SavedInput {
                     attempts.receipts.first()
                 )
             };
-            let is_whole = |&(epoch, partition, offset): &Position| {
+            let is_whole = |&(epoch, partition, offset): &InputPosition| {
                 events.iter().zip(offset..).all(|(event, offset)| {
                     self.own_events.get(&(epoch, partition, offset)) == Some(event)
                 })

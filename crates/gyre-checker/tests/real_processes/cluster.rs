@@ -27,10 +27,10 @@ impl Drop for Process {
 /// The nodes of a cluster, in the order of their ids, and its job file.
 #[derive(Clone, Copy)]
 pub struct Layout {
-    /// The founders that run one worker each.
+    /// The initial members that run one worker each.
     pub worker_count: usize,
     pub spare_count: usize,
-    /// The nodes that join once the founders run.
+    /// The nodes that join once the initial members run.
     pub joining_count: usize,
     pub job: &'static str,
     /// Further options of `gyre init`.
@@ -56,7 +56,7 @@ pub struct LocalCluster {
     /// The environment of the nodes that start from now on.
     pub node_environment: Vec<(&'static str, String)>,
     bug: Option<&'static str>,
-    founder_count: usize,
+    initial_member_count: usize,
     directory: TempDir,
     addresses: Vec<String>,
     nodes: Vec<Option<Process>>,
@@ -71,24 +71,24 @@ pub fn run_command(command: &mut Command) {
 
 /// Returns the `gyre` to test, or reports the test as skipped.
 pub fn find_binary() -> Option<PathBuf> {
-    let path = std::env::var_os("GYRE_PLANTED_BINARY");
+    let path = std::env::var_os("GYRE_INJECTED_BINARY");
     if path.is_none() {
-        gyre_testing::report_skipped("GYRE_PLANTED_BINARY is not set");
+        gyre_testing::report_skipped("GYRE_INJECTED_BINARY is not set");
     }
     Some(std::fs::canonicalize(path?).unwrap())
 }
 
 impl LocalCluster {
     pub fn start(binary: &Path, bug: Option<&'static str>, layout: Layout) -> Self {
-        let founder_count = layout.worker_count + layout.spare_count;
-        let node_count = founder_count + layout.joining_count;
+        let initial_member_count = layout.worker_count + layout.spare_count;
+        let node_count = initial_member_count + layout.joining_count;
         let ports = PortRange::reserve();
         let mut cluster = Self {
             binary: binary.into(),
             recorder_options: Vec::new(),
             node_environment: Vec::new(),
             bug,
-            founder_count,
+            initial_member_count,
             directory: TempDir::new().unwrap(),
             addresses: (0..node_count)
                 .map(|node| ports.get_address(node))
@@ -98,7 +98,7 @@ impl LocalCluster {
         };
         std::fs::write(
             cluster.get_path("hosts"),
-            cluster.addresses[..founder_count].join("\n"),
+            cluster.addresses[..initial_member_count].join("\n"),
         )
         .unwrap();
         std::fs::write(cluster.get_path("job.toml"), layout.job).unwrap();
@@ -116,7 +116,7 @@ impl LocalCluster {
                 .args(layout.init_options),
         );
         for node in 0..node_count {
-            if node >= founder_count {
+            if node >= initial_member_count {
                 cluster.wait_for_status(|_| true);
             }
             cluster.start_node(node);
@@ -159,7 +159,7 @@ impl LocalCluster {
             "--bundle=bundle",
             &format!("--data-dir=node-{node}"),
         ]);
-        match node < self.founder_count {
+        match node < self.initial_member_count {
             true => command.arg(format!("--id={node}")),
             false => command.args([
                 "--join",
@@ -169,7 +169,7 @@ impl LocalCluster {
             ]),
         };
         command
-            .envs(self.bug.map(|bug| ("GYRE_PLANTED_BUG", bug)))
+            .envs(self.bug.map(|bug| ("GYRE_INJECTED_BUG", bug)))
             .envs(self.node_environment.clone())
             .stderr(Stdio::null());
         self.nodes[node] = Some(Process(command.spawn().unwrap()));
@@ -264,7 +264,7 @@ impl LocalCluster {
         sleep(Duration::from_secs(3));
         run_command(Command::new("sh").args(["-c", &format!("kill -TERM {}", recorder.0.id())]));
         assert!(recorder.0.wait().unwrap().success(), "the recorder failed");
-        // A planted bug can stop the cluster, which then cannot return its log.
+        // An injected bug can stop the cluster, which then cannot return its log.
         let has_log = self
             .build_client(checker)
             .args(["download", "."])

@@ -113,7 +113,7 @@ fn node_with_the_original_bundle_applies_the_current_settings() {
 }
 
 #[test]
-fn wiped_sole_founder_forms_no_second_cluster() {
+fn wiped_sole_initial_member_forms_no_second_cluster() {
     let layout = Layout {
         worker_count: 1,
         joining_count: 3,

@@ -1,7 +1,7 @@
 //! Runs the checker against real processes.
 //!
-//! `GYRE_PLANTED_BINARY` names a `gyre` that was built with `gyre-cluster/planted-bugs`.
+//! `GYRE_INJECTED_BINARY` names a `gyre` that was built with `gyre-cluster/injected-bugs`.
 
 mod cluster;
 mod directed_faults;
-mod planted_bugs;
+mod injected_bugs;

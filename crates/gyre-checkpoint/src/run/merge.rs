@@ -6,7 +6,7 @@ use std::sync::Arc;
 use gyre_dataflow::TableId;
 
 use super::reader::TableCursor;
-use super::{Record, RunError, RunReader};
+use super::{RunError, RunReader, RunRecord};
 
 /// Yields each key of a table once, in order, with its record from the newest run that has it.
 ///
@@ -40,7 +40,7 @@ impl TableMerger {
 
     /// Returns the current record, or `None` at the end of the table.
     #[inline]
-    pub fn get_record(&self) -> Option<Record<'_>> {
+    pub fn get_record(&self) -> Option<RunRecord<'_>> {
         Some(self.cursors[*self.order.first()?].get_record())
     }
 

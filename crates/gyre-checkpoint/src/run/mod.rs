@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use merge::TableMerger;
 pub(super) use reader::{RunError, RunReader, RunVerifier, list_tables};
-pub(super) use record::{Key, Record};
+pub(super) use record::{Key, RunRecord};
 pub(super) use writer::{PendingFile, RunWriter};
 
 const FORMAT: FileFormat = FileFormat {

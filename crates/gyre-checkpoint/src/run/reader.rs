@@ -11,7 +11,7 @@ use gyre_storage::frame::{HEADER_LENGTH, read_frame};
 use gyre_storage::{File, FileSystem, corruption_error, is_corruption};
 
 use super::record::{BLOCK_PADDING, RecordLocation};
-use super::{Directory, Extent, FORMAT, Record, TRAILER_LENGTH};
+use super::{Directory, Extent, FORMAT, RunRecord, TRAILER_LENGTH};
 
 /// The failure of an operation on runs.
 #[derive(Debug, thiserror::Error)]
@@ -146,7 +146,7 @@ impl TableCursor {
 
     /// Returns the current record.
     #[inline]
-    pub fn get_record(&self) -> Record<'_> {
+    pub fn get_record(&self) -> RunRecord<'_> {
         self.location.get_record(&self.block)
     }
 

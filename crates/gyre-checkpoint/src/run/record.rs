@@ -91,12 +91,12 @@ static PREFIX_MASKS: [u128; HEAD_LENGTH + 1] = {
 
 /// A key with its value, or with `None` if the key was deleted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Record<'a> {
+pub struct RunRecord<'a> {
     pub key: Key<'a>,
     pub value: Option<&'a [u8]>,
 }
 
-impl Record<'_> {
+impl RunRecord<'_> {
     /// Appends the record to `block`. `previous_head` is 0 for a block's first record.
     #[inline]
     pub fn encode(&self, previous_head: u128, block: &mut Vec<u8>) {
@@ -172,9 +172,9 @@ impl RecordLocation {
 
     /// Returns the record. `block` is the one that it was decoded from.
     #[inline]
-    pub fn get_record<'a>(&self, block: &'a [u8]) -> Record<'a> {
+    pub fn get_record<'a>(&self, block: &'a [u8]) -> RunRecord<'a> {
         let tail = &block[self.tail_offset..self.value_offset];
-        Record {
+        RunRecord {
             key: Key {
                 head: self.head,
                 head_length: self.head_length,
@@ -214,7 +214,7 @@ mod tests {
             let mut block = Vec::new();
             let mut previous_head = 0;
             for (key, value) in &entries {
-                let record = Record { key: Key::new(key), value: value.as_deref() };
+                let record = RunRecord { key: Key::new(key), value: value.as_deref() };
                 record.encode(previous_head, &mut block);
                 previous_head = record.key.head;
             }

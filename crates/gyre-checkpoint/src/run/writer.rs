@@ -11,7 +11,7 @@ use gyre_storage::frame::{append_frame, append_frame_with};
 use gyre_storage::{File, FileSystem};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{Directory, Extent, FORMAT, Record};
+use super::{Directory, Extent, FORMAT, RunRecord};
 
 /// The length at which a block ends. A merge holds one block per run in memory.
 const BLOCK_LENGTH: usize = 64 << 10;
@@ -142,7 +142,7 @@ impl RunWriter {
 
     /// Appends `record` to the current table. Its key must exceed the previous record's.
     #[inline]
-    pub fn append_record(&mut self, record: Record<'_>) {
+    pub fn append_record(&mut self, record: RunRecord<'_>) {
         if self.drops_deletions && record.value.is_none() {
             return;
         }

@@ -25,10 +25,10 @@ pub fn start_nodes(
     job: Arc<dyn Job>,
     settings: &Settings,
 ) -> Result<Vec<Node>> {
-    let (mut listeners, mut founders) = (Vec::new(), Vec::new());
+    let (mut listeners, mut initial_members) = (Vec::new(), Vec::new());
     for index in 0..size.active_node_count + size.spare_count {
         let listener = TcpListener::bind("127.0.0.1:0")?;
-        founders.push(NodeDescriptor {
+        initial_members.push(NodeDescriptor {
             id: NodeId(index as u32),
             peer_address: listener.local_addr()?.to_string(),
             http_address: String::new(),
@@ -37,7 +37,8 @@ pub fn start_nodes(
         });
         listeners.push(listener);
     }
-    let mut cluster = ClusterConfig::generate(founders.clone(), size.worker_count, job.identity());
+    let mut cluster =
+        ClusterConfig::generate(initial_members.clone(), size.worker_count, job.identity());
     cluster.copy_count = size.copy_count;
     let start_node = |(node, listener): (NodeDescriptor, TcpListener)| {
         let path = root.join(node.id.to_string());
@@ -53,7 +54,7 @@ pub fn start_nodes(
             directory, job, settings, listener,
         )?)
     };
-    founders
+    initial_members
         .into_iter()
         .zip(listeners)
         .map(start_node)

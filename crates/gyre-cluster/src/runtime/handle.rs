@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::router::{Dispatcher, Router};
+use super::router::{Dispatcher, ServiceRouter};
 use super::supervisor::Supervisor;
 use crate::NodeConfig;
 
@@ -350,7 +350,7 @@ impl NodeHandle {
         Ok(())
     }
 
-    pub(super) fn get_router(&self) -> &Arc<Router> {
+    pub(super) fn get_router(&self) -> &Arc<ServiceRouter> {
         &self.supervisor.router
     }
 }

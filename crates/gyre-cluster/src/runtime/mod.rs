@@ -28,7 +28,7 @@ pub use self::calls::IncomingCall;
 use self::clock::SystemClock;
 pub use self::handle::{JoinRequest, NodeHandle};
 use self::receiver::PacketReceiver;
-use self::router::Router;
+use self::router::ServiceRouter;
 use self::supervisor::Supervisor;
 pub use self::worker_queries::Workers;
 use gyre_service::{Fatal, JobMismatch, ServiceContext, Settings};
@@ -129,7 +129,7 @@ impl Node {
             tls,
             metrics: Arc::clone(&context.metrics),
         })?;
-        let router = Arc::new(Router::new(context.node_id, transport));
+        let router = Arc::new(ServiceRouter::new(context.node_id, transport));
         let supervisor = Arc::new(Supervisor::new(Arc::clone(&router), context, job));
         let mailboxes = PERMANENT_SERVICES.map(|service| router.open_mailbox(service, Vec::new()));
         let node = Self {

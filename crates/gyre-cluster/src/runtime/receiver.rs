@@ -10,7 +10,7 @@ use gyre_service::{
 };
 use gyre_transport::{Packet, PacketHandler};
 
-use super::router::{Dispatcher, Router};
+use super::router::{Dispatcher, ServiceRouter};
 
 /// A query that this node has sent to `target` on behalf of `origin`.
 struct RelayedQuery {
@@ -20,14 +20,14 @@ struct RelayedQuery {
 }
 
 pub struct PacketReceiver {
-    router: Arc<Router>,
+    router: Arc<ServiceRouter>,
     dispatcher: Dispatcher,
     /// An entry needs no timeout, because a worker answers every query unless the connection closes.
     relayed_queries: HashMap<RequestId, RelayedQuery>,
 }
 
 impl PacketReceiver {
-    pub fn new(router: Arc<Router>) -> Self {
+    pub fn new(router: Arc<ServiceRouter>) -> Self {
         Self {
             dispatcher: Dispatcher::new(Arc::clone(&router)),
             router,
@@ -131,11 +131,11 @@ mod tests {
     use super::*;
 
     /// Starts the routers and network threads of three nodes without services.
-    fn start_routers() -> Vec<Arc<Router>> {
+    fn start_routers() -> Vec<Arc<ServiceRouter>> {
         let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let mut cluster = build_cluster(3, 0, 3);
-        for (founder, listener) in cluster.founders.iter_mut().zip(&listeners) {
-            founder.peer_address = listener.local_addr().unwrap().to_string();
+        for (initial_member, listener) in cluster.initial_members.iter_mut().zip(&listeners) {
+            initial_member.peer_address = listener.local_addr().unwrap().to_string();
         }
         let start_router = |(id, listener)| {
             let config = TransportConfig {
@@ -147,14 +147,14 @@ mod tests {
                 metrics: Arc::default(),
             };
             let (transport, network_thread) = Transport::new(config).unwrap();
-            let router = Arc::new(Router::new(NodeId(id), transport));
+            let router = Arc::new(ServiceRouter::new(NodeId(id), transport));
             (network_thread.spawn(PacketReceiver::new(Arc::clone(&router)))).unwrap();
             router
         };
         (0..).zip(listeners).map(start_router).collect()
     }
 
-    fn send_message(router: &Arc<Router>, to: Address, message: Message) {
+    fn send_message(router: &Arc<ServiceRouter>, to: Address, message: Message) {
         let mut sender = PacketReceiver::new(Arc::clone(router));
         sender.send_message(to, message).unwrap();
         sender.finish_batch();

@@ -16,7 +16,7 @@ use super::gateway::Gateway;
 use super::mailbox::{Closure, MAX_REMOTE_BYTES, Mailbox, Wakeups};
 
 /// The directory of a node's running services.
-pub struct Router {
+pub struct ServiceRouter {
     pub node_id: NodeId,
     pub transport: Arc<Transport>,
     pub gateway: Gateway,
@@ -26,7 +26,7 @@ pub struct Router {
     deferred_writes: DeferredWrites,
 }
 
-impl Router {
+impl ServiceRouter {
     pub fn new(node_id: NodeId, transport: Arc<Transport>) -> Self {
         Self {
             node_id,
@@ -90,15 +90,15 @@ impl Router {
     }
 }
 
-/// One thread's access to the [`Router`]. Nothing takes effect for certain until [`Self::flush`].
+/// One thread's access to the [`ServiceRouter`]. Nothing takes effect for certain until [`Self::flush`].
 pub struct Dispatcher {
-    router: Arc<Router>,
+    router: Arc<ServiceRouter>,
     wakeups: Wakeups,
     writer: PacketWriter,
 }
 
 impl Dispatcher {
-    pub fn new(router: Arc<Router>) -> Self {
+    pub fn new(router: Arc<ServiceRouter>) -> Self {
         Self {
             router,
             wakeups: Wakeups::default(),

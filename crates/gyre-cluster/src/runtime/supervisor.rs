@@ -14,13 +14,13 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::mailbox::{Closure, Mailbox};
-use super::router::{Dispatcher, Router};
+use super::router::{Dispatcher, ServiceRouter};
 use super::watchdog::Watchdog;
 use crate::create_service;
 
 /// Starts and stops services, and keeps the latest notices for those that start later.
 pub struct Supervisor {
-    pub router: Arc<Router>,
+    pub router: Arc<ServiceRouter>,
     pub context: ServiceContext,
     pub view: watch::Sender<Option<Arc<ClusterView>>>,
     pub complete_epoch: watch::Sender<Option<Epoch>>,
@@ -31,7 +31,7 @@ pub struct Supervisor {
 }
 
 impl Supervisor {
-    pub fn new(router: Arc<Router>, context: ServiceContext, job: Arc<dyn Job>) -> Self {
+    pub fn new(router: Arc<ServiceRouter>, context: ServiceContext, job: Arc<dyn Job>) -> Self {
         Self {
             router,
             context,

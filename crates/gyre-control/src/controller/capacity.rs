@@ -60,7 +60,7 @@ pub(super) fn estimate_memory_fit(draft: &Draft, worker: usize) -> impl Fn(NodeI
 
 /// Returns whether `target` could run `worker_count` workers of the size of those on `source`
 /// without pausing them.
-pub(super) fn has_room_for_workers_of(
+pub(super) fn can_fit_workers_of(
     draft: &Draft,
     source: NodeId,
     target: NodeId,

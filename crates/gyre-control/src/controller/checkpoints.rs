@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_service::control::{CHECKPOINT_COPY_COUNT, CommittedCheckpoint, Role, count_epochs};
+use gyre_service::control::{
+    CHECKPOINT_COPY_COUNT, CommittedCheckpoint, DeploymentRole, count_epochs,
+};
 use gyre_service::{Epoch, Instant, NodeId};
 
 use super::copies::choose_successor;
@@ -31,7 +33,7 @@ impl CheckpointPlanner {
             draft.view.committed_checkpoint = None;
         }
         commit_newest_checkpoint(draft);
-        if draft.view.get_role() == Role::Active {
+        if draft.view.get_role() == DeploymentRole::Active {
             resume_former_generation(draft);
         }
         if draft.view.generation != draft.state.view.generation {
@@ -293,7 +295,7 @@ fn choose_backup(draft: &Draft, worker: usize) -> Option<NodeId> {
     {
         return current_backup;
     }
-    // If the primary's node is being vacated, the copy will need a backup of its own.
+    // If the primary's node is being drained, the copy will need a backup of its own.
     let instances: Vec<_> = placement.instances().collect();
     if placement.copy.is_some() && draft.view.is_up(placement.primary) {
         return current_backup;

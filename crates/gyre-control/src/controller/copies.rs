@@ -115,9 +115,9 @@ pub(super) fn choose_successor(draft: &Draft, worker: usize) -> Option<NodeId> {
         Some(copy) if draft.has_zone_conflict(copy, &[placement.primary]) => {
             choose_host(draft, worker).filter(|&node| {
                 let is_reserved = placement.checkpoint_holders.contains(&node);
-                let has_room =
+                let has_capacity =
                     draft.get_load(node).checkpoint_count < draft.layout.nominal_worker_count;
-                is_separate(node) && (is_reserved || has_room)
+                is_separate(node) && (is_reserved || has_capacity)
             })
         }
         // Rebalancing has added a holder, which stays while the move still evens out the loads.

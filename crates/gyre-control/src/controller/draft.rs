@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use gyre_service::control::{ClusterView, InstanceReport, Layout, NodeState, REPLICA_COUNT};
+use gyre_service::control::{
+    ClusterView, InitialPlacement, InstanceReport, NodeState, REPLICA_COUNT,
+};
 use gyre_service::{Epoch, NodeId, Settings};
 
 use super::LeaderState;
@@ -42,7 +44,7 @@ pub(super) struct Draft<'a> {
     /// The next view. It starts as a copy of the committed one.
     pub view: ClusterView,
     pub state: &'a LeaderState<'a>,
-    pub layout: &'a Layout,
+    pub layout: &'a InitialPlacement,
     pub settings: &'a Settings,
     pub observations: &'a Observations,
     /// The number of sealed but incomplete epochs.
@@ -62,7 +64,7 @@ pub(super) struct Draft<'a> {
 impl<'a> Draft<'a> {
     pub fn new(
         state: &'a LeaderState<'a>,
-        layout: &'a Layout,
+        layout: &'a InitialPlacement,
         settings: &'a Settings,
         observations: &'a Observations,
     ) -> Self {
@@ -202,7 +204,7 @@ impl<'a> Draft<'a> {
     }
 
     /// Returns whether `node` gets workers only from a failed, slow or overloaded node. With
-    /// dedicated roles that holds for every founder, so no worker moves back to a node that returns.
+    /// dedicated roles that holds for every initial member, so no worker moves back to a node that returns.
     pub fn is_spare(&self, node: NodeId) -> bool {
         let info = &self.view.nodes[&node];
         info.is_spare || (self.layout.has_dedicated_roles && info.join_token.is_none())

@@ -20,11 +20,11 @@ const MAX_STARTUP_GRACE_IN_TIMEOUTS: u32 = 45;
 
 /// The factor on all timeouts while epoch 0 is loading, which saturates links and processors,
 /// while over a third of the nodes seem to have failed at once, during a series of failures, for
-/// a link that nothing waits on, for a verdict that rests on a lossy leader's probes alone, and
+/// a link that nothing waits on, for a decision that rests on a lossy leader's probes alone, and
 /// while the leader's probes of other nodes are slow too.
-pub(super) const CAUTION_FACTOR: u32 = 8;
+pub(super) const EXTENDED_TIMEOUT_FACTOR: u32 = 8;
 
-/// This many verdicts within this many failure timeouts suggest an overload, which every further
+/// This many decisions within this many failure timeouts suggest an overload, which every further
 /// recovery would make worse.
 const SERIES_LENGTH: usize = 3;
 const SERIES_WINDOW_IN_TIMEOUTS: u32 = 10;
@@ -42,7 +42,7 @@ const LINK_HISTORY_WINDOW: Duration = Duration::from_secs(10);
 const REFERENCE_NODE_COUNT: usize = 4;
 
 /// What the leader has to do besides committing the view.
-pub(super) struct LivenessVerdict {
+pub(super) struct LivenessPlan {
     pub probe_targets: Vec<NodeId>,
     /// The leader is the node to evict, which only another leader can do.
     pub is_leader_isolated: bool,
@@ -97,7 +97,7 @@ impl LivenessPlanner {
             .map_or(Duration::ZERO, |history| now - history.changed_at)
     }
 
-    pub fn plan_node_states(&mut self, draft: &mut Draft) -> LivenessVerdict {
+    pub fn plan_node_states(&mut self, draft: &mut Draft) -> LivenessPlan {
         let links = draft
             .observations
             .list_broken_links(draft.state.now, &draft.view);
@@ -109,13 +109,13 @@ impl LivenessPlanner {
         if !self.has_started {
             self.first_contact_deadline =
                 draft.state.now + draft.settings.failure_timeout * FIRST_CONTACT_GRACE_IN_TIMEOUTS;
-            return LivenessVerdict {
+            return LivenessPlan {
                 probe_targets: suspects,
                 is_leader_isolated: false,
             };
         }
         let (is_series, is_leader_lossy) = (self.is_failure_series(), self.is_leader_lossy(draft));
-        // Right after startup, a witness's probe may date from before the suspect's process ran.
+        // Right after startup, a reporter's probe may date from before the suspect's process ran.
         let (now, monitor, mut candidates) =
             (draft.state.now, draft.state.monitor, suspects.clone());
         candidates.retain(|&node| {
@@ -125,7 +125,7 @@ impl LivenessPlanner {
         let is_leader_isolated = self.resolve_partial_partition(draft, &links);
         self.record_transitions(draft);
         let reference_nodes = list_reference_nodes(draft, &suspects);
-        LivenessVerdict {
+        LivenessPlan {
             probe_targets: [suspects, reference_nodes].concat(),
             is_leader_isolated,
         }
@@ -206,8 +206,11 @@ impl LivenessPlanner {
     ///
     /// Returns whether that end is the leader itself.
     fn resolve_partial_partition(&mut self, draft: &mut Draft, links: &[(NodeId, NodeId)]) -> bool {
-        let is_cautious = draft.state.complete_epoch.is_none() || self.is_failure_series();
-        let (now, timeout) = (draft.state.now, get_effective_timeout(draft, is_cautious));
+        let is_timeout_extended = draft.state.complete_epoch.is_none() || self.is_failure_series();
+        let (now, timeout) = (
+            draft.state.now,
+            get_effective_timeout(draft, is_timeout_extended),
+        );
         let is_running = |node| {
             draft.view.is_live(node) && draft.observations.get_silence(now, node) < timeout * 3 / 2
         };
@@ -234,7 +237,7 @@ impl LivenessPlanner {
         let delay = if is_stalled {
             timeout * 3 / 2
         } else {
-            timeout * CAUTION_FACTOR
+            timeout * EXTENDED_TIMEOUT_FACTOR
         };
         // In a large cluster some link is often late for a moment, so each has its own timer.
         let lasting_links = (self.broken_since.iter()).filter(|&(_, &since)| now - since >= delay);
@@ -269,8 +272,13 @@ fn count_links_by_node(links: &BTreeMap<(NodeId, NodeId), Instant>) -> BTreeMap<
     link_counts
 }
 
-fn get_effective_timeout(draft: &Draft, is_cautious: bool) -> Duration {
-    draft.settings.failure_timeout * if is_cautious { CAUTION_FACTOR } else { 1 }
+fn get_effective_timeout(draft: &Draft, is_timeout_extended: bool) -> Duration {
+    draft.settings.failure_timeout
+        * if is_timeout_extended {
+            EXTENDED_TIMEOUT_FACTOR
+        } else {
+            1
+        }
 }
 
 /// Returns whether every live node has reported, or the rest are not worth waiting for.
@@ -339,15 +347,15 @@ fn evict_unresponsive_nodes(
     if is_mass_failure && is_any_quorum_lost(draft, &unresponsive_nodes) {
         return;
     }
-    let is_cautious = is_mass_failure || draft.state.complete_epoch.is_none();
-    let timeout = get_effective_timeout(draft, is_cautious || is_series);
+    let is_timeout_extended = is_mass_failure || draft.state.complete_epoch.is_none();
+    let timeout = get_effective_timeout(draft, is_timeout_extended || is_series);
     let max_silence = (timeout * 2).max(get_effective_timeout(draft, is_leader_lossy));
     // A probe starts only after some silence, which counts toward the timeout.
     let probe_delay =
         get_max_silence(draft.settings).div_duration_f64(draft.settings.failure_timeout);
     let probe_timeout = timeout.mul_f64(1.0 - probe_delay.min(0.5));
     // A node that has failed itself finds every peer unreachable.
-    let witnessed_nodes: BTreeSet<_> = (links.iter())
+    let reported_nodes: BTreeSet<_> = (links.iter())
         .filter(|&&(source, _)| {
             source != leader
                 && draft.view.is_live(source)
@@ -356,18 +364,18 @@ fn evict_unresponsive_nodes(
         .map(|&(_, target)| target)
         .collect();
     for node in unresponsive_nodes {
-        let has_witness = witnessed_nodes.contains(&node);
+        let has_reporter = reported_nodes.contains(&node);
         let has_timed_out = monitor.get_unanswered_time(now, node)
             >= match monitor.is_probe_conclusive(now, node) {
                 true => probe_timeout,
                 false => get_effective_timeout(draft, true),
             };
-        let is_refusing = !is_cautious && monitor.is_refusing_connections(node);
-        // Without a witness, only the link to the leader may be broken; reports then keep arriving.
+        let is_refusing = !is_timeout_extended && monitor.is_refusing_connections(node);
+        // Without a reporter, only the link to the leader may be broken; reports then keep arriving.
         let silence = draft.observations.get_silence(now, node);
         let is_silent = (silence >= max_silence || (is_refusing && silence >= timeout * 2))
             && monitor.is_link_broken(now, node);
-        if (has_witness || is_silent) && (has_timed_out || is_refusing) {
+        if (has_reporter || is_silent) && (has_timed_out || is_refusing) {
             draft.set_state(node, NodeState::Down, "it does not answer probes");
         }
     }

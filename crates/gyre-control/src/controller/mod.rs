@@ -15,7 +15,7 @@
 //! | [`checkpoints`] | checkpoint holders, the committed checkpoint, restart from the log |
 //! | [`replicas`] | the members and leaders of the Raft groups |
 //! | [`memory`] | whether input must stop for lack of memory |
-//! | [`memory_relief`] | which workers leave a node that has run out of memory |
+//! | [`memory_rebalancer`] | which workers leave a node that has run out of memory |
 //! | [`rollouts`] | where a new deployment runs, and whether it takes over |
 
 mod admin;
@@ -27,7 +27,7 @@ mod crash_loops;
 mod draft;
 mod liveness;
 mod memory;
-mod memory_relief;
+mod memory_rebalancer;
 mod observations;
 mod replicas;
 mod rollouts;
@@ -46,12 +46,12 @@ use std::sync::Arc;
 use self::checkpoints::CheckpointPlanner;
 use self::draft::Draft;
 use self::liveness::LivenessPlanner;
-use self::memory_relief::MemoryReliefPlanner;
+use self::memory_rebalancer::MemoryRebalancer;
 use self::observations::Observations;
 use self::rollouts::RolloutPlanner;
 use self::settling::SettlingTracker;
 pub(super) use self::status::build_local_status;
-use gyre_service::control::{ClusterView, Layout, NodeReport, PartitionReport};
+use gyre_service::control::{ClusterView, InitialPlacement, NodeReport, PartitionReport};
 use gyre_service::{Epoch, Instant, NodeId, Settings};
 
 use self::stragglers::StragglerPlanner;
@@ -87,14 +87,14 @@ pub(super) struct Plan {
 /// The planner's state during one term of leadership.
 pub(super) struct Controller {
     /// That of the first deployment.
-    layout: Arc<Layout>,
+    layout: Arc<InitialPlacement>,
     settings: Arc<Settings>,
     observations: Observations,
     liveness: LivenessPlanner,
     settling: SettlingTracker,
     stragglers: StragglerPlanner,
     workers: WorkerPlanner,
-    memory_relief: MemoryReliefPlanner,
+    memory_rebalancer: MemoryRebalancer,
     checkpoints: CheckpointPlanner,
     rollouts: RolloutPlanner,
     /// See [`memory::plan_input_limits`].
@@ -110,7 +110,7 @@ impl Controller {
     /// is the last other node that this one has seen leading.
     pub fn new(
         now: Instant,
-        layout: Arc<Layout>,
+        layout: Arc<InitialPlacement>,
         settings: Arc<Settings>,
         has_started: bool,
         previous_leader: Option<NodeId>,
@@ -123,7 +123,7 @@ impl Controller {
             settling: SettlingTracker::new(now),
             stragglers: StragglerPlanner::new(now),
             workers: WorkerPlanner::new(now),
-            memory_relief: MemoryReliefPlanner::default(),
+            memory_rebalancer: MemoryRebalancer::default(),
             checkpoints: CheckpointPlanner::default(),
             rollouts: RolloutPlanner::new(now, 0),
             shared_at: BTreeMap::new(),
@@ -162,13 +162,13 @@ impl Controller {
         self.observations.retain_members(state.view);
         let layout = self.layout.with_deployment(state.view);
         let mut draft = Draft::new(state, &layout, &self.settings, &self.observations);
-        let verdict = self.liveness.plan_node_states(&mut draft);
+        let liveness_plan = self.liveness.plan_node_states(&mut draft);
         self.settling.update_draft(&mut draft);
         if self.liveness.has_started() {
             self.stragglers.plan_quarantines(&mut draft);
             crash_loops::record_host_failures(&mut draft);
             self.workers.plan_placements(&mut draft, &self.liveness);
-            self.memory_relief.plan_moves(&mut draft);
+            self.memory_rebalancer.plan_moves(&mut draft);
             speeds::choose_compute_nodes(&mut draft);
         }
         self.checkpoints.plan_checkpoints(&mut draft);
@@ -185,7 +185,7 @@ impl Controller {
         }
 
         let must_resign = self.is_handover_requested
-            || verdict.is_leader_isolated
+            || liveness_plan.is_leader_isolated
             || !draft.view.is_up(state.leader);
         let next_leader = must_resign
             .then(|| replicas::choose_metadata_leader(&draft))
@@ -193,7 +193,7 @@ impl Controller {
         let next_view = (draft.view != *state.view).then_some(draft.view);
         Plan {
             next_view,
-            probe_targets: verdict.probe_targets,
+            probe_targets: liveness_plan.probe_targets,
             next_leader,
         }
     }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use gyre_service::control::{
-    ClusterView, Computation, Deployment, InstanceReport, MemoryUsage, Role, RolloutPhase,
-    SnapshotStart, WaitCause, WorkerPlacement, count_epochs,
+    ClusterView, Computation, Deployment, DeploymentRole, InstanceReport, MemoryUsage,
+    RolloutPhase, SnapshotStart, WaitCause, WorkerPlacement, count_epochs,
 };
 use gyre_service::{Epoch, Instant, NodeId};
 
@@ -188,7 +188,8 @@ impl RolloutPlanner {
 impl Controller {
     /// Returns the last epoch that all of the candidate's workers have finished.
     pub(super) fn find_candidate_epoch(&self, state: &LeaderState<'_>) -> Option<Epoch> {
-        let view = (state.view.project_other()).filter(|it| it.get_role() == Role::Candidate)?;
+        let view =
+            (state.view.project_other()).filter(|it| it.get_role() == DeploymentRole::Candidate)?;
         let epochs = view.workers.iter().enumerate().map(|(worker, placement)| {
             let instances = (placement.instances()).filter_map(|node| {
                 self.observations

@@ -91,7 +91,7 @@ struct Baseline<'a> {
     /// The greatest fraction of the time for which a neighbor waits for the worker.
     waited_fraction: f32,
     /// Whether some node could take the worker without being overloaded.
-    has_room: bool,
+    has_capacity: bool,
 }
 
 /// Returns the scores of the nodes. While results are fresh, only a lagging copy gives one.
@@ -133,7 +133,7 @@ pub(super) fn score_nodes(draft: &Draft) -> BTreeMap<NodeId, NodeScore> {
 
     let nominal_count = draft.layout.nominal_worker_count;
     let count_instances = |node| draft.get_load(node).instance_count();
-    let has_room = (draft.view.nodes.keys())
+    let has_capacity = (draft.view.nodes.keys())
         .any(|&node| draft.view.is_up(node) && count_instances(node) < nominal_count);
     for loads in loads_by_region {
         let get_median = |get_value: fn(&WorkerLoad) -> f32| {
@@ -150,7 +150,7 @@ pub(super) fn score_nodes(draft: &Draft) -> BTreeMap<NodeId, NodeScore> {
                 let baseline = Baseline {
                     typical: &typical,
                     waited_fraction: waited_fractions[worker],
-                    has_room,
+                    has_capacity,
                 };
                 add_score(node, score_instance(draft, node, worker, load, &baseline));
             }
@@ -173,7 +173,7 @@ fn score_instance(
     let has_temporary_load = (draft.is_compute_only(node)
         && draft.get_load(node).replica_count > 0)
         || (draft.has_permanent_copies() && twin.is_none());
-    let factor = match baseline.has_room && !has_temporary_load {
+    let factor = match baseline.has_capacity && !has_temporary_load {
         true => 1.0,
         false => OVERLOAD_FACTOR,
     };

@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gyre_service::control::{
-    BlockReason, BlockedOn, CHECKPOINT_COPY_COUNT, ClusterStatus, ClusterView, Layout, NodeReport,
-    NodeRole, NodeState, NodeStatus, PartitionReport, REPLICA_COUNT, Redundancy, WorkerStatus,
-    WorkerWait, count_epochs,
+    BlockReason, BlockedOn, CHECKPOINT_COPY_COUNT, ClusterStatus, ClusterView, InitialPlacement,
+    NodeReport, NodeRole, NodeState, NodeStatus, PartitionReport, REPLICA_COUNT, Redundancy,
+    WorkerStatus, WorkerWait, count_epochs,
 };
 use gyre_service::{Epoch, Instant, NodeId, Settings};
 
 use super::blocked_on::{describe_block, list_blocking_workers, list_failed_instances};
-use super::liveness::CAUTION_FACTOR;
+use super::liveness::EXTENDED_TIMEOUT_FACTOR;
 use super::observations::Observations;
 use super::replicas::is_settled;
 use super::{Controller, LeaderState};
@@ -34,7 +34,7 @@ impl Controller {
         status.capacity_issues = self.list_capacity_issues(state, &layout.workers);
         status.capacity_issues.truncate(MAX_LIST_LENGTH);
         status.candidate_epoch = self.find_candidate_epoch(state);
-        let witnessed_nodes: BTreeSet<_> =
+        let reported_nodes: BTreeSet<_> =
             (self.observations.list_broken_links(now, view).into_iter())
                 .filter_map(|(source, target)| (source != state.leader).then_some(target))
                 .collect();
@@ -43,10 +43,10 @@ impl Controller {
             // The controller leaves the view alone while the cluster starts or most of it is gone.
             let silence = self.observations.get_silence(now, node.id);
             // The leader's own probes also fail if the leader loses packets.
-            let is_confirmed = witnessed_nodes.contains(&node.id)
+            let is_confirmed = reported_nodes.contains(&node.id)
                 || !self.has_started()
                 || state.monitor.is_refusing_connections(node.id)
-                || silence >= self.settings.failure_timeout * CAUTION_FACTOR;
+                || silence >= self.settings.failure_timeout * EXTENDED_TIMEOUT_FACTOR;
             if node.state.is_live()
                 && is_confirmed
                 && silence >= self.settings.failure_timeout * 2
@@ -228,7 +228,7 @@ impl Controller {
 pub(crate) fn build_local_status(
     now: Instant,
     settings: &Settings,
-    layout: &Layout,
+    layout: &InitialPlacement,
     view: &ClusterView,
     complete_epoch: Option<Epoch>,
     own_report: NodeReport,
@@ -260,7 +260,7 @@ pub(crate) fn build_local_status(
 
 fn describe_nodes(
     now: Instant,
-    layout: &Layout,
+    layout: &InitialPlacement,
     view: &ClusterView,
     complete_epoch: Option<Epoch>,
     observations: &Observations,

@@ -10,7 +10,7 @@ use gyre_service::control::{BlockReason, CHECKPOINT_COPY_COUNT, NodeState};
 use gyre_service::{Epoch, Instant, NodeId};
 
 use super::draft::Draft;
-use super::memory_relief::list_exhausted_nodes;
+use super::memory_rebalancer::list_exhausted_nodes;
 use super::scores::{NodeScore, score_nodes};
 
 /// The time spent as a straggler, less the time not, after which a machine is marked slow.

@@ -10,14 +10,14 @@ use std::time::Duration;
 use gyre_service::control::NodeState;
 use gyre_service::{Instant, NodeId};
 
-use super::capacity::{MemoryFit, estimate_memory_fit, has_room_for_workers_of};
+use super::capacity::{MemoryFit, can_fit_workers_of, estimate_memory_fit};
 use super::copies::CopyPlanner;
 use super::crash_loops::find_crashed_hosts;
 use super::draft::Draft;
 use super::liveness::LivenessPlanner;
 
 /// A smaller checkpoint is fetched by the least loaded node. A larger one is restored where it
-/// already is, while a copy starts on a node with room.
+/// already is, while a copy starts on a node with free capacity.
 const MAX_FAILOVER_FETCH_BYTES: u64 = 32 << 20;
 
 /// A move is abandoned after this time plus the checkpoint's longest transfer time.
@@ -129,14 +129,14 @@ fn is_any_copy_missing(draft: &Draft) -> bool {
 
 /// Orders the nodes that could run `worker`: by load, then by how much of its data they hold.
 ///
-/// With dedicated roles, all nodes with room count as equally loaded, and the ones that would have
+/// With dedicated roles, all nodes with free capacity count as equally loaded, and the ones that would have
 /// the least to give up come first.
 fn get_hosting_cost(draft: &Draft, worker: usize, node: NodeId) -> impl Ord + use<> {
     let instance_count = draft.get_load(node).instance_count();
     let is_dedicated = draft.layout.has_dedicated_roles;
-    let has_room = instance_count < draft.layout.nominal_worker_count;
+    let has_capacity = instance_count < draft.layout.nominal_worker_count;
     (
-        (!(is_dedicated && has_room)).then_some(instance_count),
+        (!(is_dedicated && has_capacity)).then_some(instance_count),
         !draft.view.committed_holders(worker).contains(&node),
         is_dedicated.then(|| (Reverse(instance_count), draft.get_storage_cost(node))),
         !draft.view.get_input_replicas(worker).contains(&node),
@@ -161,7 +161,7 @@ fn replace_failed_primary(draft: &mut Draft, worker: usize) {
     }
     let holders = draft.view.committed_holders(worker);
     let nominal_count = draft.layout.nominal_worker_count;
-    let has_room = |node| draft.get_load(node).instance_count() < nominal_count;
+    let has_capacity = |node| draft.get_load(node).instance_count() < nominal_count;
     let byte_count = draft.get_checkpoint_bytes(worker);
     // A new metadata leader has no reports yet, so the size may be unknown.
     let needs_holder =
@@ -183,10 +183,10 @@ fn replace_failed_primary(draft: &mut Draft, worker: usize) {
     };
     // The checkpoint needs a second copy anyway. Fetching it to the worker's final node saves the
     // overloaded holder from serving it twice.
-    let copy = (needs_holder && !draft.has_permanent_copies() && !has_room(target))
+    let copy = (needs_holder && !draft.has_permanent_copies() && !has_capacity(target))
         .then(|| draft.choose_up_node(&[target], |node| get_hosting_cost(draft, worker, node)))
         .flatten()
-        .filter(|&node| has_room(node));
+        .filter(|&node| has_capacity(node));
     // A node that was only paused or cut off still runs the worker, and can take it back at once.
     let former_primary = Some(placement.primary).filter(|&node| !draft.is_gone(node));
     draft.place_worker(worker, target, copy.or(former_primary));
@@ -255,7 +255,7 @@ fn rebalance_workers(draft: &mut Draft, liveness: &LivenessPlanner) {
             (frees_spare || (may_use_target && get_count(source) >= get_count(target) + 2))
                 && !draft.view.workers[worker].is_hosted_on(target)
                 && !draft.has_zone_conflict(target, twin.as_slice())
-                && has_room_for_workers_of(draft, source, target, get_count(target) + 1)
+                && can_fit_workers_of(draft, source, target, get_count(target) + 1)
         };
         // Workers that have never been restored are the last to be disturbed.
         let get_priority = |worker: usize| {

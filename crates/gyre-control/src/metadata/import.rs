@@ -1,6 +1,6 @@
-//! Gives the founders of a new cluster the history of another one.
+//! Gives the initial members of a new cluster the history of another one.
 //!
-//! Each founder writes the replicas that the initial view places on it. The cluster then starts as
+//! Each initial member writes the replicas that the initial view places on it. The cluster then starts as
 //! one that has lost all checkpoints: its workers recompute their state, and compare every summary.
 
 use std::collections::BTreeSet;
@@ -11,13 +11,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use gyre_log::{GroupImporter, ImportedLog, StateMachine};
 use gyre_service::control::{
-    ClusterView, Deployment, InputSnapshot, JobVersion, Layout, Summary, build_initial_view,
+    ClusterView, Deployment, InitialPlacement, InputSnapshot, JobVersion, Summary,
+    build_initial_view,
 };
 use gyre_service::{ClusterConfig, Epoch, NodeId, input};
 use gyre_storage::{FileSystem, OsFileSystem};
 use serde::{Deserialize, Serialize};
 
-use super::{Command, DIRECTORY, GROUP, MetadataState};
+use super::{DIRECTORY, GROUP, MetadataCommand, MetadataState};
 
 /// The part of a view that describes the history, and so does not depend on the nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,7 +70,7 @@ impl RetainedHistory {
         };
         let deployments = Arc::make_mut(&mut view.deployments);
         let (layout, instance_count) = (
-            Layout::new(cluster),
+            InitialPlacement::new(cluster),
             cluster.worker_count() * cluster.copy_count,
         );
         deployments.job_versions.clone_from(&self.job_versions);
@@ -85,7 +86,7 @@ impl RetainedHistory {
     }
 }
 
-/// Replaces the replicas in the data directory of a founder that has not run yet.
+/// Replaces the replicas in the data directory of an initial member that has not run yet.
 pub struct NodeImporter {
     node: NodeId,
     view: Arc<ClusterView>,
@@ -105,7 +106,7 @@ impl SummaryImporter {
     pub fn append_summary(&mut self, summary: Summary) -> io::Result<()> {
         let record = self.state.summaries.import_summary(summary);
         self.log
-            .append_command(Command::AppendSummary(record).encode())
+            .append_command(MetadataCommand::AppendSummary(record).encode())
     }
 }
 

@@ -10,15 +10,15 @@ use std::time::Duration;
 
 use gyre_log::{GroupEvent, GroupId, GroupMessage, Groups, GroupsConfig, NotLeader, Placement};
 
-use self::state::Change;
-pub(super) use self::state::{Command, MetadataState, SummaryTail};
+use self::state::MetadataChange;
+pub(super) use self::state::{MetadataCommand, MetadataState, SummaryTail};
 use gyre_service::control::{
-    ClusterView, ControlMessage, PartitionReport, PeerMessage, Summary, limit_summaries,
+    ClusterView, ControlMessage, ControlPeerMessage, PartitionReport, Summary, limit_summaries,
 };
 use gyre_service::{Address, Epoch, Fatal, Instant, NodeId, Outbox, ServiceContext};
 
 use self::summary_reader::SummaryReader;
-use super::feed::Feed;
+use super::feed::MetadataFeed;
 
 /// The metadata group is the only group in its directory.
 const GROUP: GroupId = 0;
@@ -161,7 +161,7 @@ impl MetadataReplica {
             .collect()
     }
 
-    pub fn propose(&mut self, command: &Command) -> Result<(), NotLeader> {
+    pub fn propose(&mut self, command: &MetadataCommand) -> Result<(), NotLeader> {
         self.groups.propose(GROUP, command.encode()).map(drop)
     }
 
@@ -185,7 +185,7 @@ impl MetadataReplica {
     pub fn poll(
         &mut self,
         now: Instant,
-        feed: &mut Feed,
+        feed: &mut MetadataFeed,
         outbox: &mut Outbox,
     ) -> Result<Vec<u64>, Fatal> {
         if feed.complete_epoch().is_some() {
@@ -194,7 +194,7 @@ impl MetadataReplica {
         self.groups.poll(now.since_origin())?;
         for (node, message) in self.groups.drain_messages() {
             let (address, is_bulk) = (Address::control(NodeId(node)), message.is_bulk());
-            let message = ControlMessage::Peer(PeerMessage::Raft(message));
+            let message = ControlMessage::Peer(ControlPeerMessage::Raft(message));
             if is_bulk {
                 outbox.send_bulk(address, message);
             } else {
@@ -205,11 +205,11 @@ impl MetadataReplica {
         for event in self.groups.drain_events() {
             match event {
                 GroupEvent::Applied {
-                    output: Change::View(delta),
+                    output: MetadataChange::View(delta),
                     ..
                 } => feed.record_delta(delta),
                 GroupEvent::Applied {
-                    output: Change::Summary(summary),
+                    output: MetadataChange::Summary(summary),
                     ..
                 } => feed.record_summary(summary),
                 GroupEvent::ReadReady { token, .. } => read_ids.push(token),

@@ -15,15 +15,15 @@ use serde::de::DeserializeOwned;
 use super::state;
 
 /// Decodes the body of a command of version 4.
-pub fn decode_command(body: &[u8]) -> io::Result<state::Command> {
+pub fn decode_command(body: &[u8]) -> io::Result<state::MetadataCommand> {
     Ok(match decode(body)? {
-        Command::Initialize(view, history_id) => state::Command::Initialize {
+        Command::Initialize(view, history_id) => state::MetadataCommand::Initialize {
             view: Arc::new(view.into()),
             history_id,
         },
-        Command::ChangeView(delta) => state::Command::ChangeView(Arc::new(delta.into())),
+        Command::ChangeView(delta) => state::MetadataCommand::ChangeView(Arc::new(delta.into())),
         Command::AppendSummary(epoch, sealed_at, payload) => {
-            state::Command::AppendSummary(state::SummaryRecord {
+            state::MetadataCommand::AppendSummary(state::SummaryRecord {
                 epoch,
                 sealed_at,
                 // The clock of partition 0's leader alone decided it.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::release_0_1;
 use crate::cluster_clock::ClusterTime;
 
-/// The first byte of every encoded [`Command`].
+/// The first byte of every encoded [`MetadataCommand`].
 const COMMAND_FORMAT_VERSION: u8 = 5;
 
 /// The first byte of an encoded [`MetadataState`].
@@ -23,7 +23,7 @@ const STATE_FORMAT_VERSION: u8 = 2;
 /// A leader proposes only after it has applied its whole log, and each proposal follows from the
 /// previous one. So every committed command is valid, and the summaries in the log are consecutive.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Command {
+pub enum MetadataCommand {
     /// The first view, and a random number that distinguishes this history from any other.
     Initialize {
         view: Arc<ClusterView>,
@@ -53,7 +53,7 @@ pub enum StoredPayload {
     SameAs(Epoch),
 }
 
-impl Command {
+impl MetadataCommand {
     pub fn encode(&self) -> Bytes {
         let bytes = postcard::to_vec(&(COMMAND_FORMAT_VERSION, self));
         bytes.expect("a command is serializable").into()
@@ -179,14 +179,14 @@ pub struct MetadataState {
 }
 
 /// What a command has added to the state.
-pub enum Change {
+pub enum MetadataChange {
     Initialized,
     View(Arc<ViewDelta>),
     Summary(Summary),
 }
 
 impl StateMachine for MetadataState {
-    type Output = Change;
+    type Output = MetadataChange;
 
     fn encode_state(&self) -> Vec<u8> {
         postcard::to_vec(&(STATE_FORMAT_VERSION, self)).expect("the state is serializable")
@@ -203,24 +203,24 @@ impl StateMachine for MetadataState {
         }
     }
 
-    fn apply(&mut self, _index: u64, command: &Bytes) -> io::Result<Change> {
-        Ok(match Command::decode(command)? {
-            Command::Initialize { view, history_id } => {
+    fn apply(&mut self, _index: u64, command: &Bytes) -> io::Result<MetadataChange> {
+        Ok(match MetadataCommand::decode(command)? {
+            MetadataCommand::Initialize { view, history_id } => {
                 self.history_id = history_id;
                 assert!(
                     self.view.replace(view).is_none(),
                     "the view must be initialized only once"
                 );
-                Change::Initialized
+                MetadataChange::Initialized
             }
-            Command::ChangeView(delta) => {
+            MetadataCommand::ChangeView(delta) => {
                 delta.apply_to(Arc::make_mut(
                     self.view.as_mut().expect("the view is initialized first"),
                 ));
-                Change::View(delta)
+                MetadataChange::View(delta)
             }
-            Command::AppendSummary(record) => {
-                Change::Summary(self.summaries.append_record(&record))
+            MetadataCommand::AppendSummary(record) => {
+                MetadataChange::Summary(self.summaries.append_record(&record))
             }
         })
     }

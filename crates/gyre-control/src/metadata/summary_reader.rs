@@ -8,7 +8,7 @@ use gyre_service::Epoch;
 use gyre_service::control::Summary;
 
 use super::GROUP;
-use super::state::{Command, MetadataState, StoredPayload, SummaryRecord};
+use super::state::{MetadataCommand, MetadataState, StoredPayload, SummaryRecord};
 
 /// The bytes read ahead for a request for nearby epochs.
 const READ_AHEAD_BYTES: u64 = 64 << 10;
@@ -127,8 +127,8 @@ impl<'a> SummaryReader<'a> {
 }
 
 fn decode_record(command: &[u8]) -> Option<SummaryRecord> {
-    match Command::decode(command).expect("an applied command is decodable") {
-        Command::AppendSummary(record) => Some(record),
-        Command::Initialize { .. } | Command::ChangeView(_) => None,
+    match MetadataCommand::decode(command).expect("an applied command is decodable") {
+        MetadataCommand::AppendSummary(record) => Some(record),
+        MetadataCommand::Initialize { .. } | MetadataCommand::ChangeView(_) => None,
     }
 }

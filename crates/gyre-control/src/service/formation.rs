@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use gyre_service::control::{PeerMessage, send_to_peer};
+use gyre_service::control::{ControlPeerMessage, send_to_peer};
 use gyre_service::{Fatal, Instant, NodeId, Outbox, Settings};
 
 use super::ControlService;
@@ -70,7 +70,7 @@ impl ControlService {
         &mut self,
         now: Instant,
         peer: NodeId,
-        message: &PeerMessage,
+        message: &ControlPeerMessage,
     ) -> Result<bool, Fatal> {
         let view = self.feed.view();
         if peer.0 >= view.next_node_id {
@@ -83,11 +83,11 @@ impl ControlService {
             guard.existing_member = Some(peer);
         }
         let (history_id, has_leader) = match *message {
-            PeerMessage::Ping {
+            ControlPeerMessage::Ping {
                 history_id: Some(history_id),
                 stale_view_version,
             } => (history_id, stale_view_version.is_none()),
-            PeerMessage::Pong {
+            ControlPeerMessage::Pong {
                 history_id: Some(history_id),
                 root,
                 ..
@@ -112,7 +112,7 @@ impl ControlService {
                 .check_history(&self.context, history_id)?;
         }
         // The pong tells the peer about this history.
-        Ok(matches!(message, PeerMessage::Ping { .. }))
+        Ok(matches!(message, ControlPeerMessage::Ping { .. }))
     }
 
     fn stop_second_cluster(&self, peer: NodeId) -> Result<bool, Fatal> {
@@ -129,7 +129,7 @@ impl ControlService {
     pub(super) fn send_formation_pings(
         &mut self,
         now: Instant,
-        ping: &PeerMessage,
+        ping: &ControlPeerMessage,
         outbox: &mut Outbox,
     ) {
         let guard = &mut self.formation_guard;
@@ -141,7 +141,7 @@ impl ControlService {
         guard.next_round_at = now + ROUND_INTERVAL;
         guard.round_count += 1;
         let existing_member = guard.existing_member;
-        let mut targets = self.list_replaced_founders(now);
+        let mut targets = self.list_replaced_initial_members(now);
         if self.is_behind_cluster() && !self.publisher.is_confirmed() {
             targets.extend(existing_member);
             if is_warning_due {
@@ -159,7 +159,7 @@ impl ControlService {
 
     /// Returns the initial metadata replicas that this node has to ping. As long as one of them is
     /// still a replica, the group's own messages reach that one, without which none can form a group.
-    fn list_replaced_founders(&self, now: Instant) -> Vec<NodeId> {
+    fn list_replaced_initial_members(&self, now: Instant) -> Vec<NodeId> {
         let (node, view, initial_view) =
             (self.context.node_id, self.feed.view(), &self.initial_view);
         let is_replica = |node: &NodeId| view.metadata_replicas.contains(node);
@@ -169,16 +169,16 @@ impl ControlService {
         {
             return Vec::new();
         }
-        let is_address_in_use = |founder: &NodeId| {
+        let is_address_in_use = |initial_member: &NodeId| {
             view.nodes.iter().any(|(&member, info)| {
-                (member != *founder || member == node)
-                    && info.peer_address == initial_view.nodes[founder].peer_address
+                (member != *initial_member || member == node)
+                    && info.peer_address == initial_view.nodes[initial_member].peer_address
                     && info.state.is_live()
                     && !self.monitor.is_unreachable(now, member)
             })
         };
         (initial_view.metadata_replicas.iter().copied())
-            .filter(|founder| !is_address_in_use(founder))
+            .filter(|initial_member| !is_address_in_use(initial_member))
             .collect()
     }
 }

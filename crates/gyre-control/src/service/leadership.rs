@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use gyre_log::NotLeader;
 use gyre_service::control::{
-    AdminCommand, ClusterStatus, ClusterView, ControlReply, NodeReport, PeerMessage,
+    AdminCommand, ClusterStatus, ClusterView, ControlPeerMessage, ControlReply, NodeReport,
     SettingsProposal, ViewDelta, send_to_peer,
 };
 use gyre_service::{Fatal, Instant, NodeId, Outbox};
@@ -13,7 +13,7 @@ use gyre_service::{Fatal, Instant, NodeId, Outbox};
 use super::ControlService;
 use crate::cluster_clock::ClusterTime;
 use crate::controller::{Controller, LeaderState};
-use crate::metadata::{Command, SummaryTail};
+use crate::metadata::{MetadataCommand, SummaryTail};
 use crate::peer_monitor::PeerMonitor;
 use crate::settings_vote::SettingsVote;
 use crate::tree::Tree;
@@ -146,7 +146,7 @@ impl ControlService {
         if let Some(root) = self.leadership.as_ref().and(self.get_root(now)) {
             let tree = Tree::new(self.feed.view());
             for node in tree.list_top_nodes().filter(|&node| node != root.leader) {
-                send_to_peer(outbox, node, PeerMessage::NewLeader(root));
+                send_to_peer(outbox, node, ControlPeerMessage::NewLeader(root));
             }
         }
     }
@@ -175,7 +175,7 @@ impl ControlService {
         let (history_id, proposed_summaries) = (state.history_id, state.summaries.clone());
         let Some(proposed_view_version) = state.view.as_ref().map(|view| view.version) else {
             self.replica
-                .propose(&Command::Initialize {
+                .propose(&MetadataCommand::Initialize {
                     view: Arc::clone(&self.initial_view),
                     history_id: self.context.random_seed,
                 })
@@ -231,16 +231,18 @@ impl ControlService {
                 .build_record(summary, seal_time);
             leadership.proposed_summaries.append_record(&record);
             self.commit_latency.record_proposal(now, record.epoch);
-            #[cfg(feature = "planted-bugs")]
-            if gyre_log::planted_bugs::is_planted(gyre_log::planted_bugs::PlantedBug::CompleteEarly)
-            {
+            #[cfg(feature = "injected-bugs")]
+            if gyre_log::injected_bugs::is_injected(
+                gyre_log::injected_bugs::InjectedBug::CompleteEarly,
+            ) {
                 self.feed.record_summary(gyre_service::control::Summary {
                     epoch: record.epoch,
                     sealed_at: record.sealed_at,
                     payload: summary.payload.clone(),
                 });
             }
-            self.replica.propose(&Command::AppendSummary(record))?;
+            self.replica
+                .propose(&MetadataCommand::AppendSummary(record))?;
         }
         if let Some(read_id) = self.reads.start_read(now) {
             self.replica.request_read(read_id)?;
@@ -255,7 +257,7 @@ impl ControlService {
         {
             let delta = ViewDelta::between(self.feed.view(), &next_view);
             self.replica
-                .propose(&Command::ChangeView(Arc::new(delta)))?;
+                .propose(&MetadataCommand::ChangeView(Arc::new(delta)))?;
             leadership.proposed_view_version += 1;
             leadership.job_version = next_view.get_current_job_version();
         }

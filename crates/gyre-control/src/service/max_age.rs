@@ -33,9 +33,9 @@ impl ControlService {
     }
 
     fn get_max_age(&self) -> Option<Duration> {
-        #[cfg(feature = "planted-bugs")]
-        if gyre_log::planted_bugs::is_planted(
-            gyre_log::planted_bugs::PlantedBug::TrustLocalSettings,
+        #[cfg(feature = "injected-bugs")]
+        if gyre_log::injected_bugs::is_injected(
+            gyre_log::injected_bugs::InjectedBug::TrustLocalSettings,
         ) {
             let values = &self.context.settings.proposal.as_ref()?.stored_values;
             let value = values.get(gyre_service::control::ClusterSettings::MAX_AGE)?;

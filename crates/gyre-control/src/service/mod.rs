@@ -19,8 +19,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_service::control::{
-    ClusterView, ControlMessage, ControlRequest, Layout, NodeReport, PeerMessage, Root, WaitCause,
-    WorkerReport, build_initial_view, send_to_peer,
+    ClusterView, ControlMessage, ControlPeerMessage, ControlRequest, InitialPlacement, LeaderPath,
+    NodeReport, WaitCause, WorkerReport, build_initial_view, send_to_peer,
 };
 use gyre_service::metrics::Metric;
 use gyre_service::{
@@ -33,12 +33,12 @@ use self::history_guard::HistoryGuard;
 use self::leadership::Leadership;
 use self::memory_monitor::MemoryMonitor;
 use self::preconnect::PreconnectQueue;
-use self::publisher::Publisher;
+use self::publisher::NoticePublisher;
 use self::requests::{Origin, Reader, Requests};
 use self::settings::SettingsAdoption;
 use self::speed_monitor::SpeedMonitor;
 use super::cluster_clock::{ClusterClock, answer_clock_request};
-use super::feed::Feed;
+use super::feed::MetadataFeed;
 use super::metadata::MetadataReplica;
 use super::node_report::Reporter;
 use super::offers::Offers;
@@ -55,13 +55,13 @@ const REQUEST_TIMEOUT_IN_TIMEOUTS: u32 = 4;
 pub struct ControlService {
     context: ServiceContext,
     /// That of the first deployment.
-    layout: Arc<Layout>,
+    layout: Arc<InitialPlacement>,
     /// The first view, which the first leader commits.
     initial_view: Arc<ClusterView>,
-    feed: Feed,
+    feed: MetadataFeed,
     history_guard: HistoryGuard,
     formation_guard: FormationGuard,
-    publisher: Publisher,
+    publisher: NoticePublisher,
     settings_adoption: SettingsAdoption,
     replica: MetadataReplica,
     leadership: Option<Leadership>,
@@ -110,10 +110,10 @@ impl ControlService {
         let mut reads = ReadBatcher::new(context.random_seed, request_timeout, retry_interval);
         reads.add_reader(context.clock.now(), Reader::Startup);
         Ok(Self {
-            layout: Arc::new(Layout::new(&context.cluster)),
+            layout: Arc::new(InitialPlacement::new(&context.cluster)),
             history_guard: HistoryGuard::open(&context)?,
             formation_guard: FormationGuard::new(settings),
-            publisher: Publisher::new(&context, &view),
+            publisher: NoticePublisher::new(&context, &view),
             replica: MetadataReplica::open(&context, &initial_view)?,
             leadership: None,
             settings_adoption: SettingsAdoption::new(context.clock.now()),
@@ -144,15 +144,15 @@ impl ControlService {
             next_tick_at: Instant::ZERO,
             next_heartbeat_at: Instant::ZERO,
             next_report_at: Instant::ZERO,
-            feed: Feed::new(view),
+            feed: MetadataFeed::new(view),
             initial_view,
             context,
         })
     }
 
-    fn get_root(&self, now: Instant) -> Option<Root> {
+    fn get_root(&self, now: Instant) -> Option<LeaderPath> {
         match &self.leadership {
-            Some(leadership) => Some(Root {
+            Some(leadership) => Some(LeaderPath {
                 leader: self.context.node_id,
                 term: leadership.term(),
                 history_id: leadership.history_id(),
@@ -163,8 +163,8 @@ impl ControlService {
         }
     }
 
-    fn build_ping(&self, stale_view_version: Option<u64>) -> PeerMessage {
-        PeerMessage::Ping {
+    fn build_ping(&self, stale_view_version: Option<u64>) -> ControlPeerMessage {
+        ControlPeerMessage::Ping {
             stale_view_version,
             history_id: self.history_guard.history_id(),
         }
@@ -174,7 +174,7 @@ impl ControlService {
         &mut self,
         now: Instant,
         peer: NodeId,
-        message: PeerMessage,
+        message: ControlPeerMessage,
         outbox: &mut Outbox,
     ) -> Result<(), Fatal> {
         if !self.monitor.is_connected(peer) {
@@ -184,19 +184,19 @@ impl ControlService {
             return Ok(());
         }
         match message {
-            PeerMessage::Ping {
+            ControlPeerMessage::Ping {
                 stale_view_version, ..
             } => {
                 let view = self.feed.view();
                 let is_needed = stale_view_version.is_some_and(|version| version < view.version);
-                let pong = PeerMessage::Pong {
+                let pong = ControlPeerMessage::Pong {
                     root: self.get_root(now),
                     view: is_needed.then(|| Arc::clone(view)),
                     history_id: self.history_guard.history_id(),
                 };
                 send_to_peer(outbox, peer, pong);
             }
-            PeerMessage::Pong { root, view, .. } => {
+            ControlPeerMessage::Pong { root, view, .. } => {
                 self.monitor.record_pong(now, peer);
                 self.settings_adoption.has_reached_peer = true;
                 self.uplink.record_root(now, peer, root);
@@ -204,47 +204,51 @@ impl ControlService {
                     self.feed.record_view(&view);
                 }
             }
-            PeerMessage::NewLeader(root) => {
+            ControlPeerMessage::NewLeader(root) => {
                 if self.history_guard.history_id() == Some(root.history_id) {
                     self.uplink.record_root(now, peer, Some(root));
                 }
             }
-            PeerMessage::Heartbeat { position, reports } => {
+            ControlPeerMessage::Heartbeat { position, reports } => {
                 self.children.record_heartbeat(now, peer, position);
                 for report in reports {
                     self.relay_report(now, report);
                 }
             }
-            PeerMessage::Update(update) => {
+            ControlPeerMessage::Update(update) => {
                 if self.uplink.parent() == Some(peer) {
                     self.uplink.record_root(now, peer, update.root);
                 }
                 self.feed.record_update(update);
             }
-            PeerMessage::Offer(summaries) => {
+            ControlPeerMessage::Offer(summaries) => {
                 for summary in summaries {
                     self.offers.add_summary(now, &self.feed, summary)?;
                 }
             }
-            PeerMessage::Read {
+            ControlPeerMessage::Read {
                 read_id,
                 voter_term: Some(term),
             } if self.replica.is_read_confirmed_by(peer, term) => {
                 let position = self.feed.position();
-                send_to_peer(outbox, peer, PeerMessage::ReadReply { read_id, position });
+                send_to_peer(
+                    outbox,
+                    peer,
+                    ControlPeerMessage::ReadReply { read_id, position },
+                );
             }
-            PeerMessage::Read { read_id, .. } => self.reads.add_reader(
+            ControlPeerMessage::Read { read_id, .. } => self.reads.add_reader(
                 now,
                 Reader::Child {
                     node: peer,
                     read_id,
                 },
             ),
-            PeerMessage::ReadReply { read_id, position } => {
+            ControlPeerMessage::ReadReply { read_id, position } => {
                 self.reads.record_reply(read_id, position);
                 (self.read_relay).record_reply(now, peer, self.reads.has_unanswered_read());
             }
-            PeerMessage::Request {
+            ControlPeerMessage::Request {
                 forward_id,
                 request,
                 next_epoch,
@@ -264,22 +268,22 @@ impl ControlService {
                     next_epoch,
                 );
             }
-            PeerMessage::Response { forward_id, result } => {
+            ControlPeerMessage::Response { forward_id, result } => {
                 self.requests.complete_request(forward_id, result, outbox)
             }
-            PeerMessage::ProposeSettings(node, proposal) => {
+            ControlPeerMessage::ProposeSettings(node, proposal) => {
                 self.relay_proposal(now, node, proposal, outbox)
             }
-            PeerMessage::DeclareLost(node) => {
+            ControlPeerMessage::DeclareLost(node) => {
                 if self.monitor.is_unreachable(now, node) {
                     self.replica.declare_lost(node);
                 }
             }
-            PeerMessage::ReadClock(request) => {
+            ControlPeerMessage::ReadClock(request) => {
                 let reply = answer_clock_request(now, &self.context, request);
                 send_to_peer(outbox, peer, reply);
             }
-            PeerMessage::ClockReading {
+            ControlPeerMessage::ClockReading {
                 request,
                 unix_time_micros,
             } => (self.cluster_clock).record_reading(
@@ -289,7 +293,7 @@ impl ControlService {
                 request,
                 unix_time_micros,
             ),
-            PeerMessage::Raft(message) => self.replica.handle_message(peer, message),
+            ControlPeerMessage::Raft(message) => self.replica.handle_message(peer, message),
         }
         Ok(())
     }
@@ -440,7 +444,7 @@ impl ControlService {
             send_to_peer(
                 outbox,
                 parent,
-                PeerMessage::Heartbeat {
+                ControlPeerMessage::Heartbeat {
                     position: self.feed.position(),
                     reports,
                 },
@@ -451,7 +455,7 @@ impl ControlService {
         };
         let summaries = self.offers.take_unsent(now);
         if !summaries.is_empty() {
-            send_to_peer(outbox, parent, PeerMessage::Offer(summaries));
+            send_to_peer(outbox, parent, ControlPeerMessage::Offer(summaries));
         }
         if let Some(read_id) = self.reads.start_read(now) {
             let (view, node) = (self.feed.view(), self.context.node_id);
@@ -459,7 +463,7 @@ impl ControlService {
                 true => self.read_relay.route_read(now, view, node, parent),
                 false => parent,
             };
-            let read = PeerMessage::Read {
+            let read = ControlPeerMessage::Read {
                 read_id,
                 voter_term: self.replica.get_voter_term(),
             };

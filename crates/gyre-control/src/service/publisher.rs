@@ -7,10 +7,10 @@ use gyre_service::control::{ClusterView, NodeState};
 use gyre_service::metrics::Metric;
 use gyre_service::{Epoch, Fatal, Notice, Outbox, ServiceContext};
 
-use crate::feed::Feed;
+use crate::feed::MetadataFeed;
 use crate::view_file::{has_same_membership, save_view};
 
-pub(super) struct Publisher {
+pub(super) struct NoticePublisher {
     /// Whether a quorum has confirmed the feed since the process started.
     ///
     /// Services delete the files that a view does not place on their node, so they must never
@@ -25,7 +25,7 @@ pub(super) struct Publisher {
     view_version_metric: Metric,
 }
 
-impl Publisher {
+impl NoticePublisher {
     pub fn new(context: &ServiceContext, stored_view: &Arc<ClusterView>) -> Self {
         let help = "The version of the cluster view that this node acts on.";
         Self {
@@ -65,7 +65,7 @@ impl Publisher {
     pub fn publish_changes(
         &mut self,
         context: &ServiceContext,
-        feed: &Feed,
+        feed: &MetadataFeed,
         outbox: &mut Outbox,
     ) -> Result<(), Fatal> {
         let view = feed.view();
@@ -98,7 +98,7 @@ impl Publisher {
         Ok(())
     }
 
-    fn publish_completion(&mut self, feed: &Feed, outbox: &mut Outbox) {
+    fn publish_completion(&mut self, feed: &MetadataFeed, outbox: &mut Outbox) {
         if let Some(epoch) = feed.complete_epoch()
             && self.published_epoch.replace(epoch) != Some(epoch)
         {

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gyre_service::control::{
-    AdminCommand, ControlError, ControlReply, ControlRequest, ControlResult,
-    MAX_SUMMARIES_PER_REPLY, PeerMessage, Summary, send_to_peer,
+    AdminCommand, ControlError, ControlPeerMessage, ControlReply, ControlRequest, ControlResult,
+    MAX_SUMMARIES_PER_REPLY, Summary, send_to_peer,
 };
 use gyre_service::{Address, Epoch, Instant, NodeId, Outbox, RequestId};
 
@@ -35,9 +35,11 @@ impl Origin {
                 address,
                 request_id,
             } => outbox.reply(address, request_id, result),
-            Self::Child { node, forward_id } => {
-                send_to_peer(outbox, node, PeerMessage::Response { forward_id, result })
-            }
+            Self::Child { node, forward_id } => send_to_peer(
+                outbox,
+                node,
+                ControlPeerMessage::Response { forward_id, result },
+            ),
         }
     }
 }
@@ -124,7 +126,7 @@ impl Requests {
                 send_to_peer(
                     outbox,
                     parent,
-                    PeerMessage::Request {
+                    ControlPeerMessage::Request {
                         forward_id,
                         request,
                         next_epoch,
@@ -185,9 +187,11 @@ impl ControlService {
                 Reader::Client { origin, request } => {
                     self.queue_request(now, origin, request, position.next_epoch)
                 }
-                Reader::Child { node, read_id } => {
-                    send_to_peer(outbox, node, PeerMessage::ReadReply { read_id, position })
-                }
+                Reader::Child { node, read_id } => send_to_peer(
+                    outbox,
+                    node,
+                    ControlPeerMessage::ReadReply { read_id, position },
+                ),
             }
         }
         while let Some(reader) = self.reads.pop_expired_reader(now) {
@@ -281,7 +285,7 @@ impl ControlService {
                 {
                     pending.next_override_at = now + self.context.settings.failure_timeout / 2;
                     for &replica in &self.feed.view().metadata_replicas {
-                        send_to_peer(outbox, replica, PeerMessage::DeclareLost(node));
+                        send_to_peer(outbox, replica, ControlPeerMessage::DeclareLost(node));
                     }
                 }
                 None

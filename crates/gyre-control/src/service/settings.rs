@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_service::control::{
-    ClusterSettings, ControlReply, PeerMessage, SettingsProposal, SettingsSource, send_to_peer,
+    ClusterSettings, ControlPeerMessage, ControlReply, SettingsProposal, SettingsSource,
+    send_to_peer,
 };
 use gyre_service::{Fatal, Instant, NodeId, Outbox};
 
@@ -107,7 +108,11 @@ impl ControlService {
             let lifetime = self.context.settings.failure_timeout * PROPOSAL_LIFETIME_IN_TIMEOUTS;
             leadership.record_proposal(node, proposal, now + lifetime);
         } else if let Some(parent) = self.uplink.get_root(now).and(self.uplink.parent()) {
-            send_to_peer(outbox, parent, PeerMessage::ProposeSettings(node, proposal));
+            send_to_peer(
+                outbox,
+                parent,
+                ControlPeerMessage::ProposeSettings(node, proposal),
+            );
         }
     }
 

@@ -3,21 +3,21 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::control::{PeerMessage, Position, Root, Update, send_to_peer};
+use gyre_service::control::{ControlPeerMessage, FeedPosition, LeaderPath, Update, send_to_peer};
 use gyre_service::{Instant, NodeId, Outbox, Settings};
 
 use super::get_max_silence;
-use crate::feed::Feed;
+use crate::feed::MetadataFeed;
 use crate::peer_monitor::PeerMonitor;
 
 struct Child {
     heard_at: Instant,
     /// The position that the child reaches once it has received everything sent.
-    sent_position: Position,
-    sent_root: Option<Root>,
+    sent_position: FeedPosition,
+    sent_root: Option<LeaderPath>,
     sent_at: Instant,
     /// The position that the child last reported, and since when it has been both there and behind.
-    stuck_at: (Position, Instant),
+    stuck_at: (FeedPosition, Instant),
     needs_update: bool,
 }
 
@@ -39,7 +39,7 @@ impl Children {
     }
 
     /// Starts or renews the subscription of `node`, which has received everything up to `position`.
-    pub fn record_heartbeat(&mut self, now: Instant, node: NodeId, position: Position) {
+    pub fn record_heartbeat(&mut self, now: Instant, node: NodeId, position: FeedPosition) {
         let child = self.children.entry(node).or_insert(Child {
             heard_at: now,
             sent_position: position,
@@ -94,8 +94,8 @@ impl Children {
     pub fn send_updates(
         &mut self,
         now: Instant,
-        feed: &Feed,
-        root: Option<Root>,
+        feed: &MetadataFeed,
+        root: Option<LeaderPath>,
         outbox: &mut Outbox,
     ) {
         let position = feed.position();
@@ -108,8 +108,8 @@ impl Children {
                 root,
                 ..feed.build_update(sent)
             };
-            send_to_peer(outbox, node, PeerMessage::Update(update));
-            child.sent_position = Position {
+            send_to_peer(outbox, node, ControlPeerMessage::Update(update));
+            child.sent_position = FeedPosition {
                 view_version: sent.view_version.max(position.view_version),
                 next_epoch: sent.next_epoch.max(position.next_epoch),
             };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gyre_service::control::{ClusterView, Root};
+use gyre_service::control::{ClusterView, LeaderPath};
 use gyre_service::{Instant, NodeId, Settings};
 
 use super::{Tree, get_max_silence};
@@ -26,7 +26,7 @@ struct Parent {
     node: NodeId,
     /// `None` once the connection has closed.
     heard_at: Option<Instant>,
-    root: Option<Root>,
+    root: Option<LeaderPath>,
 }
 
 /// A node's link toward the leader.
@@ -45,7 +45,7 @@ pub(crate) struct Uplink {
     /// The leader according to this node's own replica of the metadata group.
     raft_leader: Option<NodeId>,
     /// The leader according to the most recent path that any node has shown.
-    last_root: Option<Root>,
+    last_root: Option<LeaderPath>,
     connected_at: Instant,
     /// When this node last probed all of its candidates.
     searched_at: Instant,
@@ -77,13 +77,13 @@ impl Uplink {
     }
 
     /// Returns this node's path to the leader, if its parent is responsive and has one.
-    pub fn get_root(&self, now: Instant) -> Option<Root> {
+    pub fn get_root(&self, now: Instant) -> Option<LeaderPath> {
         let root = self
             .parent
             .as_ref()
             .filter(|_| self.is_parent_responsive(now))?
             .root?;
-        (root.depth < MAX_DEPTH).then_some(Root {
+        (root.depth < MAX_DEPTH).then_some(LeaderPath {
             depth: root.depth + 1,
             ..root
         })
@@ -118,7 +118,7 @@ impl Uplink {
 
     /// Records the path that `sender` reported in an update or a pong, and makes `sender` the
     /// parent if it is an improvement.
-    pub fn record_root(&mut self, now: Instant, sender: NodeId, root: Option<Root>) {
+    pub fn record_root(&mut self, now: Instant, sender: NodeId, root: Option<LeaderPath>) {
         if root.is_some_and(|root| self.last_root.is_none_or(|last| last.term <= root.term)) {
             self.last_root = root;
         }
@@ -257,7 +257,7 @@ impl Uplink {
             .unwrap_or(usize::MAX)
     }
 
-    fn is_improvement(&self, now: Instant, node: NodeId, root: Option<Root>) -> bool {
+    fn is_improvement(&self, now: Instant, node: NodeId, root: Option<LeaderPath>) -> bool {
         let rank = self.get_rank(node);
         if self.raft_leader == Some(self.node) || rank == usize::MAX {
             return false;

@@ -93,7 +93,7 @@ impl Cluster {
             seed,
             grid: gyre_dataflow::Grid::for_worker_count(worker_count),
             job_identity: Vec::new(),
-            founders: nodes().map(describe_node).collect(),
+            initial_members: nodes().map(describe_node).collect(),
         };
         let place_worker = |(primary, holder)| WorkerPlacement {
             primary,

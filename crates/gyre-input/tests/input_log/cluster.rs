@@ -95,7 +95,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(seed: u64, node_count: usize, partition_count: usize, settings: Settings) -> Self {
-        let founders = (0..node_count as u32).map(|id| NodeDescriptor {
+        let initial_members = (0..node_count as u32).map(|id| NodeDescriptor {
             id: NodeId(id),
             peer_address: String::new(),
             http_address: String::new(),
@@ -110,7 +110,7 @@ impl Cluster {
             seed,
             grid: gyre_dataflow::Grid::for_worker_count(partition_count),
             job_identity: Vec::new(),
-            founders: founders.collect(),
+            initial_members: initial_members.collect(),
         };
         let nodes = (0..node_count as u64).map(|index| Node {
             disk: SimulatedFileSystem::new(seed * 100 + index),

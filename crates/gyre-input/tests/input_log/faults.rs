@@ -1,9 +1,9 @@
-//! Specific failures, and the planted bugs that they must expose.
+//! Specific failures, and the injected bugs that they must expose.
 
 use std::path::Path;
 use std::time::Duration;
 
-use gyre_log::planted_bugs::{PlantedBug, plant_bug};
+use gyre_log::injected_bugs::{InjectedBug, inject_bug};
 use gyre_service::control::NodeState;
 use gyre_service::input::{AppendRequest, LogError, LogRequest, LogResponse};
 use gyre_service::{NodeId, Settings};
@@ -142,14 +142,17 @@ fn accepts_input_after_rollback(image: Option<DiskImage>) -> bool {
 fn old_or_empty_disk_does_not_vote() {
     assert!(!accepts_input_after_rollback(None));
     assert!(!accepts_input_after_rollback(Some(DiskImage::default())));
-    plant_bug(Some(PlantedBug::OldDiskVotes));
+    inject_bug(Some(InjectedBug::OldDiskVotes));
     assert!(accepts_input_after_rollback(None));
 }
 
 #[test]
-fn random_faults_expose_the_planted_bugs() {
-    for bug in [PlantedBug::AcknowledgeBeforeSync, PlantedBug::OldDiskVotes] {
-        plant_bug(Some(bug));
+fn random_faults_expose_the_injected_bugs() {
+    for bug in [
+        InjectedBug::AcknowledgeBeforeSync,
+        InjectedBug::OldDiskVotes,
+    ] {
+        inject_bug(Some(bug));
         let is_exposed_by = |seed| {
             let panic = std::panic::catch_unwind(|| run_schedule(seed)).err();
             let message = panic.and_then(|panic| panic.downcast::<String>().ok());
@@ -181,7 +184,7 @@ fn restart_waits_for_a_missing_member_until_it_is_removed() {
 }
 
 #[test]
-fn founders_that_start_at_different_times_all_join() {
+fn initial_members_that_start_at_different_times_all_join() {
     for seed in 0..50 {
         let mut cluster = Cluster::new(seed, 3, 1, Settings::default());
         (0..3).for_each(|node| cluster.stop_node(node, true));

@@ -53,7 +53,7 @@ fn another_job_can_neither_join_nor_restart_nor_found_a_cluster() {
     run(FAULTY_JOB, "init --hosts hosts --output bundle").unwrap();
     assert_refused(
         MUTUAL_FOLLOWS,
-        "node --bundle bundle --id 0 --data-dir founder",
+        "node --bundle bundle --id 0 --data-dir initial",
         WRONG_JOB_ERROR,
     );
 }

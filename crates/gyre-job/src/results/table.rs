@@ -23,12 +23,12 @@ const CHANGE_PAGE_LENGTH: usize = 4096;
 pub(super) type ChangePage<Row> = (Vec<(Row, bool)>, Option<usize>);
 
 /// A row, or with `None` the position before all rows of a key.
-type Position<K, V> = (K, Option<V>);
+type RowPosition<K, V> = (K, Option<V>);
 
 /// The rows of a result whose keys one worker owns.
 pub(super) struct Table<K, V> {
     /// The nonzero multiplicities. A row is part of the result while its multiplicity is positive.
-    multiplicities: BTreeMap<Position<K, V>, i64>,
+    multiplicities: BTreeMap<RowPosition<K, V>, i64>,
     /// Whether each row that an epoch added or removed was present before it.
     history: History<(K, V), bool>,
     /// The multiplicities that were assigned since the last checkpoint, in order.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use gyre_storage::FileSystem;
 
 use crate::GroupId;
-use crate::storage::{Entry, LogImage, Position, ReplicaLog};
+use crate::storage::{Entry, EntryId, LogImage, ReplicaLog};
 
 /// Names each replica's directory `group-<group>-<number>`. A replica that starts over gets a new
 /// number, and the old directory stays until the new replica has caught up: if the other copies
@@ -54,7 +54,7 @@ impl Directories {
     }
 
     /// Returns a log for `group` that is empty after `base`.
-    pub fn create_log(&mut self, group: GroupId, base: Position) -> ReplicaLog {
+    pub fn create_log(&mut self, group: GroupId, base: EntryId) -> ReplicaLog {
         let name = format!("group-{group}-{}", self.next_number);
         self.register_name(name.clone());
         ReplicaLog::new(Arc::clone(&self.file_system), &self.parent, name, base)

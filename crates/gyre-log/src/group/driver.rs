@@ -11,7 +11,7 @@ use super::directories::Directories;
 use super::message::{Body, ProbeReply};
 use super::replica::{COPY_BYTES_PER_SECOND, Replica};
 use super::{GroupEvent, GroupMessage, GroupsConfig, HEARTBEAT_TICKS, Placement, StateMachine};
-use crate::storage::{DiskActivity, Record, Wal};
+use crate::storage::{DiskActivity, Wal, WalRecord};
 use crate::{GroupId, NodeId};
 
 /// A node without replicas has only obsolete files to delete, so it wakes less often.
@@ -334,7 +334,7 @@ impl<S: StateMachine> Groups<S> {
             .extract_if(.., |_, replica| replica.is_removed())
         {
             tracing::info!(group, "deleting a replica that is no longer a member");
-            shared.wal.stage(&Record::Remove { group });
+            shared.wal.stage(&WalRecord::Remove { group });
             shared.events.push(GroupEvent::LeaderChanged { group });
         }
         self.replicas

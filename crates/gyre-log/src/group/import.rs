@@ -9,7 +9,7 @@ use bytes::Bytes;
 use gyre_storage::FileSystem;
 
 use super::directories::Directories;
-use crate::storage::{Entry, HardState, Membership, Position, Record, ReplicaLog, Snapshot, Wal};
+use crate::storage::{Entry, EntryId, HardState, Membership, ReplicaLog, Snapshot, Wal, WalRecord};
 use crate::{GroupId, NodeId};
 
 /// Creates the directory that [`Groups::open`](super::Groups::open) then recovers.
@@ -18,7 +18,7 @@ use crate::{GroupId, NodeId};
 pub struct GroupImporter {
     directories: Directories,
     wal: Wal,
-    records: Vec<Record>,
+    records: Vec<WalRecord>,
 }
 
 /// The commands of one group that have been imported so far.
@@ -31,7 +31,7 @@ impl ImportedLog {
     /// Appends the committed `command`.
     pub fn append_command(&mut self, command: Bytes) -> io::Result<()> {
         let entry = Entry {
-            term: Position::INITIAL.term,
+            term: EntryId::INITIAL.term,
             is_membership: false,
             data: command,
         };
@@ -58,9 +58,9 @@ impl GroupImporter {
     /// Starts the log of `group`. `is_whole` says that its commands alone produce its state.
     pub fn start_group(&mut self, group: GroupId, is_whole: bool) -> ImportedLog {
         // A member with an empty disk is at the initial position. A gap makes it receive the state.
-        let base = Position {
-            index: Position::INITIAL.index + u64::from(!is_whole),
-            ..Position::INITIAL
+        let base = EntryId {
+            index: EntryId::INITIAL.index + u64::from(!is_whole),
+            ..EntryId::INITIAL
         };
         let log = self.directories.create_log(group, base);
         ImportedLog { group, log }
@@ -76,12 +76,12 @@ impl GroupImporter {
         voters.sort_unstable();
         let index = log.last_index();
         let membership = Membership {
-            index: Position::INITIAL.index,
+            index: EntryId::INITIAL.index,
             voters,
             learners: Vec::new(),
         };
         let hard_state = HardState {
-            term: Position::INITIAL.term,
+            term: EntryId::INITIAL.term,
             vote: 0,
             commit_index: index,
         };

@@ -4,7 +4,7 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use super::raft_adapter::{convert_from_raft_entry, convert_to_raft_entry, to_raft_id};
-use crate::storage::{Entry, Membership, Position, Snapshot};
+use crate::storage::{Entry, EntryId, Membership, Snapshot};
 use crate::{GroupId, NodeId};
 
 /// A message from one node's [`Groups`](super::Groups) to another's.
@@ -32,7 +32,7 @@ pub(super) enum Body {
     /// Replaces the receiver's log with an empty one after `base`, and its state with `snapshot`.
     Snapshot {
         term: u64,
-        base: Position,
+        base: EntryId,
         snapshot: Snapshot,
     },
     /// Asks for a [`ProbeReply`].
@@ -73,9 +73,9 @@ pub(super) struct ProbeReply {
 #[cfg_attr(test, derive(PartialEq, Eq, Hash))]
 pub(super) struct ReplicaSummary {
     pub term: u64,
-    pub last_position: Position,
+    pub last_position: EntryId,
     /// An entry that the sender knows to be committed, whether or not it holds it.
-    pub committed_position: Position,
+    pub committed_position: EntryId,
     pub membership: Membership,
     pub is_leader: bool,
     /// Whether a quorum confirmed the sender's leadership after the probe arrived, which proves

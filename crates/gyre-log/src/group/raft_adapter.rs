@@ -5,7 +5,7 @@ use raft::eraftpb::{self, ConfChangeType, ConfState, EntryType};
 use raft::{GetEntriesContext, RaftState, RawNode, StorageError};
 
 use crate::NodeId;
-use crate::storage::{Entry, HardState, Membership, Position, ReplicaLog};
+use crate::storage::{Entry, EntryId, HardState, Membership, ReplicaLog};
 
 /// An append message holds entries up to this size, or one larger entry.
 const MAX_APPEND_BYTES: u64 = 512 << 10;
@@ -80,7 +80,7 @@ pub(super) fn build_conf_change(old: &Membership, new: &Membership) -> eraftpb::
 }
 
 pub(super) fn build_raft_snapshot(
-    base: Position,
+    base: EntryId,
     membership: &Membership,
     data: Bytes,
 ) -> eraftpb::Snapshot {

@@ -7,12 +7,12 @@ use gyre_storage::{corruption_error, is_corruption};
 use super::replica::Replica;
 use super::{Groups, GroupsConfig, StateMachine};
 use crate::GroupId;
-use crate::storage::{Membership, Record, replay_records};
+use crate::storage::{Membership, WalRecord, replay_records};
 
 impl<S: StateMachine> Groups<S> {
     pub(super) fn recover_replicas(
         &mut self,
-        records: Vec<Record>,
+        records: Vec<WalRecord>,
         create_wal_error: impl Fn() -> Option<io::Error>,
     ) -> io::Result<()> {
         for (group, recovered) in replay_records(records)? {

@@ -14,14 +14,14 @@
 //! floor, so a whole group can restart at once.
 //!
 //! If no other replica has a log, nothing shows that the membership is current: a sole voter's disk
-//! may be from before the group grew, and blank founders may all have been replaced. The replica
+//! may be from before the group grew, and blank initial members may all have been replaced. The replica
 //! then also waits until it is told where the group is placed, and for those nodes' answers.
 
 use std::collections::BTreeMap;
 
 use super::message::ReplicaSummary;
 use crate::NodeId;
-use crate::storage::{Membership, Position};
+use crate::storage::{EntryId, Membership};
 
 /// The answers that a starting replica has collected.
 #[derive(Debug, Default)]
@@ -31,7 +31,7 @@ pub(super) struct Rejoin {
     answers: BTreeMap<NodeId, Option<ReplicaSummary>>,
     /// The last entry that any answer has called committed. It matters only if a second disk is
     /// lost before this replica has caught up: the group then stops instead of dropping entries.
-    committed_position: Position,
+    committed_position: EntryId,
 }
 
 /// The conditions under which a starting replica takes part in Raft.
@@ -40,7 +40,7 @@ pub(super) struct Admission {
     /// The replica may have voted in any term up to this one.
     pub term: u64,
     /// The replica may have acknowledged entries up to this position.
-    pub floor: Position,
+    pub floor: EntryId,
 }
 
 impl Rejoin {
@@ -51,8 +51,8 @@ impl Rejoin {
         if let (Some(new), Some(Some(old))) = (&mut answer, self.answers.get(&node)) {
             // Any answer given after the restart is a valid bound. The lowest is reached soonest,
             // and a higher one may include entries that its sender has since lost in a crash.
-            // A blank answer is not kept, or a founder that has since caught up would count as blank.
-            if old.last_position > Position::INITIAL {
+            // A blank answer is not kept, or an initial member that has since caught up would count as blank.
+            if old.last_position > EntryId::INITIAL {
                 new.last_position = new.last_position.min(old.last_position);
             }
             if old.is_confirmed && !new.is_confirmed {
@@ -62,7 +62,7 @@ impl Rejoin {
         self.answers.insert(node, answer);
     }
 
-    pub fn committed_position(&self) -> Position {
+    pub fn committed_position(&self) -> EntryId {
         self.committed_position
     }
 
@@ -72,7 +72,7 @@ impl Rejoin {
 
     /// Returns whether another replica has answered that has more than the initial log.
     pub fn is_corroborated(&self) -> bool {
-        (self.answers.values().flatten()).any(|summary| summary.last_position > Position::INITIAL)
+        (self.answers.values().flatten()).any(|summary| summary.last_position > EntryId::INITIAL)
     }
 
     /// Returns the newest of `own` and the reported memberships.
@@ -109,7 +109,7 @@ impl Rejoin {
 
         let needs_no_answer = |other: &NodeId| *other == node || lost_nodes.contains(other);
         let has_placement_answered = placed_replicas.is_some_and(|replicas| {
-            (replicas.contains(&node) || own.last_position > Position::INITIAL)
+            (replicas.contains(&node) || own.last_position > EntryId::INITIAL)
                 && (replicas.iter()).all(|other| needs_no_answer(other) || self.has_answer(*other))
         });
         if !self.is_corroborated() && !has_placement_answered {
@@ -129,7 +129,7 @@ impl Rejoin {
             floor: self.committed_position.max(own.committed_position),
         };
         let mut blank_voter_count = 0;
-        let mut is_new_group = admission.floor <= Position::INITIAL;
+        let mut is_new_group = admission.floor <= EntryId::INITIAL;
         for member in membership.iterate_members() {
             let summary = match self.answers.get(&member) {
                 _ if member == node => Some(own),
@@ -141,10 +141,10 @@ impl Rejoin {
                 (summary.term, summary.last_position)
             });
             admission.term = admission.term.max(term);
-            is_new_group &= position >= Position::INITIAL;
+            is_new_group &= position >= EntryId::INITIAL;
             if membership.voters.contains(&member) {
                 admission.floor = admission.floor.max(position);
-                blank_voter_count += usize::from(position <= Position::INITIAL);
+                blank_voter_count += usize::from(position <= EntryId::INITIAL);
             }
         }
         // If a quorum has lost its data, the remaining logs may lack committed entries.
@@ -162,8 +162,8 @@ mod tests {
     fn create_summary(term: u64, index: u64) -> ReplicaSummary {
         ReplicaSummary {
             term,
-            last_position: Position { term, index },
-            committed_position: Position { term, index },
+            last_position: EntryId { term, index },
+            committed_position: EntryId { term, index },
             membership: Membership {
                 index: 1,
                 voters: vec![0, 1, 2],
@@ -174,7 +174,7 @@ mod tests {
     }
 
     fn create_admission(term: u64, index: u64) -> Option<Admission> {
-        let floor = Position { term, index };
+        let floor = EntryId { term, index };
         Some(Admission { term, floor })
     }
 
@@ -234,7 +234,7 @@ mod tests {
     }
 
     #[test]
-    fn blank_founders_do_not_form_a_group_that_is_placed_elsewhere() {
+    fn blank_initial_members_do_not_form_a_group_that_is_placed_elsewhere() {
         let (mut rejoin, own) = (Rejoin::default(), create_summary(1, 1));
         rejoin.record_answer(1, Some(create_summary(1, 1)));
         rejoin.record_answer(2, Some(create_summary(1, 1)));
@@ -290,7 +290,7 @@ mod tests {
     }
 
     #[test]
-    fn founder_is_admitted_when_the_others_have_started_without_it() {
+    fn initial_member_is_admitted_when_the_others_have_started_without_it() {
         let (mut rejoin, own) = (Rejoin::default(), create_summary(1, 1));
         rejoin.record_answer(1, Some(create_summary(1, 1)));
         rejoin.record_answer(2, Some(create_summary(2, 3)));

@@ -7,7 +7,7 @@ use stateright::{Checker, Model, Property};
 
 use super::message::ReplicaSummary;
 use super::rejoin::Rejoin;
-use crate::storage::{Membership, Position};
+use crate::storage::{EntryId, Membership};
 
 const MEMBER_COUNT: usize = 3;
 const QUORUM_SIZE: usize = 2;
@@ -20,23 +20,23 @@ const MAX_ENTRY_COUNT: usize = 2;
 enum Rule {
     AllMembers,
     OneOtherMember,
-    Nobody,
+    NoMember,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Disk {
     term: u64,
     vote: Option<usize>,
-    /// The term of each entry after [`Position::INITIAL`].
+    /// The term of each entry after [`EntryId::INITIAL`].
     log: Vec<u64>,
 }
 
 impl Disk {
-    fn get_last_position(&self) -> Position {
-        let index = Position::INITIAL.index + self.log.len() as u64;
+    fn get_last_position(&self) -> EntryId {
+        let index = EntryId::INITIAL.index + self.log.len() as u64;
         self.log
             .last()
-            .map_or(Position::INITIAL, |&term| Position { term, index })
+            .map_or(EntryId::INITIAL, |&term| EntryId { term, index })
     }
 
     fn summarize(&self) -> ReplicaSummary {
@@ -70,7 +70,7 @@ struct Replica {
     disk: Disk,
     role: Role,
     rejoin: Option<Rejoin>,
-    floor: Option<Position>,
+    floor: Option<EntryId>,
 }
 
 impl Replica {
@@ -125,7 +125,7 @@ impl RestartModel {
     fn restart_replica(&self, replica: &mut Replica) {
         replica.role = Role::Follower;
         (replica.rejoin, replica.floor) = match self.0 {
-            Rule::Nobody => (None, Some(Position::INITIAL)),
+            Rule::NoMember => (None, Some(EntryId::INITIAL)),
             _ => (Some(Rejoin::default()), None),
         };
     }
@@ -289,14 +289,14 @@ impl Model for RestartModel {
 
     fn init_states(&self) -> Vec<State> {
         let disk = Disk {
-            term: Position::INITIAL.term,
+            term: EntryId::INITIAL.term,
             ..Disk::default()
         };
         let replica = Replica {
             disk,
             role: Role::Follower,
             rejoin: None,
-            floor: Some(Position::INITIAL),
+            floor: Some(EntryId::INITIAL),
         };
         vec![State {
             replicas: std::array::from_fn(|_| replica.clone()),
@@ -354,7 +354,7 @@ fn waiting_for_all_members_is_safe_and_live() {
 
 #[test]
 fn weaker_rules_are_unsafe() {
-    for rule in [Rule::OneOtherMember, Rule::Nobody] {
+    for rule in [Rule::OneOtherMember, Rule::NoMember] {
         let checker = RestartModel(rule).checker().spawn_bfs().join();
         println!(
             "{:?}",

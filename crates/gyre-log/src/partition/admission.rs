@@ -36,7 +36,7 @@ pub struct PartitionsConfig {
 
 /// What the partitions need to know about their node and its cluster.
 #[derive(Clone, Debug, Default)]
-pub struct Environment {
+pub struct PartitionEnvironment {
     /// The monotonic clock.
     pub now: Duration,
     /// The wall clock, in milliseconds since the Unix epoch.

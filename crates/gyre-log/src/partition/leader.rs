@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::admission::{Environment, Load, PartitionsConfig, admit_batch};
+use super::admission::{Load, PartitionEnvironment, PartitionsConfig, admit_batch};
 use super::reader::read_page;
 use super::record::{Header, Source};
 use super::{
@@ -24,7 +24,7 @@ type Answer = Result<PartitionResponse, LogError>;
 /// What the leaders on a node share. `Ticket` tells the caller where to send an outcome.
 pub(super) struct Context<Ticket> {
     pub config: PartitionsConfig,
-    pub environment: Environment,
+    pub environment: PartitionEnvironment,
     pub groups: Groups<PartitionState>,
     pub outcomes: Vec<(Ticket, Outcome)>,
     pub next_read_token: u64,
@@ -358,7 +358,7 @@ impl<Ticket> Leader<Ticket> {
                 checkpoint: false,
             };
             if self.partition == 0 {
-                let Environment {
+                let PartitionEnvironment {
                     now,
                     unix_time_millis,
                     ..

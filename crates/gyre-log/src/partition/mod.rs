@@ -19,7 +19,7 @@ mod state;
 mod types;
 
 pub use admission::{
-    DiskShortage, Environment, MemoryBudget, PartitionsConfig, validate_producer_name,
+    DiskShortage, MemoryBudget, PartitionEnvironment, PartitionsConfig, validate_producer_name,
 };
 pub use copy::{CapturedState, PartitionCopy};
 pub use offload::{ArchivePage, LogPosition, ObjectBuilder, ObjectId};
@@ -33,4 +33,4 @@ pub use state::PartitionState;
 pub use types::*;
 
 /// The Raft index from which a log that was never pruned holds its records.
-const FIRST_RECORD_INDEX: u64 = crate::storage::Position::INITIAL.index + 1;
+const FIRST_RECORD_INDEX: u64 = crate::storage::EntryId::INITIAL.index + 1;

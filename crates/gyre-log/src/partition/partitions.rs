@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::leader::{Context, Leader};
 use super::reader::{find_pruned_epoch, find_seal};
 use super::{
-    Environment, ObjectId, Outcome, PartitionRequest, PartitionState, PartitionsConfig,
+    ObjectId, Outcome, PartitionEnvironment, PartitionRequest, PartitionState, PartitionsConfig,
     RequestOrigin,
 };
 use crate::{Epoch, GroupEvent, Groups};
@@ -32,7 +32,7 @@ impl<Ticket> Partitions<Ticket> {
     pub fn new(groups: Groups<PartitionState>, config: PartitionsConfig) -> Self {
         let context = Context {
             config,
-            environment: Environment::default(),
+            environment: PartitionEnvironment::default(),
             groups,
             outcomes: Vec::new(),
             next_read_token: 0,
@@ -61,7 +61,7 @@ impl<Ticket> Partitions<Ticket> {
     }
 
     /// Returns the clocks and conditions, which the caller keeps current.
-    pub fn environment_mut(&mut self) -> &mut Environment {
+    pub fn environment_mut(&mut self) -> &mut PartitionEnvironment {
         &mut self.context.environment
     }
 

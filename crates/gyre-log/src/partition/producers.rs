@@ -82,8 +82,8 @@ impl ProducerTable {
     /// Fails if the producer `name` is new and the table has no room for it.
     pub fn check_capacity(&self, name: &str) -> Result<(), LogError> {
         let producer_count = self.producers.len() - self.eviction_order.len();
-        let has_room = producer_count < MAX_PRODUCER_COUNT || is_temporary(name);
-        if has_room || self.producers.contains_key(name) {
+        let is_below_limit = producer_count < MAX_PRODUCER_COUNT || is_temporary(name);
+        if is_below_limit || self.producers.contains_key(name) {
             return Ok(());
         }
         Err(LogError::TooManyProducers {

@@ -47,12 +47,12 @@ pub(crate) struct Entry {
 /// Identifies an entry. The order is Raft's: a greater position ends a more up-to-date log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[cfg_attr(test, derive(Hash))]
-pub(crate) struct Position {
+pub(crate) struct EntryId {
     pub term: u64,
     pub index: u64,
 }
 
-impl Position {
+impl EntryId {
     /// The position after which the log of a new cluster's group starts.
     pub const INITIAL: Self = Self { term: 1, index: 1 };
 }
@@ -109,7 +109,7 @@ pub(crate) struct Snapshot {
 
 /// A record of the write-ahead log.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Record {
+pub(crate) enum WalRecord {
     /// Creates or replaces a replica. An `Append` with its unflushed entries follows.
     Open {
         group: GroupId,

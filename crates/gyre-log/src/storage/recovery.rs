@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use super::{Entry, HardState, LogImage, Record, Snapshot};
+use super::{Entry, HardState, LogImage, Snapshot, WalRecord};
 use crate::GroupId;
 
 /// A replica as the write-ahead log describes it.
@@ -17,12 +17,12 @@ pub(crate) struct RecoveredReplica {
 }
 
 pub(crate) fn replay_records(
-    records: Vec<Record>,
+    records: Vec<WalRecord>,
 ) -> io::Result<BTreeMap<GroupId, RecoveredReplica>> {
     let mut replicas = BTreeMap::new();
     for record in records {
         match record {
-            Record::Open {
+            WalRecord::Open {
                 group,
                 log,
                 applied_index,
@@ -37,7 +37,7 @@ pub(crate) fn replay_records(
                 };
                 replicas.insert(group, replica);
             }
-            Record::Append {
+            WalRecord::Append {
                 group,
                 hard_state,
                 first_index,
@@ -58,7 +58,7 @@ pub(crate) fn replay_records(
                 replica.entries.extend(entries);
                 replica.hard_state = hard_state;
             }
-            Record::Remove { group } => {
+            WalRecord::Remove { group } => {
                 replicas.remove(&group);
             }
         }

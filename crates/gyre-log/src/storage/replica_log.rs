@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::segment::{BLOCK_BYTES, BLOCK_ENTRIES, Block, find_block_length};
 use super::segment_store::{SegmentManifest, SegmentStore};
-use super::{Entry, HardState, Position, Record, Snapshot};
+use super::{Entry, EntryId, HardState, Snapshot, WalRecord};
 use crate::GroupId;
 
 /// What a checkpoint records about a log, apart from its unflushed entries.
@@ -20,16 +20,16 @@ pub(crate) struct LogImage {
     /// The name of the segments' directory.
     pub directory_name: String,
     /// The entry before the first retained one.
-    base: Position,
+    base: EntryId,
     /// The first entry of each term after `base`.
-    term_starts: Vec<Position>,
+    term_starts: Vec<EntryId>,
     pub(super) store: SegmentManifest,
 }
 
 pub(crate) struct ReplicaLog {
     directory_name: String,
-    base: Position,
-    term_starts: Vec<Position>,
+    base: EntryId,
+    term_starts: Vec<EntryId>,
     /// The first index whose segment a restart from the last checkpoint would expect.
     checkpointed_first_index: u64,
     /// The next entry that [`Self::scrub_block`] verifies.
@@ -48,7 +48,7 @@ impl ReplicaLog {
         file_system: Arc<dyn FileSystem>,
         parent: &Path,
         directory_name: String,
-        base: Position,
+        base: EntryId,
     ) -> Self {
         Self {
             store: SegmentStore::new(file_system, parent.join(&directory_name), base.index),
@@ -95,15 +95,15 @@ impl ReplicaLog {
         hard_state: HardState,
         applied_index: u64,
         snapshot: Snapshot,
-    ) -> [Record; 2] {
+    ) -> [WalRecord; 2] {
         [
-            Record::Open {
+            WalRecord::Open {
                 group,
                 log: self.capture_image(),
                 applied_index: applied_index.max(self.base.index),
                 snapshot,
             },
-            Record::Append {
+            WalRecord::Append {
                 group,
                 hard_state,
                 first_index: self.first_tail_index(),
@@ -116,7 +116,7 @@ impl ReplicaLog {
         &self.directory_name
     }
 
-    pub fn base(&self) -> Position {
+    pub fn base(&self) -> EntryId {
         self.base
     }
 
@@ -160,7 +160,7 @@ impl ReplicaLog {
         for (index, entry) in (first_index..).zip(entries) {
             let term = entry.term;
             if self.term_starts.last().unwrap_or(&self.base).term != term {
-                self.term_starts.push(Position { term, index });
+                self.term_starts.push(EntryId { term, index });
             }
             self.tail_bytes += entry.data.len();
             self.tail.push_back(entry);
@@ -264,7 +264,7 @@ impl ReplicaLog {
         let index = index.min(self.first_tail_index()).saturating_sub(1);
         if index > self.base.index {
             let term = self.get_term(index);
-            self.base = Position { term, index };
+            self.base = EntryId { term, index };
             self.term_starts.retain(|start| start.index > index);
             // The other members prune too, so the repair has to start over after the new base.
             if self
@@ -322,7 +322,7 @@ mod tests {
     fn last_segment_of_a_checkpoint_is_deleted_only_after_the_next_checkpoint() {
         let disk: Arc<dyn FileSystem> = Arc::new(SimulatedFileSystem::new(0));
         let parent = Path::new("");
-        let mut log = ReplicaLog::new(disk.clone(), parent, "group".into(), Position::INITIAL);
+        let mut log = ReplicaLog::new(disk.clone(), parent, "group".into(), EntryId::INITIAL);
         let append_segment = |log: &mut ReplicaLog| {
             let entry = Entry {
                 term: 1,

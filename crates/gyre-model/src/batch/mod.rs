@@ -18,7 +18,7 @@
 mod reader;
 mod writer;
 
-pub use reader::{Batch, GraphEvents, Message, Messages, Topics};
+pub use reader::{EventBatch, GraphEvents, Message, Messages, Topics};
 pub use writer::BatchWriter;
 
 /// The media type of an encoded batch in an HTTP request or reply.

@@ -10,7 +10,7 @@ const UNVALIDATED: &str = "payload must come from BatchWriter or pass Batch::val
 
 /// A borrowed view of an encoded batch.
 #[derive(Clone, Copy, Debug)]
-pub struct Batch<'a> {
+pub struct EventBatch<'a> {
     graph_event_count: usize,
     message_count: usize,
     order: &'a [u8],
@@ -18,7 +18,7 @@ pub struct Batch<'a> {
     messages: &'a [u8],
 }
 
-impl<'a> Batch<'a> {
+impl<'a> EventBatch<'a> {
     /// Reads the header of `payload`, in constant time.
     ///
     /// `payload` must come from a [`BatchWriter`](crate::BatchWriter) or have passed
@@ -158,7 +158,7 @@ fn validate_topics(all_topics: Topics<'_>) -> Result<(), BatchError> {
     }
 }
 
-/// The iterator returned by [`Batch::graph_events`].
+/// The iterator returned by [`EventBatch::graph_events`].
 #[derive(Clone, Debug)]
 pub struct GraphEvents<'a> {
     bytes: &'a [u8],
@@ -237,7 +237,7 @@ impl From<Message<'_>> for Event {
     }
 }
 
-/// The iterator returned by [`Batch::messages`].
+/// The iterator returned by [`EventBatch::messages`].
 #[derive(Clone, Debug)]
 pub struct Messages<'a> {
     bytes: &'a [u8],

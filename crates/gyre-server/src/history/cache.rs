@@ -8,7 +8,7 @@ use gyre_model::Epoch;
 use gyre_model::api::{ErrorCode, RebuildProgress};
 use gyre_service::control::ClusterView;
 
-use super::protocol::{Goal, Plan, RebuildId};
+use super::protocol::{RebuildId, RebuildKind, RebuildPlan};
 use crate::ApiError;
 
 const MAX_PENDING_REBUILDS: usize = 16;
@@ -42,9 +42,9 @@ pub(super) enum Key {
 }
 
 impl Key {
-    pub fn from_ready_plan(plan: &Plan) -> Self {
+    pub fn from_ready_plan(plan: &RebuildPlan) -> Self {
         match plan.task.goal {
-            Goal::Replay => Self::Replay(plan.id),
+            RebuildKind::Replay => Self::Replay(plan.id),
             _ => Self::Epoch(plan.task.summary.epoch),
         }
     }
@@ -52,14 +52,20 @@ impl Key {
 
 enum Entry {
     Pending(RebuildProgress),
-    Ready { plan: Arc<Plan>, used_at: Instant },
-    Failed { error: ApiError, failed_at: Instant },
+    Ready {
+        plan: Arc<RebuildPlan>,
+        used_at: Instant,
+    },
+    Failed {
+        error: ApiError,
+        failed_at: Instant,
+    },
 }
 
 impl Cache {
     /// Returns the replica that covers `epoch`, or the reply to send instead, or `None` if `epoch`
     /// needs a rebuild.
-    pub fn find_replica(&mut self, epoch: Epoch) -> Option<Result<Arc<Plan>, ApiError>> {
+    pub fn find_replica(&mut self, epoch: Epoch) -> Option<Result<Arc<RebuildPlan>, ApiError>> {
         for entry in self.entries.values_mut() {
             if let Entry::Ready { plan, used_at } = entry
                 && plan.covers(epoch)
@@ -76,7 +82,7 @@ impl Cache {
         &self,
         epoch: Epoch,
         rejected: &[RebuildId],
-    ) -> Option<Result<Arc<Plan>, ApiError>> {
+    ) -> Option<Result<Arc<RebuildPlan>, ApiError>> {
         let plan = (self.list_replicas().into_iter())
             .filter(|plan| plan.replays(epoch) && !rejected.contains(&plan.id))
             .max_by_key(|plan| plan.task.summary.epoch);
@@ -84,7 +90,7 @@ impl Cache {
             .or_else(|| self.find_outcome(Key::NewReplay(epoch)))
     }
 
-    fn find_outcome(&self, key: Key) -> Option<Result<Arc<Plan>, ApiError>> {
+    fn find_outcome(&self, key: Key) -> Option<Result<Arc<RebuildPlan>, ApiError>> {
         match self.entries.get(&key)? {
             Entry::Pending(progress) => Some(Err(ApiError::from_progress(*progress))),
             Entry::Failed { error, .. } => Some(Err(error.clone())),
@@ -107,7 +113,7 @@ impl Cache {
         self.entries.insert(key, Entry::Pending(progress));
     }
 
-    pub fn record_outcome(&mut self, key: Key, outcome: Result<Arc<Plan>, ApiError>) {
+    pub fn record_outcome(&mut self, key: Key, outcome: Result<Arc<RebuildPlan>, ApiError>) {
         let now = Instant::now();
         self.entries.remove(&key);
         let key = outcome.as_deref().map_or(key, Key::from_ready_plan);
@@ -133,7 +139,7 @@ impl Cache {
         self.entries.remove(&key);
     }
 
-    pub fn list_replicas(&self) -> Vec<Arc<Plan>> {
+    pub fn list_replicas(&self) -> Vec<Arc<RebuildPlan>> {
         let get_plan = |entry: &Entry| match entry {
             Entry::Ready { plan, .. } => Some(Arc::clone(plan)),
             _ => None,

@@ -13,10 +13,10 @@ use tokio::time::sleep;
 
 use super::cache::{Cache, Key};
 use super::placement::find_coordinator;
-use super::protocol::{Goal, Plan, RebuildId, ShardStatus, Task};
+use super::protocol::{RebuildId, RebuildKind, RebuildPlan, RebuildTask, ShardStatus};
 use super::runner::{Runner, Statuses};
 use super::snapshot::merge_parts;
-use super::{Environment, MAINTENANCE_INTERVAL, RECENT_EPOCH_COUNT};
+use super::{MAINTENANCE_INTERVAL, RECENT_EPOCH_COUNT, RebuildEnvironment};
 use crate::ApiError;
 
 /// A replica is evicted for its memory once it has been idle this long, so that two clients cannot
@@ -28,7 +28,7 @@ const EVICTION_TIMEOUT: Duration = Duration::from_secs(60);
 const MEMORY_RELEASE_DELAY: Duration = Duration::from_secs(2);
 
 pub(super) struct Coordinator {
-    pub environment: Arc<Environment>,
+    pub environment: Arc<RebuildEnvironment>,
     cache: Mutex<Cache>,
     /// Held by the one task that is running. Waiters get it in order.
     pub runner: tokio::sync::Mutex<Runner>,
@@ -43,7 +43,7 @@ pub(super) fn is_retryable(error: &ApiError) -> bool {
 
 impl Coordinator {
     /// Spawns the task that keeps the replicas alive and the pins ready while this node coordinates.
-    pub fn start(environment: Arc<Environment>) -> Arc<Self> {
+    pub fn start(environment: Arc<RebuildEnvironment>) -> Arc<Self> {
         let coordinator = Arc::new(Self {
             runner: Runner::new(Arc::clone(&environment)).into(),
             environment,
@@ -65,7 +65,10 @@ impl Coordinator {
     }
 
     /// Returns the replica of the epoch of `summary`, and queues a rebuild if there is none.
-    pub fn locate_replica(self: &Arc<Self>, summary: Summary) -> Result<Arc<Plan>, ApiError> {
+    pub fn locate_replica(
+        self: &Arc<Self>,
+        summary: Summary,
+    ) -> Result<Arc<RebuildPlan>, ApiError> {
         let epoch = summary.epoch;
         self.get_view()?.check_retained(epoch)?;
         let mut cache = self.cache.lock();
@@ -79,7 +82,7 @@ impl Coordinator {
         self: &Arc<Self>,
         summary: Summary,
         rejected: &[RebuildId],
-    ) -> Result<Arc<Plan>, ApiError> {
+    ) -> Result<Arc<RebuildPlan>, ApiError> {
         let epoch = summary.epoch;
         self.get_view()?.check_retained(epoch)?;
         let mut cache = self.cache.lock();
@@ -92,7 +95,7 @@ impl Coordinator {
         cache: &mut Cache,
         key: Key,
         summary: Summary,
-    ) -> Result<Arc<Plan>, ApiError> {
+    ) -> Result<Arc<RebuildPlan>, ApiError> {
         let epoch = summary.epoch;
         cache.enqueue_rebuild(key, epoch)?;
         tokio::spawn(Arc::clone(self).rebuild_epoch(key, summary));
@@ -129,7 +132,7 @@ impl Coordinator {
         }
     }
 
-    fn create_replica_task(&self, key: Key, summary: Summary) -> Task {
+    fn create_replica_task(&self, key: Key, summary: Summary) -> RebuildTask {
         let node = &self.environment.node;
         let last_epoch = match self.environment.is_folded() {
             true => summary.epoch,
@@ -140,12 +143,12 @@ impl Coordinator {
         let view = node.get_view().unwrap_or_default();
         let next_job = (view.deployments.job_versions).get(view.find_job_version(summary.epoch));
         let last_epoch = next_job.map_or(last_epoch, |it| last_epoch.min(it.first_epoch - 1));
-        Task {
+        RebuildTask {
             summary,
             base: view.input_snapshot,
             goal: match key {
-                Key::Epoch(_) => Goal::Replica { last_epoch },
-                Key::NewReplay(_) | Key::Replay(_) => Goal::Replay,
+                Key::Epoch(_) => RebuildKind::Replica { last_epoch },
+                Key::NewReplay(_) | Key::Replay(_) => RebuildKind::Replay,
             },
         }
     }
@@ -154,7 +157,7 @@ impl Coordinator {
     pub async fn write_snapshot(&self, next_epoch: Epoch) -> Result<InputSnapshot, ApiError> {
         let (base, goal) = (
             self.get_view()?.input_snapshot,
-            Goal::Snapshot { next_epoch },
+            RebuildKind::Snapshot { next_epoch },
         );
         let statuses = self.run_oldest_task(base, goal).await?;
         let parts = statuses.into_iter().filter_map(|status| match status {
@@ -168,12 +171,12 @@ impl Coordinator {
     pub async fn run_oldest_task(
         &self,
         base: Option<InputSnapshot>,
-        goal: Goal,
+        goal: RebuildKind,
     ) -> Result<Vec<ShardStatus>, ApiError> {
         let mut runner = self.runner.lock().await;
         let epoch = self.get_view()?.get_first_stored_epoch();
         let summary = self.environment.epochs.get_summary(epoch).await?;
-        let task = Task {
+        let task = RebuildTask {
             summary,
             base,
             goal,
@@ -189,9 +192,9 @@ impl Coordinator {
     pub async fn run_task(
         &self,
         runner: &mut Runner,
-        task: Task,
+        task: RebuildTask,
         report_progress: impl Fn(RebuildProgress),
-    ) -> Result<(Arc<Plan>, Vec<ShardStatus>), ApiError> {
+    ) -> Result<(Arc<RebuildPlan>, Vec<ShardStatus>), ApiError> {
         let mut avoids_critical = true;
         loop {
             self.get_view()?;
@@ -217,7 +220,7 @@ impl Coordinator {
     async fn run_plan(
         &self,
         runner: &mut Runner,
-        plan: &Arc<Plan>,
+        plan: &Arc<RebuildPlan>,
         report_progress: impl Fn(RebuildProgress),
     ) -> Result<Vec<ShardStatus>, ApiError> {
         runner.prepare_shards(plan).await?;
@@ -264,7 +267,11 @@ impl Coordinator {
     }
 
     /// Renews the replicas and the `running` plan, and forgets the replicas that have lost a shard.
-    async fn renew_replicas(&self, runner: &mut Runner, running: Option<&Arc<Plan>>) -> Statuses {
+    async fn renew_replicas(
+        &self,
+        runner: &mut Runner,
+        running: Option<&Arc<RebuildPlan>>,
+    ) -> Statuses {
         let replicas = self.cache.lock().list_replicas();
         let plans: Vec<_> = replicas.iter().chain(running).cloned().collect();
         let statuses = runner.renew_shards(&plans).await;

@@ -12,28 +12,28 @@ use parking_lot::Mutex;
 
 use super::memory::is_memory_short;
 use super::placement::find_coordinator;
-use super::protocol::{Delivery, Plan, Query, RebuildId, ShardId, ShardStatus};
+use super::protocol::{Query, RebuildId, RebuildPlan, ShardDelivery, ShardId, ShardStatus};
 use super::shard::ShardHandle;
-use super::{Environment, MAINTENANCE_INTERVAL};
+use super::{MAINTENANCE_INTERVAL, RebuildEnvironment};
 use crate::ApiError;
 
 /// How long shards live without a renewal, which is how they end if the coordinator restarts.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct Host {
-    environment: Arc<Environment>,
+    environment: Arc<RebuildEnvironment>,
     leases: Mutex<BTreeMap<ShardId, Lease>>,
 }
 
 struct Lease {
-    plan: Arc<Plan>,
+    plan: Arc<RebuildPlan>,
     shard: ShardHandle,
     renewed_at: Instant,
 }
 
 impl Host {
     /// Spawns the task that stops the shards that nobody needs or that the node cannot afford.
-    pub fn start(environment: Arc<Environment>) -> Arc<Self> {
+    pub fn start(environment: Arc<RebuildEnvironment>) -> Arc<Self> {
         let host = Arc::new(Self {
             environment,
             leases: Mutex::default(),
@@ -43,7 +43,7 @@ impl Host {
     }
 
     /// Creates the shards that `plan` places on this node, without starting them.
-    pub fn prepare_shards(&self, plan: Arc<Plan>) {
+    pub fn prepare_shards(&self, plan: Arc<RebuildPlan>) {
         let node = self.environment.node.node_id();
         for index in (0..plan.hosts.len()).filter(|&index| plan.hosts[index] == node) {
             let lease = Lease {
@@ -68,7 +68,7 @@ impl Host {
         leases.iter_mut().map(renew_lease).collect()
     }
 
-    pub fn deliver(&self, id: ShardId, delivery: Delivery) -> Result<(), ApiError> {
+    pub fn deliver(&self, id: ShardId, delivery: ShardDelivery) -> Result<(), ApiError> {
         self.use_shard(id, |shard| shard.deliver(delivery))
     }
 

@@ -39,14 +39,14 @@ pub(super) fn is_memory_short(node: &NodeHandle) -> bool {
 
 /// Fails a rebuild once the node's resident memory has grown by more than its budget.
 #[derive(Clone)]
-pub(super) struct MemoryGuard {
+pub(super) struct RebuildMemoryGuard {
     node: NodeHandle,
     initial_bytes: u64,
     budget_bytes: u64,
     next_check_at: Instant,
 }
 
-impl MemoryGuard {
+impl RebuildMemoryGuard {
     pub fn new(node: &NodeHandle) -> Self {
         let usage = node.measure_memory();
         Self {

@@ -39,7 +39,7 @@ use self::host::Host;
 pub(crate) use self::method::BATCH_BYTES;
 pub use self::method::{EpochFolding, InputCompactor, InputFolding, RebuildMethod};
 use self::placement::find_coordinator;
-use self::protocol::{Plan, Request};
+use self::protocol::{RebuildPlan, Request};
 pub use self::replica::Replica;
 use self::retention::InputPruner;
 use crate::calls::{CallRouter, call_node};
@@ -57,7 +57,7 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 const LOCATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What all roles of one node share.
-pub(crate) struct Environment {
+pub(crate) struct RebuildEnvironment {
     pub node: NodeHandle,
     pub epochs: EpochTracker,
     /// The job with the settings that the cluster was created with.
@@ -66,7 +66,7 @@ pub(crate) struct Environment {
     pub release_memory: fn(),
 }
 
-impl Environment {
+impl RebuildEnvironment {
     /// Returns whether the job's input is folded into one epoch, whatever its settings are.
     fn is_folded(&self) -> bool {
         self.first_job.application().is_built_in()
@@ -95,7 +95,7 @@ pub struct History {
     pruner: Arc<InputPruner>,
     host: Arc<Host>,
     /// The replicas that this node has located recently, and when.
-    locations: Mutex<Vec<(Instant, Arc<Plan>)>>,
+    locations: Mutex<Vec<(Instant, Arc<RebuildPlan>)>>,
 }
 
 impl History {
@@ -104,7 +104,7 @@ impl History {
     /// # Panics
     ///
     /// Panics outside a Tokio runtime.
-    pub(crate) fn start(environment: Environment, calls: &CallRouter) -> Arc<Self> {
+    pub(crate) fn start(environment: RebuildEnvironment, calls: &CallRouter) -> Arc<Self> {
         let (node, environment) = (environment.node.clone(), Arc::new(environment));
         let coordinator = Coordinator::start(Arc::clone(&environment));
         tokio::spawn(deployment::write_snapshots(Arc::clone(&coordinator)));
@@ -177,7 +177,7 @@ impl History {
             None => {
                 let coordinator = self.locate_coordinator()?;
                 let request = Request::Locate(summary.clone());
-                let plan: Arc<Plan> = call_node(&self.node, coordinator, &request).await?;
+                let plan: Arc<RebuildPlan> = call_node(&self.node, coordinator, &request).await?;
                 (self.locations.lock()).push((Instant::now(), Arc::clone(&plan)));
                 plan
             }
@@ -199,7 +199,10 @@ impl History {
         })
     }
 
-    fn find_location(&self, is_suitable: impl Fn(&Plan) -> bool) -> Option<Arc<Plan>> {
+    fn find_location(
+        &self,
+        is_suitable: impl Fn(&RebuildPlan) -> bool,
+    ) -> Option<Arc<RebuildPlan>> {
         let mut locations = self.locations.lock();
         locations.retain(|(located_at, _)| located_at.elapsed() < LOCATION_TIMEOUT);
         let location = locations.iter().find(|(_, plan)| is_suitable(plan));

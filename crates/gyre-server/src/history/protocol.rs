@@ -23,10 +23,10 @@ pub(super) type RebuildId = u64;
 
 /// One attempt at a rebuild: what it computes, and where.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Plan {
+pub(super) struct RebuildPlan {
     pub id: RebuildId,
     pub coordinator: NodeId,
-    pub task: Task,
+    pub task: RebuildTask,
     pub grid: Grid,
     /// The node of each shard.
     pub hosts: Vec<NodeId>,
@@ -34,16 +34,16 @@ pub(super) struct Plan {
 
 /// What a rebuild computes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Task {
+pub(super) struct RebuildTask {
     /// The epoch whose results the input must give.
     pub summary: Summary,
     /// The snapshot that replaces the start of the log.
     pub base: Option<InputSnapshot>,
-    pub goal: Goal,
+    pub goal: RebuildKind,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) enum Goal {
+pub(super) enum RebuildKind {
     /// Answers the queries of the epochs from the summary's through `last_epoch`.
     Replica { last_epoch: Epoch },
     /// Answers the queries of the summary's epoch, and moves forward as readers ask for later ones.
@@ -52,16 +52,16 @@ pub(super) enum Goal {
     Snapshot { next_epoch: Epoch },
 }
 
-impl Plan {
+impl RebuildPlan {
     /// Returns whether this is a replay that starts at or before `epoch`.
     pub fn replays(&self, epoch: Epoch) -> bool {
-        matches!(self.task.goal, Goal::Replay) && self.task.summary.epoch <= epoch
+        matches!(self.task.goal, RebuildKind::Replay) && self.task.summary.epoch <= epoch
     }
 
     /// Returns whether the shards answer the queries of `epoch` for as long as they are ready.
     pub fn covers(&self, epoch: Epoch) -> bool {
         let first_epoch = self.task.summary.epoch;
-        matches!(self.task.goal, Goal::Replica { last_epoch } if (first_epoch..=last_epoch).contains(&epoch))
+        matches!(self.task.goal, RebuildKind::Replica { last_epoch } if (first_epoch..=last_epoch).contains(&epoch))
     }
 }
 
@@ -88,16 +88,16 @@ pub(super) enum ShardStatus {
 
 /// A piece of a message between shards.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Fragment {
+pub(super) struct ShardFragment {
     pub data: Bytes,
     pub is_last: bool,
 }
 
 /// The next fragments of the messages from the shard `sender`.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Delivery {
+pub(super) struct ShardDelivery {
     pub sender: usize,
-    pub fragments: Vec<Fragment>,
+    pub fragments: Vec<ShardFragment>,
 }
 
 /// A request to the job's query handler.
@@ -110,7 +110,7 @@ pub(super) struct Query {
 /// A call. Its reply is a `Result` of the stated value and an [`ApiError`].
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {
-    /// Returns the [`Plan`] of the replica of an epoch, or starts one. It goes to the coordinator.
+    /// Returns the [`RebuildPlan`] of the replica of an epoch, or starts one. It goes to the coordinator.
     Locate(Summary),
     /// Like `Locate`, for a replay other than those with the given ids.
     LocateReplay(Summary, Vec<RebuildId>),
@@ -120,10 +120,10 @@ pub(super) enum Request {
     /// Returns the bytes that a new rebuild may use on the node.
     MeasureBudget,
     /// Makes the node accept deliveries for its shards. They start at the next `Renew`.
-    Prepare(Arc<Plan>),
+    Prepare(Arc<RebuildPlan>),
     /// Stops the shards of all other rebuilds, and returns the id and status of each of the rest.
     Renew(Vec<RebuildId>),
-    Deliver(ShardId, Delivery),
+    Deliver(ShardId, ShardDelivery),
     /// Returns the result of the job's query handler.
     Query(ShardId, Query),
     /// Returns the payload bytes of one page of the log, and the cursor of the next page.

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use gyre_model::Epoch;
 
-use super::protocol::{Plan, RebuildId, Request};
+use super::protocol::{RebuildId, RebuildPlan, Request};
 use super::{EpochSource, History, RECENT_EPOCH_COUNT, Replica};
 use crate::ApiError;
 use crate::calls::call_node;
@@ -67,7 +67,7 @@ impl History {
         &self,
         epoch: Epoch,
         rejected: &[RebuildId],
-    ) -> Result<Arc<Plan>, ApiError> {
+    ) -> Result<Arc<RebuildPlan>, ApiError> {
         if let Some(plan) = self.find_location(|it| it.replays(epoch) && !rejected.contains(&it.id))
         {
             return Ok(plan);
@@ -79,7 +79,8 @@ impl History {
             .get_summary(epoch)
             .await?;
         let request = Request::LocateReplay(summary, rejected.to_vec());
-        let plan: Arc<Plan> = call_node(&self.node, self.locate_coordinator()?, &request).await?;
+        let plan: Arc<RebuildPlan> =
+            call_node(&self.node, self.locate_coordinator()?, &request).await?;
         (self.locations.lock()).push((Instant::now(), Arc::clone(&plan)));
         Ok(plan)
     }

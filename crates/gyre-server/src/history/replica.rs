@@ -6,18 +6,18 @@ use gyre_cluster::NodeHandle;
 use gyre_dataflow::{Partitioner, QueryError, QueryTransport};
 use gyre_model::Epoch;
 
-use super::protocol::{Plan, Query, Request, ShardId};
+use super::protocol::{Query, RebuildPlan, Request, ShardId};
 use crate::calls::call_node;
 
 /// Carries queries to the shards of a rebuilt epoch.
 #[derive(Clone)]
 pub struct Replica {
     node: NodeHandle,
-    plan: Arc<Plan>,
+    plan: Arc<RebuildPlan>,
 }
 
 impl Replica {
-    pub(super) fn new(node: NodeHandle, plan: Arc<Plan>) -> Self {
+    pub(super) fn new(node: NodeHandle, plan: Arc<RebuildPlan>) -> Self {
         Self { node, plan }
     }
 

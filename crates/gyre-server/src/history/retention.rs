@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::MAINTENANCE_INTERVAL;
 use super::coordinator::{Coordinator, is_retryable};
-use super::protocol::{Goal, Request};
+use super::protocol::{RebuildKind, Request};
 use crate::ApiError;
 use crate::calls::call_node;
 use crate::log_scan::find_reader;
@@ -152,7 +152,7 @@ impl Snapshotter<'_> {
             .await;
         let last_epoch = self.coordinator.get_view()?.get_first_stored_epoch();
         self.coordinator
-            .run_oldest_task(Some(snapshot), Goal::Replica { last_epoch })
+            .run_oldest_task(Some(snapshot), RebuildKind::Replica { last_epoch })
             .await?;
         let command = AdminCommand::CommitSnapshot(snapshot);
         environment.node.administer(command).await?;

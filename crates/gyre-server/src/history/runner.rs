@@ -11,8 +11,8 @@ use gyre_model::api::ErrorCode;
 use gyre_service::NodeId;
 
 use super::placement::{Candidate, choose_hosts, is_critical};
-use super::protocol::{Plan, Request, ShardId, ShardStatus, Task};
-use super::{Environment, MAINTENANCE_INTERVAL};
+use super::protocol::{RebuildPlan, RebuildTask, Request, ShardId, ShardStatus};
+use super::{MAINTENANCE_INTERVAL, RebuildEnvironment};
 use crate::ApiError;
 use crate::calls::call_node;
 
@@ -33,7 +33,7 @@ impl Statuses {
     ///
     /// Fails if a shard has failed or is missing. A permanent error takes precedence, because the
     /// other shards may only have noticed its effect.
-    pub fn list_shards(&self, plan: &Plan) -> Result<Vec<ShardStatus>, ApiError> {
+    pub fn list_shards(&self, plan: &RebuildPlan) -> Result<Vec<ShardStatus>, ApiError> {
         let (mut statuses, mut errors) = (Vec::new(), Vec::new());
         for (index, host) in plan.hosts.iter().enumerate() {
             let rebuild = plan.id;
@@ -53,14 +53,14 @@ impl Statuses {
 
 /// Makes all calls that create and end shards, so that they cannot overtake each other.
 pub(super) struct Runner {
-    environment: Arc<Environment>,
+    environment: Arc<RebuildEnvironment>,
     /// The nodes that may have shards.
     hosts: BTreeSet<NodeId>,
     renewed_at: Instant,
 }
 
 impl Runner {
-    pub fn new(environment: Arc<Environment>) -> Self {
+    pub fn new(environment: Arc<RebuildEnvironment>) -> Self {
         Self {
             environment,
             hosts: BTreeSet::new(),
@@ -69,7 +69,11 @@ impl Runner {
     }
 
     /// Chooses hosts for `task`. See [`choose_hosts`] for `avoids_critical`.
-    pub async fn create_plan(&self, task: Task, avoids_critical: bool) -> Result<Plan, ApiError> {
+    pub async fn create_plan(
+        &self,
+        task: RebuildTask,
+        avoids_critical: bool,
+    ) -> Result<RebuildPlan, ApiError> {
         let node = &self.environment.node;
         let candidates = list_candidates(node).await;
         // A replay has one shard per partition.
@@ -83,7 +87,7 @@ impl Runner {
         let grid = fixed_grid.unwrap_or_else(|| Grid::for_worker_count(nodes.len()));
         let shard_count = grid.worker_count();
         let get_host = |index| nodes[index * nodes.len() / shard_count];
-        Ok(Plan {
+        Ok(RebuildPlan {
             id: rand::random(),
             coordinator: node.node_id(),
             task,
@@ -93,7 +97,7 @@ impl Runner {
     }
 
     /// Creates the shards of `plan`. They start at the next renewal that includes it.
-    pub async fn prepare_shards(&mut self, plan: &Arc<Plan>) -> Result<(), ApiError> {
+    pub async fn prepare_shards(&mut self, plan: &Arc<RebuildPlan>) -> Result<(), ApiError> {
         let hosts: BTreeSet<_> = plan.hosts.iter().copied().collect();
         self.hosts.extend(&hosts);
         let request = Request::Prepare(Arc::clone(plan));
@@ -102,7 +106,7 @@ impl Runner {
     }
 
     /// Keeps the shards of `plans`, stops all others, and returns what the hosts report.
-    pub async fn renew_shards(&mut self, plans: &[Arc<Plan>]) -> Statuses {
+    pub async fn renew_shards(&mut self, plans: &[Arc<RebuildPlan>]) -> Statuses {
         let node = &self.environment.node;
         let view = node.get_view().unwrap_or_default();
         let request = Request::Renew(plans.iter().map(|plan| plan.id).collect());

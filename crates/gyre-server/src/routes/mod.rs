@@ -38,7 +38,7 @@ use crate::calls::CallRouter;
 use crate::change_feed::ChangeFeed;
 use crate::connection::{ReadLimit, limit_reads};
 use crate::download::MAX_CONCURRENT_DOWNLOADS;
-use crate::history::Environment;
+use crate::history::RebuildEnvironment;
 use crate::metrics::{self, ServerMetrics};
 use crate::request_check::RejectUndeclaredInput;
 use crate::{AccessConfig, ApiError, EpochTracker, History, JobApi, JobContext, access, openapi};
@@ -90,7 +90,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
     let body_budget = BodyBudget::default();
     let calls = CallRouter::start(node.clone());
     let first_job = Arc::clone(&job);
-    let environment = Environment {
+    let environment = RebuildEnvironment {
         node: node.clone(),
         epochs: epochs.clone(),
         first_job: Arc::clone(&job),

@@ -16,7 +16,8 @@ use axum::extract::{FromRef, State};
 use bytes::Bytes;
 use gyre_model::api::ErrorCode;
 use gyre_model::{
-    BATCH_CONTENT_TYPE, Batch, GraphEvent, JobSettings, Summary, SummaryContent, parse_json_lines,
+    BATCH_CONTENT_TYPE, EventBatch, GraphEvent, JobSettings, Summary, SummaryContent,
+    parse_json_lines,
 };
 use gyre_service::control;
 use gyre_social::Reader;
@@ -106,7 +107,7 @@ impl Social {
 /// Implements [`JobApi::encode_batch`](crate::JobApi::encode_batch) for the social job's events.
 pub(crate) fn encode_batch(media_type: &str, body: Bytes) -> Result<EncodedBatch, ApiError> {
     let (event_count, has_seed_events, payload) = if media_type == BATCH_CONTENT_TYPE {
-        let batch = Batch::validate(&body).map_err(reject_event)?;
+        let batch = EventBatch::validate(&body).map_err(reject_event)?;
         (
             batch.event_count() as u32,
             batch.graph_events().any(GraphEvent::is_seed_event),
@@ -125,7 +126,7 @@ pub(crate) fn encode_batch(media_type: &str, body: Bytes) -> Result<EncodedBatch
     } else {
         Scope::Write
     };
-    let batch = Batch::new(&payload).map_err(reject_event)?;
+    let batch = EventBatch::new(&payload).map_err(reject_event)?;
     let is_removal = batch.messages().len() == 0
         && (batch.graph_events()).all(|event| matches!(event, GraphEvent::Unfollow { .. }));
     Ok(EncodedBatch {
@@ -136,8 +137,8 @@ pub(crate) fn encode_batch(media_type: &str, body: Bytes) -> Result<EncodedBatch
     })
 }
 
-fn decode_batch(payload: &[u8]) -> Result<Batch<'_>, ApiError> {
-    Batch::new(payload).map_err(|error| ApiError::new(ErrorCode::Internal, error))
+fn decode_batch(payload: &[u8]) -> Result<EventBatch<'_>, ApiError> {
+    EventBatch::new(payload).map_err(|error| ApiError::new(ErrorCode::Internal, error))
 }
 
 pub(crate) fn decode_summary(summary: &control::Summary) -> Result<Summary, ApiError> {

@@ -22,7 +22,7 @@ pub struct StoreMessage {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum StoreBody {
     /// A message from another node's store.
-    Peer(PeerMessage),
+    Peer(StorePeerMessage),
     /// A request of the worker's instance on this node. It never crosses the network.
     #[serde(skip)]
     Local(LocalRequest),
@@ -93,8 +93,8 @@ pub enum StoreEvent {
 
 /// The protocol by which one store copies checkpoints from another.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum PeerMessage {
-    /// Asks for an [`PeerMessage::Offer`] of the checkpoint of `epoch`.
+pub enum StorePeerMessage {
+    /// Asks for an [`StorePeerMessage::Offer`] of the checkpoint of `epoch`.
     Request {
         /// The checkpoint's epoch.
         epoch: Epoch,
@@ -104,7 +104,7 @@ pub enum PeerMessage {
         /// The runs.
         runs: Vec<RunInfo>,
     },
-    /// Asks for a [`PeerMessage::Chunk`].
+    /// Asks for a [`StorePeerMessage::Chunk`].
     Read {
         /// The run.
         run: RunId,

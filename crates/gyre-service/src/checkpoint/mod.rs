@@ -4,4 +4,4 @@ mod id;
 mod message;
 
 pub use id::{CheckpointId, RunId, RunInfo};
-pub use message::{LocalRequest, PeerMessage, StoreBody, StoreEvent, StoreMessage};
+pub use message::{LocalRequest, StoreBody, StoreEvent, StoreMessage, StorePeerMessage};

@@ -74,7 +74,7 @@ pub struct Computation {
 
 /// What the workers of a running generation do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
+pub enum DeploymentRole {
     /// They catch up. Their summaries are compared, and never published.
     Candidate,
     /// They complete epochs and answer queries.
@@ -103,15 +103,15 @@ impl ClusterView {
 
     /// Returns the number of nodes on which the workers were first placed.
     pub fn count_home_nodes(&self, cluster: &ClusterConfig) -> usize {
-        super::Layout::for_view(cluster, self).count_home_nodes()
+        super::InitialPlacement::for_view(cluster, self).count_home_nodes()
     }
 
     /// Returns the role of the deployment that this view describes.
-    pub fn get_role(&self) -> Role {
+    pub fn get_role(&self) -> DeploymentRole {
         match self.deployments.rollout.as_ref().map(|it| &it.phase) {
-            _ if !self.deployments.is_projection => Role::Active,
-            Some(RolloutPhase::CatchingUp) => Role::Candidate,
-            _ => Role::Retired,
+            _ if !self.deployments.is_projection => DeploymentRole::Active,
+            Some(RolloutPhase::CatchingUp) => DeploymentRole::Candidate,
+            _ => DeploymentRole::Retired,
         }
     }
 
@@ -197,7 +197,7 @@ impl ClusterView {
             .iterate_generations()
             .filter_map(|(it, _)| self.project(it));
         views.find(|view| {
-            view.get_role() != Role::Candidate
+            view.get_role() != DeploymentRole::Candidate
                 && view.get_job_epochs().contains(&epoch)
                 && (view.deployments.current.as_ref())
                     .is_none_or(|it| it.first_exact_epoch <= epoch)

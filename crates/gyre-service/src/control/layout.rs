@@ -16,12 +16,12 @@ pub const CHECKPOINT_COPY_COUNT: usize = 2;
 
 /// The part of the placement that is fixed when a deployment is created.
 #[derive(Clone, Debug)]
-pub struct Layout {
+pub struct InitialPlacement {
     /// The worker groups.
     pub workers: WorkerLayout,
     /// The node on which each worker was first placed, and then that of each permanent copy.
     home_nodes: Vec<NodeId>,
-    /// The zones of the founders, by id.
+    /// The zones of the initial members, by id.
     zones: Vec<Option<Zone>>,
     /// See [`ClusterConfig::copy_count`].
     pub copy_count: usize,
@@ -31,26 +31,26 @@ pub struct Layout {
     pub has_dedicated_roles: bool,
 }
 
-impl Layout {
-    /// Assigns consecutive workers to the founders that are not spares.
+impl InitialPlacement {
+    /// Assigns consecutive workers to the initial members that are not spares.
     ///
     /// # Panics
     ///
-    /// Panics if every founder is a spare.
+    /// Panics if every initial member is a spare.
     pub fn new(cluster: &ClusterConfig) -> Self {
-        let founders = cluster.founders.iter();
-        let mut active_nodes: Vec<_> = founders
+        let initial_members = cluster.initial_members.iter();
+        let mut active_nodes: Vec<_> = initial_members
             .filter(|node| !node.is_spare)
             .map(|node| node.id)
             .collect();
         assert!(
             !active_nodes.is_empty(),
-            "all {} founders are spares",
-            cluster.founders.len()
+            "all {} initial members are spares",
+            cluster.initial_members.len()
         );
         let instance_count = cluster.worker_count() * cluster.copy_count;
         let node_count = active_nodes.len().min(instance_count);
-        let zones = Vec::from_iter(cluster.founders.iter().map(|node| node.zone.clone()));
+        let zones = Vec::from_iter(cluster.initial_members.iter().map(|node| node.zone.clone()));
         active_nodes.truncate(node_count);
         if cluster.copy_count > 1 {
             // The copies of a worker are half of this list apart.
@@ -101,13 +101,13 @@ impl Layout {
             .copied()
     }
 
-    fn get_zone(&self, founder: NodeId) -> Option<&Zone> {
-        self.zones[founder.0 as usize].as_ref()
+    fn get_zone(&self, initial_member: NodeId) -> Option<&Zone> {
+        self.zones[initial_member.0 as usize].as_ref()
     }
 
-    /// Returns how many of `others` are in the zone of `founder`.
-    fn count_zone_peers(&self, founder: NodeId, others: &[NodeId]) -> usize {
-        let zone = self.get_zone(founder);
+    /// Returns how many of `others` are in the zone of `initial_member`.
+    fn count_zone_peers(&self, initial_member: NodeId, others: &[NodeId]) -> usize {
+        let zone = self.get_zone(initial_member);
         others
             .iter()
             .filter(|&&other| self.get_zone(other) == zone)
@@ -138,12 +138,12 @@ pub fn spread_instances(nodes: &[NodeId], instance_count: usize) -> Vec<NodeId> 
         .collect()
 }
 
-/// Returns version 0 of the view, which every founder computes on its own.
+/// Returns version 0 of the view, which every initial member computes on its own.
 ///
 /// Later views are stored as differences, so this function is part of the disk format.
 pub fn build_initial_view(cluster: &ClusterConfig) -> ClusterView {
-    let layout = Layout::new(cluster);
-    let node_ids: Vec<_> = cluster.founders.iter().map(|node| node.id).collect();
+    let layout = InitialPlacement::new(cluster);
+    let node_ids: Vec<_> = cluster.initial_members.iter().map(|node| node.id).collect();
     let (storage_nodes, compute_nodes): (Vec<_>, Vec<_>) =
         (node_ids.iter().copied()).partition(|node| !layout.home_nodes.contains(node));
     let storage_nodes = interleave_zones(storage_nodes, |&node| layout.get_zone(node));
@@ -176,7 +176,7 @@ pub fn build_initial_view(cluster: &ClusterConfig) -> ClusterView {
             replicas,
         })
         .collect();
-    let nodes: BTreeMap<_, _> = (cluster.founders.iter())
+    let nodes: BTreeMap<_, _> = (cluster.initial_members.iter())
         .map(|node| {
             let info = NodeInfo::new(
                 &node.peer_address,
@@ -206,7 +206,7 @@ struct WorkerStorage {
 
 /// Lets each worker's node lead its partition. The other replicas and the second checkpoint copy
 /// lie on the nodes of grid neighbors, where replication shares packets with the dataflow.
-fn place_on_neighbors(layout: &Layout, node_ids: &[NodeId]) -> Vec<WorkerStorage> {
+fn place_on_neighbors(layout: &InitialPlacement, node_ids: &[NodeId]) -> Vec<WorkerStorage> {
     let node_count = node_ids.len() as u32;
     let mut replica_counts = vec![0; node_ids.len()];
     let mut checkpoint_counts = vec![0; node_ids.len()];
@@ -227,7 +227,7 @@ fn place_on_neighbors(layout: &Layout, node_ids: &[NodeId]) -> Vec<WorkerStorage
                         distance(node),
                     )
                 });
-            let replica = replica.expect("replicas are fewer than founders");
+            let replica = replica.expect("replicas are fewer than initial members");
             replica_counts[replica.0 as usize] += 1;
             replicas.push(replica);
         }
@@ -252,7 +252,7 @@ fn place_on_neighbors(layout: &Layout, node_ids: &[NodeId]) -> Vec<WorkerStorage
 /// takes workers over has nothing else to give up. A partition's replicas are consecutive nodes,
 /// so each node replicates with at most four others, unless zones require otherwise.
 fn place_on_storage_nodes(
-    layout: &Layout,
+    layout: &InitialPlacement,
     storage_nodes: &[NodeId],
     compute_nodes: &[NodeId],
 ) -> Vec<WorkerStorage> {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ClusterStatus, DeploymentRequest, InputSnapshot, LogReport, PeerMessage, StoreReport,
+    ClusterStatus, ControlPeerMessage, DeploymentRequest, InputSnapshot, LogReport, StoreReport,
     WorkerReport,
 };
 use crate::{Epoch, NodeId, RequestId, Zone};
@@ -62,7 +62,7 @@ pub enum ControlMessage {
     /// The state of this node's log replicas.
     LogReport(LogReport),
     /// A message from the Control service of another node.
-    Peer(PeerMessage),
+    Peer(ControlPeerMessage),
 }
 
 /// The result of an epoch that is not yet committed.

@@ -17,9 +17,9 @@ mod view;
 mod view_delta;
 
 pub use cluster_settings::{ClusterSettings, SettingValues, SettingsProposal, SettingsSource};
-pub use deployment::{Computation, Deployment, Deployments, JobVersion, Role};
+pub use deployment::{Computation, Deployment, DeploymentRole, Deployments, JobVersion};
 pub use layout::{
-    CHECKPOINT_COPY_COUNT, Layout, REPLICA_COUNT, build_initial_view, spread_instances,
+    CHECKPOINT_COPY_COUNT, InitialPlacement, REPLICA_COUNT, build_initial_view, spread_instances,
 };
 pub use memory_usage::MemoryUsage;
 pub use message::{
@@ -27,7 +27,9 @@ pub use message::{
     MAX_SUMMARIES_PER_REPLY, MAX_SUMMARY_BYTES, MAX_SUMMARY_LIST_BYTES, Summary, SummaryOffer,
     limit_summaries,
 };
-pub use protocol::{ClockRequest, PeerMessage, Position, Root, Update, send_to_peer};
+pub use protocol::{
+    ClockRequest, ControlPeerMessage, FeedPosition, LeaderPath, Update, send_to_peer,
+};
 pub use query_routes::{QueryRoute, QueryRoutes};
 pub use report::{
     InstanceReport, LogReport, NeighborWait, NodeReport, PartitionReport, StoreReport,

@@ -14,8 +14,8 @@ use crate::{Address, Epoch, NodeId, Outbox};
 
 /// A message from one Control service to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum PeerMessage {
-    /// Asks for a [`PeerMessage::Pong`].
+pub enum ControlPeerMessage {
+    /// Asks for a [`ControlPeerMessage::Pong`].
     Ping {
         /// Set by a node without a path to the leader, whose view may name only former members.
         stale_view_version: Option<u64>,
@@ -25,18 +25,18 @@ pub enum PeerMessage {
     /// Proves that the link works in both directions.
     Pong {
         /// The sender's path to the leader, if it has one.
-        root: Option<Root>,
+        root: Option<LeaderPath>,
         /// The sender's view, if it is newer than the `stale_view_version` of the ping.
         view: Option<Arc<ClusterView>>,
         /// As in a ping.
         history_id: Option<u64>,
     },
     /// A new leader tells the nodes that attach to it, which may not miss the old one yet.
-    NewLeader(Root),
+    NewLeader(LeaderPath),
     /// Child to parent. It starts or renews the child's subscription.
     Heartbeat {
         /// What the child has received.
-        position: Position,
+        position: FeedPosition,
         /// Reports from the child's subtree, on their way to the leader.
         reports: Vec<NodeReport>,
     },
@@ -56,7 +56,7 @@ pub enum PeerMessage {
         /// The id of the read.
         read_id: u64,
         /// The leader's position.
-        position: Position,
+        position: FeedPosition,
     },
     /// Child to parent: a client request that the child cannot answer.
     Request {
@@ -67,7 +67,7 @@ pub enum PeerMessage {
         /// The answer must cover the epochs before this one.
         next_epoch: Epoch,
     },
-    /// Parent to child: the answer to a [`PeerMessage::Request`].
+    /// Parent to child: the answer to a [`ControlPeerMessage::Request`].
     Response {
         /// The id of the request.
         forward_id: u64,
@@ -78,9 +78,9 @@ pub enum PeerMessage {
     ProposeSettings(NodeId, Arc<super::SettingsProposal>),
     /// An operator has declared the node lost for good, and no leader can commit that.
     DeclareLost(NodeId),
-    /// Asks another metadata replica for a [`PeerMessage::ClockReading`].
+    /// Asks another metadata replica for a [`ControlPeerMessage::ClockReading`].
     ReadClock(ClockRequest),
-    /// The answer to a [`PeerMessage::ReadClock`].
+    /// The answer to a [`ControlPeerMessage::ReadClock`].
     ClockReading {
         /// The request.
         request: ClockRequest,
@@ -102,7 +102,7 @@ pub struct ClockRequest {
 
 /// A node's path to the metadata leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Root {
+pub struct LeaderPath {
     pub leader: NodeId,
     pub term: u64,
     /// The random number with which the leader's log starts.
@@ -115,13 +115,13 @@ pub struct Root {
 
 /// How much of the metadata group's output a node has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Position {
+pub struct FeedPosition {
     pub view_version: u64,
     /// The first epoch not known to be complete.
     pub next_epoch: Epoch,
 }
 
-impl Position {
+impl FeedPosition {
     /// Returns whether this position is at least `other` in both components.
     pub fn covers(self, other: Self) -> bool {
         self.view_version >= other.view_version && self.next_epoch >= other.next_epoch
@@ -131,7 +131,7 @@ impl Position {
 /// What a parent sends to bring a child up to date.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Update {
-    pub root: Option<Root>,
+    pub root: Option<LeaderPath>,
     /// The whole view, if the child is too far behind for `view_deltas`.
     pub view: Option<Arc<ClusterView>>,
     pub view_deltas: Vec<Arc<ViewDelta>>,
@@ -142,6 +142,6 @@ pub struct Update {
 }
 
 /// Queues `message` for the Control service of `node`.
-pub fn send_to_peer(outbox: &mut Outbox, node: NodeId, message: PeerMessage) {
+pub fn send_to_peer(outbox: &mut Outbox, node: NodeId, message: ControlPeerMessage) {
     outbox.send(Address::control(node), ControlMessage::Peer(message));
 }

@@ -23,12 +23,12 @@ pub struct QueryRoutes {
 impl QueryRoutes {
     /// Returns the routes of `node` in `view`.
     pub fn new(cluster: &ClusterConfig, view: &ClusterView, node: NodeId) -> Self {
-        let founder_count = cluster.founders.len();
-        let target_count = founder_count - cluster.count_spares();
+        let initial_member_count = cluster.initial_members.len();
+        let target_count = initial_member_count - cluster.count_spares();
         let mut relays = Vec::new();
         if target_count > MAX_DIRECT_TARGET_COUNT {
             let is_dedicated = cluster.has_dedicated_roles();
-            let relay_count = founder_count - if is_dedicated { target_count } else { 0 };
+            let relay_count = initial_member_count - if is_dedicated { target_count } else { 0 };
             let group_count = (relay_count / target_count.isqrt()).max(1);
             let members = (node.0 % group_count as u32..view.next_node_id).step_by(group_count);
             // The metadata replicas delay every announcement and every read if they are busy.
@@ -93,7 +93,7 @@ mod tests {
     /// Returns the pairs of nodes that queries from every storage node to every worker connect.
     fn list_connections(cluster: &ClusterConfig, view: &ClusterView) -> BTreeSet<[NodeId; 2]> {
         let mut connections = BTreeSet::new();
-        for source in cluster.founders.iter().filter(|node| node.is_spare) {
+        for source in cluster.initial_members.iter().filter(|node| node.is_spare) {
             let routes = QueryRoutes::new(cluster, view, source.id);
             for route in view.workers.iter().flat_map(|it| routes.iterate_routes(it)) {
                 let (target, hop) = (route.target, route.get_next_hop());

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterView, ControlError, Role, count_epochs};
+use super::{ClusterView, ControlError, DeploymentRole, count_epochs};
 use crate::Epoch;
 
 /// The most epochs that can be pinned at once.
@@ -58,7 +58,7 @@ impl ClusterView {
         if self.committed_checkpoint.is_some() {
             return None;
         }
-        if self.get_role() == Role::Candidate {
+        if self.get_role() == DeploymentRole::Candidate {
             return self.deployments.current.as_ref()?.start;
         }
         Some(SnapshotStart {

@@ -105,7 +105,7 @@ pub struct NodeInfo {
     pub is_spare: bool,
     /// The node's failure domain.
     pub zone: Option<Zone>,
-    /// The token of the request that added the node; `None` for a founder.
+    /// The token of the request that added the node; `None` for an initial member.
     pub join_token: Option<u64>,
     /// The run of the node's process that was asked to drain. A restart ends the drain.
     pub drained_incarnation: Option<u64>,

@@ -35,14 +35,14 @@ pub type WorkerReply = Result<Vec<u8>, QueryError>;
 
 /// A round of an epoch. A worker sends each grid neighbor one batch per position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Position {
+pub struct RoundPosition {
     /// The epoch.
     pub epoch: Epoch,
     /// The round within `epoch`.
     pub round: u32,
 }
 
-impl Position {
+impl RoundPosition {
     /// Returns the first round of `epoch`.
     pub const fn start_of(epoch: Epoch) -> Self {
         Self { epoch, round: 0 }
@@ -53,7 +53,7 @@ impl Position {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fragment {
     /// The batch's epoch and round.
-    pub position: Position,
+    pub position: RoundPosition,
     /// The grid dimension along which the batch travels.
     pub hop: u8,
     /// The number of payload bytes before `data`.
@@ -77,7 +77,7 @@ pub enum ExchangeMessage {
         /// Distinguishes the subscriber from earlier instances at its address.
         session: u64,
         /// The round that the subscriber's oldest epoch in flight has reached.
-        position: Position,
+        position: RoundPosition,
         /// Whether the subscriber gets large batches from the other instance, and needs only small ones.
         skips_large_batches: bool,
         /// What the subscriber has received of each epoch that can be replayed, from any instance.

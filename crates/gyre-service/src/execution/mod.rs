@@ -2,4 +2,4 @@
 
 mod message;
 
-pub use message::{ExchangeMessage, Fragment, Position, WorkerMessage, WorkerReply};
+pub use message::{ExchangeMessage, Fragment, RoundPosition, WorkerMessage, WorkerReply};

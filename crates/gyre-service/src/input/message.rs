@@ -8,7 +8,7 @@ use gyre_log::partition::{CapturedState, RecordPage};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AppendRequest, LogError, PeerMessage, ProducerRange, ProducerStatus, Receipt, SavedBatch,
+    AppendRequest, LogError, LogPeerMessage, ProducerRange, ProducerStatus, Receipt, SavedBatch,
 };
 use crate::control::InputSnapshot;
 use crate::{Epoch, RequestId};
@@ -52,7 +52,7 @@ pub enum LogMessage {
     /// Ends the sender's subscription.
     Unsubscribe,
     /// A message from another node's Log service.
-    Peer(PeerMessage),
+    Peer(LogPeerMessage),
 }
 
 /// A client request. Any node accepts all of them.

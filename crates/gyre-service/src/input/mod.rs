@@ -18,7 +18,7 @@ pub use message::{
     ReadRequest,
 };
 pub use peer::{
-    Attempt, ClientKey, PeerBody, PeerMessage, PeerQueue, ReservationMessage, ReservationStep,
+    Attempt, ClientKey, LogPeerMessage, PeerBody, PeerQueue, ReservationMessage, ReservationStep,
 };
 pub use seal_relays::{list_seal_branches, list_seal_relays};
 pub use snapshot_part::{SnapshotPartDecoder, encode_snapshot_part};

@@ -8,7 +8,7 @@ use crate::{Address, Epoch, NodeId, RequestId};
 
 /// A message between Log services, with the facts that every such message carries along.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct PeerMessage {
+pub struct LogPeerMessage {
     /// The last epoch that the sender knows some partition to have sealed.
     pub sealed_epoch: Option<Epoch>,
     /// A recent epoch that the sender knows to have a batch.

@@ -9,7 +9,7 @@ pub use guard::{MemoryGuard, RETRY_INTERVAL, is_any_thread_blocked, set_block_ha
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::ServiceContext;
-use crate::control::{ClusterView, MemoryUsage, Role};
+use crate::control::{ClusterView, DeploymentRole, MemoryUsage};
 
 /// One reading of the node's memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,7 +44,7 @@ impl MemoryLimit {
         Self {
             configured_bytes: context.settings.memory_limit_bytes,
             sharing_node_count: sharing_nodes.count().max(1) as u64,
-            is_shared_candidate: view.get_role() == Role::Candidate
+            is_shared_candidate: view.get_role() == DeploymentRole::Candidate
                 && view.is_shared(context.node_id),
             measure_memory: context.measure_memory,
         }

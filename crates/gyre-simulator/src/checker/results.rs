@@ -2,7 +2,7 @@
 
 use gyre_dataflow::Epoch;
 use gyre_model::api::AccountRow;
-use gyre_model::{Batch, CommunityRow, JobSettings, SummaryContent};
+use gyre_model::{CommunityRow, EventBatch, JobSettings, SummaryContent};
 use gyre_reference::{Reference, Results};
 use gyre_service::control::JobVersion;
 
@@ -39,7 +39,8 @@ impl ResultHistory {
                     )));
                 };
                 for batch in batches {
-                    let batch = Batch::new(&batch.payload).expect("a client encoded the payload");
+                    let batch =
+                        EventBatch::new(&batch.payload).expect("a client encoded the payload");
                     batch
                         .events()
                         .for_each(|event| self.reference.apply_event(&event));

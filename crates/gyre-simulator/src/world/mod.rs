@@ -101,7 +101,7 @@ pub fn describe_node(machine: MachineIndex, id: NodeId, is_spare: bool) -> NodeD
 }
 
 impl World {
-    /// Creates the founders' machines, with empty disks and no process.
+    /// Creates the initial members' machines, with empty disks and no process.
     pub fn new(scenario: &Scenario) -> Self {
         let mut scheduler = Scheduler::new(!scenario.seed);
         let job =
@@ -115,7 +115,7 @@ impl World {
             seed: scheduler.random.random(),
             grid: scenario.layout.regions()[0].grid.clone(),
             job_identity: job.identity(),
-            founders: (0..scenario.node_count)
+            initial_members: (0..scenario.node_count)
                 .map(|index| describe_node(index, NodeId(index as u32), index >= active_count))
                 .collect(),
         };
@@ -202,7 +202,12 @@ impl World {
             threads: PERMANENT_SERVICES
                 .map(|id| (id, ServiceThread::default()))
                 .into(),
-            known_nodes: self.cluster.founders.iter().map(|node| node.id).collect(),
+            known_nodes: self
+                .cluster
+                .initial_members
+                .iter()
+                .map(|node| node.id)
+                .collect(),
             view: None,
             complete_epoch: None,
             pending_requests: BTreeMap::new(),

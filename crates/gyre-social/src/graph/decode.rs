@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use gyre_dataflow::{Context, Dataflow, DecodeError, InputBatch, Partitioner, Stream, codec};
-use gyre_model::{AccountId, Batch, GraphEvent};
+use gyre_model::{AccountId, EventBatch, GraphEvent};
 
 use super::packet::Packet;
 use super::{Direction, VertexSpace};
@@ -70,7 +70,7 @@ fn write_batch(
     partitioner: &Partitioner,
     writer: &mut EndpointWriter,
 ) -> usize {
-    let events = Batch::new(&batch.payload)
+    let events = EventBatch::new(&batch.payload)
         .unwrap_or_else(|error| panic!("the batch at offset {} is invalid: {error}", batch.offset))
         .graph_events();
     let event_count = events.len();

@@ -22,13 +22,13 @@ pub(super) struct Author<L> {
 }
 
 /// An open-addressing table with linear probing, between a sixth and three quarters full.
-struct Shard<L> {
+struct TableShard<L> {
     /// Never empty or full.
     slots: Vec<Option<Author<L>>>,
     author_count: usize,
 }
 
-impl<L> Shard<L> {
+impl<L> TableShard<L> {
     #[inline]
     fn get_home_index(&self, hash: u64) -> usize {
         (((hash >> 32) * self.slots.len() as u64) >> 32) as usize
@@ -71,7 +71,7 @@ impl<L> Shard<L> {
 
 /// The authors by account. Its hash is keyed per process, so its order must not reach an output.
 pub(super) struct AuthorTable<L> {
-    shards: Box<[Shard<L>; SHARD_COUNT]>,
+    shards: Box<[TableShard<L>; SHARD_COUNT]>,
     hasher: RandomState,
 }
 
@@ -79,7 +79,7 @@ impl<L> AuthorTable<L> {
     /// Creates a table with room for about `author_count` authors.
     pub fn with_capacity(author_count: usize) -> Self {
         let slot_count = author_count / SHARD_COUNT * 7 / 4 + 1;
-        let create_shard = |_| Shard {
+        let create_shard = |_| TableShard {
             slots: (0..slot_count).map(|_| None).collect(),
             author_count: 0,
         };

@@ -15,7 +15,7 @@ use hashbrown::{DefaultHashBuilder, HashTable};
 
 use super::mentions::Mention;
 use super::topic::Topic;
-use super::window::{Position, Window};
+use super::window::{Window, WindowOffset};
 use crate::communities::{Communities, CommunityIndex, DEFAULT_GROUP, Group, GroupChange};
 
 /// The memory of the changes after which a worker continues in the next round. The standard load
@@ -123,7 +123,7 @@ struct Authors {
 struct Backlog {
     group_changes: std::vec::IntoIter<GroupChange>,
     /// The change that is being applied, and its author's next mention.
-    current_move: Option<(GroupChange, Option<Position>)>,
+    current_move: Option<(GroupChange, Option<WindowOffset>)>,
     mentions: Vec<Mention>,
     appended_count: usize,
     is_started: bool,

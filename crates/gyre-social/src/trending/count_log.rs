@@ -16,7 +16,7 @@ type Key = (Group, Topic);
 /// The number of a count's slot among all slots ever used, above one bit that is set if the last
 /// checkpoint holds the count. The default refers to no slot.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct LogPosition(u64);
+pub(super) struct CountLogPosition(u64);
 
 /// Appends `key` to `chunks`, which grow without moving earlier chunks.
 #[inline]
@@ -48,7 +48,7 @@ pub(super) struct CountLog {
 impl CountLog {
     /// Records that `change` resulted in `count`. The caller keeps `position` with a positive count.
     #[inline]
-    pub fn record(&mut self, change: &CountChange, count: u64, position: &mut LogPosition) {
+    pub fn record(&mut self, change: &CountChange, count: u64, position: &mut CountLogPosition) {
         let create_key = || (change.group, change.topic.clone());
         let is_saved = match (position.0 >> 1).checked_sub(self.saved_number + 1) {
             Some(index) => {

@@ -9,7 +9,7 @@ use gyre_model::{AccountId, fnv1a_64, weight};
 use hashbrown::HashMap;
 
 use super::authors::{CountChange, combine_changes};
-use super::count_log::{CountLog, LogPosition};
+use super::count_log::{CountLog, CountLogPosition};
 use super::lists::PartialList;
 use super::ranking::{Ranking, list_first_of_sum};
 use super::topic::Topic;
@@ -84,7 +84,12 @@ struct GroupCounts {
 
 impl GroupCounts {
     /// See [`Ranking::add`].
-    fn add(&mut self, topic: &Topic, difference: i64, log: impl FnOnce(u64, &mut LogPosition)) {
+    fn add(
+        &mut self,
+        topic: &Topic,
+        difference: i64,
+        log: impl FnOnce(u64, &mut CountLogPosition),
+    ) {
         let checksum_change = fnv1a_64(topic.as_bytes()).wrapping_mul(difference as u64);
         self.checksum = self.checksum.wrapping_add(checksum_change);
         self.ranking.add(topic, difference, log);

@@ -4,7 +4,7 @@ use gyre_dataflow::{
     Context, Dataflow, DecodeError, Epoch, Input, InputBatch, Iteration, Message, Operator, Output,
     StateMap, StateWriter, Stream, codec,
 };
-use gyre_model::{AccountId, Batch};
+use gyre_model::{AccountId, EventBatch};
 
 use super::topic::Topic;
 
@@ -66,7 +66,7 @@ impl Operator for Decode {
     fn run(&mut self, context: &mut Context) {
         let mut mentions = self.mentions.buffer();
         for batch in self.batches.take(context) {
-            let batch = Batch::new(&batch.payload).expect("the log holds only valid batches");
+            let batch = EventBatch::new(&batch.payload).expect("the log holds only valid batches");
             mentions.reserve(batch.messages().len());
             for message in batch.messages() {
                 let author = message.source;

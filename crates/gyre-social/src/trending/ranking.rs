@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use hashbrown::HashMap;
 use hashbrown::hash_map::EntryRef;
 
-use super::count_log::LogPosition;
+use super::count_log::CountLogPosition;
 use super::topic::{RankedTopic, Topic, keep_first};
 
 /// A ranking with at most this many topics is sorted on demand and has no index.
@@ -14,7 +14,7 @@ const MAX_UNINDEXED_TOPICS: usize = 32;
 #[derive(Default)]
 struct Counter {
     count: u64,
-    log_position: LogPosition,
+    log_position: CountLogPosition,
 }
 
 impl From<&Topic> for Topic {
@@ -42,7 +42,12 @@ impl Ranking {
 
     /// Adds `difference` to the count of `topic`, and passes the sum and its position to `log`.
     #[inline]
-    pub fn add(&mut self, topic: &Topic, difference: i64, log: impl FnOnce(u64, &mut LogPosition)) {
+    pub fn add(
+        &mut self,
+        topic: &Topic,
+        difference: i64,
+        log: impl FnOnce(u64, &mut CountLogPosition),
+    ) {
         let mut entry = match self.counters.entry_ref(topic) {
             EntryRef::Occupied(entry) => entry,
             EntryRef::Vacant(entry) => entry.insert_entry(Counter::default()),

@@ -13,7 +13,7 @@ use super::topic::Topic;
 use crate::state::{Decoder, Lookahead, write_varint};
 
 /// A byte offset into the concatenation of all segments ever appended, counted from 1.
-pub(super) type Position = NonZeroU64;
+pub(super) type WindowOffset = NonZeroU64;
 
 /// A lower bound of the length of an encoded mention.
 const MIN_ENTRY_LENGTH: u64 = size_of::<AccountId>() as u64;
@@ -23,12 +23,12 @@ const MIN_ENTRY_LENGTH: u64 = size_of::<AccountId>() as u64;
 #[derive(Clone)]
 struct Segment {
     epoch: Epoch,
-    start: Position,
+    start: WindowOffset,
     bytes: Bytes,
 }
 
 struct Entry {
-    position: Position,
+    position: WindowOffset,
     distance: u64,
     author: AccountId,
     topic: Topic,
@@ -73,7 +73,7 @@ impl Segment {
 /// A checkpoint holds the segments as they are, and a restore derives the authors from them.
 pub(super) struct Window<L> {
     segments: VecDeque<Segment>,
-    end: Position,
+    end: WindowOffset,
     authors: AuthorTable<L>,
     /// The segments appended since the last checkpoint.
     unsaved_segments: Vec<Segment>,
@@ -85,7 +85,7 @@ impl<L: Copy> Window<L> {
     pub fn new() -> Self {
         Self {
             segments: VecDeque::new(),
-            end: Position::MIN,
+            end: WindowOffset::MIN,
             authors: AuthorTable::with_capacity(0),
             unsaved_segments: Vec::new(),
             expired_keys: Vec::new(),
@@ -156,7 +156,7 @@ impl<L: Copy> Window<L> {
     }
 
     /// Sets the label of `account`, and returns the position of its newest mention, if it has any.
-    pub fn relabel_author(&mut self, account: AccountId, label: L) -> Option<Position> {
+    pub fn relabel_author(&mut self, account: AccountId, label: L) -> Option<WindowOffset> {
         let author = self.authors.get_mut(account)?;
         author.label = label;
         Some(author.newest_mention)
@@ -164,13 +164,13 @@ impl<L: Copy> Window<L> {
 
     /// Returns the topic at `cursor`, and moves `cursor` to the same author's previous mention.
     /// Returns `None` after the oldest one in the window.
-    pub fn read_mention(&self, cursor: &mut Option<Position>) -> Option<Topic> {
+    pub fn read_mention(&self, cursor: &mut Option<WindowOffset>) -> Option<Topic> {
         let position = cursor.take()?;
         let started_count = (self.segments).partition_point(|segment| segment.start <= position);
         let segment = &self.segments[started_count.checked_sub(1)?];
         let entry = segment.decode_entry(&mut ((position.get() - segment.start.get()) as usize));
         let entry = entry.expect("append_segment wrote this entry");
-        *cursor = Position::new(position.get() - entry.distance).filter(|_| entry.distance > 0);
+        *cursor = WindowOffset::new(position.get() - entry.distance).filter(|_| entry.distance > 0);
         Some(entry.topic)
     }
 
@@ -188,7 +188,7 @@ impl<L: Copy> Window<L> {
     pub fn restore(&mut self, mut key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
         let epoch = Epoch::from_be_bytes(codec::take_array(&mut key)?);
         let start = u64::from_be_bytes(codec::take_array(&mut key)?);
-        let start = Position::try_from(start).map_err(DecodeError::new)?;
+        let start = WindowOffset::try_from(start).map_err(DecodeError::new)?;
         let segment = Segment {
             epoch,
             start,
@@ -220,7 +220,7 @@ impl<L: Copy> Window<L> {
 
     /// Returns each author's newest mention, which is the one that no other links to. That takes no
     /// look-up of an author.
-    fn list_newest_mentions(&self) -> Vec<(AccountId, Position)> {
+    fn list_newest_mentions(&self) -> Vec<(AccountId, WindowOffset)> {
         let start = (self.segments.front())
             .map_or(self.end, |segment| segment.start)
             .get();
@@ -253,7 +253,7 @@ impl<L: Copy> Window<L> {
     fn link_mention(
         &mut self,
         account: AccountId,
-        position: Position,
+        position: WindowOffset,
         get_label: impl FnOnce() -> L,
     ) -> (L, u64) {
         if let Some(author) = self.authors.get_mut(account) {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use gyre_model::{Batch, Epoch};
+use gyre_model::{Epoch, EventBatch};
 use gyre_reference::Reference;
 
 use crate::input::{
@@ -71,7 +71,7 @@ impl ReferenceArgs {
         self.finish_epoch(&mut reference)?;
         for path in &self.epoch_files[..last_epoch as usize] {
             for writer in read_event_batches(path)? {
-                Batch::new(&writer?.finish())?
+                EventBatch::new(&writer?.finish())?
                     .events()
                     .for_each(|event| reference.apply_event(&event));
             }

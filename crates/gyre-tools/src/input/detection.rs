@@ -3,7 +3,7 @@
 use super::columns::{Column, Columns, split_headers};
 use super::declaration::Declaration;
 use super::fields::{Row, RowError, Separator, is_numeric, parse_id, split_rows};
-use super::layout::Layout;
+use super::layout::ColumnLayout;
 
 /// The number of title and header rows after which a file is taken to hold no ids.
 const MAX_PREAMBLE_ROWS: usize = 10;
@@ -21,7 +21,7 @@ struct Preamble<'a> {
     last_comment: Option<Row<'a>>,
 }
 
-impl<const N: usize> Layout<N> {
+impl<const N: usize> ColumnLayout<N> {
     /// Skips the comments, titles and headers at the start of `text` and finds `columns`.
     pub fn detect(
         text: &[u8],

@@ -9,7 +9,7 @@ use super::fields::{
 };
 
 /// Where the `N` ids of each row are.
-pub(super) struct Layout<const N: usize> {
+pub(super) struct ColumnLayout<const N: usize> {
     pub columns: Columns<N>,
     pub separator: Separator,
     pub indexes: [usize; N],
@@ -35,7 +35,7 @@ pub(super) struct Shape {
     is_unnamed_integer: Vec<bool>,
 }
 
-impl<const N: usize> Layout<N> {
+impl<const N: usize> ColumnLayout<N> {
     pub fn expect_shape(&mut self, header_count: usize, first_row: &[&[u8]]) {
         let fields = first_row.iter().enumerate();
         self.shape = Some(Shape {

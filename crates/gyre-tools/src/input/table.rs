@@ -6,7 +6,7 @@ use gyre_model::{AccountId, GraphEvent};
 use super::blocks::{Block, BlockReader, Framing};
 use super::columns::{Column, ColumnSelector, Columns};
 use super::fields::{RowError, find_rounded_id};
-use super::layout::Layout;
+use super::layout::ColumnLayout;
 use super::source::Source;
 use crate::output::print_diagnostic;
 use crate::parallel::map_in_parallel;
@@ -39,7 +39,7 @@ type AppendEvents<const N: usize> = fn([AccountId; N], bool, &mut Vec<GraphEvent
 pub(crate) struct Table<const N: usize> {
     first_block: Block,
     blocks: BlockReader,
-    layout: Layout<N>,
+    layout: ColumnLayout<N>,
     append_events: AppendEvents<N>,
 }
 
@@ -118,7 +118,7 @@ impl<const N: usize> Table<N> {
             text: Vec::new(),
             first_line_number: 1,
         });
-        let layout = Layout::detect(&first_block.text, columns, args.quoted_newlines)
+        let layout = ColumnLayout::detect(&first_block.text, columns, args.quoted_newlines)
             .map_err(|error| locate_error(&blocks.name, &first_block, error))?;
         Ok(Self {
             first_block,

@@ -59,13 +59,13 @@ impl Record {
 }
 
 /// The values of consecutive records.
-pub(super) struct Batch {
+pub(super) struct RecordBatch {
     pub body: Vec<u8>,
     /// For each record, the number of its last line, counted from 1.
     last_lines: Vec<usize>,
 }
 
-impl Batch {
+impl RecordBatch {
     /// Joins the values of a prefix of `records`, which is not empty unless `records` is.
     pub fn new<'a>(records: impl IntoIterator<Item = &'a Record>) -> Self {
         let (mut body, mut last_lines, mut line_count) = (Vec::new(), Vec::new(), 0);
@@ -119,7 +119,7 @@ mod tests {
     #[test]
     fn invalid_lines_are_attributed_to_their_records() {
         let records = ["{\n\"a\": 1\n}\n", "", "{}\nx\ny", "z"].map(create_record);
-        let batch = Batch::new(&records);
+        let batch = RecordBatch::new(&records);
         assert_eq!(batch.body, b"{\"a\": 1}\n\n{}\nx\ny\nz\n");
         let invalid_lines = [4, 5, 6].map(|line| InvalidLine {
             line,
@@ -135,7 +135,7 @@ mod tests {
     fn long_record_has_a_batch_of_its_own() {
         let long_value = "x".repeat(2 * TARGET_BATCH_BYTES);
         let records = ["{}", &long_value, "{}"].map(create_record);
-        assert_eq!(Batch::new(&records).record_count(), 1);
-        assert_eq!(Batch::new(&records[1..]).record_count(), 1);
+        assert_eq!(RecordBatch::new(&records).record_count(), 1);
+        assert_eq!(RecordBatch::new(&records[1..]).record_count(), 1);
     }
 }

@@ -19,7 +19,7 @@ use super::merge_state::{begin_merge, finish_merge, wait_for_merge};
 use super::messages::{print_message, print_warning};
 use super::partition::{Destination, PartitionWriter};
 use super::scheduler::{PartitionScheduler, SCHEDULER_INTERVAL};
-use super::shard::Shard;
+use super::shard::TopicShard;
 use super::topic::{TopicReader, get_offset};
 use super::writers::Writers;
 use super::{KafkaArgs, StartPosition};
@@ -76,7 +76,7 @@ impl<'a> Copier<'a> {
         let mut cursors = initialize_cursors(&mut writers, consumer, args.start).await?;
         let next_offsets: Vec<_> = cursors.values().map(|cursor| cursor.next_offset).collect();
 
-        let shard = merge.map_or(args.shard, |_| Shard::WHOLE_TOPIC);
+        let shard = merge.map_or(args.shard, |_| TopicShard::WHOLE_TOPIC);
         let is_copied = |index| shard.contains_partition(index);
         cursors.retain(|&index, _| is_copied(index));
         destination.progress.retain_cursors(is_copied);
@@ -225,7 +225,7 @@ impl<'a> Copier<'a> {
             return Ok(ControlFlow::Continue(()));
         }
         // The other shards resume at once, and must not overtake the merged records.
-        let is_sharded = self.args.shard != Shard::WHOLE_TOPIC;
+        let is_sharded = self.args.shard != TopicShard::WHOLE_TOPIC;
         if is_sharded && !self.writers.pass_barrier().await? {
             return Ok(ControlFlow::Break(()));
         }

@@ -39,7 +39,7 @@ use self::dead_letters::DeadLetterFile;
 use self::monitor::TopicMonitor;
 use self::partition::Destination;
 use self::progress::Progress;
-use self::shard::Shard;
+use self::shard::TopicShard;
 use crate::connection::ConnectionArgs;
 use crate::output::print_report;
 
@@ -71,7 +71,7 @@ pub struct KafkaArgs {
     start: StartPosition,
     /// Copy only the partitions whose number modulo COUNT is INDEX. Run one bridge for each INDEX
     #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
-    shard: Shard,
+    shard: TopicShard,
     /// Append invalid records to this file and continue [default: stop at the first one]
     #[arg(long, value_name = "FILE")]
     dead_letter: Option<PathBuf>,

@@ -11,7 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{Instant, sleep};
 
 use super::RETRY_DELAY;
-use super::batch::{Batch, Record, TARGET_BATCH_BYTES};
+use super::batch::{Record, RecordBatch, TARGET_BATCH_BYTES};
 use super::cursor::{Cursor, Fingerprint, check_topic_id};
 use super::dead_letters::{DeadLetter, DeadLetterFile};
 use super::messages::print_warning;
@@ -181,7 +181,7 @@ impl PartitionWriter {
         if let Some(reason) = self.pending[0].check_length() {
             return self.reject_records(vec![(0, reason)]).await;
         }
-        let mut batch = Batch::new(&self.pending);
+        let mut batch = RecordBatch::new(&self.pending);
         let last = &self.pending[batch.record_count() - 1];
         let body = std::mem::take(&mut batch.body);
         let events = self.create_event_batch(body, last.offset + 1, last.fingerprint)?;

@@ -6,12 +6,12 @@ use anyhow::{Context, Result};
 
 /// The partitions whose index modulo `count` is `index`.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) struct Shard {
+pub(super) struct TopicShard {
     pub index: u16,
     pub count: u16,
 }
 
-impl Shard {
+impl TopicShard {
     pub const WHOLE_TOPIC: Self = Self { index: 0, count: 1 };
 
     pub fn contains_partition(self, partition: i32) -> bool {
@@ -19,7 +19,7 @@ impl Shard {
     }
 }
 
-impl FromStr for Shard {
+impl FromStr for TopicShard {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {

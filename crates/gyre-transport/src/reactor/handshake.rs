@@ -9,12 +9,12 @@ use mio::net::TcpStream;
 use mio::{Interest, Token};
 
 use super::{
-    Command, Connection, MAX_PENDING_HANDSHAKES, PeerState, RECONNECT_DELAY, Reactor, Timer,
+    Connection, MAX_PENDING_HANDSHAKES, PeerState, RECONNECT_DELAY, Reactor, ReactorCommand, Timer,
 };
 use crate::PacketHandler;
 use crate::frame::{FrameDecoder, FrameEncoder, MAX_RECORD_BYTES, Priority, RecordBuffer};
 use crate::packet::{Handshake, Hello, decode_record, encode_record};
-use crate::stream::Stream;
+use crate::stream::PeerStream;
 
 /// The time that name resolution, connecting and the handshake may take together.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -22,7 +22,7 @@ const MAX_HANDSHAKE_BYTES: usize = 1024;
 
 /// A connection whose handshake has not finished.
 pub struct PendingConnection {
-    stream: Stream,
+    stream: PeerStream,
     encoder: FrameEncoder,
     decoder: FrameDecoder,
     /// The node that this side connected to; `None` if this side accepted the connection.
@@ -85,7 +85,7 @@ impl Reactor {
         let commands = self.transport.commands.clone();
         let resolve = move || {
             let address = resolve_address(&peer_address);
-            commands.send(Command::Resolved(token, peer, address));
+            commands.send(ReactorCommand::Resolved(token, peer, address));
         };
         let builder = std::thread::Builder::new().name("resolver".to_owned());
         builder.spawn(resolve).map(drop)
@@ -148,7 +148,7 @@ impl Reactor {
         });
         let tls = tls.transpose().map_err(io::Error::other)?;
         let mut pending = PendingConnection {
-            stream: Stream::new(socket, tls, self.metrics.clone())?,
+            stream: PeerStream::new(socket, tls, self.metrics.clone())?,
             encoder: FrameEncoder::with_preamble(),
             decoder: FrameDecoder::new(MAX_HANDSHAKE_BYTES),
             target,

@@ -19,7 +19,7 @@ pub use self::handshake::resolve_address;
 use gyre_service::{Fatal, NodeId};
 
 use super::frame::FrameDecoder;
-use super::link::{Link, LinkRequest};
+use super::link::{LinkRequest, PeerLink};
 use super::packet::{ClusterFingerprint, HandshakeStamp, decode_record};
 use super::stream::SocketMetrics;
 use super::{PacketHandler, Transport, TransportConfig};
@@ -37,28 +37,28 @@ const MAX_PENDING_HANDSHAKES: usize = 2048;
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
 /// A request from another thread.
-pub enum Command {
+pub enum ReactorCommand {
     Link(NodeId, LinkRequest),
     Resolved(Token, NodeId, io::Result<SocketAddr>),
     Stop,
 }
 
-/// Sends [`Command`]s and wakes the network thread.
+/// Sends [`ReactorCommand`]s and wakes the network thread.
 #[derive(Clone)]
 pub struct CommandSender {
-    sender: Sender<Command>,
+    sender: Sender<ReactorCommand>,
     waker: Arc<Waker>,
 }
 
 impl CommandSender {
-    pub fn new(poll: &Poll) -> io::Result<(Self, Receiver<Command>)> {
+    pub fn new(poll: &Poll) -> io::Result<(Self, Receiver<ReactorCommand>)> {
         let (sender, receiver) = mpsc::channel();
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         Ok((Self { sender, waker }, receiver))
     }
 
     /// Sends `command`, unless the network thread has stopped.
-    pub fn send(&self, command: Command) {
+    pub fn send(&self, command: ReactorCommand) {
         if self.sender.send(command).is_ok() {
             self.waker
                 .wake()
@@ -70,7 +70,7 @@ impl CommandSender {
 /// The receiving side of an established connection. Its stream is in the link.
 struct Connection {
     peer: NodeId,
-    link: Arc<Mutex<Link>>,
+    link: Arc<Mutex<PeerLink>>,
     decoder: FrameDecoder,
     peer_stamp: HandshakeStamp,
 }
@@ -124,7 +124,7 @@ pub struct Reactor {
     transport: Arc<Transport>,
     poll: Poll,
     listener: TcpListener,
-    commands: Receiver<Command>,
+    commands: Receiver<ReactorCommand>,
     last_token: Token,
     peers: HashMap<NodeId, PeerState>,
     pending_connections: HashMap<Token, PendingConnection>,
@@ -140,7 +140,7 @@ impl Reactor {
     pub fn new(
         config: TransportConfig,
         poll: Poll,
-        commands: Receiver<Command>,
+        commands: Receiver<ReactorCommand>,
         transport: Arc<Transport>,
     ) -> io::Result<Self> {
         config.listener.set_nonblocking(true)?;
@@ -172,14 +172,14 @@ impl Reactor {
         })
     }
 
-    /// Runs the event loop until [`Command::Stop`], and closes all connections.
+    /// Runs the event loop until [`ReactorCommand::Stop`], and closes all connections.
     pub fn run(mut self, mut handler: impl PacketHandler) {
         let run_loop = || self.run_loop(&mut handler).map_err(Fatal::from);
         if let Err(error) = Fatal::catch_panic(run_loop) {
             handler.handle_failure(Fatal::new(format!("network thread: {error}")));
         }
         for connection in self.connections.values() {
-            *connection.link.lock() = Link::default();
+            *connection.link.lock() = PeerLink::default();
         }
     }
 
@@ -211,12 +211,14 @@ impl Reactor {
             }
             while let Ok(command) = self.commands.try_recv() {
                 match command {
-                    Command::Link(peer, LinkRequest::Connect) => self.connect(peer, handler),
-                    Command::Link(peer, LinkRequest::Close) => self.close_if_failed(peer, handler),
-                    Command::Resolved(token, peer, address) => {
+                    ReactorCommand::Link(peer, LinkRequest::Connect) => self.connect(peer, handler),
+                    ReactorCommand::Link(peer, LinkRequest::Close) => {
+                        self.close_if_failed(peer, handler)
+                    }
+                    ReactorCommand::Resolved(token, peer, address) => {
                         self.open_socket(token, peer, address, handler);
                     }
-                    Command::Stop => return Ok(()),
+                    ReactorCommand::Stop => return Ok(()),
                 }
             }
             self.run_timers(handler);
@@ -310,7 +312,7 @@ impl Reactor {
             }
             _ => {}
         }
-        *self.transport.get_link(peer).lock() = Link::default();
+        *self.transport.get_link(peer).lock() = PeerLink::default();
         handler.handle_disconnect(peer);
     }
 }

@@ -1,4 +1,4 @@
-//! Keeps failed handshakes, which repeat with every reconnect, from flooding the log.
+//! Keeps failed handshakes, which repeat with every reconnect, from filling the log.
 
 use std::collections::VecDeque;
 use std::io;

@@ -14,7 +14,7 @@ use super::files::{Backup, Stream};
 use crate::bundle::BootstrapConfig;
 use crate::job_file::configure_stored_job;
 
-/// The backup that a founder has to import before it first runs.
+/// The backup that an initial member has to import before it first runs.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PendingImport {
     location: String,

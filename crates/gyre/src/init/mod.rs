@@ -112,14 +112,19 @@ impl InitCommand {
         }
         let worker_count = active_count * workers_per_node;
         let indexes = interleave_zones((0..node_count).collect(), |&index| zones[index].as_ref());
-        let founders = (0..node_count).map(|index| NodeDescriptor {
+        let initial_members = (0..node_count).map(|index| NodeDescriptor {
             zone: zones[index].clone(),
-            ..addresses[index].describe_founder(index, indexes[active_count..].contains(&index))
+            ..addresses[index]
+                .describe_initial_member(index, indexes[active_count..].contains(&index))
         });
         let tokens = Tokens::generate();
         let mut bootstrap_config = BootstrapConfig {
             job_file: job.settings().to_toml(),
-            cluster: ClusterConfig::generate(founders.collect(), worker_count, job.identity()),
+            cluster: ClusterConfig::generate(
+                initial_members.collect(),
+                worker_count,
+                job.identity(),
+            ),
             server: ServerFile {
                 access: AccessConfig::with_tokens(&tokens),
                 awaits_load: self.await_load,
@@ -232,7 +237,7 @@ impl InitCommand {
     }
 }
 
-/// Returns the founders that clients should use. With dedicated roles those are the ones that hold
+/// Returns the initial members that clients should use. With dedicated roles those are the ones that hold
 /// the input log, since any other may be given workers.
 fn list_client_nodes(cluster: &ClusterConfig) -> Vec<NodeId> {
     let view = build_initial_view(cluster);

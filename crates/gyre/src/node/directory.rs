@@ -75,49 +75,49 @@ pub fn create_data_directory(
     Ok(DataDirectory::create(path, config, job_file, credentials)?)
 }
 
-/// Creates the data directory of founder `id`.
+/// Creates the data directory of initial member `id`.
 pub fn create_from_bundle(path: &Path, bundle: &Bundle, id: usize) -> Result<()> {
     let bootstrap_config = bundle.read_bootstrap_config()?;
-    let founders = &bootstrap_config.cluster.founders;
-    let founder = founders.get(id).with_context(|| {
+    let initial_members = &bootstrap_config.cluster.initial_members;
+    let initial_member = initial_members.get(id).with_context(|| {
         format!(
             "--id must be less than the {} hosts, got {id}",
-            founders.len()
+            initial_members.len()
         )
     })?;
     let credentials = (!bootstrap_config.server.is_insecure)
-        .then(|| bundle.read_credentials(founder.id))
+        .then(|| bundle.read_credentials(initial_member.id))
         .transpose()?;
-    bootstrap_config.create_founder(path, founder, credentials.as_ref())
+    bootstrap_config.create_initial_member(path, initial_member, credentials.as_ref())
 }
 
-/// Returns the id of the only founder on this machine. It waits while that may be one whose name
+/// Returns the id of the only initial member on this machine. It waits while that may be one whose name
 /// does not resolve.
-pub async fn find_local_founder(bundle: &Bundle<'_>) -> Result<usize> {
-    let mut candidates = bundle.read_bootstrap_config()?.cluster.founders;
+pub async fn find_local_initial_member(bundle: &Bundle<'_>) -> Result<usize> {
+    let mut candidates = bundle.read_bootstrap_config()?.cluster.initial_members;
     let mut has_warned = false;
     loop {
-        let mut local_founders = Vec::new();
-        for founder in std::mem::take(&mut candidates) {
-            match resolve_address(&founder.http_address) {
+        let mut local_initial_members = Vec::new();
+        for initial_member in std::mem::take(&mut candidates) {
+            match resolve_address(&initial_member.http_address) {
                 Ok(address) if UdpSocket::bind((address.ip(), 0)).is_ok() => {
-                    local_founders.push(founder)
+                    local_initial_members.push(initial_member)
                 }
                 Ok(_) => {}
-                Err(_) => candidates.push(founder),
+                Err(_) => candidates.push(initial_member),
             }
         }
-        match (&local_founders[..], candidates.first()) {
-            ([founder], _) => return Ok(founder.id.0 as usize),
-            ([], Some(founder)) if !has_warned => tracing::warn!(
+        match (&local_initial_members[..], candidates.first()) {
+            ([initial_member], _) => return Ok(initial_member.id.0 as usize),
+            ([], Some(initial_member)) if !has_warned => tracing::warn!(
                 unresolved_count = candidates.len(),
-                first_address = founder.http_address,
+                first_address = initial_member.http_address,
                 "waiting for one of the bundle's hosts to resolve to an address of this machine"
             ),
             ([], Some(_)) => {}
             _ => bail!(
                 "{} of the bundle's hosts are addresses of this machine; pass --id with the host's index, counted from 0",
-                local_founders.len()
+                local_initial_members.len()
             ),
         }
         has_warned = true;

@@ -1,6 +1,6 @@
 //! Records in the bundle that its cluster has grown, because the bundle outlives a data directory.
 //!
-//! A founder whose disk is empty or old then waits for the joined nodes even if none can reach it.
+//! An initial member whose disk is empty or old then waits for the joined nodes even if none can reach it.
 
 use std::path::{Path, PathBuf};
 
@@ -17,17 +17,17 @@ struct GrowthFile {
     next_node_id: u32,
 }
 
-/// One founder's file in a bundle.
+/// One initial member's file in a bundle.
 pub struct GrowthRecord {
     path: PathBuf,
     content: GrowthFile,
 }
 
 impl GrowthRecord {
-    /// Reads the record of the node with `config`. Returns `None` unless that is a founder.
+    /// Reads the record of the node with `config`. Returns `None` unless that is an initial member.
     pub fn open(bundle_path: &Path, config: &NodeConfig) -> Result<Option<Self>> {
-        let founder_count = config.cluster.founders.len() as u32;
-        if config.node.id.0 >= founder_count {
+        let initial_member_count = config.cluster.initial_members.len() as u32;
+        if config.node.id.0 >= initial_member_count {
             return Ok(None);
         }
         let path = bundle_path.join(format!("growth/{}.json", config.node.id));
@@ -36,7 +36,7 @@ impl GrowthRecord {
         let content =
             (stored.filter(|stored| stored.cluster_id == cluster_id)).unwrap_or(GrowthFile {
                 cluster_id,
-                next_node_id: founder_count,
+                next_node_id: initial_member_count,
             });
         Ok(Some(Self { path, content }))
     }

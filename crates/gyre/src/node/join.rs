@@ -129,7 +129,7 @@ async fn choose_loopback_address(
     cluster: &ClusterConfig,
     path: &Path,
 ) -> Result<NodeAddress> {
-    let first_address: NodeAddress = cluster.founders[0].http_address.parse()?;
+    let first_address: NodeAddress = cluster.initial_members[0].http_address.parse()?;
     ensure!(
         first_address.is_loopback(),
         "pass --address with this machine's HOST or HOST:PORT"

@@ -35,8 +35,8 @@ use crate::tuning::apply_overrides;
 /// The most threads that serve HTTP. The workers need the remaining cores.
 pub const MAX_SERVER_THREADS: usize = 4;
 
-/// The number of founders that try to seal an empty epoch 0, so that any one of them may be down.
-const SEALING_FOUNDER_COUNT: u32 = 3;
+/// The number of initial members that try to seal an empty epoch 0, so that any one of them may be down.
+const SEALING_INITIAL_MEMBER_COUNT: u32 = 3;
 const SEAL_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Run one node of a cluster
@@ -119,7 +119,7 @@ impl NodeCommand {
             } else if let Some(bundle) = bundle {
                 let id = match self.id {
                     Some(id) => id,
-                    None => directory::find_local_founder(&bundle).await?,
+                    None => directory::find_local_initial_member(&bundle).await?,
                 };
                 directory::create_from_bundle(&self.data_dir, &bundle, id)?;
             }
@@ -194,7 +194,7 @@ impl NodeCommand {
                 "the cluster was created with --insecure: its traffic is not encrypted or authenticated"
             );
         }
-        if !server.awaits_load && descriptor.id.0 < SEALING_FOUNDER_COUNT {
+        if !server.awaits_load && descriptor.id.0 < SEALING_INITIAL_MEMBER_COUNT {
             tokio::spawn(seal_initial_epoch(node.handle()));
         }
         let router = create_router(node.handle(), config, job);

@@ -129,13 +129,16 @@ impl ClusterDirectory {
         job: &ConfiguredJob,
         backup: Option<&Backup>,
     ) -> Result<()> {
-        let describe_founder =
-            |index| Ok(layout.get_address(index)?.describe_founder(index, false));
-        let founders = (0..layout.node_count)
-            .map(describe_founder)
+        let describe_initial_member = |index| {
+            Ok(layout
+                .get_address(index)?
+                .describe_initial_member(index, false))
+        };
+        let initial_members = (0..layout.node_count)
+            .map(describe_initial_member)
             .collect::<Result<_>>()?;
         let worker_count = layout.node_count * layout.workers_per_node;
-        let mut cluster = ClusterConfig::generate(founders, worker_count, job.identity());
+        let mut cluster = ClusterConfig::generate(initial_members, worker_count, job.identity());
         if !(groups.groups.is_empty() && sizing.plan_cluster(&mut cluster, job, 0, groups.copies)) {
             groups.configure_cluster(&mut cluster, job)?;
         }
@@ -159,8 +162,12 @@ impl ClusterDirectory {
                 is_loaded: false,
             },
         )?;
-        for (index, founder) in bootstrap_config.cluster.founders.iter().enumerate() {
-            bootstrap_config.create_founder(&self.get_node_path(index), founder, None)?;
+        for (index, initial_member) in bootstrap_config.cluster.initial_members.iter().enumerate() {
+            bootstrap_config.create_initial_member(
+                &self.get_node_path(index),
+                initial_member,
+                None,
+            )?;
         }
         Ok(())
     }

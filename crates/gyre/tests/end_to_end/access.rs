@@ -187,7 +187,7 @@ fn tls_cluster_awaits_its_load_and_replaces_a_wiped_node() {
 }
 
 #[test]
-fn wiped_founder_that_starts_from_the_bundle_again_catches_up() {
+fn wiped_initial_member_that_starts_from_the_bundle_again_catches_up() {
     let mut deployment = Deployment::start("");
     let api = deployment
         .get_tls_api(0)

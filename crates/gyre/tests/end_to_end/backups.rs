@@ -175,7 +175,7 @@ fn archived_cluster_under_load_is_backed_up_to_s3_although_a_node_dies() {
         apis[1].wait_for_summary(old_epoch)
     );
 
-    // A founder that imports the backup again is a member with an old disk.
+    // An initial member that imports the backup again is a member with an old disk.
     let epoch = send_batch(&api, 16)["epoch"].as_u64().unwrap();
     api.wait_until_healthy(3);
     restored.wipe_node(1);

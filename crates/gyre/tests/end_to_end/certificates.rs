@@ -6,7 +6,7 @@ use reqwest::Method;
 
 use crate::support::*;
 
-/// Three founders and a node that joins during the rotation.
+/// Three initial members and a node that joins during the rotation.
 const NODE_COUNT: usize = 4;
 
 fn run_step(deployment: &Deployment, step: &str) -> Result<String, String> {

@@ -162,7 +162,7 @@ fn graph_that_fits_no_single_node_is_rebuilt_pruned_and_survives_a_failure() {
         .collect();
     let seeds = mix(0).to_string();
     let files = [("job.toml", JOB), ("edges", &edges), ("seeds", &seeds)];
-    // The founders have no memory for rebuilds, and each spare has too little for the whole graph.
+    // The initial members have no memory for rebuilds, and each spare has too little for the whole graph.
     let options = "--job job.toml --edges edges --seeds seeds --set max_rebuild_bytes=1";
     let cluster = Cluster::start_with_files(3, &files, options);
     let spawn_spare = |index| {

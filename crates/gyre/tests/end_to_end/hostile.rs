@@ -82,11 +82,11 @@ fn hostile_traffic_completes_within_the_memory_limit() {
         wait_for_completion(&api);
         assert_within_limit(&pids);
     }
-    let verdicts = cluster.run_client(0, &format!("verify --epoch {}", epochs.join(",")));
+    let verify_output = cluster.run_client(0, &format!("verify --epoch {}", epochs.join(",")));
     assert_eq!(
-        verdicts.matches("matches the reference").count(),
+        verify_output.matches("matches the reference").count(),
         epochs.len(),
-        "{verdicts}"
+        "{verify_output}"
     );
 }
 

@@ -10,7 +10,7 @@ use crate::support::{
     Cluster, Load, MANUAL_SEAL_JOB, open_connection, read_status, start_get, wait_for,
 };
 
-const FLOOD_CONNECTION_COUNT: usize = 64;
+const EXCESS_CONNECTION_COUNT: usize = 64;
 
 fn start_post(address: &str, header: &str) -> TcpStream {
     let request = format!("POST /v1/events HTTP/1.1\r\nHost: {address}\r\n{header}\r\n\r\n");
@@ -60,11 +60,11 @@ fn abusive_requests_are_refused_in_bounded_memory_while_the_job_continues() {
     assert_eq!(read_status(send_chunks(20)), Some(413));
 
     // Together these unfinished bodies are almost 1 GiB, and the node buffers at most 256 MiB.
-    let flood: Vec<_> = (0..FLOOD_CONNECTION_COUNT)
+    let connections: Vec<_> = (0..EXCESS_CONNECTION_COUNT)
         .map(|_| send_chunks(15))
         .collect();
     load.wait_for_progress(&cluster.get_api(0));
-    let statuses: Vec<_> = flood.into_iter().map(read_status).collect();
+    let statuses: Vec<_> = connections.into_iter().map(read_status).collect();
     assert!(
         statuses.contains(&Some(429)) && statuses.contains(&Some(408)),
         "{statuses:?}"

@@ -31,7 +31,7 @@ fn next_disk_may_be_lost_as_soon_as_redundancy_is_full() {
     load.stop_and_verify(&apis);
 }
 
-/// Grows one founder to four nodes under load. `image` is its data directory from before that.
+/// Grows one initial member to four nodes under load. `image` is its data directory from before that.
 fn grow_cluster() -> (Deployment, Load) {
     let mut deployment = Deployment::start(1, "");
     deployment.kill_node(0);
@@ -53,7 +53,7 @@ fn grow_cluster() -> (Deployment, Load) {
 }
 
 #[test]
-fn sole_founder_with_an_empty_disk_and_the_original_bundle_rejoins() {
+fn sole_initial_member_with_an_empty_disk_and_the_original_bundle_rejoins() {
     let (mut deployment, load) = grow_cluster();
     let apis = deployment.list_apis(4);
     deployment.wipe_node(0);
@@ -69,7 +69,7 @@ fn sole_founder_with_an_empty_disk_and_the_original_bundle_rejoins() {
 }
 
 #[test]
-fn sole_founder_waits_for_the_joined_nodes_if_all_of_them_are_down() {
+fn sole_initial_member_waits_for_the_joined_nodes_if_all_of_them_are_down() {
     let (mut deployment, load) = grow_cluster();
     let apis = deployment.list_apis(4);
     for is_disk_empty in [true, false] {
@@ -79,8 +79,8 @@ fn sole_founder_waits_for_the_joined_nodes_if_all_of_them_are_down() {
             fs::rename(deployment.get_path("image"), deployment.get_path("node-0")).unwrap();
         }
         deployment.start_node(0);
-        let founder = deployment.processes.get_mut(&0).unwrap();
-        founder.wait_for_output("the cluster already exists");
+        let initial_member = deployment.processes.get_mut(&0).unwrap();
+        initial_member.wait_for_output("the cluster already exists");
         (1..4).for_each(|index| deployment.start_node(index));
         load.wait_for_progress(&apis[0]);
         apis[0].wait_until_healthy(4);

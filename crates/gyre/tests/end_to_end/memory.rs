@@ -109,7 +109,7 @@ fn select_future_epoch(api: &Api) -> u64 {
 }
 
 #[test]
-fn flood_is_refused_while_queries_and_unfollows_continue() {
+fn overload_is_refused_while_queries_and_unfollows_continue() {
     let cluster = start_cluster();
     let pids: Vec<_> = (0..CLUSTER_SIZE)
         .map(|node| cluster.get_pid(node))
@@ -161,7 +161,7 @@ fn failover_onto_full_nodes_stays_within_the_limit() {
 }
 
 #[cfg(target_os = "linux")]
-fn flood_limited_node(resource: Resource, limit_bytes: u64) {
+fn overload_limited_node(resource: Resource, limit_bytes: u64) {
     let cluster = Cluster::start("");
     let _node = RestartedNode::start_with_limit(&cluster, 2, resource, limit_bytes);
     let api = cluster.get_api(2);
@@ -174,14 +174,14 @@ fn flood_limited_node(resource: Resource, limit_bytes: u64) {
 
 #[test]
 #[cfg(target_os = "linux")]
-fn flood_is_refused_before_the_data_limit_aborts_the_node() {
-    flood_limited_node(Resource::DATA, 384 << 20);
+fn overload_is_refused_before_the_data_limit_aborts_the_node() {
+    overload_limited_node(Resource::DATA, 384 << 20);
 }
 
 #[test]
 #[cfg(target_os = "linux")]
-fn flood_is_refused_before_the_address_space_limit_aborts_the_node() {
-    flood_limited_node(Resource::AS, 512 << 20);
+fn overload_is_refused_before_the_address_space_limit_aborts_the_node() {
+    overload_limited_node(Resource::AS, 512 << 20);
 }
 
 #[test]

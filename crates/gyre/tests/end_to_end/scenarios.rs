@@ -47,7 +47,7 @@ pub fn assert_scenarios_survive_failures(options: &str) {
         api.wait_for_summary(epoch);
     }
     let epochs: Vec<_> = (1..=Scenario::ALL.len()).map(|it| it.to_string()).collect();
-    let verdicts = cluster.run_client(0, &format!("verify --epoch {}", epochs.join(",")));
-    let match_count = verdicts.matches("matches the reference").count();
-    assert_eq!(match_count, Scenario::ALL.len(), "{verdicts}");
+    let verify_output = cluster.run_client(0, &format!("verify --epoch {}", epochs.join(",")));
+    let match_count = verify_output.matches("matches the reference").count();
+    assert_eq!(match_count, Scenario::ALL.len(), "{verify_output}");
 }

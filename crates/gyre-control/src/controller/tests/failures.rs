@@ -459,7 +459,7 @@ fn leader_whose_probes_are_all_slow_marks_no_node_down() {
 }
 
 #[test]
-fn node_that_is_down_is_no_witness() {
+fn node_that_is_down_is_no_reporter() {
     let mut model = Model::start(16, 0, 16);
     let (accuser, healthy_node) = (NodeId(9), NodeId(14));
     model.broken_links.extend(

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_service::control::{
-    AdminCommand, ClusterStatus, ClusterView, ControlError, InstanceReport, Layout, MemoryUsage,
-    NodeReport, PartitionReport, Redundancy, StoredCheckpoints, ViewDelta, WaitCause, WorkerLoad,
-    WorkerWait, build_initial_view,
+    AdminCommand, ClusterStatus, ClusterView, ControlError, InitialPlacement, InstanceReport,
+    MemoryUsage, NodeReport, PartitionReport, Redundancy, StoredCheckpoints, ViewDelta, WaitCause,
+    WorkerLoad, WorkerWait, build_initial_view,
 };
 use gyre_service::testing::build_cluster;
 use gyre_service::{ClusterConfig, Epoch, Instant, NodeId, Settings};
@@ -79,7 +79,7 @@ pub struct Model {
     /// Every instance that was started after the first view.
     pub started_instances: Vec<(NodeId, usize)>,
     running_from: BTreeMap<(NodeId, usize), Instant>,
-    layout: Arc<Layout>,
+    layout: Arc<InitialPlacement>,
     settings: Arc<Settings>,
     controller: Controller,
     pub monitor: PeerMonitor,
@@ -105,7 +105,7 @@ impl Model {
     /// Returns `cluster` as it is about to start.
     pub fn from_cluster(cluster: &ClusterConfig, settings: Settings) -> Self {
         let view = build_initial_view(cluster);
-        let (layout, settings) = (Arc::new(Layout::new(cluster)), Arc::new(settings));
+        let (layout, settings) = (Arc::new(InitialPlacement::new(cluster)), Arc::new(settings));
         let leader = view.metadata_replicas[0];
         let instances = view
             .workers

@@ -15,8 +15,8 @@ fn create_models() -> [Model; 4] {
     [(0, 1), (0, 2), (30, 1), (42, 2)].map(|(spare_count, copy_count)| {
         let mut cluster = build_cluster(12, spare_count, 12 / copy_count);
         cluster.copy_count = copy_count;
-        for founder in &mut cluster.founders {
-            founder.zone = (founder.id.0 / 2 % 3).to_string().parse().ok();
+        for initial_member in &mut cluster.initial_members {
+            initial_member.zone = (initial_member.id.0 / 2 % 3).to_string().parse().ok();
         }
         Model::from_cluster(&cluster, Settings::default())
     })

@@ -9,7 +9,7 @@ use super::network::{Network, build_summary};
 use super::settings::start_network;
 use super::{LATEST, restart_cluster};
 use crate::cluster_clock::ClusterClock;
-use crate::metadata::Command;
+use crate::metadata::MetadataCommand;
 
 const MONTH_SECONDS: i64 = 30 * 86_400;
 
@@ -137,7 +137,7 @@ fn two_clocks_that_disagree_delete_nothing() {
 fn sealed_at_of_release_0_1_is_not_confirmed() {
     let (version, variant, epoch, sealed_at, same_as_epoch_0) = (4u8, 2u8, 1u64, 5u64, (1u8, 0u64));
     let bytes = postcard::to_vec(&(version, variant, epoch, sealed_at, same_as_epoch_0)).unwrap();
-    let Ok(Command::AppendSummary(record)) = Command::decode(&bytes) else {
+    let Ok(MetadataCommand::AppendSummary(record)) = MetadataCommand::decode(&bytes) else {
         panic!("expected a summary record");
     };
     assert_eq!((record.sealed_at, record.is_time_confirmed), (5, false));

@@ -9,24 +9,24 @@ use gyre_storage::SimulatedFileSystem;
 use super::network::{Network, build_summary};
 use super::{LATEST, complete_epochs, restart_cluster};
 
-const FOUNDER: NodeId = NodeId(0);
+const INITIAL_MEMBER: NodeId = NodeId(0);
 const INITIAL_REPLICAS: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 const OUTAGE: Duration = Duration::from_secs(15);
 
 /// Grows one node to `node_count`, and stops it. Its disk is then empty, or from before the growth.
-fn grow_and_stop_founder(node_count: u32, is_disk_empty: bool) -> Network {
+fn grow_and_stop_initial_member(node_count: u32, is_disk_empty: bool) -> Network {
     let mut network = Network::start(1);
     let disk = SimulatedFileSystem::new(0);
     if !is_disk_empty {
-        disk.restore_image(&network.disks[&FOUNDER].capture_image());
+        disk.restore_image(&network.disks[&INITIAL_MEMBER].capture_image());
     }
     for index in 1..node_count {
-        network.join_node(FOUNDER, &format!("host-{index}:7500"));
+        network.join_node(INITIAL_MEMBER, &format!("host-{index}:7500"));
     }
     network.run_for(Duration::from_secs(5));
     complete_epochs(&mut network, 1..2, 1);
-    network.cut_power(FOUNDER);
-    network.disks.insert(FOUNDER, disk);
+    network.cut_power(INITIAL_MEMBER);
+    network.disks.insert(INITIAL_MEMBER, disk);
     network
 }
 
@@ -70,37 +70,37 @@ fn assert_nodes_stop(network: &mut Network, nodes: &[NodeId], expected_text: &st
 }
 
 #[test]
-fn sole_founder_returns_to_the_grown_cluster() {
+fn sole_initial_member_returns_to_the_grown_cluster() {
     for (node_count, outage) in [(2, OUTAGE), (3, OUTAGE), (4, Duration::ZERO), (4, OUTAGE)] {
         for is_disk_empty in [true, false] {
-            let mut network = grow_and_stop_founder(node_count, is_disk_empty);
+            let mut network = grow_and_stop_initial_member(node_count, is_disk_empty);
             network.run_for(outage);
-            network.start_node(FOUNDER);
+            network.start_node(INITIAL_MEMBER);
             assert_single_history(&mut network);
         }
     }
 }
 
 #[test]
-fn sole_founder_returns_during_a_restart_of_the_whole_cluster() {
+fn sole_initial_member_returns_during_a_restart_of_the_whole_cluster() {
     for (outage, is_disk_empty) in [(Duration::ZERO, true), (OUTAGE, true), (OUTAGE, false)] {
-        let mut network = grow_and_stop_founder(4, is_disk_empty);
+        let mut network = grow_and_stop_initial_member(4, is_disk_empty);
         network.run_for(outage);
         restart_cluster(&mut network);
-        network.start_node(FOUNDER);
+        network.start_node(INITIAL_MEMBER);
         assert_single_history(&mut network);
     }
 }
 
 #[test]
-fn removed_sole_founder_stops() {
+fn removed_sole_initial_member_stops() {
     for is_disk_empty in [true, false] {
-        let mut network = grow_and_stop_founder(4, is_disk_empty);
+        let mut network = grow_and_stop_initial_member(4, is_disk_empty);
         network.run_for(OUTAGE);
-        remove_node(&mut network, NodeId(1), FOUNDER);
+        remove_node(&mut network, NodeId(1), INITIAL_MEMBER);
         network.run_for(OUTAGE);
-        network.start_node(FOUNDER);
-        assert_nodes_stop(&mut network, &[FOUNDER], "has been removed");
+        network.start_node(INITIAL_MEMBER);
+        assert_nodes_stop(&mut network, &[INITIAL_MEMBER], "has been removed");
     }
 }
 
@@ -147,16 +147,16 @@ fn wiped_metadata_group_is_not_formed_again_while_another_member_runs() {
 }
 
 #[test]
-fn second_cluster_of_an_isolated_founder_stops_at_the_first_contact_and_stays_stopped() {
+fn second_cluster_of_an_isolated_initial_member_stops_at_the_first_contact_and_stays_stopped() {
     for is_disk_empty in [true, false] {
-        let mut network = grow_and_stop_founder(4, is_disk_empty);
-        network.isolate_node(FOUNDER);
-        network.start_node(FOUNDER);
+        let mut network = grow_and_stop_initial_member(4, is_disk_empty);
+        network.isolate_node(INITIAL_MEMBER);
+        network.start_node(INITIAL_MEMBER);
         network.run_for(OUTAGE);
         network.blocked_links.clear();
-        assert_nodes_stop(&mut network, &[FOUNDER], "second cluster");
-        network.start_node(FOUNDER);
-        assert_nodes_stop(&mut network, &[FOUNDER], "second cluster");
+        assert_nodes_stop(&mut network, &[INITIAL_MEMBER], "second cluster");
+        network.start_node(INITIAL_MEMBER);
+        assert_nodes_stop(&mut network, &[INITIAL_MEMBER], "second cluster");
         assert_single_history(&mut network);
     }
 }
@@ -181,7 +181,7 @@ fn lost_one_of_two_nodes_can_be_removed_or_replaced() {
     {
         let mut network = Network::start(2);
         complete_epochs(&mut network, 1..2, 1);
-        network.cut_power(FOUNDER);
+        network.cut_power(INITIAL_MEMBER);
         if is_restarted {
             restart_cluster(&mut network);
             network.run_for(OUTAGE);
@@ -190,7 +190,7 @@ fn lost_one_of_two_nodes_can_be_removed_or_replaced() {
             network.join_node(NodeId(1), "host-0:7500");
         } else {
             network.run_for(OUTAGE);
-            remove_node(&mut network, NodeId(1), FOUNDER);
+            remove_node(&mut network, NodeId(1), INITIAL_MEMBER);
         }
         assert_single_history(&mut network);
         restart_cluster(&mut network);

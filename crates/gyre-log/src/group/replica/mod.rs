@@ -25,7 +25,7 @@ use super::rejoin::Rejoin;
 use super::{GroupMessage, GroupStatus, Placement, StateMachine};
 use crate::codec::encode;
 use crate::storage::{
-    Entry, HardState, Membership, Position, Record, RecoveredReplica, ReplicaLog, Snapshot,
+    Entry, EntryId, HardState, Membership, RecoveredReplica, ReplicaLog, Snapshot, WalRecord,
 };
 use crate::{GroupId, NodeId};
 use leadership::Leadership;
@@ -52,7 +52,7 @@ pub(super) struct Replica<S> {
     /// Present from the start until the log has reached the floor.
     rejoin: Option<Rejoin>,
     /// `None` while the replica ignores Raft. See [`super::rejoin`].
-    floor: Option<Position>,
+    floor: Option<EntryId>,
     /// Nodes to probe that `membership` may lack.
     contacts: BTreeSet<NodeId>,
     ticks_until_probe: usize,
@@ -84,7 +84,7 @@ impl<S: StateMachine> Replica<S> {
         placement: &Placement,
         shared: &mut Shared<S::Output>,
     ) -> Self {
-        let Position { term, index } = Position::INITIAL;
+        let EntryId { term, index } = EntryId::INITIAL;
         let mut membership = Membership {
             index,
             voters: placement.replicas.clone(),
@@ -96,13 +96,13 @@ impl<S: StateMachine> Replica<S> {
             vote: 0,
             commit_index: index,
         };
-        let log = shared.directories.create_log(group, Position::INITIAL);
+        let log = shared.directories.create_log(group, EntryId::INITIAL);
         Self::new(group, log, hard_state, membership, index, shared)
     }
 
     /// Creates a replica that knows nothing, and asks `contact` about the group.
     pub fn create_empty(group: GroupId, contact: NodeId, shared: &mut Shared<S::Output>) -> Self {
-        let log = shared.directories.create_log(group, Position::default());
+        let log = shared.directories.create_log(group, EntryId::default());
         let (hard_state, membership) = Default::default();
         let mut replica = Self::new(group, log, hard_state, membership, 0, shared);
         replica.contacts.insert(contact);
@@ -314,9 +314,9 @@ impl<S: StateMachine> Replica<S> {
         to_node_id(self.raw_node.raft.leader_id)
     }
 
-    fn get_last_position(&self) -> Position {
+    fn get_last_position(&self) -> EntryId {
         let raft_log = &self.raw_node.raft.raft_log;
-        Position {
+        EntryId {
             term: raft_log.last_term(),
             index: raft_log.last_index(),
         }
@@ -331,7 +331,7 @@ impl<S: StateMachine> Replica<S> {
     }
 
     /// Returns the records that describe the replica as of the last processed `Ready`.
-    pub fn build_checkpoint(&self) -> [Record; 2] {
+    pub fn build_checkpoint(&self) -> [WalRecord; 2] {
         let snapshot = self.capture_snapshot();
         (self.log()).build_checkpoint(self.group, self.hard_state, self.applied_index(), snapshot)
     }

@@ -9,7 +9,7 @@ use crate::group::driver::Shared;
 use crate::group::message::{Body, ProbeReply, ReplicaSummary};
 use crate::group::rejoin::{Admission, Rejoin};
 use crate::group::{HEARTBEAT_TICKS, StateMachine};
-use crate::storage::Position;
+use crate::storage::EntryId;
 
 /// The ticks between two warnings that a replica cannot rejoin.
 const WARNING_TICKS: usize = 800;
@@ -21,9 +21,9 @@ impl<S: StateMachine> Replica<S> {
         self.rejoin = Some(Rejoin::default());
         self.floor = None;
         self.ticks_until_probe = 0;
-        #[cfg(feature = "planted-bugs")]
-        if crate::planted_bugs::is_planted(crate::planted_bugs::PlantedBug::OldDiskVotes) {
-            self.floor = Some(Position::default());
+        #[cfg(feature = "injected-bugs")]
+        if crate::injected_bugs::is_injected(crate::injected_bugs::InjectedBug::OldDiskVotes) {
+            self.floor = Some(EntryId::default());
         }
     }
 
@@ -56,7 +56,7 @@ impl<S: StateMachine> Replica<S> {
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
                 let (term, index) = (message.log_term, message.index);
                 self.floor
-                    .is_some_and(|floor| Position { term, index } >= floor)
+                    .is_some_and(|floor| EntryId { term, index } >= floor)
             }
             MessageType::MsgTimeoutNow => self.may_campaign(),
             // The leader counts on entries that this replica lacks. A probe corrects it.
@@ -235,7 +235,7 @@ impl<S: StateMachine> Replica<S> {
         ReplicaSummary {
             committed_position: reported_position
                 .unwrap_or_default()
-                .max(Position { term, index }),
+                .max(EntryId { term, index }),
             term: self.raw_node.raft.term,
             last_position: self.get_last_position(),
             membership: self.membership.clone(),

@@ -13,7 +13,7 @@ use crate::group::driver::{Shared, tolerate_full_disk};
 use crate::group::message::{Body, RaftMessage};
 use crate::group::raft_adapter::{build_conf_change, convert_from_raft_entry, to_node_id};
 use crate::group::{GroupEvent, GroupMessage, StateMachine};
-use crate::storage::{Entry, HardState, Membership, Position, Record, Snapshot};
+use crate::storage::{Entry, EntryId, HardState, Membership, Snapshot, WalRecord};
 
 impl<S: StateMachine> Replica<S> {
     pub fn has_work(&self) -> bool {
@@ -119,7 +119,7 @@ impl<S: StateMachine> Replica<S> {
     }
 
     fn stage_append(&self, first_index: u64, entries: Vec<Entry>, shared: &mut Shared<S::Output>) {
-        shared.wal.stage(&Record::Append {
+        shared.wal.stage(&WalRecord::Append {
             group: self.group,
             hard_state: self.hard_state,
             first_index,
@@ -133,7 +133,7 @@ impl<S: StateMachine> Replica<S> {
         shared: &mut Shared<S::Output>,
     ) -> io::Result<()> {
         let metadata = raft_snapshot.get_metadata();
-        let base = Position {
+        let base = EntryId {
             term: metadata.term,
             index: metadata.index,
         };
@@ -212,7 +212,7 @@ impl<S: StateMachine> Replica<S> {
                 let metadata = message.get_snapshot().get_metadata();
                 Body::Snapshot {
                     term: message.term,
-                    base: Position {
+                    base: EntryId {
                         term: metadata.term,
                         index: metadata.index,
                     },

@@ -15,7 +15,7 @@ use gyre_storage::{File, FileSystem};
 use self::format::{
     FORMAT, append_generation_frame, compute_next_generation, encode_first_frame, scan_file,
 };
-use super::{Record, open_or_create_file};
+use super::{WalRecord, open_or_create_file};
 use crate::codec::{decode_prefix, encode_into};
 
 const FILE_NAMES: [&str; 2] = ["wal-0", "wal-1"];
@@ -54,7 +54,7 @@ pub(crate) struct Wal {
 /// What [`Wal::open`] found.
 pub(crate) struct WalContents {
     /// `None` if there is no valid checkpoint.
-    pub records: Option<Vec<Record>>,
+    pub records: Option<Vec<WalRecord>>,
     /// A file in which a synced frame is corrupt. `records` then describe an earlier state.
     pub corrupt_path: Option<PathBuf>,
 }
@@ -127,7 +127,7 @@ impl Wal {
     }
 
     /// Adds `record` to the next sync.
-    pub fn stage(&mut self, record: &Record) {
+    pub fn stage(&mut self, record: &WalRecord) {
         encode_into(&mut self.staged, record);
     }
 
@@ -138,8 +138,10 @@ impl Wal {
     /// Makes the staged records durable, all or none. If the disk is full they stay staged.
     pub fn sync(&mut self) -> io::Result<()> {
         self.write_staged_frame()?;
-        #[cfg(feature = "planted-bugs")]
-        if crate::planted_bugs::is_planted(crate::planted_bugs::PlantedBug::AcknowledgeBeforeSync) {
+        #[cfg(feature = "injected-bugs")]
+        if crate::injected_bugs::is_injected(
+            crate::injected_bugs::InjectedBug::AcknowledgeBeforeSync,
+        ) {
             return Ok(());
         }
         self.sync_active_file()
@@ -170,7 +172,7 @@ impl Wal {
     pub fn rotate(
         &mut self,
         now: Duration,
-        checkpoint: impl Iterator<Item = Record>,
+        checkpoint: impl Iterator<Item = WalRecord>,
     ) -> io::Result<()> {
         let generation = compute_next_generation(match self.generation {
             0 => (self.random_seed ^ self.random_seed >> 32) & u64::from(u32::MAX),

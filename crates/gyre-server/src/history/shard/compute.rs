@@ -9,7 +9,7 @@ use gyre_dataflow::{
 use gyre_model::Epoch;
 use gyre_model::api::{ErrorCode, RebuildPhase};
 
-use super::Shard;
+use super::RebuildShard;
 use crate::log_scan::{BatchKind, LogScan};
 use crate::{ApiError, EpochFolding, InputFolding};
 
@@ -26,7 +26,7 @@ fn convert_error(error: WorkerError) -> ApiError {
     ApiError::new(ErrorCode::Internal, error)
 }
 
-impl Shard {
+impl RebuildShard {
     /// Runs the folded job with this shard's `batches` as its only epoch.
     pub(super) async fn compute_folded_epoch(
         &mut self,

@@ -9,7 +9,7 @@ use tokio::sync::{Semaphore, mpsc};
 
 use crate::ApiError;
 use crate::calls::call_node;
-use crate::history::protocol::{Delivery, Fragment, Plan, Request, ShardId};
+use crate::history::protocol::{RebuildPlan, Request, ShardDelivery, ShardFragment, ShardId};
 
 /// A call carries about this much, and each receiver gets one call at a time.
 const FRAGMENT_BYTES: usize = 256 << 10;
@@ -18,18 +18,18 @@ const FRAGMENT_BYTES: usize = 256 << 10;
 const MAX_CONCURRENT_CALLS: usize = 8;
 
 /// Takes deliveries to a shard, and the errors of its own calls.
-pub(super) type InboxSender = mpsc::UnboundedSender<Result<Delivery, ApiError>>;
+pub(super) type InboxSender = mpsc::UnboundedSender<Result<ShardDelivery, ApiError>>;
 
 /// One shard's connections to all shards, itself included.
 pub(super) struct Exchange {
     node: NodeHandle,
-    plan: Arc<Plan>,
+    plan: Arc<RebuildPlan>,
     index: usize,
     /// The queue of the sending task for each receiver so far.
-    links: BTreeMap<usize, mpsc::UnboundedSender<Fragment>>,
+    links: BTreeMap<usize, mpsc::UnboundedSender<ShardFragment>>,
     call_limit: Arc<Semaphore>,
     inbox_sender: InboxSender,
-    inbox: mpsc::UnboundedReceiver<Result<Delivery, ApiError>>,
+    inbox: mpsc::UnboundedReceiver<Result<ShardDelivery, ApiError>>,
     /// The start of each sender's next message.
     partial_messages: Vec<Vec<u8>>,
     /// The complete messages of each sender.
@@ -37,7 +37,7 @@ pub(super) struct Exchange {
 }
 
 impl Exchange {
-    pub fn new(node: NodeHandle, plan: Arc<Plan>, index: usize) -> (Self, InboxSender) {
+    pub fn new(node: NodeHandle, plan: Arc<RebuildPlan>, index: usize) -> (Self, InboxSender) {
         let (inbox_sender, inbox) = mpsc::unbounded_channel();
         let exchange = Self {
             node,
@@ -65,7 +65,7 @@ impl Exchange {
         loop {
             let data = message.split_to(message.len().min(FRAGMENT_BYTES));
             let is_last = message.is_empty();
-            _ = self.links[&receiver].send(Fragment { data, is_last });
+            _ = self.links[&receiver].send(ShardFragment { data, is_last });
             if is_last {
                 return;
             }
@@ -97,7 +97,7 @@ impl Exchange {
         Ok(())
     }
 
-    fn assemble_messages(&mut self, Delivery { sender, fragments }: Delivery) {
+    fn assemble_messages(&mut self, ShardDelivery { sender, fragments }: ShardDelivery) {
         let message = &mut self.partial_messages[sender];
         for fragment in fragments {
             message.extend_from_slice(&fragment.data);
@@ -108,8 +108,8 @@ impl Exchange {
     }
 
     /// Spawns the task that delivers the fragments for `receiver`, even after this shard has ended.
-    fn spawn_link(&self, receiver: usize) -> mpsc::UnboundedSender<Fragment> {
-        let (link, mut queue) = mpsc::unbounded_channel::<Fragment>();
+    fn spawn_link(&self, receiver: usize) -> mpsc::UnboundedSender<ShardFragment> {
+        let (link, mut queue) = mpsc::unbounded_channel::<ShardFragment>();
         let (node, host, sender) = (self.node.clone(), self.plan.hosts[receiver], self.index);
         let (call_limit, inbox) = (Arc::clone(&self.call_limit), self.inbox_sender.clone());
         let shard = ShardId {
@@ -127,7 +127,7 @@ impl Exchange {
                     byte_count += fragment.data.len();
                     fragments.push(fragment);
                 }
-                let request = Request::Deliver(shard, Delivery { sender, fragments });
+                let request = Request::Deliver(shard, ShardDelivery { sender, fragments });
                 if let Err(error) = call_node::<_, ()>(&node, host, &request).await {
                     _ = inbox.send(Err(error));
                     return;

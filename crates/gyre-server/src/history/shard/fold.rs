@@ -14,8 +14,8 @@ use gyre_model::api::ErrorCode;
 use gyre_service::control::InputSnapshot;
 use serde::{Deserialize, Serialize};
 
-use super::Shard;
-use crate::history::protocol::Goal;
+use super::RebuildShard;
+use crate::history::protocol::RebuildKind;
 use crate::history::snapshot::SnapshotReader;
 use crate::log_scan::{BatchKind, LogScan};
 use crate::{ApiError, InputCompactor, InputFolding};
@@ -64,7 +64,7 @@ impl Splitter<'_> {
     }
 }
 
-impl Shard {
+impl RebuildShard {
     /// Returns this shard's share of the compacted input of the epochs through `last_epoch`.
     pub(super) async fn fold_input(
         &mut self,
@@ -75,7 +75,7 @@ impl Shard {
         let mut splitter = Splitter {
             folding,
             result_epoch: match self.plan.task.goal {
-                Goal::Replica { .. } if self.environment.is_folded() => {
+                RebuildKind::Replica { .. } if self.environment.is_folded() => {
                     self.plan.task.summary.epoch
                 }
                 // A snapshot holds only what outlasts every window.

@@ -18,10 +18,10 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use self::exchange::{Exchange, InboxSender};
 use self::replay::ReplayPosition;
-use super::memory::MemoryGuard;
-use super::protocol::{Delivery, Goal, Plan, Query, ShardId, ShardStatus};
+use super::memory::RebuildMemoryGuard;
+use super::protocol::{Query, RebuildKind, RebuildPlan, ShardDelivery, ShardId, ShardStatus};
 use super::snapshot::write_parts;
-use super::{Environment, RebuildMethod};
+use super::{RebuildEnvironment, RebuildMethod};
 use crate::ApiError;
 use crate::settings::wait_for_view;
 
@@ -31,7 +31,7 @@ type PendingQuery = (Query, oneshot::Sender<QueryResult>);
 /// The host's side of a shard. The shard stops when this is dropped.
 pub(super) struct ShardHandle {
     /// The shard and its queries, until it is started.
-    unstarted: Option<(Shard, mpsc::UnboundedReceiver<PendingQuery>)>,
+    unstarted: Option<(RebuildShard, mpsc::UnboundedReceiver<PendingQuery>)>,
     inbox: InboxSender,
     queries: mpsc::UnboundedSender<PendingQuery>,
     status: watch::Receiver<ShardStatus>,
@@ -41,7 +41,7 @@ pub(super) struct ShardHandle {
 
 impl ShardHandle {
     /// Creates shard `index` of `plan`, which accepts deliveries but does not run yet.
-    pub fn new(environment: Arc<Environment>, plan: Arc<Plan>, index: usize) -> Self {
+    pub fn new(environment: Arc<RebuildEnvironment>, plan: Arc<RebuildPlan>, index: usize) -> Self {
         let (exchange, inbox) = Exchange::new(environment.node.clone(), Arc::clone(&plan), index);
         let progress = RebuildProgress {
             phase: RebuildPhase::Reading,
@@ -50,10 +50,10 @@ impl ShardHandle {
         let (status_sender, status) = watch::channel(ShardStatus::Running(progress));
         let (queries, query_receiver) = mpsc::unbounded_channel();
         let position = ReplayPosition::new(plan.task.summary.epoch);
-        let shard = Shard {
+        let shard = RebuildShard {
             position: position.clone(),
             last_received_epoch: 0,
-            memory: MemoryGuard::new(&environment.node),
+            memory: RebuildMemoryGuard::new(&environment.node),
             environment,
             plan,
             index,
@@ -98,7 +98,7 @@ impl ShardHandle {
         }
     }
 
-    pub fn deliver(&self, delivery: Delivery) {
+    pub fn deliver(&self, delivery: ShardDelivery) {
         // A shard that has ended reports why in its status.
         _ = self.inbox.send(Ok(delivery));
     }
@@ -113,19 +113,19 @@ impl ShardHandle {
 }
 
 /// The state of a shard's thread.
-struct Shard {
-    environment: Arc<Environment>,
-    plan: Arc<Plan>,
+struct RebuildShard {
+    environment: Arc<RebuildEnvironment>,
+    plan: Arc<RebuildPlan>,
     index: usize,
     exchange: Exchange,
-    memory: MemoryGuard,
+    memory: RebuildMemoryGuard,
     status: watch::Sender<ShardStatus>,
     position: ReplayPosition,
     /// The greatest epoch of which another shard has sent a batch.
     last_received_epoch: Epoch,
 }
 
-impl Shard {
+impl RebuildShard {
     async fn run_until_stopped(mut self, queries: mpsc::UnboundedReceiver<PendingQuery>) {
         let status = self.status.clone();
         let outcome = tokio::select! {
@@ -149,17 +149,17 @@ impl Shard {
         let view = wait_for_view(&environment.node, 0).await?;
         let method = environment.select_method(&view, epoch)?;
         let worker = match (&method, self.plan.task.goal) {
-            (_, Goal::Replay) => return self.run_replay(&method, queries).await,
-            (RebuildMethod::Fold(folding), Goal::Replica { .. }) => {
+            (_, RebuildKind::Replay) => return self.run_replay(&method, queries).await,
+            (RebuildMethod::Fold(folding), RebuildKind::Replica { .. }) => {
                 let last_epoch = self.plan.task.summary.epoch;
                 let input = self.fold_input(&**folding, last_epoch).await?;
                 self.compute_folded_epoch(&**folding, input).await?
             }
-            (RebuildMethod::Replay(job, _), Goal::Replica { last_epoch }) => {
+            (RebuildMethod::Replay(job, _), RebuildKind::Replica { last_epoch }) => {
                 self.replay_epochs(&**job, method.folding(), last_epoch)
                     .await?
             }
-            (_, Goal::Snapshot { next_epoch }) => {
+            (_, RebuildKind::Snapshot { next_epoch }) => {
                 let folding = method.folding().ok_or_else(|| {
                     ApiError::new(ErrorCode::Internal, "the job does not enable snapshots")
                 })?;

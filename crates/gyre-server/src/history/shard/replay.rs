@@ -1,6 +1,6 @@
 //! Runs the job forward from an old epoch, slightly ahead of its readers.
 //!
-//! Shard 0 sets the pace, and checks each output before a reader may use its epoch. The other shards
+//! RebuildShard 0 sets the pace, and checks each output before a reader may use its epoch. The other shards
 //! start an epoch when they receive a batch of it.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
 use super::compute::describe_mismatch;
-use super::{PendingQuery, Shard};
+use super::{PendingQuery, RebuildShard};
 use crate::history::{RECENT_EPOCH_COUNT, RebuildMethod};
 use crate::log_scan::{BatchKind, LogScan};
 use crate::{ApiError, EpochFolding};
@@ -28,18 +28,18 @@ const LOOKAHEAD_EPOCHS: Epoch = 48;
 const ADVANCE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
-struct Position {
+struct ReplayState {
     requested_epoch: Epoch,
     verified_epoch: Epoch,
 }
 
 /// What the readers of a replay and its shard 0 share.
 #[derive(Clone)]
-pub(in crate::history) struct ReplayPosition(watch::Sender<Position>);
+pub(in crate::history) struct ReplayPosition(watch::Sender<ReplayState>);
 
 impl ReplayPosition {
     pub fn new(first_epoch: Epoch) -> Self {
-        Self(watch::Sender::new(Position {
+        Self(watch::Sender::new(ReplayState {
             requested_epoch: first_epoch,
             verified_epoch: first_epoch,
         }))
@@ -80,7 +80,7 @@ struct Replay<'a> {
     summaries: VecDeque<Summary>,
 }
 
-impl Shard {
+impl RebuildShard {
     /// Computes the epoch of the task's summary, and then serves `queries` until an error.
     pub(super) async fn run_replay(
         &mut self,

@@ -12,7 +12,7 @@ use std::ops::RangeInclusive;
 use gyre_dataflow::{DecodeError, Epoch, StateMap, TableDelta};
 use serde::{Deserialize, Serialize};
 
-use super::output::Environment;
+use super::output::StageEnvironment;
 use super::update::AccountUpdate;
 use crate::communities::parameters::{Parameters, reaches_with_hysteresis};
 use crate::graph::{Direction, Vertex};
@@ -74,9 +74,9 @@ impl Candidates {
         &mut self,
         update: &AccountUpdate,
         total_volume: u64,
-        environment: &Environment<'_>,
+        environment: &StageEnvironment<'_>,
     ) {
-        let Environment { graph, epoch, .. } = *environment;
+        let StageEnvironment { graph, epoch, .. } = *environment;
         let vertex = graph.vertex(update.index);
         // Each lower class is sampled 16 times more sparsely, and keeps the smallest draws.
         let random = environment.partitioner.hash(vertex.0.into());

@@ -33,7 +33,7 @@ use gyre_dataflow::{
     StateWriter, Stream,
 };
 
-use self::output::{Environment, StageOutput};
+use self::output::{StageEnvironment, StageOutput};
 use self::rule::Rule;
 use self::stage::{Stage, StageInput};
 use self::totals::{Coverage, StageTotals};
@@ -207,7 +207,7 @@ impl Operator for CoreOperator {
         let (epoch, iteration) = (context.epoch(), context.iteration());
         let graph = self.graph.clone();
         let graph = graph.borrow();
-        let environment = Environment {
+        let environment = StageEnvironment {
             graph: &graph,
             changes: graph.changes(epoch).map(Rc::as_ref),
             epoch,

@@ -3,7 +3,7 @@
 use gyre_dataflow::{Epoch, Partitioner};
 
 use super::rule::Rule;
-use super::slots::{Role, Slot};
+use super::slots::{AccountRole, Slot};
 use super::totals::{Coverage, StageTotals};
 use super::update::AccountUpdate;
 use crate::communities::aggregate::Aggregate;
@@ -15,7 +15,7 @@ use crate::graph::{Direction, Graph, GraphChanges, Vertex};
 
 /// What a stage reads but does not own.
 #[derive(Clone, Copy)]
-pub(super) struct Environment<'a> {
+pub(super) struct StageEnvironment<'a> {
     pub graph: &'a Graph,
     /// The epoch's changes on this worker, if it has any.
     pub changes: Option<&'a GraphChanges>,
@@ -26,7 +26,7 @@ pub(super) struct Environment<'a> {
     pub parameters: Parameters,
 }
 
-impl Environment<'_> {
+impl StageEnvironment<'_> {
     /// Returns a number that the cluster's secret seed determines for this epoch and the account
     /// at `index`.
     #[inline]
@@ -45,7 +45,7 @@ pub(super) struct Transition {
 
 impl Transition {
     /// Returns 1 if the account gained `role`, -1 if it lost it, and `None` otherwise.
-    pub fn get_role_difference(&self, role: Role) -> Option<i64> {
+    pub fn get_role_difference(&self, role: AccountRole) -> Option<i64> {
         let difference = i64::from(self.slot.role == role) - i64::from(self.old_slot.role == role);
         (difference != 0).then_some(difference)
     }
@@ -53,11 +53,11 @@ impl Transition {
     /// Calls `visit(neighbors, difference)` with the changes to the edges of the accounts in `role`.
     fn visit_edge_changes(
         &self,
-        role: Role,
-        environment: &Environment<'_>,
+        role: AccountRole,
+        environment: &StageEnvironment<'_>,
         mut visit: impl FnMut(&[Vertex], i64),
     ) {
-        let Environment { graph, epoch, .. } = *environment;
+        let StageEnvironment { graph, epoch, .. } = *environment;
         let index = self.update.index;
         for direction in Direction::BOTH {
             match (self.old_slot.role == role, self.slot.role == role) {
@@ -102,16 +102,16 @@ impl StageOutput {
         transition: &Transition,
         core: u8,
         rule: Rule,
-        environment: &Environment<'_>,
+        environment: &StageEnvironment<'_>,
     ) {
         let roles = [transition.old_slot.role, transition.slot.role];
-        if roles.contains(&Role::Outside) {
+        if roles.contains(&AccountRole::Outside) {
             self.add_outside_transition(transition, rule);
         }
-        if roles.contains(&Role::Member) {
+        if roles.contains(&AccountRole::Member) {
             self.add_member_transition(transition, core, environment);
         }
-        if roles.contains(&Role::Residual) {
+        if roles.contains(&AccountRole::Residual) {
             self.add_residual_transition(transition, environment);
         }
         let Transition {
@@ -127,7 +127,7 @@ impl StageOutput {
 
     fn add_outside_transition(&mut self, transition: &Transition, rule: Rule) {
         let get_passed_support = |slot: Slot| {
-            if slot.role == Role::Outside && rule.passes_support() {
+            if slot.role == AccountRole::Outside && rule.passes_support() {
                 slot.support
             } else {
                 0
@@ -139,7 +139,7 @@ impl StageOutput {
             slot,
         } = *transition;
         self.updates.push(AccountUpdate {
-            is_eligible: slot.role == Role::Outside,
+            is_eligible: slot.role == AccountRole::Outside,
             contacts: slot.contacts,
             support_difference: get_passed_support(slot).wrapping_sub(get_passed_support(old_slot))
                 as i32,
@@ -151,9 +151,9 @@ impl StageOutput {
         &mut self,
         transition: &Transition,
         core: u8,
-        environment: &Environment<'_>,
+        environment: &StageEnvironment<'_>,
     ) {
-        transition.visit_edge_changes(Role::Member, environment, |neighbors, difference| {
+        transition.visit_edge_changes(AccountRole::Member, environment, |neighbors, difference| {
             let support = if difference > 0 {
                 &mut self.gained_support
             } else {
@@ -161,7 +161,7 @@ impl StageOutput {
             };
             support.extend_from_slice(neighbors);
         });
-        if let Some(difference) = transition.get_role_difference(Role::Member) {
+        if let Some(difference) = transition.get_role_difference(AccountRole::Member) {
             let cluster = ClusterId::for_core(core);
             let account = environment.graph.account_id(transition.update.index);
             self.groups
@@ -175,7 +175,7 @@ impl StageOutput {
         core: u8,
         members: Aggregate,
         was_present: bool,
-        environment: &Environment<'_>,
+        environment: &StageEnvironment<'_>,
     ) {
         let cluster = ClusterId::for_core(core);
         self.finished_core = Some((cluster, members));
@@ -188,16 +188,24 @@ impl StageOutput {
     }
 
     /// Passes on all edges of a residual account. This worker cannot tell which neighbors are in a core.
-    fn add_residual_transition(&mut self, transition: &Transition, environment: &Environment<'_>) {
+    fn add_residual_transition(
+        &mut self,
+        transition: &Transition,
+        environment: &StageEnvironment<'_>,
+    ) {
         let vertex = environment.graph.vertex(transition.update.index);
-        transition.visit_edge_changes(Role::Residual, environment, |neighbors, difference| {
-            let edges = if difference > 0 {
-                &mut self.residual.added_edges
-            } else {
-                &mut self.residual.removed_edges
-            };
-            edges.extend(neighbors.iter().map(|&neighbor| (vertex, neighbor)));
-        });
+        transition.visit_edge_changes(
+            AccountRole::Residual,
+            environment,
+            |neighbors, difference| {
+                let edges = if difference > 0 {
+                    &mut self.residual.added_edges
+                } else {
+                    &mut self.residual.removed_edges
+                };
+                edges.extend(neighbors.iter().map(|&neighbor| (vertex, neighbor)));
+            },
+        );
     }
 
     /// Tells the forest which earlier cores the account at `index` has an edge to.
@@ -207,20 +215,20 @@ impl StageOutput {
         slot: Slot,
         core: u8,
         difference: i64,
-        environment: &Environment<'_>,
+        environment: &StageEnvironment<'_>,
     ) {
         match slot.role {
-            Role::Member => {
+            AccountRole::Member => {
                 let create_change = |other_core| Change::new(core.into(), other_core, difference);
                 (self.residual.core_contacts).extend(slot.contacts.iter().map(create_change));
             }
-            Role::Residual => {
+            AccountRole::Residual => {
                 let graph = environment.graph;
                 let value = (graph.account_id(index), slot.contacts);
                 let change = Change::new(graph.vertex(index).0.into(), value, difference);
                 self.residual.accounts.push(change);
             }
-            Role::Outside | Role::Ineligible => {}
+            AccountRole::Outside | AccountRole::Ineligible => {}
         }
     }
 }

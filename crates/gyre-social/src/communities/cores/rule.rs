@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::election::Nomination;
-use super::slots::Role;
+use super::slots::AccountRole;
 use super::totals::{Coverage, StageTotals, Volume};
 use crate::communities::labels::MAX_CORE_COUNT;
 use crate::communities::parameters::{Parameters, reaches_with_hysteresis};
@@ -100,15 +100,15 @@ impl Rule {
         vertex: Vertex,
         degree: u32,
         support: u32,
-        old_role: Role,
+        old_role: AccountRole,
         join_divisor: u64,
-    ) -> Role {
+    ) -> AccountRole {
         let is_member = match self {
-            Self::Election(CoreKind::Disabled) => return Role::Residual,
+            Self::Election(CoreKind::Disabled) => return AccountRole::Residual,
             Self::Election(_) => false,
             Self::Root(root) => root == Some(vertex),
             Self::Extension | Self::Growth => {
-                let divisor = if old_role == Role::Member {
+                let divisor = if old_role == AccountRole::Member {
                     STAY_DIVISOR
                 } else {
                     join_divisor
@@ -117,9 +117,9 @@ impl Rule {
             }
         };
         if is_member {
-            Role::Member
+            AccountRole::Member
         } else {
-            Role::Outside
+            AccountRole::Outside
         }
     }
 

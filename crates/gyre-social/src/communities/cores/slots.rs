@@ -8,7 +8,7 @@ use crate::state::{Bitmap, Decoder, RollingSnapshot, SnapshotRecord, grow_to, wr
 
 /// What a stage does with an account.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Role {
+pub(super) enum AccountRole {
     /// Nothing: the account has no edges, or an earlier stage did not pass it on.
     #[default]
     Ineligible,
@@ -20,11 +20,11 @@ pub(super) enum Role {
     Residual,
 }
 
-const ROLES: [Role; 4] = [
-    Role::Ineligible,
-    Role::Outside,
-    Role::Member,
-    Role::Residual,
+const ROLES: [AccountRole; 4] = [
+    AccountRole::Ineligible,
+    AccountRole::Outside,
+    AccountRole::Member,
+    AccountRole::Residual,
 ];
 
 /// The state of one account at one stage. It is the default for an account without edges.
@@ -34,7 +34,7 @@ pub(super) struct Slot {
     /// The number of edges to members of the previous stage, plus the previous stage's `support` if
     /// it passed the account on.
     pub support: u32,
-    pub role: Role,
+    pub role: AccountRole,
     /// The earlier cores that have a member next to the account, if the account is eligible.
     pub contacts: CoreSet,
 }
@@ -93,11 +93,11 @@ impl Slots {
     pub fn iter_eligible(&self) -> impl Iterator<Item = (u32, Slot)> {
         (0..)
             .zip(self.slots.iter().copied())
-            .filter(|(_, slot)| slot.role != Role::Ineligible)
+            .filter(|(_, slot)| slot.role != AccountRole::Ineligible)
     }
 
     /// Iterates over the indexes of the accounts with the eligible `role`.
-    pub fn list_indexes(&self, role: Role) -> impl Iterator<Item = u32> {
+    pub fn list_indexes(&self, role: AccountRole) -> impl Iterator<Item = u32> {
         (self.iter_eligible()).filter_map(move |(index, slot)| (slot.role == role).then_some(index))
     }
 

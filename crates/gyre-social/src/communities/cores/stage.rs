@@ -5,11 +5,11 @@ use gyre_dataflow::{DecodeError, Epoch, StateWriter};
 
 use super::election::Candidates;
 use super::members::Members;
-use super::output::{Environment, StageOutput, Transition};
+use super::output::{StageEnvironment, StageOutput, Transition};
 use super::rule::{
     CoreKind, Rule, compute_join_divisor, compute_root_neighbor_limit, draw_promotion_divisor,
 };
-use super::slots::{Role, Slot, Slots};
+use super::slots::{AccountRole, Slot, Slots};
 use super::totals::{Coverage, StageTotals, Volume};
 use super::update::{AccountUpdate, get_degree};
 use crate::communities::parameters::Parameters;
@@ -46,9 +46,9 @@ pub(super) struct Stage {
     core: u8,
     rule: Rule,
     slots: Slots,
-    /// The accounts with [`Role::Member`].
+    /// The accounts with [`AccountRole::Member`].
     members: Members,
-    /// The accounts with [`Role::Outside`].
+    /// The accounts with [`AccountRole::Outside`].
     outside: Volume,
     /// Empty except at an election stage.
     candidates: Candidates,
@@ -85,7 +85,7 @@ impl Stage {
     }
 
     /// Applies `input` and returns the resulting changes.
-    pub fn run(&mut self, input: StageInput, environment: &Environment<'_>) -> StageOutput {
+    pub fn run(&mut self, input: StageInput, environment: &StageEnvironment<'_>) -> StageOutput {
         let (old_rule, mut coverage) = (self.rule, input.coverage);
         self.rule = old_rule.apply_totals(
             &input.totals,
@@ -114,7 +114,7 @@ impl Stage {
                 is_after_root && self.members.count() >= compute_root_neighbor_limit(self.outside);
             let join_divisor = if is_full {
                 0
-            } else if visit.old_slot.role == Role::Outside && !coverage.has_new_rule {
+            } else if visit.old_slot.role == AccountRole::Outside && !coverage.has_new_rule {
                 let random = environment.draw_random(visit.update.index);
                 draw_promotion_divisor(join_divisor, random, &environment.parameters)
             } else {
@@ -132,7 +132,8 @@ impl Stage {
             output.add_transition(&transition, self.core, self.rule, environment);
         }
         let graph = environment.graph;
-        let all_members = (self.slots.list_indexes(Role::Member)).map(|it| graph.account_id(it));
+        let all_members =
+            (self.slots.list_indexes(AccountRole::Member)).map(|it| graph.account_id(it));
         let members = self.members.get_aggregate(all_members, graph.index_count());
 
         if let Some(core) = self.get_finished_core() {
@@ -179,7 +180,7 @@ impl Stage {
         &mut self,
         vertices: &[Vertex],
         difference: i32,
-        environment: &Environment<'_>,
+        environment: &StageEnvironment<'_>,
         visits: &mut Vec<Visit>,
     ) {
         let space = environment.graph.space();
@@ -188,7 +189,7 @@ impl Stage {
             lookahead.advance(|&later| self.slots.prefetch(space.index(later)));
             let index = space.index(vertex);
             // More support cannot change the role of a member.
-            if difference < 0 || self.slots.get(index).role != Role::Member {
+            if difference < 0 || self.slots.get(index).role != AccountRole::Member {
                 self.add_visit(index, environment, visits);
             }
             self.slots.add_support(index, difference);
@@ -198,10 +199,15 @@ impl Stage {
     /// Adds a visit to the account at `index` if it is eligible and has none. The previous stage
     /// sent no update for such an account, so its edges did not change.
     #[inline]
-    fn add_visit(&mut self, index: u32, environment: &Environment<'_>, visits: &mut Vec<Visit>) {
+    fn add_visit(
+        &mut self,
+        index: u32,
+        environment: &StageEnvironment<'_>,
+        visits: &mut Vec<Visit>,
+    ) {
         let old_slot = self.slots.get(index);
-        if old_slot.role != Role::Ineligible && self.visited.insert(index) {
-            let Environment { graph, epoch, .. } = *environment;
+        if old_slot.role != AccountRole::Ineligible && self.visited.insert(index) {
+            let StageEnvironment { graph, epoch, .. } = *environment;
             let update =
                 AccountUpdate::for_unchanged_account(graph, index, epoch, old_slot.contacts);
             visits.push(Visit { update, old_slot });
@@ -248,21 +254,21 @@ impl Stage {
 
     /// Updates this worker's part of the [`StageTotals`].
     #[inline]
-    fn count_transition(&mut self, transition: &Transition, environment: &Environment<'_>) {
+    fn count_transition(&mut self, transition: &Transition, environment: &StageEnvironment<'_>) {
         let Transition {
             update,
             old_slot,
             slot,
         } = transition;
-        if old_slot.role == Role::Outside {
+        if old_slot.role == AccountRole::Outside {
             self.outside
                 .remove_account(update.previous_degree, &environment.parameters);
         }
-        if slot.role == Role::Outside {
+        if slot.role == AccountRole::Outside {
             self.outside
                 .add_account(update.degree, &environment.parameters);
         }
-        if let Some(difference) = transition.get_role_difference(Role::Member) {
+        if let Some(difference) = transition.get_role_difference(AccountRole::Member) {
             let account = environment.graph.account_id(update.index);
             self.members.count_account(account, difference);
         }
@@ -301,9 +307,9 @@ impl Stage {
 
     /// Derives the state that is not checkpointed from the slots and from `graph` as of `epoch`.
     pub fn finish_restore(&mut self, graph: &Graph, epoch: Epoch, parameters: &Parameters) {
-        let member_indexes = self.slots.list_indexes(Role::Member);
+        let member_indexes = self.slots.list_indexes(AccountRole::Member);
         self.members = Members::from_accounts(member_indexes.map(|index| graph.account_id(index)));
-        for index in self.slots.list_indexes(Role::Outside) {
+        for index in self.slots.list_indexes(AccountRole::Outside) {
             self.outside
                 .add_account(get_degree(graph, index, epoch), parameters);
         }

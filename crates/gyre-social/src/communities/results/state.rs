@@ -9,7 +9,7 @@ use itertools::Itertools;
 
 use super::CommunitySummary;
 use super::clusters::ClusterTable;
-use super::summary::Totals;
+use super::summary::CommunityTotals;
 use super::versioned_map::{Bucketed, VersionedMap};
 use crate::accounts::Chunk;
 use crate::communities::aggregate::Aggregate;
@@ -74,7 +74,7 @@ pub(in crate::communities) struct ResultState {
     /// The communities that have a cluster or are named by a local account.
     communities: VersionedMap<AccountId, Aggregate>,
     /// The totals of the communities that are named by a local account.
-    totals: Totals,
+    totals: CommunityTotals,
     /// The newest epoch that has been applied.
     pub(super) newest_epoch: Option<Epoch>,
 }
@@ -90,7 +90,7 @@ impl ResultState {
             names: VersionedMap::default(),
             cluster_sizes: VersionedMap::default(),
             communities: VersionedMap::default(),
-            totals: Totals::default(),
+            totals: CommunityTotals::default(),
             newest_epoch: None,
         }
     }

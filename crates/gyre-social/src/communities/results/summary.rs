@@ -41,13 +41,13 @@ pub(super) fn retain_largest(communities: &mut Vec<CommunitySize>, top_k: usize)
 
 /// The running totals of the communities that one worker owns.
 #[derive(Default)]
-pub(super) struct Totals {
+pub(super) struct CommunityTotals {
     account_count: u64,
     digest: u64,
     by_size: BTreeSet<(Reverse<u64>, AccountId)>,
 }
 
-impl Totals {
+impl CommunityTotals {
     pub fn add_community(&mut self, name: AccountId, members: Aggregate) {
         self.account_count += members.size;
         self.digest = self.digest.wrapping_add(members.compute_digest());

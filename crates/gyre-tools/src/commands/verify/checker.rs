@@ -13,7 +13,7 @@ use crate::output::{
     create_progress_bar, escape_text, format_counts, ignore_closed_pipe, print_json, print_line,
 };
 
-/// Feeds the reference and prints a verdict for each epoch that has a summary to check.
+/// Feeds the reference and prints the result for each epoch that has a summary to check.
 pub(super) struct Checker {
     reference: Reference,
     summaries: BTreeMap<Epoch, Summary>,
@@ -23,7 +23,7 @@ pub(super) struct Checker {
 }
 
 #[derive(Serialize)]
-struct Verdict {
+struct EpochComparison {
     epoch: Epoch,
     matches: bool,
     differences: Vec<Difference>,
@@ -95,17 +95,17 @@ impl Checker {
             let [cluster, reference] =
                 [&summary.content, &expected_content].map(serde_json::to_value);
             collect_differences("", &cluster?, &reference?, &mut differences);
-            let verdict = Verdict {
+            let comparison = EpochComparison {
                 epoch,
                 matches: differences.is_empty(),
                 differences,
             };
-            self.mismatch_count += usize::from(!verdict.matches);
+            self.mismatch_count += usize::from(!comparison.matches);
             let printed = self.progress_bar.suspend(|| {
                 if self.prints_json {
-                    print_json(&verdict)
+                    print_json(&comparison)
                 } else {
-                    print_line(format_verdict(&verdict, summary))
+                    print_line(format_comparison(&comparison, summary))
                 }
             });
             // A closed standard output must not turn a mismatch into success.
@@ -139,20 +139,20 @@ fn collect_differences(
     }
 }
 
-fn format_verdict(verdict: &Verdict, summary: &Summary) -> String {
-    if verdict.matches {
+fn format_comparison(comparison: &EpochComparison, summary: &Summary) -> String {
+    if comparison.matches {
         return format!(
             "epoch {} matches the reference: {}",
-            verdict.epoch,
+            comparison.epoch,
             format_counts(summary)
         );
     }
-    let mut text = format!("epoch {} DIFFERS from the reference", verdict.epoch);
+    let mut text = format!("epoch {} DIFFERS from the reference", comparison.epoch);
     for Difference {
         field,
         cluster,
         reference,
-    } in &verdict.differences
+    } in &comparison.differences
     {
         let [cluster, reference] =
             [cluster, reference].map(|value| escape_text(&value.to_string().replace('"', "")));

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use gyre_client::{Client, EpochSelector, Method};
 use gyre_model::api::Deployments;
-use gyre_model::{Batch, Epoch};
+use gyre_model::{Epoch, EventBatch};
 use tokio::sync::mpsc;
 
 use self::checker::Checker;
@@ -105,7 +105,7 @@ impl VerifyArgs {
                     epoch >= checker.open_epoch(),
                     "the input log has a batch of epoch {epoch} out of order"
                 );
-                checker.apply_chunk(epoch, Batch::validate(&payload)?.events().collect())?;
+                checker.apply_chunk(epoch, EventBatch::validate(&payload)?.events().collect())?;
             }
             checker.finish()
         });

@@ -17,7 +17,7 @@ use rdkafka::ClientConfig;
 use rdkafka::error::KafkaError;
 use tokio::signal::unix::{SignalKind, signal};
 
-use self::position::{EpochMarker, Position};
+use self::position::{EpochMarker, SinkPosition};
 use self::writer::TransactionWriter;
 use super::messages::{print_message, print_warning};
 use super::{RETRY_DELAY, properties};
@@ -189,12 +189,12 @@ impl Session<'_> {
     /// Returns the epoch that follows the committed ones, or `None` in the first run.
     async fn find_next_epoch(&self, config: &ClientConfig) -> Result<Option<Epoch>> {
         Ok(match position::read_position(config, &self.args.destination).await? {
-            Position::Empty => None,
-            Position::Deleted => Some(self.args.resume_epoch.context(
+            SinkPosition::Empty => None,
+            SinkPosition::Deleted => Some(self.args.resume_epoch.context(
                 "Kafka has deleted all committed records, so the last written epoch is unknown; pass \
                  --resume-epoch with the epoch after the last one that consumers have read",
             )?),
-            Position::After(marker) => {
+            SinkPosition::After(marker) => {
                 let summary = self.client.get_job_summary(marker.epoch.into()).await;
                 let epoch = marker.epoch;
                 let summary = summary.with_context(|| format!("cannot continue after epoch {epoch}"))?;

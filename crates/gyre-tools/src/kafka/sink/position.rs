@@ -42,7 +42,7 @@ impl From<JobSummary> for EpochMarker {
     }
 }
 
-pub(super) enum Position {
+pub(super) enum SinkPosition {
     /// The partition has never had a committed record.
     Empty,
     /// The partition has no committed record, and Kafka has deleted earlier ones.
@@ -54,7 +54,7 @@ pub(super) enum Position {
 pub(super) async fn read_position(
     config: &ClientConfig,
     destination: &Destination,
-) -> Result<Position> {
+) -> Result<SinkPosition> {
     let (mut config, destination) = (config.clone(), destination.clone());
     add_consumer_properties(&mut config, "sink");
     config.set("fetch.wait.max.ms", "10");
@@ -112,21 +112,21 @@ impl<'a> PartitionReader<'a> {
         }
     }
 
-    fn search_backward(&self, mut offsets: Range<i64>) -> Result<Position> {
+    fn search_backward(&self, mut offsets: Range<i64>) -> Result<SinkPosition> {
         let mut length = FIRST_SEARCH_LENGTH;
         while !offsets.is_empty() {
             let start = offsets.start.max(offsets.end - length);
             if let Some(value) = self.read_last_value(start)? {
-                return Ok(Position::After(serde_json::from_slice(&value).ok().context(
+                return Ok(SinkPosition::After(serde_json::from_slice(&value).ok().context(
                     "its last record does not end an epoch; use a partition that only the sink writes to",
                 )?));
             }
             (offsets.end, length) = (start, 2 * length);
         }
         Ok(if offsets.start == 0 {
-            Position::Empty
+            SinkPosition::Empty
         } else {
-            Position::Deleted
+            SinkPosition::Deleted
         })
     }
 

@@ -12,43 +12,51 @@ use super::{Api, PortRange, Process, run_gyre};
 pub struct Deployment {
     /// The running nodes, by the index of their address.
     pub processes: BTreeMap<usize, Process>,
-    founder_count: usize,
+    initial_member_count: usize,
     node_options: String,
     ports: PortRange,
     directory: TempDir,
 }
 
 impl Deployment {
-    /// Runs `gyre init` with `options` for `founder_count` hosts, and waits until all are ready.
-    pub fn start(founder_count: usize, options: &str) -> Self {
-        Self::start_with_node_options(founder_count, options, "")
+    /// Runs `gyre init` with `options` for `initial_member_count` hosts, and waits until all are ready.
+    pub fn start(initial_member_count: usize, options: &str) -> Self {
+        Self::start_with_node_options(initial_member_count, options, "")
     }
 
     /// Like [`Self::start`], with further `node_options` of `gyre node`.
     pub fn start_with_node_options(
-        founder_count: usize,
+        initial_member_count: usize,
         options: &str,
         node_options: &str,
     ) -> Self {
-        Self::start_with_command(founder_count, &format!("init {options}"), node_options)
+        Self::start_with_command(
+            initial_member_count,
+            &format!("init {options}"),
+            node_options,
+        )
     }
 
     /// Like [`Self::start_with_node_options`], with another `command` that creates the bundle.
-    pub fn start_with_command(founder_count: usize, command: &str, node_options: &str) -> Self {
+    pub fn start_with_command(
+        initial_member_count: usize,
+        command: &str,
+        node_options: &str,
+    ) -> Self {
         let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
-        let hosts = (0..founder_count).map(|index| ports.get_address(index) + "\n");
+        let hosts = (0..initial_member_count).map(|index| ports.get_address(index) + "\n");
         fs::write(directory.path().join("hosts"), hosts.collect::<String>()).unwrap();
         let arguments = format!("{command} --hosts hosts --workers-per-node 1 -o bundle");
         run_gyre(directory.path(), &arguments).unwrap();
         let mut deployment = Self {
             processes: BTreeMap::new(),
-            founder_count,
+            initial_member_count,
             node_options: node_options.to_owned(),
             ports,
             directory,
         };
-        (0..founder_count).for_each(|index| deployment.start_node(index));
-        (0..founder_count).for_each(|index| deployment.get_api(index).wait_until_ready());
+        (0..initial_member_count).for_each(|index| deployment.start_node(index));
+        (0..initial_member_count).for_each(|index| deployment.get_api(index).wait_until_ready());
         deployment
     }
 
@@ -78,10 +86,10 @@ impl Deployment {
         (0..node_count).map(|index| self.get_api(index)).collect()
     }
 
-    /// Starts node `index`. Unless it is a founder, it joins through node 0.
+    /// Starts node `index`. Unless it is an initial member, it joins through node 0.
     pub fn start_node(&mut self, index: usize) {
         let [first_address, address] = [0, index].map(|index| self.ports.get_address(index));
-        let options = match index < self.founder_count {
+        let options = match index < self.initial_member_count {
             true => format!("--id {index}"),
             false => format!("--join {first_address} --address {address}"),
         };

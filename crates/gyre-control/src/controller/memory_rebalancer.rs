@@ -19,7 +19,7 @@ const MIN_EXHAUSTED_TIME: Duration = Duration::from_secs(5);
 const MIN_SHARE_GAIN: f64 = 1.1;
 
 #[derive(Default)]
-pub(super) struct MemoryReliefPlanner {
+pub(super) struct MemoryRebalancer {
     /// When each exhausted node became so, or last lost a worker.
     exhausted_since: BTreeMap<NodeId, Instant>,
 }
@@ -35,7 +35,7 @@ pub(super) fn list_exhausted_nodes(draft: &Draft) -> Vec<(NodeId, MemoryUsage)> 
         .collect()
 }
 
-impl MemoryReliefPlanner {
+impl MemoryRebalancer {
     pub fn plan_moves(&mut self, draft: &mut Draft) {
         let now = draft.state.now;
         let previous_times = std::mem::take(&mut self.exhausted_since);
@@ -45,7 +45,7 @@ impl MemoryReliefPlanner {
             self.exhausted_since.insert(node, since);
             now - since >= MIN_EXHAUSTED_TIME
         });
-        // The sources take turns, so that they share the room.
+        // The sources take turns, so that they share the free memory.
         while !sources.is_empty() {
             sources.retain(|&(node, usage)| {
                 let has_moved = move_worker(draft, node, usage).is_some();

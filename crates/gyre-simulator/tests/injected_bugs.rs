@@ -1,20 +1,20 @@
 //! Shows that the simulator catches bugs that are deliberately compiled into the services.
 
-use gyre_log::planted_bugs::{PlantedBug, plant_bug};
+use gyre_log::injected_bugs::{InjectedBug, inject_bug};
 use gyre_simulator::{Profile, Scenario, Violation, run_simulation};
 
 const MAX_SEED_COUNT: u64 = 200;
 
 /// Finds a three-node seed that passes without `bug` and has an expected violation with it.
-fn assert_caught(bug: PlantedBug, profile: Profile, is_expected: fn(&Violation) -> bool) {
+fn assert_caught(bug: InjectedBug, profile: Profile, is_expected: fn(&Violation) -> bool) {
     for seed in 0..MAX_SEED_COUNT {
         let scenario = Scenario::generate(seed, Some(profile));
         if scenario.node_count != 3 {
             continue;
         }
-        plant_bug(Some(bug));
+        inject_bug(Some(bug));
         let report = run_simulation(&scenario);
-        plant_bug(None);
+        inject_bug(None);
         if report.violation.as_ref().is_some_and(is_expected) {
             println!("{bug:?} is caught by seed {seed}: {report}");
             assert_eq!(
@@ -31,7 +31,7 @@ fn assert_caught(bug: PlantedBug, profile: Profile, is_expected: fn(&Violation) 
 #[test]
 fn acknowledging_before_fsync_loses_input() {
     assert_caught(
-        PlantedBug::AcknowledgeBeforeSync,
+        InjectedBug::AcknowledgeBeforeSync,
         Profile::Sequential,
         |violation| matches!(violation, Violation::LostInput(_)),
     );
@@ -39,7 +39,7 @@ fn acknowledging_before_fsync_loses_input() {
 
 #[test]
 fn skipped_replay_changes_batches_or_results() {
-    assert_caught(PlantedBug::SkipReplay, Profile::Sequential, |violation| {
+    assert_caught(InjectedBug::SkipReplay, Profile::Sequential, |violation| {
         matches!(
             violation,
             Violation::DivergentBatch(_) | Violation::WrongResult(_)
@@ -50,7 +50,7 @@ fn skipped_replay_changes_batches_or_results() {
 #[test]
 fn early_completion_announces_a_summary_that_is_not_durable() {
     assert_caught(
-        PlantedBug::CompleteEarly,
+        InjectedBug::CompleteEarly,
         Profile::Sequential,
         |violation| matches!(violation, Violation::WrongAnnouncement(_)),
     );
@@ -59,7 +59,7 @@ fn early_completion_announces_a_summary_that_is_not_durable() {
 #[test]
 fn voting_with_an_old_disk_loses_committed_entries() {
     assert_caught(
-        PlantedBug::OldDiskVotes,
+        InjectedBug::OldDiskVotes,
         Profile::Overlapping,
         |violation| {
             matches!(
@@ -73,7 +73,7 @@ fn voting_with_an_old_disk_loses_committed_entries() {
 #[test]
 fn trusting_the_local_clock_falsifies_sealed_at() {
     assert_caught(
-        PlantedBug::TrustLocalClock,
+        InjectedBug::TrustLocalClock,
         Profile::Sequential,
         |violation| matches!(violation, Violation::WrongTime(_)),
     );
@@ -82,7 +82,7 @@ fn trusting_the_local_clock_falsifies_sealed_at() {
 #[test]
 fn trusting_the_local_settings_deletes_history() {
     assert_caught(
-        PlantedBug::TrustLocalSettings,
+        InjectedBug::TrustLocalSettings,
         Profile::Sequential,
         |violation| matches!(violation, Violation::LostHistory(_)),
     );

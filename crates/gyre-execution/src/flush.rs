@@ -11,7 +11,7 @@ const MAX_RUN_TIME: Duration = Duration::from_millis(3);
 /// The longest computation for which the oldest epoch's batches wait for those of younger epochs.
 ///
 /// A younger epoch that misses the write on any one worker loses a whole round on all of them.
-const MAX_TICK_DELAY: Duration = Duration::from_millis(100);
+const MAX_FLUSH_DELAY: Duration = Duration::from_millis(100);
 
 /// The limit of a poll if all nodes share a machine. Packets cost little there, so it pays to let
 /// neighbors start on one epoch while this worker computes the next.
@@ -19,7 +19,7 @@ const MAX_LOOPBACK_RUN_TIME: Duration = Duration::from_micros(200);
 
 /// When the queued batches for a worker on another node leave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Tick {
+pub enum FlushPolicy {
     /// At once.
     Always,
     /// As soon as one of them belongs to this epoch or an earlier one. With the oldest epoch in
@@ -29,7 +29,7 @@ pub enum Tick {
     Postponed,
 }
 
-impl Tick {
+impl FlushPolicy {
     /// Returns whether a queue that starts with a batch of `oldest_queued_epoch` leaves now.
     pub fn is_due(self, oldest_queued_epoch: Epoch) -> bool {
         match self {
@@ -40,22 +40,22 @@ impl Tick {
     }
 }
 
-/// Chooses the [`Tick`] after each poll of one instance.
-pub struct TickPolicy {
+/// Chooses the [`FlushPolicy`] after each poll of one instance.
+pub struct FlushScheduler {
     /// The time after which a poll is interrupted.
     pub max_run_time: Duration,
     max_delay: Duration,
     is_shared: bool,
-    /// The start of the computation for which the tick is postponed.
+    /// The start of the computation for which the flush is postponed.
     postponed_since: Option<Instant>,
 }
 
-impl TickPolicy {
-    /// Returns the policy for the node of `context`.
+impl FlushScheduler {
+    /// Returns the scheduler for the node of `context`.
     pub fn new(context: &ServiceContext) -> Self {
         let (max_run_time, max_delay) = match context.cluster.is_on_one_machine() {
             true => (MAX_LOOPBACK_RUN_TIME, Duration::ZERO),
-            false => (MAX_RUN_TIME, MAX_TICK_DELAY),
+            false => (MAX_RUN_TIME, MAX_FLUSH_DELAY),
         };
         Self {
             max_run_time,
@@ -65,27 +65,27 @@ impl TickPolicy {
         }
     }
 
-    /// Returns whether the last tick was postponed.
+    /// Returns whether the last flush was postponed.
     pub fn is_postponed(&self) -> bool {
         self.postponed_since.is_some()
     }
 
-    /// Returns the tick after a poll from `start_time` to `end_time`.
-    pub fn choose_tick(
+    /// Returns the policy after a poll from `start_time` to `end_time`.
+    pub fn choose_policy(
         &mut self,
         start_time: Instant,
         end_time: Instant,
         is_interrupted: bool,
         oldest_epoch: Epoch,
-    ) -> Tick {
+    ) -> FlushPolicy {
         let busy_since = self.postponed_since.take().unwrap_or(start_time);
         if !self.is_shared {
-            Tick::Always
+            FlushPolicy::Always
         } else if is_interrupted && end_time - busy_since < self.max_delay {
             self.postponed_since = Some(busy_since);
-            Tick::Postponed
+            FlushPolicy::Postponed
         } else {
-            Tick::WithEpoch(oldest_epoch)
+            FlushPolicy::WithEpoch(oldest_epoch)
         }
     }
 }
@@ -95,21 +95,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn interrupted_polls_postpone_the_tick_up_to_the_limit() {
-        let mut policy = TickPolicy {
+    fn interrupted_polls_postpone_the_flush_up_to_the_limit() {
+        let mut scheduler = FlushScheduler {
             max_run_time: MAX_RUN_TIME,
-            max_delay: MAX_TICK_DELAY,
+            max_delay: MAX_FLUSH_DELAY,
             is_shared: true,
             postponed_since: None,
         };
-        let mut choose_tick = |start_ms, end_ms, is_interrupted| {
+        let mut choose_policy = |start_ms, end_ms, is_interrupted| {
             let [start_time, end_time] =
                 [start_ms, end_ms].map(|time| Instant::ZERO + Duration::from_millis(time));
-            policy.choose_tick(start_time, end_time, is_interrupted, 7)
+            scheduler.choose_policy(start_time, end_time, is_interrupted, 7)
         };
-        assert_eq!(choose_tick(0, 60, true), Tick::Postponed);
-        assert_eq!(choose_tick(60, 120, true), Tick::WithEpoch(7));
-        assert_eq!(choose_tick(120, 130, true), Tick::Postponed);
-        assert_eq!(choose_tick(130, 131, false), Tick::WithEpoch(7));
+        assert_eq!(choose_policy(0, 60, true), FlushPolicy::Postponed);
+        assert_eq!(choose_policy(60, 120, true), FlushPolicy::WithEpoch(7));
+        assert_eq!(choose_policy(120, 130, true), FlushPolicy::Postponed);
+        assert_eq!(choose_policy(130, 131, false), FlushPolicy::WithEpoch(7));
     }
 }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 /// A violation of a durability rule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PlantedBug {
+pub enum InjectedBug {
     /// Replicas acknowledge entries that they have written but not synced.
     AcknowledgeBeforeSync,
     /// A restarted replica trusts its disk, and votes without asking the other members.
@@ -20,28 +20,28 @@ pub enum PlantedBug {
 }
 
 thread_local! {
-    static PLANTED_BUG: Cell<Option<PlantedBug>> = Cell::new(read_environment());
+    static INJECTED_BUG: Cell<Option<InjectedBug>> = Cell::new(read_environment());
 }
 
-/// Returns the bug that `GYRE_PLANTED_BUG` names, with which every thread of a process starts.
-fn read_environment() -> Option<PlantedBug> {
-    Some(match std::env::var("GYRE_PLANTED_BUG").ok()?.as_str() {
-        "AcknowledgeBeforeSync" => PlantedBug::AcknowledgeBeforeSync,
-        "OldDiskVotes" => PlantedBug::OldDiskVotes,
-        "SkipReplay" => PlantedBug::SkipReplay,
-        "CompleteEarly" => PlantedBug::CompleteEarly,
-        "TrustLocalClock" => PlantedBug::TrustLocalClock,
-        "TrustLocalSettings" => PlantedBug::TrustLocalSettings,
-        name => panic!("GYRE_PLANTED_BUG is {name:?}, which is not a variant of PlantedBug"),
+/// Returns the bug that `GYRE_INJECTED_BUG` names, with which every thread of a process starts.
+fn read_environment() -> Option<InjectedBug> {
+    Some(match std::env::var("GYRE_INJECTED_BUG").ok()?.as_str() {
+        "AcknowledgeBeforeSync" => InjectedBug::AcknowledgeBeforeSync,
+        "OldDiskVotes" => InjectedBug::OldDiskVotes,
+        "SkipReplay" => InjectedBug::SkipReplay,
+        "CompleteEarly" => InjectedBug::CompleteEarly,
+        "TrustLocalClock" => InjectedBug::TrustLocalClock,
+        "TrustLocalSettings" => InjectedBug::TrustLocalSettings,
+        name => panic!("GYRE_INJECTED_BUG is {name:?}, which is not a variant of InjectedBug"),
     })
 }
 
 /// Selects the bug that all groups on the calling thread have from now on.
-pub fn plant_bug(bug: Option<PlantedBug>) {
-    PLANTED_BUG.set(bug);
+pub fn inject_bug(bug: Option<InjectedBug>) {
+    INJECTED_BUG.set(bug);
 }
 
 /// Returns whether `bug` is selected on the calling thread.
-pub fn is_planted(bug: PlantedBug) -> bool {
-    PLANTED_BUG.get() == Some(bug)
+pub fn is_injected(bug: InjectedBug) -> bool {
+    INJECTED_BUG.get() == Some(bug)
 }

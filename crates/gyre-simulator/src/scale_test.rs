@@ -21,9 +21,9 @@ const START_WINDOW_MILLIS: u64 = 30_000;
 
 const STEADY_DURATION: Duration = Duration::from_secs(3);
 
-/// The traffic during one part of a rehearsal.
+/// The traffic during one part of a scale test.
 #[derive(Debug)]
-pub struct Phase {
+pub struct TrafficPhase {
     /// What the cluster did.
     pub name: &'static str,
     /// The virtual time that it took.
@@ -32,7 +32,7 @@ pub struct Phase {
     traffic: Traffic,
 }
 
-impl Phase {
+impl TrafficPhase {
     /// Returns the highest rate at which any node sent and received messages of `service`.
     pub fn get_max_message_rate(&self, service: &str) -> f64 {
         let volumes = self
@@ -46,7 +46,7 @@ impl Phase {
     }
 }
 
-impl fmt::Display for Phase {
+impl fmt::Display for TrafficPhase {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             formatter,
@@ -80,10 +80,10 @@ impl fmt::Display for Phase {
     }
 }
 
-/// Runs the rehearsal of `scenario`, which ignores its profile, and returns the finished phases.
+/// Runs the scale test of `scenario`, which ignores its profile, and returns the finished phases.
 ///
 /// Besides the usual promises, no node may be marked down or slow unless it has lost power.
-pub fn run_rehearsal(scenario: &Scenario) -> (Report, Vec<Phase>) {
+pub fn run_scale_test(scenario: &Scenario) -> (Report, Vec<TrafficPhase>) {
     let phases = Rc::new(RefCell::new(Vec::new()));
     let shared_phases = Rc::clone(&phases);
     let report = run_world(scenario, async move |handle| {
@@ -92,20 +92,23 @@ pub fn run_rehearsal(scenario: &Scenario) -> (Report, Vec<Phase>) {
     (report, phases.take())
 }
 
-async fn run_phases(handle: &WorldHandle, phases: &RefCell<Vec<Phase>>) -> Result<(), Violation> {
+async fn run_phases(
+    handle: &WorldHandle,
+    phases: &RefCell<Vec<TrafficPhase>>,
+) -> Result<(), Violation> {
     let node_count = handle.world().machines.len();
     handle.world().traffic = Some(Traffic::default());
     let finish_phase = |name| {
         let traffic = handle.world().traffic.replace(Traffic::default());
         let started_at: Duration = phases.borrow().iter().map(|phase| phase.duration).sum();
-        let phase = Phase {
+        let phase = TrafficPhase {
             name,
             duration: handle.now() - started_at,
             node_count,
             traffic: traffic.expect("traffic is being counted"),
         };
         phases.borrow_mut().push(phase);
-        check_verdicts(handle)
+        check_outcome(handle)
     };
     join_all((0..node_count).map(async |machine| {
         handle.sleep_millis(0..START_WINDOW_MILLIS).await;
@@ -171,7 +174,7 @@ async fn cut_power(handle: &WorldHandle, node: NodeId) -> Result<(), Violation> 
 }
 
 /// Fails if a node without a fault has been marked down or slow.
-pub(crate) fn check_verdicts(handle: &WorldHandle) -> Result<(), Violation> {
+pub(crate) fn check_outcome(handle: &WorldHandle) -> Result<(), Violation> {
     let checker = &handle.world().checker;
     let mut nodes = checker.demoted_nodes.difference(&checker.faulty_nodes);
     nodes.next().map_or(Ok(()), |node| {

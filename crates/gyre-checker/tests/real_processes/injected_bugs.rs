@@ -1,4 +1,4 @@
-//! Each scenario passes without its planted bug, and fails with it.
+//! Each scenario passes without its injected bug, and fails with it.
 
 use std::thread::sleep;
 use std::time::Duration;
