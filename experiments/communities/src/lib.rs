@@ -12,6 +12,8 @@ pub enum Shape {
     Uniform,
     /// Blocks of 1,000 accounts without hubs; one edge in ten leaves its block.
     Clustered,
+    /// Each edge joins two accounts that have no other edge.
+    Pairs,
 }
 
 #[derive(Args)]
@@ -20,7 +22,7 @@ pub struct InputArguments {
     edges: u64,
     #[arg(long, value_enum, default_value = "standard")]
     shape: Shape,
-    /// Applies to the shapes other than the standard one.
+    /// Applies to the uniform and the clustered shape.
     #[arg(long, default_value_t = 20)]
     edges_per_account: u64,
     /// Multiplies the standard event rate.
@@ -64,6 +66,7 @@ impl EdgeSource {
                 (mix(source), mix(source - source % 1000 + target % 1000))
             }
             Shape::Uniform | Shape::Clustered => (mix(source), mix(target)),
+            Shape::Pairs => (mix(2 * index), mix(2 * index + 1)),
         }
     }
 

@@ -2,16 +2,16 @@
 //!
 //! Subtract a run with `--variant graph-only` to get the cost of the communities alone.
 
-mod heap;
+mod usage;
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
 use communities_experiments::{EdgeSource, InputArguments};
-use cpu_time::ProcessTime;
 use gyre_dataflow::testing::{TestCluster, ThreadedCluster, job_from_fn};
-use gyre_dataflow::{Context, Grid, InputBatch, Job, codec};
+use gyre_dataflow::{Context, Grid, InputBatch, Job, WorkerLayout, codec};
 use gyre_model::{BatchWriter, Event};
 use gyre_social::communities::{self, Parameters};
 use gyre_social::graph;
@@ -34,6 +34,9 @@ struct Arguments {
     /// The number of workers along each hop.
     #[arg(long, value_delimiter = ',', default_value = "8")]
     grid: Vec<usize>,
+    /// The width of the group of the region `communities`; by default it is on the base group.
+    #[arg(long)]
+    region_width: Option<usize>,
     #[arg(long, default_value_t = 300)]
     epochs: u64,
     /// The number of epochs per printed row.
@@ -53,7 +56,7 @@ struct Arguments {
     restore: bool,
 }
 
-/// Returns a job whose output is the number of accounts that changed their group.
+/// Returns a job whose output is the number of accounts that changed their group, and the digest.
 fn create_job(arguments: &Arguments) -> Arc<dyn Job> {
     let Arguments {
         variant,
@@ -71,22 +74,28 @@ fn create_job(arguments: &Arguments) -> Arc<dyn Job> {
         (parameters.min_core_volume, parameters.hub_degree) = (u64::MAX, u64::MAX);
     }
     job_from_fn(move |dataflow| {
+        usage::register_worker();
         let graph = graph::build(dataflow, &dataflow.input());
         let mut counts = graph.changes.map(|_| 0);
+        let mut digests = graph.changes.map(|_| 0);
         if variant != Variant::GraphOnly {
             let communities = communities::build_with_parameters(dataflow, &graph, 10, parameters);
             counts = communities
                 .group_changes
                 .map_batch(|changes| vec![changes.len()]);
+            digests = communities.summary.map(|summary| summary.digest);
         }
         let mut builder = dataflow.root().new_operator("output");
         builder.run_every_epoch();
         let sums = builder.new_input(&counts.gather(|sum, count| *sum += count));
+        let digests = builder.new_input(&digests);
         let (output, payloads) = builder.new_output();
         let is_first_worker = dataflow.worker_index() == 0;
         builder.build(move |context: &mut Context| {
+            let digest = digests.take(context).pop().unwrap_or(0);
             if is_first_worker {
-                output.send(codec::encode(&sums.take(context).pop().unwrap_or(0)));
+                let count = sums.take(context).pop().unwrap_or(0);
+                output.send(codec::encode(&(count, digest)));
             }
         });
         dataflow.output(&payloads);
@@ -124,13 +133,15 @@ fn encode_epoch(
 
 #[derive(Default)]
 struct EpochCost {
-    change_count: u64,
-    cpu_time: Duration,
+    cpu_nanos_by_worker: Vec<u64>,
     wall_time: Duration,
-    round_count: u64,
+    /// Those of the first worker, which is in the base group, and of the last.
+    round_counts: [u64; 2],
+    batch_count: u64,
+    digest: u64,
     relabeled_count: u64,
     checkpoint_bytes: u64,
-    sent_bytes_by_worker: Vec<u64>,
+    sent_bytes: u64,
 }
 
 fn run_epoch(
@@ -138,16 +149,13 @@ fn run_epoch(
     batches: Vec<Vec<InputBatch>>,
     epoch: u64,
 ) -> EpochCost {
-    let change_count = batches
-        .iter()
-        .flatten()
-        .map(|batch| u64::from(batch.event_count))
-        .sum();
+    // Every worker has registered once it has answered.
     let before = cluster.collect_reports();
-    let (start, cpu_start) = (Instant::now(), ProcessTime::now());
+    let (start, cpu_start) = (Instant::now(), usage::list_cpu_times());
     cluster.push_epoch(batches, epoch.is_multiple_of(30));
-    let relabeled_count = codec::decode(&cluster.wait_for_output()).expect("the output is a count");
-    let wall_time = start.elapsed();
+    let (relabeled_count, digest) =
+        codec::decode(&cluster.wait_for_output()).expect("the output is a count and a digest");
+    let (wall_time, cpu_end) = (start.elapsed(), usage::list_cpu_times());
     if epoch.is_multiple_of(30) {
         // Workers write their checkpoints while they are idle.
         std::thread::sleep(Duration::from_millis(if epoch == 0 { 2000 } else { 100 }));
@@ -155,52 +163,66 @@ fn run_epoch(
     let after = cluster.collect_reports();
     let pairs = || after.iter().zip(&before);
     EpochCost {
-        change_count,
-        cpu_time: cpu_start.elapsed(),
+        cpu_nanos_by_worker: (cpu_end.into_iter().zip(cpu_start))
+            .map(|(end, start)| (end - start).as_nanos() as u64)
+            .collect(),
         wall_time,
-        round_count: after[0].statistics.round_count - before[0].statistics.round_count,
+        round_counts: [0, after.len() - 1]
+            .map(|it| after[it].statistics.round_count - before[it].statistics.round_count),
+        batch_count: pairs()
+            .map(|(new, old)| new.statistics.batch_count - old.statistics.batch_count)
+            .sum(),
+        digest,
         relabeled_count,
         checkpoint_bytes: pairs()
             .map(|(new, old)| (new.checkpoint_bytes - old.checkpoint_bytes) as u64)
             .sum(),
-        sent_bytes_by_worker: pairs()
+        sent_bytes: pairs()
             .map(|(new, old)| new.statistics.data_bytes - old.statistics.data_bytes)
-            .collect(),
+            .sum(),
     }
 }
 
-const HEADER: &str = " epochs  changes | per change: cpu ns  wire B  ckpt B | rounds  | worst epoch: cpu ms  wall ms  \
-    wire kB  relabeled | relabeled/epoch  wire skew | heap B/edge  peak";
+const HEADER: &str = "        | rounds         | mean epoch, all workers                     | busiest worker, cpu ms \
+    | worst epoch                 | heap MB
+ epochs | base     last  | cpu ms  batches  wire kB  ckpt kB  relabeled |     mean  worst epoch \
+    | wall ms  wire kB  relabeled |    all  busiest  its peak  next peak | digest";
 
-fn print_row(first_epoch: u64, costs: &[EpochCost], edge_count: u64) {
-    let sum = |get: fn(&EpochCost) -> u64| costs.iter().map(get).sum::<u64>() as f64;
+/// Prints the `costs` of consecutive epochs. CPU time ends with an epoch's output, and so excludes
+/// most of its checkpoint.
+fn print_row(first_epoch: u64, costs: &[EpochCost]) {
+    let mean =
+        |get: fn(&EpochCost) -> u64| costs.iter().map(get).sum::<u64>() as f64 / costs.len() as f64;
     let max = |get: fn(&EpochCost) -> u64| costs.iter().map(get).max().unwrap_or(0);
-    let get_sent_bytes = |cost: &EpochCost| cost.sent_bytes_by_worker.iter().sum();
-    let worker_count = costs[0].sent_bytes_by_worker.len();
-    let sum_worker = |worker: usize| {
-        costs
-            .iter()
-            .map(|cost| cost.sent_bytes_by_worker[worker])
-            .sum::<u64>()
+    let format_rounds = |position: usize| {
+        let counts = costs.iter().map(|cost| cost.round_counts[position]);
+        let [min, max] = [counts.clone().min(), counts.max()].map(Option::unwrap_or_default);
+        format!("{min:3}-{max:<3}")
     };
-    let busiest_bytes = (0..worker_count).map(sum_worker).max().unwrap_or(0);
-    let change_count = sum(|cost| cost.change_count);
-    let (live_bytes, peak_bytes) = heap::take_usage();
+    let get_busiest_nanos =
+        |cost: &EpochCost| cost.cpu_nanos_by_worker.iter().copied().max().unwrap_or(0);
+    let (mut live_bytes, mut peak_bytes) = usage::take_heap_usage();
+    live_bytes.sort_unstable_by_key(|&bytes| Reverse(bytes));
+    peak_bytes.sort_unstable_by_key(|&bytes| Reverse(bytes));
     println!(
-        "{first_epoch:7} {change_count:8} | {:18.0} {:7.1} {:7.1} | {:3}-{:3} | {:19} {:8} {:8} {:10} | {:15.1} {:10.2} | {:11.2} {:5.1}",
-        sum(|cost| cost.cpu_time.as_nanos() as u64) / change_count,
-        sum(get_sent_bytes) / change_count,
-        sum(|cost| cost.checkpoint_bytes) / change_count,
-        costs.iter().map(|cost| cost.round_count).min().unwrap_or(0),
-        max(|cost| cost.round_count),
-        max(|cost| cost.cpu_time.as_millis() as u64),
+        "{first_epoch:7} | {}{} | {:6.1} {:8.0} {:8.1} {:8.1} {:10.1} | {:8.2} {:12.1} | {:7} {:8} {:10} | {:6.0} {:8.1} {:9.1} {:10.1} | {:016x}",
+        format_rounds(0),
+        format_rounds(1),
+        mean(|cost| cost.cpu_nanos_by_worker.iter().sum()) / 1e6,
+        mean(|cost| cost.batch_count),
+        mean(|cost| cost.sent_bytes) / 1e3,
+        mean(|cost| cost.checkpoint_bytes) / 1e3,
+        mean(|cost| cost.relabeled_count),
+        mean(get_busiest_nanos) / 1e6,
+        max(get_busiest_nanos) as f64 / 1e6,
         max(|cost| cost.wall_time.as_millis() as u64),
-        max(get_sent_bytes) / 1000,
+        max(|cost| cost.sent_bytes) / 1000,
         max(|cost| cost.relabeled_count),
-        sum(|cost| cost.relabeled_count) / costs.len() as f64,
-        (busiest_bytes * worker_count as u64) as f64 / sum(get_sent_bytes),
-        live_bytes as f64 / edge_count as f64,
-        peak_bytes as f64 / edge_count as f64,
+        live_bytes.iter().sum::<i64>() as f64 / 1e6,
+        live_bytes[0] as f64 / 1e6,
+        peak_bytes[0] as f64 / 1e6,
+        peak_bytes[1] as f64 / 1e6,
+        costs.last().map_or(0, |cost| cost.digest),
     );
 }
 
@@ -208,10 +230,10 @@ fn measure_restore(mut cluster: TestCluster, batches: Vec<Vec<InputBatch>>) {
     cluster.push_epoch(batches);
     cluster.run_until_complete();
     for _ in 0..3 {
-        let start = ProcessTime::now();
+        let start = Instant::now();
         cluster.fail_worker(0);
         println!(
-            "restoring one worker from memory took {:?} of CPU",
+            "restoring one worker from memory took {:?}",
             start.elapsed()
         );
     }
@@ -234,9 +256,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         return Ok(());
     }
 
-    let mut cluster = ThreadedCluster::new(create_job(&arguments), grid, arguments.seed);
+    let mut layout = WorkerLayout::from(grid);
+    if let Some(width) = arguments.region_width {
+        layout = layout.with_region(communities::REGION_NAME, 1, width);
+    }
+    let mut cluster = ThreadedCluster::new(create_job(&arguments), layout, arguments.seed);
     println!("{HEADER}");
-    print_row(0, &[run_epoch(&mut cluster, batches, 0)], edge_count);
+    print_row(0, &[run_epoch(&mut cluster, batches, 0)]);
     for first_epoch in (1..=arguments.epochs).step_by(arguments.row_length as usize) {
         let measure_epoch = |epoch| {
             let events = workload.generate_epoch(epoch);
@@ -246,11 +272,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             run_epoch(&mut cluster, batches, epoch)
         };
         let epochs = (first_epoch..=arguments.epochs).take(arguments.row_length as usize);
-        print_row(
-            first_epoch,
-            &epochs.map(measure_epoch).collect::<Vec<_>>(),
-            edge_count,
-        );
+        print_row(first_epoch, &epochs.map(measure_epoch).collect::<Vec<_>>());
     }
     Ok(())
 }
