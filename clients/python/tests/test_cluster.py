@@ -87,7 +87,7 @@ def test_unreachable_cluster_names_the_node() -> None:
 
 def test_tls_and_tokens(tmp_path: Path) -> None:
     address = f"127.0.0.1:{find_free_port()}"
-    (tmp_path / "hosts").write_text(address)
+    (tmp_path / "hosts").write_text(f"{address} zone=rack-1")
     arguments = ["init", "--hosts", "hosts", "--workers-per-node", "1"]
     subprocess.run([GYRE_BINARY, *arguments], cwd=tmp_path, check=True)
     directory = tmp_path / "gyre-bundle/client"
@@ -97,6 +97,7 @@ def test_tls_and_tokens(tmp_path: Path) -> None:
         gyre.Client(urls, token=token, ca_file=directory / "ca.pem") as client,
     ):
         client.wait_for_epoch(0)
+        assert [node.zone for node in client.get_status().nodes] == ["rack-1"]
         with client.create_producer() as producer:
             producer.send(gyre.Follow(1, 2))
             assert client.wait_for_epoch(producer.flush()).summary.edge_count == 1
@@ -127,6 +128,7 @@ def test_status_lists_the_worker_groups(timed_urls: list[str]) -> None:
         status = client.get_status()
     assert status.worker_groups == [gyre.WorkerGroup("base", 0, status.worker_count, 1)]
     assert status.partition_count == status.worker_count
+    assert {node.zone for node in status.nodes} == {None}
 
 
 def test_every_authority_in_ca_file_is_trusted(tmp_path: Path) -> None:

@@ -106,3 +106,21 @@ def test_query_waits_for_mocked_rebuild(proxy: FaultProxy) -> None:
         snapshot = client.get_snapshot(1)
         proxy.faults += [(202, b'{"status":"rebuilding"}')] * 3
         assert snapshot.get_account(1).rank_units == 12572804
+
+
+def test_overloaded_reads_are_retried(client: gyre.Client, proxy: FaultProxy) -> None:
+    refusals = [(429, b'{"error":{"code":"overloaded","message":"queries are behind"}}')] * 2
+    with gyre.Client(proxy.url) as proxied_client:
+        snapshot = proxied_client.get_snapshot(1)
+        proxy.faults += refusals
+        assert snapshot.get_account(1).rank_units == 12572804
+        proxy.faults += refusals
+        assert snapshot.export_edges().equals(client.get_snapshot(1).export_edges())
+        proxy.faults += refusals
+        assert list(proxied_client.iter_events(to_epoch=3)) == list(client.iter_events())
+    proxy.faults += refusals[:1]
+    with (
+        gyre.Client(proxy.url, retry_timeout=0) as proxied_client,
+        pytest.raises(gyre.UnavailableError, match="queries are behind"),
+    ):
+        proxied_client.get_snapshot(1)
