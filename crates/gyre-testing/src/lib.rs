@@ -34,7 +34,7 @@ pub use data::{
 pub use files::{list_files, read_json, write_json};
 pub use float_rank::compute_float_ranks;
 pub use http::{Api, Reply, ServerEvent};
-pub use ports::PortRange;
+pub use ports::{PortRange, close_listener};
 pub use process::{Process, create_command, pause_process, run_gyre, run_program, send_signal};
 pub use stored_cluster::{StoredCluster, list_checkpoint_directories};
 

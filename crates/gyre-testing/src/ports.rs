@@ -1,6 +1,8 @@
 //! Free loopback ports.
 
-use std::net::TcpListener;
+use std::net::{Shutdown, TcpListener};
+
+use socket2::SockRef;
 
 use crate::wait_for;
 
@@ -25,7 +27,8 @@ impl PortRange {
             let last_port = first_port + PORTS_PER_RANGE - 1;
             let lock = bind(last_port)?;
             let is_free = (first_port..last_port)
-                .all(|port| bind(port).and(bind(port + PEER_PORT_OFFSET)).is_some());
+                .flat_map(|port| [port, port + PEER_PORT_OFFSET])
+                .all(|port| bind(port).map(close_listener).is_some());
             is_free.then_some(Self {
                 first_port,
                 _lock: lock,
@@ -36,5 +39,28 @@ impl PortRange {
     /// Returns the HTTP address of node `index`.
     pub fn get_address(&self, index: usize) -> String {
         format!("127.0.0.1:{}", usize::from(self.first_port) + index)
+    }
+}
+
+/// Closes `listener`, so that its port can be bound again at once.
+///
+/// Dropping it is not enough: a process that another test has forked holds a copy of the
+/// descriptor until it calls `exec`.
+pub fn close_listener(listener: TcpListener) {
+    // Systems other than Linux cannot shut down a listener.
+    _ = SockRef::from(&listener).shutdown(Shutdown::Both);
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn closed_listener_frees_its_port_despite_a_copy_of_the_descriptor() {
+        let ports = PortRange::reserve();
+        let listener = TcpListener::bind(ports.get_address(0)).unwrap();
+        let _copy = listener.try_clone().unwrap();
+        close_listener(listener);
+        TcpListener::bind(ports.get_address(0)).unwrap();
     }
 }

@@ -110,7 +110,7 @@ fn restart_leaves_its_own_running_node_alone_but_rejects_a_foreign_listener() {
     let listener = TcpListener::bind(cluster.ports.get_address(2)).unwrap();
     let error = run_gyre(cluster.path(), &cluster.up_arguments).unwrap_err();
     assert!(error.contains("cannot listen on"), "{error}");
-    drop(listener);
+    gyre_testing::close_listener(listener);
 
     let mut node = cluster.spawn_node(2, "");
     node.wait_for_output("node started");

@@ -1,6 +1,6 @@
 //! Nodes with low resource limits, or with a standard error that nothing reads.
 
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
@@ -28,9 +28,13 @@ impl RestartedNode {
         command
             .args(["node", "--data-dir", &format!("data/node-{index}")])
             .current_dir(cluster.path())
-            .stderr(Stdio::null());
+            .stderr(Stdio::piped());
         configure(&mut command);
-        let node = Self(command.spawn().unwrap());
+        let mut node = Self(command.spawn().unwrap());
+        if let Some(stderr) = node.0.stderr.take() {
+            let lines = BufReader::new(stderr).lines().map_while(Result::ok);
+            std::thread::spawn(move || lines.for_each(|line| println!("node-{index}: {line}")));
+        }
         cluster.get_api(index).wait_until_ready();
         node
     }
