@@ -151,6 +151,50 @@ fn a_duplicate_is_compared_before_and_after_its_original_is_consumed() {
 }
 
 #[test]
+fn a_duplicate_is_compared_for_32_epochs_after_its_epoch_is_retired() {
+    let job = job_from_fn(|dataflow| drop(read_bytes(dataflow).broadcast()));
+    let mut workers = [0, 1].map(|index| start_worker(&*job, index, 2));
+    let mut first_batch = None;
+    for epoch in 0..34 {
+        while workers
+            .iter()
+            .any(|it| it.oldest_unretired_epoch() == epoch)
+        {
+            for index in 0..2 {
+                while workers[index].step().unwrap() {}
+                while let Some(event) = workers[index].poll_event() {
+                    if let WorkerEvent::Send(batch) = event {
+                        first_batch.get_or_insert(batch.clone());
+                        workers[1 - index].handle_batch(batch).unwrap();
+                    }
+                }
+            }
+        }
+        let mut batch = first_batch.clone().unwrap();
+        assert_eq!(workers[1].handle_batch(batch.clone()), Ok(()));
+        let mut payload = batch.payload.to_vec();
+        *payload.last_mut().unwrap() += 1;
+        batch.payload = payload.into();
+        match workers[1].handle_batch(batch) {
+            Err(WorkerError::Nondeterministic {
+                channel: Some(0),
+                epoch: 0,
+                ..
+            }) if epoch < 32 => {}
+            Ok(()) if epoch >= 32 => {}
+            result => panic!("unexpected result after epoch {epoch}: {result:?}"),
+        }
+        for worker in &mut workers {
+            worker.push_input(EpochInput {
+                epoch: epoch + 1,
+                checkpoint: false,
+                batches: Vec::new(),
+            });
+        }
+    }
+}
+
+#[test]
 fn a_loop_that_never_converges_is_visible_and_returns_control() {
     let job = job_from_fn(|dataflow| {
         let endless = dataflow.root().new_loop("endless");

@@ -10,6 +10,9 @@ use crate::{Batch, DecodeError, Epoch, SortedMap, WorkerGroup};
 /// The epoch, round and hop of an exchange.
 pub(super) type HopId = (Epoch, u32, usize);
 
+/// The retired epochs whose fingerprints are kept. It exceeds the lag at which a copy is evicted.
+const COMPARED_EPOCH_COUNT: Epoch = 32;
+
 /// Stands for the progress header in a [`Fingerprint`].
 const NO_CHANNEL: u32 = u32::MAX;
 
@@ -105,11 +108,13 @@ impl BatchSequence {
     }
 }
 
-/// The batches of the grid neighbors, for the epochs that are not retired.
+/// The batches of the grid neighbors, and the fingerprints of retired epochs.
 pub(super) struct Inbox {
     /// The hop and the sender of each batch of a round, in the order of consumption.
     senders: Vec<(usize, usize)>,
     epochs: SortedMap<Epoch, BatchSequence>,
+    /// The fingerprints of recent epochs, by epoch and link sender; `None` is for the grid neighbors.
+    retired_epochs: SortedMap<(Epoch, Option<usize>), BatchSequence>,
     /// The empty buffers of a retired epoch, for the next one.
     spare_sequence: BatchSequence,
 }
@@ -122,6 +127,7 @@ impl Inbox {
         Self {
             senders: senders.filter(|&(_, sender)| sender != own_index).collect(),
             epochs: SortedMap::default(),
+            retired_epochs: SortedMap::default(),
             spare_sequence: BatchSequence::default(),
         }
     }
@@ -159,11 +165,39 @@ impl Inbox {
         (self.epochs.get(&epoch)).map_or(sender_count == 0, |it| it.has_next(sender_count))
     }
 
-    pub(super) fn remove_through(&mut self, epoch: Epoch) {
-        for (_, mut sequence) in self.epochs.drain(..=epoch) {
-            sequence.fingerprints.clear();
-            sequence.payloads.clear();
-            self.spare_sequence = sequence;
+    /// Keeps only the fingerprints of `epoch`, with those of each sender's `link_batches`.
+    pub(super) fn retire_epoch(
+        &mut self,
+        epoch: Epoch,
+        link_batches: impl Iterator<Item = (usize, BatchSequence)>,
+    ) {
+        for (epoch, sequence) in self.epochs.drain(..=epoch) {
+            self.retired_epochs.insert((epoch, None), sequence);
+        }
+        for (sender, sequence) in link_batches {
+            self.retired_epochs.insert((epoch, Some(sender)), sequence);
+        }
+        let first_epoch = (epoch + 1).saturating_sub(COMPARED_EPOCH_COUNT);
+        for ((_, link_sender), mut sequence) in self.retired_epochs.drain(..(first_epoch, None)) {
+            if link_sender.is_none() {
+                sequence.fingerprints.clear();
+                sequence.payloads.clear();
+                self.spare_sequence = sequence;
+            }
+        }
+    }
+
+    /// Compares `batch`, whose epoch is retired, with its original if that is still known.
+    pub(super) fn compare_retired_batch(&mut self, batch: Batch) -> Result<Arrival, DecodeError> {
+        let (link_sender, position) = match batch.hop {
+            Batch::LINK_HOP => (Some(batch.sender), Some(batch.round as usize)),
+            hop => (None, self.find_position(batch.round, hop, batch.sender)),
+        };
+        match (self.retired_epochs.get_mut(&(batch.epoch, link_sender))).zip(position) {
+            Some((sequence, position)) if position < sequence.read_count() => {
+                sequence.insert(position, batch.payload)
+            }
+            _ => Ok(Arrival::Consistent),
         }
     }
 }

@@ -23,7 +23,7 @@ struct LinkHeader {
 /// The link batches of one epoch from one sender. They are decoded in order, as they arrive.
 #[derive(Default)]
 pub(super) struct LinkInbox {
-    batches: BatchSequence,
+    pub(super) batches: BatchSequence,
     delivered_count: u32,
 }
 

@@ -268,15 +268,11 @@ impl Worker {
         self.queued_inputs.push_back(input);
     }
 
-    /// Accepts another worker's batch, in any order. A duplicate is dropped; while its epoch is not
-    /// retired, it is first compared with the original.
+    /// Accepts another worker's batch, in any order. A duplicate is dropped; unless its epoch precedes
+    /// the last 32 retired ones, it is first compared with the original.
     pub fn handle_batch(&mut self, batch: Batch) -> Result<(), WorkerError> {
-        if batch.epoch < self.oldest_epoch {
-            return Ok(());
-        }
-        if let Some(state) = self
-            .epochs
-            .get_mut((batch.epoch - self.oldest_epoch) as usize)
+        if let Some(index) = batch.epoch.checked_sub(self.oldest_epoch)
+            && let Some(state) = self.epochs.get_mut(index as usize)
         {
             state.is_stalled &= state.round != batch.round && batch.hop != Batch::LINK_HOP;
         }
@@ -457,8 +453,9 @@ impl Worker {
             .iter_mut()
             .for_each(|state| state.is_stalled = false);
         self.oldest_epoch += 1;
-        self.inbox.remove_through(epoch);
-        self.link_inboxes.drain(..(epoch + 1, 0)).for_each(drop);
+        let link_batches = (self.link_inboxes.drain(..(epoch + 1, 0)))
+            .map(|((_, sender), inbox)| (sender, inbox.batches));
+        self.inbox.retire_epoch(epoch, link_batches);
         for vertex in &mut self.vertices {
             vertex.operator.retire_epoch(epoch);
         }

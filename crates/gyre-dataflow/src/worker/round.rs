@@ -53,6 +53,7 @@ impl Worker {
             self.announced_epochs.insert(epoch, flag.map_err(reject)?);
         }
         let arrival = match batch.hop {
+            _ if epoch < self.oldest_epoch => self.inbox.compare_retired_batch(batch),
             Batch::LINK_HOP => {
                 self.catch_routing_panic("link", epoch, |it| it.accept_link_batch(batch))?
             }
