@@ -3,81 +3,25 @@
 use std::fs;
 
 use reqwest::Method;
-use tempfile::TempDir;
+use tempfile::NamedTempFile;
 
 use crate::queries::{EXAMPLE_EPOCH_1, assert_worked_example};
-use crate::support::{Api, Cluster, MANUAL_SEAL_JOB, PortRange, Process, Reply, run_gyre};
+use crate::support::{Api, Cluster, Deployment, MANUAL_SEAL_JOB, Reply};
 
 const FOLLOW: &str = r#"{"type":"follow","source":1,"target":2}"#;
 
-/// Three nodes started from a bundle, as separate machines would start them.
-struct Deployment {
-    nodes: Vec<Process>,
-    ports: PortRange,
-    directory: TempDir,
-}
-
-impl Deployment {
-    fn start(init_options: &str) -> Self {
-        let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
-        let path = directory.path();
-        fs::write(
-            path.join("hosts"),
-            [0, 1, 2].map(|index| ports.get_address(index)).join("\n"),
-        )
-        .unwrap();
-        fs::write(path.join("job.toml"), MANUAL_SEAL_JOB).unwrap();
-        run_gyre(
-            path,
-            &format!(
-                "init --hosts hosts --job job.toml --workers-per-node 1 -o bundle {init_options}"
-            ),
-        )
-        .unwrap();
-        let nodes = (0..3).map(|id| {
-            Process::spawn(
-                path,
-                &format!("node --bundle bundle --id {id} --data-dir {id}"),
-            )
-        });
-        Self {
-            nodes: nodes.collect(),
-            ports,
-            directory,
-        }
-    }
-
-    fn read_token(&self, scope: &str) -> String {
-        fs::read_to_string(
-            self.directory
-                .path()
-                .join(format!("bundle/client/{scope}.token")),
-        )
-        .unwrap()
-    }
-
-    fn get_tls_api(&self, index: usize) -> Api {
-        let authority = fs::read(self.directory.path().join("bundle/client/ca.pem")).unwrap();
-        Api::new(
-            format!("https://{}", self.ports.get_address(index)),
-            Some(&authority),
-        )
-    }
-
-    fn run_admin_command(&self, arguments: &str) {
-        let (address, token) = (self.ports.get_address(0), self.read_token("admin"));
-        run_gyre(
-            self.directory.path(),
-            &format!("{arguments} --url {address} --ca bundle/client/ca.pem --token {token}"),
-        )
-        .unwrap();
-    }
+/// Spawns three nodes from a bundle with `init_options` and manual sealing.
+fn spawn_deployment(init_options: &str) -> Deployment {
+    let job_file = NamedTempFile::new().unwrap();
+    fs::write(&job_file, MANUAL_SEAL_JOB).unwrap();
+    let command = format!("init --job {} {init_options}", job_file.path().display());
+    Deployment::spawn(3, &command, "")
 }
 
 #[test]
 fn api_requires_tls_and_a_token_with_the_scope() {
-    let deployment = Deployment::start("");
-    let anonymous = deployment.get_tls_api(1);
+    let deployment = spawn_deployment("");
+    let anonymous = deployment.get_anonymous_api(1);
     anonymous.wait_until_ready();
     let [read, write, admin] =
         ["read", "write", "admin"].map(|scope| anonymous.with_token(&deployment.read_token(scope)));
@@ -136,13 +80,8 @@ fn api_requires_tls_and_a_token_with_the_scope() {
 
 #[test]
 fn tls_cluster_awaits_its_load_and_replaces_a_wiped_node() {
-    let mut deployment = Deployment::start("--await-load");
-    let path = deployment.directory.path().to_owned();
-    let apis = [0, 1, 2].map(|index| {
-        deployment
-            .get_tls_api(index)
-            .with_token(&deployment.read_token("admin"))
-    });
+    let mut deployment = spawn_deployment("--await-load");
+    let apis = deployment.list_apis(3);
     apis[0].get_with_retries("/healthz").expect_text();
     apis[0].get("/readyz").expect_error(503, "unavailable");
     apis[0]
@@ -150,11 +89,11 @@ fn tls_cluster_awaits_its_load_and_replaces_a_wiped_node() {
         .expect_error(503, "refused");
 
     fs::write(
-        path.join("edges.csv"),
+        deployment.get_path("edges.csv"),
         "source,target\n1,2\n2,3\n3,1\n1,3\n4,5\n",
     )
     .unwrap();
-    deployment.run_admin_command("load --initial edges.csv");
+    deployment.run_client("load --initial edges.csv").unwrap();
     apis[1].get_with_retries("/healthz").expect_text();
     apis[1]
         .post(
@@ -162,46 +101,34 @@ fn tls_cluster_awaits_its_load_and_replaces_a_wiped_node() {
             r#"{"type":"add_seed","source":1}"#,
         )
         .expect_json();
-    deployment.run_admin_command("load --finish");
+    deployment.run_client("load --finish").unwrap();
     apis[0].post("/v1/events", EXAMPLE_EPOCH_1).expect_json();
     apis[0].complete_epoch();
     apis[0].wait_until_healthy(3);
 
-    deployment.nodes[2].stop(libc::SIGKILL);
-    fs::remove_dir_all(path.join("2")).unwrap();
-    let (member, address) = (
-        deployment.ports.get_address(0),
-        deployment.ports.get_address(2),
-    );
-    let _node = Process::spawn(
-        &path,
-        &format!("node --bundle bundle --data-dir 2 --join {member} --address {address}"),
-    );
+    deployment.wipe_node(2);
+    deployment.join_node(2);
     apis[2].wait_until_ready();
     apis[2].wait_until_healthy(3);
     assert_worked_example(&apis[2]);
     deployment
-        .get_tls_api(2)
+        .get_anonymous_api(2)
         .get("/v1/status")
         .expect_error(401, "unauthorized");
 }
 
 #[test]
 fn wiped_initial_member_that_starts_from_the_bundle_again_catches_up() {
-    let mut deployment = Deployment::start("");
-    let api = deployment
-        .get_tls_api(0)
-        .with_token(&deployment.read_token("admin"));
+    let mut deployment = spawn_deployment("");
+    let api = deployment.get_api(0);
     api.wait_until_ready();
     let send_batch = || api.post("/v1/events?producer=p&sequence=0", FOLLOW);
     let receipt = send_batch().expect_json();
     let summary = api.complete_epoch();
     api.wait_until_healthy(3);
 
-    deployment.nodes[0].stop(libc::SIGKILL);
-    let path = deployment.directory.path();
-    fs::remove_dir_all(path.join("0")).unwrap();
-    let _node = Process::spawn(path, "node --bundle bundle --id 0 --data-dir 0");
+    deployment.wipe_node(0);
+    deployment.start_node(0);
     assert_eq!(
         api.get_with_retries("/v1/epochs/latest").expect_json(),
         summary
@@ -218,8 +145,12 @@ fn wiped_initial_member_that_starts_from_the_bundle_again_catches_up() {
 
 #[test]
 fn insecure_cluster_warns_and_still_needs_tokens() {
-    let mut deployment = Deployment::start("--insecure");
-    deployment.nodes[0].wait_for_output("--insecure");
+    let mut deployment = spawn_deployment("--insecure");
+    deployment
+        .processes
+        .get_mut(&0)
+        .unwrap()
+        .wait_for_output("--insecure");
     let api = Api::new(format!("http://{}", deployment.ports.get_address(0)), None);
     api.wait_until_ready();
     api.get("/v1/status").expect_error(401, "unauthorized");

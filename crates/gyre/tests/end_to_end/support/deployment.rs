@@ -14,7 +14,8 @@ pub struct Deployment {
     pub processes: BTreeMap<usize, Process>,
     initial_member_count: usize,
     node_options: String,
-    ports: PortRange,
+    /// The addresses of the nodes.
+    pub ports: PortRange,
     directory: TempDir,
 }
 
@@ -43,6 +44,13 @@ impl Deployment {
         command: &str,
         node_options: &str,
     ) -> Self {
+        let deployment = Self::spawn(initial_member_count, command, node_options);
+        (0..initial_member_count).for_each(|index| deployment.get_api(index).wait_until_ready());
+        deployment
+    }
+
+    /// Like [`Self::start_with_command`], without waiting for the nodes.
+    pub fn spawn(initial_member_count: usize, command: &str, node_options: &str) -> Self {
         let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
         let hosts = (0..initial_member_count).map(|index| ports.get_address(index) + "\n");
         fs::write(directory.path().join("hosts"), hosts.collect::<String>()).unwrap();
@@ -56,7 +64,6 @@ impl Deployment {
             directory,
         };
         (0..initial_member_count).for_each(|index| deployment.start_node(index));
-        (0..initial_member_count).for_each(|index| deployment.get_api(index).wait_until_ready());
         deployment
     }
 
@@ -65,18 +72,28 @@ impl Deployment {
         self.directory.path().join(name)
     }
 
+    /// Returns the token of `scope`.
+    pub fn read_token(&self, scope: &str) -> String {
+        fs::read_to_string(self.get_path(&format!("bundle/client/{scope}.token"))).unwrap()
+    }
+
+    /// Returns a client of node `index` without a token.
+    pub fn get_anonymous_api(&self, index: usize) -> Api {
+        let authority = fs::read(self.get_path("bundle/client/ca.pem")).unwrap();
+        let url = format!("https://{}", self.ports.get_address(index));
+        Api::new(url, Some(&authority))
+    }
+
     /// Returns a client of node `index` with the admin token.
     pub fn get_api(&self, index: usize) -> Api {
-        let authority = fs::read(self.get_path("bundle/client/ca.pem")).unwrap();
-        let token = fs::read_to_string(self.get_path("bundle/client/admin.token")).unwrap();
-        let url = format!("https://{}", self.ports.get_address(index));
-        Api::new(url, Some(&authority)).with_token(&token)
+        self.get_anonymous_api(index)
+            .with_token(&self.read_token("admin"))
     }
 
     /// Runs `gyre` with `arguments` as an admin of the cluster, and returns its output.
     pub fn run_client(&self, arguments: &str) -> Result<String, String> {
-        let [urls, token] = ["urls", "admin.token"]
-            .map(|name| fs::read_to_string(self.get_path("bundle/client").join(name)).unwrap());
+        let urls = fs::read_to_string(self.get_path("bundle/client/urls")).unwrap();
+        let token = self.read_token("admin");
         let variables = format!("GYRE_URL={urls} GYRE_TOKEN={token} GYRE_CA=bundle/client/ca.pem");
         run_gyre(self.directory.path(), &format!("{arguments} {variables}"))
     }
@@ -88,11 +105,22 @@ impl Deployment {
 
     /// Starts node `index`. Unless it is an initial member, it joins through node 0.
     pub fn start_node(&mut self, index: usize) {
+        match index < self.initial_member_count {
+            true => self.spawn_node(index, &format!("--id {index}")),
+            false => self.join_node(index),
+        }
+    }
+
+    /// Starts node `index` as a new member that joins through node 0.
+    pub fn join_node(&mut self, index: usize) {
         let [first_address, address] = [0, index].map(|index| self.ports.get_address(index));
-        let options = match index < self.initial_member_count {
-            true => format!("--id {index}"),
-            false => format!("--join {first_address} --address {address}"),
-        };
+        self.spawn_node(
+            index,
+            &format!("--join {first_address} --address {address}"),
+        );
+    }
+
+    fn spawn_node(&mut self, index: usize, options: &str) {
         let arguments = format!(
             "node --data-dir node-{index} --bundle bundle {options} {}",
             self.node_options
