@@ -40,6 +40,12 @@ fn staggered_start_and_slow_first_contacts_cause_no_failover() {
 }
 
 #[test]
+fn probes_from_before_the_start_of_a_node_do_not_evict_it() {
+    let (report, _) = run_scale_test(&Scenario::for_scale_test(13, 60, 6));
+    assert!(report.violation.is_none(), "{report}");
+}
+
+#[test]
 fn silent_failure_of_a_leader_or_relay_interrupts_announcements_only_briefly() {
     let failures = [
         (FailedRole::InnerNode, Outage::Freeze),

@@ -118,11 +118,10 @@ impl LivenessPlanner {
         // Right after startup, a reporter's probe may date from before the suspect's process ran.
         let (now, monitor, mut candidates) =
             (draft.state.now, draft.state.monitor, suspects.clone());
-        candidates.retain(|&node| {
-            now >= self.first_contact_deadline || monitor.is_link_broken(now, node)
-        });
+        let trusts_witnesses = now >= self.first_contact_deadline;
+        candidates.retain(|&node| trusts_witnesses || monitor.is_link_broken(now, node));
         evict_unresponsive_nodes(draft, &candidates, &links, is_series, is_leader_lossy);
-        let is_leader_isolated = self.resolve_partial_partition(draft, &links);
+        let is_leader_isolated = trusts_witnesses && self.resolve_partial_partition(draft, &links);
         self.record_transitions(draft);
         let reference_nodes = list_reference_nodes(draft, &suspects);
         LivenessPlan {

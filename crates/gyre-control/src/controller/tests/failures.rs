@@ -270,6 +270,18 @@ fn broken_link_evicts_one_end_until_it_is_repaired() {
 }
 
 #[test]
+fn link_that_is_broken_since_startup_gets_the_grace_of_a_first_contact() {
+    let mut model = Model::start(5, 0, 5);
+    model.elect_leader(NodeId(0), false);
+    model.stopped_nodes.insert(NodeId(4));
+    model.run_for_seconds(2);
+    model.stopped_nodes.clear();
+    model.broken_links.push((NodeId(3), NodeId(4)));
+    let elapsed = model.run_until(|model| !model.view.is_live(NodeId(4)));
+    assert!((6..8).contains(&elapsed.as_secs()), "{elapsed:?}");
+}
+
+#[test]
 fn broken_link_evicts_the_end_whose_other_links_broke_before() {
     let mut model = Model::start(5, 0, 5);
     model.broken_links = vec![(NodeId(2), NodeId(3))];
