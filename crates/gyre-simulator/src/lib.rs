@@ -292,8 +292,11 @@ async fn audit_history(handle: &WorldHandle) -> Result<(), Violation> {
                 .get_job_epochs()
                 .start
                 .max(view.get_first_exact_epoch());
-            let epoch =
-                (last_epoch.max(first_epoch)).max(handle.world().checker.get_oldest_epoch());
+            // With short epochs, `last_epoch` can leave the workers' history during the audit.
+            let announced_epoch = handle.world().checker.announced_epoch.unwrap_or(0);
+            let retained_epoch = announced_epoch.saturating_sub(gyre_dataflow::HISTORY_EPOCHS / 2);
+            let epoch = (last_epoch.max(first_epoch).max(retained_epoch))
+                .max(handle.world().checker.get_oldest_epoch());
             Ok(readers::read_account(handle, machine, epoch)
                 .await?
                 .then_some(()))
