@@ -222,10 +222,8 @@ fn deleted_object_fails_only_the_reads_that_need_it() {
     );
     // A response that has begun must not look complete.
     assert!(Reply::try_receive(api.create_request(Method::GET, "/v1/events")).is_none());
-    let rebuild_reply = wait_for("the failure of a rebuild", || {
-        api.complete_epoch();
-        Some(api.get_with_retries("/v1/epochs/30/seeds")).filter(|reply| reply.status > 202)
-    });
+    api.complete_epochs(EXPIRY_EPOCH_COUNT);
+    let rebuild_reply = api.get_after_rebuild("/v1/epochs/30/seeds");
     let message = rebuild_reply.expect_error(500, "internal");
     assert!(message.contains(hash), "{message}");
 
