@@ -69,13 +69,10 @@ pub fn run_command(command: &mut Command) {
     assert!(output.status.success(), "{command:?} failed: {output:?}");
 }
 
-/// Returns the `gyre` to test, or reports the test as skipped.
-pub fn find_binary() -> Option<PathBuf> {
-    let path = std::env::var_os("GYRE_INJECTED_BINARY");
-    if path.is_none() {
-        gyre_testing::report_skipped("GYRE_INJECTED_BINARY is not set");
-    }
-    Some(std::fs::canonicalize(path?).unwrap())
+/// Returns the `gyre` to test.
+pub fn find_binary() -> PathBuf {
+    let path = std::env::var_os("GYRE_INJECTED_BINARY").expect("GYRE_INJECTED_BINARY must be set");
+    std::fs::canonicalize(path).unwrap()
 }
 
 impl LocalCluster {

@@ -13,7 +13,7 @@ fn assert_no_violation(
     prepare: fn(&mut LocalCluster),
     scenario: impl FnOnce(&mut LocalCluster),
 ) {
-    let Some(binary) = find_binary() else { return };
+    let binary = find_binary();
     let mut cluster = LocalCluster::start(&binary, None, layout);
     prepare(&mut cluster);
     let report = cluster.check_scenario(scenario);
@@ -25,7 +25,6 @@ fn enable_pruning(cluster: &mut LocalCluster) {
 }
 
 #[test]
-#[ignore = "takes three minutes; the simulator has the same fault"]
 fn pruned_cluster_survives_a_long_outage_of_two_checkpoint_holders() {
     let layout = Layout {
         worker_count: 7,

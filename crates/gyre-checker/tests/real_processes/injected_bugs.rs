@@ -12,7 +12,7 @@ fn assert_detected(
     spare_count: usize,
     scenario: fn(&mut LocalCluster),
 ) {
-    let Some(binary) = find_binary() else { return };
+    let binary = find_binary();
     let layout = Layout {
         spare_count,
         ..Layout::default()
