@@ -110,13 +110,26 @@ impl TopicConsumer {
 
     /// Starts reading each partition at its offset. None of them may be assigned already.
     pub fn assign_partitions(self, offsets: &Offsets) -> KafkaResult<()> {
-        (self.consumer).incremental_assign(&convert_offsets(self.topic, offsets)?)
+        let list = convert_offsets(self.topic, offsets)?;
+        // A partition stays paused when it is unassigned.
+        self.consumer.resume(&list.clone())?;
+        self.consumer.incremental_assign(&list)
     }
 
-    /// Stops reading `partitions`, which must be assigned, and discards their queued events.
+    /// Stops reading `partitions` until they are assigned again, and discards their queued events.
+    /// Unassigning them instead would leave the reply that is being parsed in librdkafka's memory.
+    pub fn pause_partitions(self, partitions: &[i32]) -> KafkaResult<()> {
+        self.consumer.pause(&self.list_partitions(partitions)?)
+    }
+
+    /// Unassigns `partitions`, which must be assigned.
     pub fn unassign_partitions(self, partitions: &[i32]) -> KafkaResult<()> {
+        (self.consumer).incremental_unassign(&self.list_partitions(partitions)?)
+    }
+
+    fn list_partitions(self, partitions: &[i32]) -> KafkaResult<TopicPartitionList> {
         let offsets = partitions.iter().map(|&index| (index, Offset::Invalid));
-        (self.consumer).incremental_unassign(&build_list(self.topic, offsets)?)
+        build_list(self.topic, offsets)
     }
 
     pub fn unassign_all_partitions(self) -> KafkaResult<()> {
@@ -140,7 +153,7 @@ impl TopicConsumer {
     /// Returns the offset after the last record or transaction marker that `partition` has yielded.
     pub fn get_position(self, partition: i32) -> KafkaResult<Option<i64>> {
         // `Consumer::position` waits for another thread to list all assigned partitions.
-        let list = build_list(self.topic, [(partition, Offset::Invalid)].into_iter())?;
+        let list = self.list_partitions(&[partition])?;
         // SAFETY: both pointers outlive the call, which reports errors in the elements of `list`.
         unsafe { rd_kafka_position(self.consumer.client().native_ptr(), list.ptr()) };
         let element = list.find_partition(self.topic, partition);

@@ -156,6 +156,10 @@ impl<'a> Copier<'a> {
                     for &index in merger.into_iter().flat_map(RecordMerger::awaited_partitions) {
                         self.reader.check_stalled_partition(index).await?;
                     }
+                    // A merge that lags must not extend to the records that follow its deadline.
+                    if self.has_merge_deadline_passed() && !merger.is_some_and(RecordMerger::are_end_offsets_final) {
+                        self.refresh_end_offsets().await?;
+                    }
                     // A slow check must leave time for the consumer's events.
                     stall_timer.reset();
                 }
@@ -180,12 +184,15 @@ impl<'a> Copier<'a> {
         Ok(())
     }
 
+    fn has_merge_deadline_passed(&self) -> bool {
+        (self.merge_deadline).is_none_or(|time| time <= Timestamp::now())
+    }
+
     async fn refresh_end_offsets(&mut self) -> Result<()> {
+        let is_final = self.args.until_end || self.has_merge_deadline_passed();
         let Some(merger) = &mut self.merger else {
             return Ok(());
         };
-        let is_final = self.args.until_end
-            || (self.merge_deadline).is_none_or(|time| time <= Timestamp::now());
         let monitor = &self.destination.monitor;
         let end_offsets = (monitor.fetch_high_watermarks(self.reader.partition_indexes())).await?;
         merger.set_end_offsets(&end_offsets, is_final);

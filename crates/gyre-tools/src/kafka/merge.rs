@@ -14,6 +14,8 @@ use super::consumer::Offsets;
 
 /// Above this memory of queued records, the partitions that exceed an equal share of it pause.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// The records for which an empty queue keeps memory.
+const IDLE_QUEUE_CAPACITY: usize = 64;
 /// A key that has needed more barriers than this does not determine its partition.
 const MAX_MOVES_PER_KEY: u32 = 8;
 
@@ -133,6 +135,10 @@ impl RecordMerger {
             })
     }
 
+    pub fn are_end_offsets_final(&self) -> bool {
+        self.are_end_offsets_final
+    }
+
     pub fn awaited_partitions(&self) -> &BTreeSet<i32> {
         &self.awaited_partitions
     }
@@ -196,6 +202,7 @@ impl RecordMerger {
             return self.heads.push(Reverse((timestamp, partition)));
         }
         self.has_pausing_changed |= std::mem::take(&mut queue.is_paused);
+        queue.records.shrink_to(IDLE_QUEUE_CAPACITY);
         if queue.next_offset < queue.end_offset {
             self.awaited_partitions.insert(partition);
         }

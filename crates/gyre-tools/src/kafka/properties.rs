@@ -20,6 +20,11 @@ const DEFAULT_PROPERTIES: [(&str, &str); 4] = [
 
 const MAX_MESSAGE_BYTES_KEY: &str = "message.max.bytes";
 const MAX_FETCH_BYTES_KEY: &str = "fetch.max.bytes";
+/// Two names of one property.
+const MAX_PARTITION_BYTES_KEYS: [&str; 2] =
+    ["max.partition.fetch.bytes", "fetch.message.max.bytes"];
+/// Pausing a partition discards about one fetch of it, and a merge does that often.
+const DEFAULT_MAX_PARTITION_BYTES: &str = "131072";
 
 /// Further defaults of the consumer that copies a topic.
 const SOURCE_PROPERTIES: [(&str, &str); 3] = [
@@ -63,6 +68,9 @@ pub(super) fn build_client_config(args: &KafkaArgs) -> Result<ClientConfig> {
     let max_fetch_bytes = (config.get(MAX_FETCH_BYTES_KEY)).or(config.get(MAX_MESSAGE_BYTES_KEY));
     if let Some(max_fetch_bytes) = max_fetch_bytes.map(str::to_owned) {
         config.set(MAX_FETCH_BYTES_KEY, max_fetch_bytes);
+    }
+    if (MAX_PARTITION_BYTES_KEYS.iter()).all(|key| config.get(key).is_none()) {
+        config.set(MAX_PARTITION_BYTES_KEYS[0], DEFAULT_MAX_PARTITION_BYTES);
     }
     Ok(config)
 }

@@ -52,15 +52,18 @@ impl PartitionScheduler {
     pub fn advance_time(
         &mut self,
         now: Instant,
-        mut lagging_partitions: impl Iterator<Item = i32>,
+        lagging_partitions: impl Iterator<Item = i32>,
     ) -> bool {
         let is_saturated = self.idle_duration < MAX_IDLE_DURATION;
         if is_saturated && now < self.slice_started_at + SLICE_DURATION {
             return false;
         }
         let last = std::mem::replace(self, Self::new(now));
-        if is_saturated && lagging_partitions.any(|index| !last.served_partitions.contains(&index))
-        {
+        let (served, starved): (Vec<_>, Vec<_>) =
+            lagging_partitions.partition(|index| last.served_partitions.contains(index));
+        // The last broker of a rotation may be too slow to saturate the reader.
+        let continues_rotation = !last.suspended_partitions.is_empty() && !served.is_empty();
+        if !starved.is_empty() && (is_saturated || continues_rotation) {
             self.suspended_partitions = &last.suspended_partitions | &last.served_partitions;
         }
         self.suspended_partitions != last.suspended_partitions
@@ -72,13 +75,15 @@ mod tests {
     use super::*;
 
     /// Returns the partition of each slice, if the first of three that is fetched fills every fetch.
-    fn simulate_slices(idle_duration: Duration) -> Vec<i32> {
+    fn simulate_slices(saturated_slice_count: u32) -> Vec<i32> {
         let start = Instant::now();
         let mut scheduler = PartitionScheduler::new(start);
         let simulate_slice = |slice_count| {
             let fetched = Vec::from_iter((0..3).filter(|&index| !scheduler.is_suspended(index)));
             scheduler.mark_served(fetched[0]);
-            scheduler.add_idle_time(idle_duration);
+            if slice_count > saturated_slice_count {
+                scheduler.add_idle_time(MAX_IDLE_DURATION);
+            }
             scheduler.advance_time(
                 start + SLICE_DURATION * slice_count,
                 fetched.iter().copied(),
@@ -90,12 +95,13 @@ mod tests {
 
     #[test]
     fn saturated_reader_rotates_through_the_lagging_partitions() {
-        assert_eq!(simulate_slices(Duration::ZERO), [0, 1, 2, 0, 1, 2]);
+        assert_eq!(simulate_slices(6), [0, 1, 2, 0, 1, 2]);
+        assert_eq!(simulate_slices(1), [0, 1, 2, 0, 0, 0]);
     }
 
     /// An open transaction or a hung broker makes a partition lag although nothing starves it.
     #[test]
     fn idle_reader_suspends_no_partition() {
-        assert_eq!(simulate_slices(MAX_IDLE_DURATION), [0; 6]);
+        assert_eq!(simulate_slices(0), [0; 6]);
     }
 }

@@ -30,14 +30,16 @@ pub(super) enum ReaderEvent {
 #[derive(Clone, Copy, Default, PartialEq)]
 enum FetchState {
     #[default]
-    Unassigned,
+    Stopped,
     AwaitingLookup,
-    Assigned,
+    Fetching,
 }
 
 #[derive(Default)]
 struct Partition {
     state: FetchState,
+    /// Whether the consumer's assignment has the partition, paused or not.
+    is_assigned: bool,
     /// Whether a broker may have rejected `next_offset` since the last lookup.
     may_be_out_of_range: bool,
     /// The offset after the last queued record.
@@ -100,7 +102,7 @@ impl<'a> TopicReader<'a> {
     pub fn list_lagging_partitions(&self) -> impl Iterator<Item = i32> {
         self.partition_indexes().filter(|index| {
             let partition = &self.partitions[index];
-            partition.state == FetchState::Assigned
+            partition.state == FetchState::Fetching
                 && self.consumer.get_high_watermark(*index) > Some(partition.next_offset)
         })
     }
@@ -214,7 +216,7 @@ impl<'a> TopicReader<'a> {
             ConsumerEvent::OffsetOutOfRange => {
                 // The event does not name its partition.
                 for partition in self.partitions.values_mut() {
-                    partition.may_be_out_of_range |= partition.state == FetchState::Assigned;
+                    partition.may_be_out_of_range |= partition.state == FetchState::Fetching;
                 }
                 self.reassign_partitions(|_| true, REASSIGN_DELAY)?;
             }
@@ -291,8 +293,8 @@ impl<'a> TopicReader<'a> {
         Ok(())
     }
 
-    /// Unassigns the partitions for which `is_selected` is true. After `delay`, it assigns every
-    /// unassigned partition that is not paused.
+    /// Stops the partitions for which `is_selected` is true. After `delay`, it reassigns every
+    /// stopped partition that is not paused.
     fn reassign_partitions(
         &mut self,
         is_selected: impl Fn(i32) -> bool,
@@ -300,20 +302,20 @@ impl<'a> TopicReader<'a> {
     ) -> Result<()> {
         let mut indexes = Vec::new();
         for (&index, partition) in &mut self.partitions {
-            if partition.state == FetchState::Assigned && is_selected(index) {
-                partition.state = FetchState::Unassigned;
+            if partition.state == FetchState::Fetching && is_selected(index) {
+                partition.state = FetchState::Stopped;
                 partition.stall_count = None;
                 indexes.push(index);
             }
         }
-        self.consumer.unassign_partitions(&indexes)?;
+        self.consumer.pause_partitions(&indexes)?;
         self.start_lookups(delay)
     }
 
     fn start_lookups(&mut self, delay: Duration) -> Result<()> {
         let mut request = LookupRequest::new();
         for (&index, partition) in &mut self.partitions {
-            if partition.state == FetchState::Unassigned && !partition.is_paused {
+            if partition.state == FetchState::Stopped && !partition.is_paused {
                 partition.state = FetchState::AwaitingLookup;
                 request.insert(index, partition.last_record.and_then(Fingerprint::get_time));
             }
@@ -324,7 +326,7 @@ impl<'a> TopicReader<'a> {
     /// Checks that Kafka still has the next offset of each partition of `reply`, and fetches from
     /// its last record.
     fn assign_partitions(&mut self, reply: &LookupReply) -> Result<()> {
-        let mut fetch_offsets = Offsets::new();
+        let (mut fetch_offsets, mut assigned_indexes) = (Offsets::new(), Vec::new());
         for &index in &reply.partitions {
             if std::mem::take(&mut self.get_partition(index)?.may_be_out_of_range) {
                 self.check_partition_length(index, &reply.end_offsets)?;
@@ -346,12 +348,16 @@ impl<'a> TopicReader<'a> {
                 let batch_offset = reply.batch_offsets.get(&index).unwrap_or(&record.offset);
                 (*batch_offset).clamp(record.offset - MAX_REREAD_RECORDS, record.offset)
             });
-            partition.state = FetchState::Unassigned;
+            partition.state = FetchState::Stopped;
             if !partition.is_paused {
-                partition.state = FetchState::Assigned;
+                partition.state = FetchState::Fetching;
+                if std::mem::replace(&mut partition.is_assigned, true) {
+                    assigned_indexes.push(index);
+                }
                 fetch_offsets.insert(index, offset.max(first_offset));
             }
         }
+        self.consumer.unassign_partitions(&assigned_indexes)?;
         Ok(self.consumer.assign_partitions(&fetch_offsets)?)
     }
 }
