@@ -131,9 +131,16 @@ impl CommunityIndex {
     ) -> Chunk<(AccountId, Transition), usize> {
         let state = self.state.borrow();
         let graph = state.graph.borrow();
-        let names: BTreeSet<_> = transitions.iter().map(|it| it.current).collect();
-        let list_groups = |name| state.list_community_groups(name, epoch);
-        let groups: Vec<_> = names.into_iter().flat_map(list_groups).collect();
+        // Either side of a transition has all its accounts, but the default group has no index.
+        let select_side = |it: &Transition| match state.get_group_name(DEFAULT_GROUP, epoch)
+            == Some(it.current)
+        {
+            true => (it.previous, epoch - 1),
+            false => (it.current, epoch),
+        };
+        let sides: BTreeSet<_> = transitions.iter().map(select_side).collect();
+        let list_groups = |(name, epoch)| state.list_community_groups(name, epoch);
+        let groups: Vec<_> = sides.into_iter().flat_map(list_groups).collect();
         let select_index = |index| {
             let account = graph.account_id(index);
             (graph.has_edges(index, epoch - 1) && graph.has_edges(index, epoch))
