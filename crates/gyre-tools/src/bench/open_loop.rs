@@ -14,6 +14,7 @@ use super::Target;
 use super::readers::Readers;
 use super::recorder::{Recorder, Slice};
 use super::sender::{MAX_BATCH_EVENTS, StreamSender};
+use crate::changes::SelectionArgs;
 use crate::connection::Cluster;
 use crate::output::print_diagnostic;
 use crate::parallel::split_range;
@@ -47,6 +48,11 @@ pub(super) struct OpenLoopArgs {
     /// Clients over all shards that read member pages, exports and old epochs without a pause
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     bulk_readers: u64,
+    /// Subscribers to the change feed over all shards. The next two options select their rows
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    change_subscribers: u64,
+    #[command(flatten)]
+    change_selection: SelectionArgs,
     /// Time without a reply after which a producer or subscriber leaves even a healthy node
     #[arg(long, value_name = "DURATION", default_value = "2s", value_parser = parse_duration)]
     pub failover_timeout: Duration,
@@ -73,6 +79,11 @@ impl OpenLoopArgs {
             !self.batch_interval.is_zero(),
             "--batch-interval must be positive"
         );
+        let change_selection = self.change_selection.to_selection();
+        ensure!(
+            self.change_subscribers > 0 || change_selection == Default::default(),
+            "--results and --min-rank-change need --change-subscribers"
+        );
         let delay = self
             .start_at
             .and_then(|time| time.duration_since(jiff::Timestamp::now()).try_into().ok());
@@ -85,6 +96,7 @@ impl OpenLoopArgs {
                 .unwrap_or((100 * edge_count / FULL_EDGE_COUNT).max(3)),
         );
         readers.add_bulk_readers(self.bulk_readers);
+        readers.add_change_subscribers(self.change_subscribers, &change_selection);
         readers.add_queries(
             self.queries
                 .unwrap_or((1000 * edge_count / FULL_EDGE_COUNT).max(20)),

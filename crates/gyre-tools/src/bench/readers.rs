@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use gyre_client::{Client, EpochSelector, SubscriptionEvent, SubscriptionOptions};
+use gyre_model::api::ChangeSelection;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep_until};
 
@@ -114,6 +115,32 @@ impl<'a> Readers<'a> {
                 }
             }
         });
+    }
+
+    /// Adds this shard's part of `subscriber_count` subscribers to the `selection` of the change
+    /// feed, spread evenly over the nodes.
+    pub fn add_change_subscribers(&mut self, subscriber_count: u64, selection: &ChangeSelection) {
+        let client = &self.target.cluster.client;
+        for index in self.target.shard.select_items(subscriber_count) {
+            let node_index = index * client.urls().len() as u64 / subscriber_count;
+            let options = SubscriptionOptions {
+                changes: Some(selection.clone()),
+                ..SubscriptionOptions::default()
+            };
+            let mut subscription = (client.with_first_node(node_index as usize)).subscribe(options);
+            let recorder = self.recorder.clone();
+            self.tasks.spawn(async move {
+                loop {
+                    let event = (subscription.read_next().await)
+                        .context("a subscription to the change feed failed")?;
+                    if let SubscriptionEvent::Complete(event) = event {
+                        let row_count = event.changes.map_or(0, |rows| rows.len() as u64);
+                        let now = recorder.elapsed();
+                        (recorder.lock()).record_changes(event.summary.epoch, row_count, now);
+                    }
+                }
+            });
+        }
     }
 
     /// Adds this shard's part of an open-loop load of account lookups, spread over all nodes.

@@ -207,6 +207,23 @@ impl Measurements {
         }
     }
 
+    /// Records that a subscriber to the change feed received the `row_count` changes of `epoch`.
+    pub fn record_changes(&mut self, epoch: Epoch, row_count: u64, now: Duration) {
+        let counts = self.get_counts(now);
+        counts.change_epochs += 1;
+        counts.change_rows += row_count;
+        if now >= self.warmup {
+            let delay = now.saturating_sub(self.find_completion_time(epoch).unwrap_or(now));
+            self.histograms.change_delay.record(delay, 1);
+        }
+    }
+
+    /// Returns the time of the first announcement of `epoch`.
+    fn find_completion_time(&self, epoch: Epoch) -> Option<Duration> {
+        let observers = self.observers.iter();
+        (observers.filter_map(|it| it.completion_times.get(&epoch).copied())).min()
+    }
+
     pub fn record_checkpoint(&mut self, epoch: Option<Epoch>, now: Duration) {
         self.get_second(now).checkpoint_epoch = epoch;
     }
@@ -248,17 +265,8 @@ impl Measurements {
 
     /// Records the time from the first announcement of the epoch before `epoch` until `now`.
     fn record_gap(&mut self, epoch: Epoch, now: Duration) {
-        let find_time = |observer: &Observer| {
-            observer
-                .completion_times
-                .get(&epoch.checked_sub(1)?)
-                .copied()
-        };
-        let previous_time = self
-            .observers
-            .iter()
-            .filter_map(find_time)
-            .min()
+        let previous_time = (epoch.checked_sub(1))
+            .and_then(|previous_epoch| self.find_completion_time(previous_epoch))
             .unwrap_or_default();
         let gap_ms = now.saturating_sub(previous_time).as_micros() as f64 / 1000.0;
         let second = self.get_second(now);
@@ -361,6 +369,19 @@ mod tests {
         let histograms = &measurements.seconds[0].histograms;
         assert_eq!(histograms.freshness.compute_quantiles().max, 1024.0);
         assert_eq!(histograms.acknowledgement.count_samples(), 10);
+    }
+
+    #[test]
+    fn change_delay_runs_from_the_first_announcement() {
+        let mut measurements = Measurements::default();
+        complete(&mut measurements, 1, 1, 100);
+        complete(&mut measurements, 0, 1, 110);
+        measurements.record_changes(1, 5, at(164));
+        measurements.record_changes(2, 7, at(200));
+        let quantiles = measurements.histograms.change_delay.compute_quantiles();
+        assert_eq!(quantiles.max, 64.0);
+        let counts = measurements.get_counts(at(0));
+        assert_eq!((counts.change_epochs, counts.change_rows), (2, 12));
     }
 
     #[test]

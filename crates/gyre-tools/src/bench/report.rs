@@ -53,6 +53,8 @@ pub(super) struct Totals {
     freshness_ms: Quantiles,
     acknowledgement_ms: Quantiles,
     query_ms: Quantiles,
+    #[serde(default)]
+    change_delay_ms: Quantiles,
     /// The number of times that the committed checkpoint advanced after the warmup.
     checkpoint_count: usize,
     /// These include the warmup.
@@ -64,6 +66,9 @@ pub(super) struct Histograms {
     pub freshness: Histogram,
     pub acknowledgement: Histogram,
     pub query: Histogram,
+    /// From an epoch's first announcement until a subscriber has its changes. Only the whole run has it.
+    #[serde(default)]
+    pub change_delay: Histogram,
 }
 
 /// Events and queries count at their scheduled time, the rest at their arrival.
@@ -83,6 +88,9 @@ pub(super) struct Counts {
     pub bulk_pages: u64,
     pub finished_exports: u64,
     pub exported_bytes: u64,
+    /// The epochs and rows of the change feed, summed over its subscribers.
+    pub change_epochs: u64,
+    pub change_rows: u64,
 }
 
 /// One second of the run.
@@ -106,6 +114,7 @@ impl Histograms {
         self.freshness.merge(&other.freshness);
         self.acknowledgement.merge(&other.acknowledgement);
         self.query.merge(&other.query);
+        self.change_delay.merge(&other.change_delay);
     }
 }
 
@@ -121,6 +130,8 @@ impl Counts {
         self.bulk_pages += other.bulk_pages;
         self.finished_exports += other.finished_exports;
         self.exported_bytes += other.exported_bytes;
+        self.change_epochs += other.change_epochs;
+        self.change_rows += other.change_rows;
     }
 }
 
@@ -159,6 +170,7 @@ impl Report {
             freshness_ms: self.histograms.freshness.compute_quantiles(),
             acknowledgement_ms: self.histograms.acknowledgement.compute_quantiles(),
             query_ms: self.histograms.query.compute_quantiles(),
+            change_delay_ms: self.histograms.change_delay.compute_quantiles(),
             checkpoint_count: checkpoints.len().saturating_sub(1),
             counts,
         };
@@ -264,6 +276,7 @@ impl fmt::Display for Report {
             ("freshness", self.totals.freshness_ms),
             ("acknowledgement", self.totals.acknowledgement_ms),
             ("point query", self.totals.query_ms),
+            ("change delay", self.totals.change_delay_ms),
         ]
         .into_iter()
         .filter(|(_, quantiles)| quantiles.max > 0.0)
@@ -321,6 +334,13 @@ impl fmt::Display for Report {
                 formatter,
                 "bulk readers: {pages} pages, {exports} exports finished, {megabytes} MB exported, {failed} reads failed\n{}",
                 self.bulk_failures
+            )?;
+        }
+        if counts.change_epochs > 0 {
+            let [epochs, rows] = [counts.change_epochs, counts.change_rows].map(HumanCount);
+            writeln!(
+                formatter,
+                "change subscribers: {epochs} epochs, {rows} rows"
             )?;
         }
         if let Some(balance) = &self.balance {

@@ -216,6 +216,15 @@ fn bulk_readers_finish_pages_and_exports_during_a_bench() {
 }
 
 #[test]
+fn bench_counts_the_rows_of_its_change_subscribers() {
+    let cluster = start_loaded_cluster("");
+    let options = "--change-subscribers 2 --min-rank-change 1 --report report.json";
+    cluster.run_client(0, &format!("bench {LOAD} --duration 4s {options}"));
+    let report = read_json::<Value>(&cluster.path().join("report.json"));
+    assert!(report["counts"]["change_rows"].as_u64() > Some(0));
+}
+
+#[test]
 fn closed_loop_bench_fills_each_epoch_and_verify_detects_a_wrong_digest() {
     let cluster = start_loaded_cluster(MANUAL_SEAL_JOB);
     cluster.run_client(
