@@ -245,7 +245,8 @@ fn restart_inside_a_record_batch_of_tansu_loses_nothing() {
     let cluster = Cluster::start("");
     // One record batch is longer than the bridge's batch, and its last record stops the first run.
     let limits = ["batch.size", "message.max.bytes"].map(|key| (key, "3000000"));
-    topic.reconnect_producer(&[limits[0], limits[1], ("linger.ms", "60000")]);
+    // A flush does not always interrupt `linger.ms`.
+    topic.reconnect_producer(&[limits[0], limits[1], ("linger.ms", "3000")]);
     let format_value = |offset| " ".repeat(1500) + &format_event(0, offset);
     topic.produce(0, (0..999).map(format_value).chain(["invalid".into()]));
     topic.produce_events(0, 999..1005);
