@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use gyre_service::Instant;
+use gyre_service::{Instant, NodeId};
 
 /// The length of a background read. It fits in one large packet, and occupies a link of 87 MB/s
 /// for 0.6 ms.
@@ -37,6 +37,9 @@ const RATE_DOUBLING_PERIOD: Duration = Duration::from_secs(8);
 const REPAIR_READ_INTERVAL: Duration = Duration::from_micros(800);
 const REPAIR_RATE_DOUBLING_PERIOD: Duration = Duration::from_secs(25);
 
+/// The greatest result of [`select_save_delay`]. Senders retain their batches for that much longer.
+const MAX_SAVE_DELAY: Duration = Duration::from_secs(2);
+
 /// The pause after a slice of a merge on a node that holds one worker's checkpoints, as a multiple
 /// of the slice's duration.
 const MERGE_PAUSE_RATIO: u32 = 32;
@@ -60,6 +63,17 @@ pub enum TransferMode {
     Repair,
     /// Epochs are waiting for it, so it runs at full speed.
     Urgent,
+}
+
+/// Returns the time after which `node` starts to save a delta of a worker with two copies.
+///
+/// All workers finish a checkpoint in the same epoch. If they also encoded it at the same time, both
+/// copies of a worker would be slow together. The golden ratio spreads any range of ids evenly.
+pub fn select_save_delay(node: NodeId, checkpoint_interval: Duration) -> Duration {
+    let fraction = (f64::from(node.0) * 0.618_034).fract();
+    (checkpoint_interval * 2 / 3)
+        .min(MAX_SAVE_DELAY)
+        .mul_f64(fraction)
 }
 
 /// Schedules the reads of one transfer.
@@ -145,6 +159,19 @@ mod tests {
     use std::collections::VecDeque;
 
     use super::*;
+
+    #[test]
+    fn save_delays_cover_two_thirds_of_the_interval_evenly() {
+        let mut node_counts = [0; 10];
+        for id in 0..200 {
+            let delay = select_save_delay(NodeId(id), Duration::from_secs(3));
+            node_counts[delay.as_millis() as usize / 200] += 1;
+        }
+        assert!(
+            node_counts.iter().all(|count| (18..=22).contains(count)),
+            "{node_counts:?}"
+        );
+    }
 
     /// Returns the duration and the greatest window of a transfer whose reads take `round_trip`.
     fn simulate_transfer(

@@ -16,6 +16,7 @@ use super::directory::RunDirectory;
 use super::file_closer::FileCloser;
 use super::metrics::StoreMetrics;
 use super::pacing::TransferMode;
+use super::pacing::select_save_delay;
 use super::replication::Replicator;
 use super::run::RunError;
 use super::scrub::Scrubber;
@@ -44,6 +45,10 @@ pub struct WorkerStore {
     file_closer: FileCloser,
     /// Nothing is written before this time, because the disk was full.
     write_time: Instant,
+    /// The time from which the oldest unsaved delta is written.
+    save_time: Instant,
+    save_delay: Duration,
+
     /// A compaction must leave this much space, so that it never causes input to be refused.
     min_free_disk_bytes: u64,
     metrics: StoreMetrics,
@@ -80,6 +85,8 @@ impl WorkerStore {
             scrubber: Scrubber::new(context.settings.checkpoint_scrub_interval),
             file_closer: FileCloser::default(),
             write_time: Instant::ZERO,
+            save_time: Instant::ZERO,
+            save_delay: select_save_delay(context.node_id, context.settings.checkpoint_interval),
             min_free_disk_bytes: context.settings.min_free_disk_bytes,
             metrics,
         })
@@ -137,7 +144,7 @@ impl WorkerStore {
         outbox: &mut Outbox,
     ) -> io::Result<()> {
         match body {
-            StoreBody::Local(request) => self.handle_request(request),
+            StoreBody::Local(request) => self.handle_request(now, request),
             StoreBody::Peer(StorePeerMessage::Verify { run }) => {
                 self.scrubber.prioritize_run(now, run);
                 Ok(())
@@ -153,7 +160,7 @@ impl WorkerStore {
         }
     }
 
-    fn handle_request(&mut self, request: LocalRequest) -> io::Result<()> {
+    fn handle_request(&mut self, now: Instant, request: LocalRequest) -> io::Result<()> {
         let current_id = self
             .session
             .as_ref()
@@ -164,10 +171,12 @@ impl WorkerStore {
                 (self.session, self.pending_session) = (None, Some(session));
             }
             LocalRequest::Save { session, delta } if current_id == Some(session) => {
-                self.session
-                    .as_mut()
-                    .expect("Save follows Opened")
-                    .push_delta(delta);
+                let session = self.session.as_mut().expect("Save follows Opened");
+                self.save_time = match self.has_twin && !session.has_unsaved_deltas() {
+                    true => now + self.save_delay,
+                    false => now,
+                };
+                session.push_delta(delta);
             }
             LocalRequest::Restored { session } if current_id == Some(session) => {
                 self.session
@@ -206,7 +215,7 @@ impl WorkerStore {
             .as_ref()
             .is_some_and(Session::has_unsaved_deltas);
         let write_deadline = if is_saving {
-            Some(now)
+            Some(now.max(self.save_time))
         } else {
             self.replicator.get_download_deadline(now)
         };
@@ -273,6 +282,7 @@ impl WorkerStore {
         outbox: &mut Outbox,
     ) -> Result<(), RunError> {
         if let Some(session) = &mut self.session
+            && now >= self.save_time
             && let Some(run) = session.save_slice(&self.directory)?
         {
             self.is_following &= Some(run.id.checkpoint.epoch) <= view.checkpoint_epoch();

@@ -1,5 +1,7 @@
 //! The layouts that suit a graph of a given size. See `journal/worker-groups.md`.
 
+use std::cmp::Reverse;
+
 use gyre_dataflow::{Grid, LayoutRequest, WorkerLayout};
 
 use crate::{communities, rank};
@@ -35,7 +37,7 @@ pub fn list_layouts(request: &LayoutRequest) -> Vec<WorkerLayout> {
     };
     let base_grid = ((min_count..=min_count + min_count / 6).step_by(width))
         .map(create_grid)
-        .min_by_key(|grid| grid.compute_cost(HOP_COST))
+        .min_by_key(|grid| (grid.compute_cost(HOP_COST), Reverse(grid.worker_count())))
         .expect("the range contains min_count");
     let base = WorkerLayout::from(base_grid);
     if width == request.workers_per_node && width > 1 {

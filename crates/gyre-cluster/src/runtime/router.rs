@@ -95,6 +95,8 @@ pub struct Dispatcher {
     router: Arc<ServiceRouter>,
     wakeups: Wakeups,
     writer: PacketWriter,
+    /// The writes of [`Self::flush_worker`] since [`Self::take_write_count`].
+    write_count: usize,
 }
 
 impl Dispatcher {
@@ -103,6 +105,7 @@ impl Dispatcher {
             router,
             wakeups: Wakeups::default(),
             writer: PacketWriter::default(),
+            write_count: 0,
         }
     }
 
@@ -179,8 +182,14 @@ impl Dispatcher {
         }
         for peer in router.deferred_writes.take_peers() {
             router.transport.write_queue(peer);
+            self.write_count += 1;
         }
         None
+    }
+
+    /// Returns and resets the number of socket writes that [`Self::flush_worker`] has made.
+    pub fn take_write_count(&mut self) -> usize {
+        std::mem::take(&mut self.write_count)
     }
 
     /// Passes `message`, which took `remote_bytes` on the network, to the local service `to`.

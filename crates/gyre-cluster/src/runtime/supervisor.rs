@@ -18,6 +18,13 @@ use super::router::{Dispatcher, ServiceRouter};
 use super::watchdog::Watchdog;
 use crate::create_service;
 
+/// The time for which a real-time worker leaves the only core to the network stack, per socket write,
+/// before it continues with work that no receiver waits for. See `journal/worker-groups.md`.
+const PACKET_SEND_TIME: Duration = Duration::from_micros(200);
+
+/// Fewer writes than this are usually replies and subscriptions, not the batches of a hop.
+const MIN_HOP_WRITE_COUNT: usize = 5;
+
 /// Starts and stops services, and keeps the latest notices for those that start later.
 pub struct Supervisor {
     pub router: Arc<ServiceRouter>,
@@ -154,15 +161,21 @@ impl Supervisor {
                             && is_worker_eligible(view, *node_id, worker.index, core_count)
                     })
                 };
-                let run = || self.run_service(id, mailbox);
+                let run = || self.run_service(id, mailbox, core_count == 1);
                 return run_with_realtime_priority(is_eligible, run)?;
             }
             _ => {}
         }
-        self.run_service(id, mailbox)
+        self.run_service(id, mailbox, false)
     }
 
-    fn run_service(self: &Arc<Self>, id: ServiceId, mailbox: &Mailbox) -> Result<(), Fatal> {
+    /// `blocks_network_stack` says that no packet leaves the machine while this thread computes.
+    fn run_service(
+        self: &Arc<Self>,
+        id: ServiceId,
+        mailbox: &Mailbox,
+        blocks_network_stack: bool,
+    ) -> Result<(), Fatal> {
         let context = ServiceContext {
             random_seed: rand::random(),
             ..self.context.clone()
@@ -193,6 +206,10 @@ impl Supervisor {
                 let has_work = deadline.is_some_and(|deadline| deadline <= now);
                 let write_deadline = dispatcher.flush_worker(id, has_work, now);
                 deadline = deadline.into_iter().chain(write_deadline).min();
+                let write_count = dispatcher.take_write_count();
+                if blocks_network_stack && has_work && write_count >= MIN_HOP_WRITE_COUNT {
+                    std::thread::sleep(PACKET_SEND_TIME * write_count as u32);
+                }
             } else {
                 dispatcher.flush();
             }
