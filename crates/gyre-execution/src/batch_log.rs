@@ -1,6 +1,6 @@
 //! The batches that a worker instance has produced since the committed checkpoint.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use bytes::Bytes;
@@ -145,7 +145,7 @@ impl BatchLog {
         while self.resident_byte_count > self.max_resident_bytes {
             let payloads = self.resident.iter().map(|&(receiver, position, _)| {
                 match &self.batches.get(receiver, position).payload {
-                    Payload::Resident(payload) => (position, payload),
+                    Payload::Resident(payload) => payload,
                     Payload::Spilled(_) => {
                         unreachable!("a batch at {position:?} was spilled twice")
                     }
@@ -166,21 +166,40 @@ impl BatchLog {
         Ok(true)
     }
 
-    /// Removes the batches before `end`.
-    pub fn remove_before(&mut self, end: RoundPosition) -> io::Result<()> {
-        for epochs in self.batches.0.values_mut() {
-            epochs.drain(..end.epoch).for_each(drop);
-            if let Some(rounds) = epochs.get_mut(&end.epoch) {
-                rounds.drain(..end.round).for_each(drop);
+    /// Removes each receiver's batches before `get_end(receiver)`, and returns the last removed
+    /// position of each receiver that had any.
+    pub fn remove_before(
+        &mut self,
+        get_end: impl Fn(usize) -> RoundPosition,
+    ) -> io::Result<BTreeMap<usize, RoundPosition>> {
+        let mut last_positions = BTreeMap::new();
+        for receiver in Vec::from_iter(self.batches.0.keys().copied()) {
+            let (end, mut last_position) = (get_end(receiver), None);
+            let mut release_batch = |epoch, (round, batch): (u32, RetainedBatch)| {
+                last_position = Some(RoundPosition { epoch, round });
+                match batch.payload {
+                    Payload::Resident(_) => self.resident_byte_count -= batch.length,
+                    Payload::Spilled(location) => self.spill_files.release_payload(location),
+                }
+            };
+            let epochs = self
+                .batches
+                .0
+                .get_or_insert_with(receiver, SortedMap::default);
+            for (epoch, mut rounds) in epochs.drain(..end.epoch) {
+                rounds.drain(..).for_each(|it| release_batch(epoch, it));
             }
+            if let Some(rounds) = epochs.get_mut(&end.epoch) {
+                (rounds.drain(..end.round)).for_each(|it| release_batch(end.epoch, it));
+            }
+            last_positions.extend(last_position.map(|position| (receiver, position)));
         }
-        self.resident.retain(|(_, position, _)| *position >= end);
-        self.resident_byte_count = self
-            .resident
-            .iter()
-            .map(|&(.., length)| length as u64)
-            .sum();
-        self.spill_files.remove_before(end)
+        if !last_positions.is_empty() {
+            (self.resident)
+                .retain(|(receiver, position, _)| Some(position) > last_positions.get(receiver));
+            self.spill_files.remove_released_segments()?;
+        }
+        Ok(last_positions)
     }
 }
 
@@ -230,11 +249,11 @@ mod tests {
         assert_retains(&log, 0..200);
 
         let spilled_byte_count = log.count_spilled_bytes();
-        log.remove_before(RoundPosition::start_of(150)).unwrap();
+        log.remove_before(|_| RoundPosition::start_of(150)).unwrap();
         assert_retains(&log, 150..200);
         assert!(log.count_spilled_bytes() < spilled_byte_count);
 
-        log.remove_before(RoundPosition::start_of(200)).unwrap();
+        log.remove_before(|_| RoundPosition::start_of(200)).unwrap();
         assert_eq!(
             (log.resident_byte_count(), log.count_spilled_bytes()),
             (0, 0)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::{Range, RangeBounds};
+use std::ops::{Range, RangeBounds, RangeInclusive};
 
 use bytes::Bytes;
 use gyre_dataflow::{Epoch, SortedMap};
@@ -22,6 +22,11 @@ const MESSAGE_LENGTH: usize = 256 << 10;
 /// An instance of a worker: the worker's index and the instance's node.
 pub type InstanceId = (usize, NodeId);
 
+/// Returns the ids of all possible instances of `worker`.
+fn list_instances(worker: usize) -> RangeInclusive<InstanceId> {
+    (worker, NodeId(0))..=(worker, NodeId(u32::MAX))
+}
+
 struct Subscription {
     session: u64,
     /// The subscriber needs no batch before this position.
@@ -38,6 +43,12 @@ struct Subscription {
 impl Subscription {
     fn get_first_unsent(&self) -> Option<RoundPosition> {
         self.unsent.keys().next().copied()
+    }
+
+    fn get_first_unacknowledged(&self) -> RoundPosition {
+        (self.outstanding.keys().take(1).copied())
+            .chain(self.get_first_unsent())
+            .fold(RoundPosition::start_of(Epoch::MAX), RoundPosition::min)
     }
 
     fn acknowledge_range(&mut self, range: impl RangeBounds<RoundPosition>) {
@@ -117,8 +128,7 @@ impl BatchPublisher {
     /// Retains a batch and queues it for the subscribed instances of `receiver`.
     pub fn publish(&mut self, receiver: usize, position: RoundPosition, hop: u8, payload: Bytes) {
         self.retention.log.insert(receiver, position, hop, payload);
-        let instances = (receiver, NodeId(0))..=(receiver, NodeId(u32::MAX));
-        for (_, subscription) in self.subscriptions.range_mut(instances) {
+        for (_, subscription) in self.subscriptions.range_mut(list_instances(receiver)) {
             if position >= subscription.position {
                 subscription.unsent.insert(position, ());
             }
@@ -146,9 +156,9 @@ impl BatchPublisher {
             subscription.has_requested_credit = false;
             // A batch may have been discarded while it was skipped.
             return (subscription.get_first_unsent())
-                .is_none_or(|it| !self.retention.has_discarded(it));
+                .is_none_or(|it| !self.retention.has_discarded(subscriber.0, it));
         }
-        if self.retention.has_discarded(position) {
+        if self.retention.has_discarded(subscriber.0, position) {
             return false;
         }
         let mut unsent = SortedMap::default();
@@ -193,15 +203,33 @@ impl BatchPublisher {
     }
 
     /// Bounds the memory and disk space of the retained batches. See [`Retention::reclaim_space`].
+    ///
+    /// `position` is that of the instance's oldest epoch. Unsent batches are kept, and so are those that
+    /// a receiver may request again after reconnecting.
     pub fn reclaim_space(
         &mut self,
         position: RoundPosition,
         is_disk_needed: bool,
     ) -> io::Result<()> {
-        let subscriptions = self.subscriptions.values();
-        let unsent = subscriptions.filter_map(Subscription::get_first_unsent);
-        self.retention
-            .reclaim_space(position, unsent, is_disk_needed)
+        let previous_round = RoundPosition {
+            round: position.round.saturating_sub(1),
+            ..position
+        };
+        let get_first_needed = |receiver| {
+            let subscriptions = self.subscriptions.range(list_instances(receiver));
+            let subscriptions = subscriptions.map(|(_, subscription)| subscription);
+            if self.own_group.contains(&receiver) {
+                (subscriptions.filter_map(Subscription::get_first_unsent))
+                    .fold(previous_round, RoundPosition::min)
+            } else {
+                // The sender's own progress says nothing about a receiver behind a link.
+                (subscriptions
+                    .map(Subscription::get_first_unacknowledged)
+                    .min())
+                .unwrap_or(RoundPosition::start_of(0))
+            }
+        };
+        (self.retention).reclaim_space(position.epoch, get_first_needed, is_disk_needed)
     }
 
     /// Sends queued batches, oldest first, and returns the payload bytes that left the node.
@@ -448,6 +476,31 @@ mod tests {
             .reclaim_space(RoundPosition::start_of(1), true)
             .unwrap();
         assert!(!publisher.subscribe(SUBSCRIBER, 0, RoundPosition::start_of(0), false));
+    }
+
+    #[test]
+    fn link_batches_are_discarded_only_once_their_receiver_has_them() {
+        let mut publisher = create_publisher();
+        publisher.retention = Retention::new(publisher.retention.log, 0);
+        let [subscribed, unsubscribed] = [(2, NodeId(2)), (3, NodeId(3))];
+        let get_position = |round| RoundPosition { epoch: 0, round };
+        publisher.subscribe(subscribed, 0, get_position(0), false);
+        // The group's rounds are far ahead of the links' batch numbers.
+        for round in 0..4 {
+            publisher.reclaim_space(get_position(100), true).unwrap();
+            for receiver in [subscribed.0, unsubscribed.0] {
+                publisher.publish(receiver, get_position(round), 0, vec![0; 8].into());
+            }
+            assert!(publisher.subscribe(subscribed, 0, get_position(round), false));
+            assert_eq!(
+                send_batches(&mut publisher, FlushPolicy::Always).0,
+                [(0, round)]
+            );
+        }
+        publisher.reclaim_space(get_position(100), true).unwrap();
+        assert!(publisher.subscribe(unsubscribed, 0, get_position(0), false));
+        assert!(publisher.subscribe(subscribed, 1, get_position(3), false));
+        assert!(!publisher.subscribe(subscribed, 2, get_position(2), false));
     }
 
     #[test]

@@ -6,6 +6,7 @@
 //! subscriber asks for one after all, it regenerates them by restarting from the checkpoint. Its
 //! own subscriptions spread that restart to the other instances that have discarded batches.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use gyre_dataflow::Epoch;
@@ -14,10 +15,11 @@ use gyre_service::execution::RoundPosition;
 use super::batch_log::BatchLog;
 
 /// The part of the batches after the committed checkpoint that is not retained.
-#[derive(Clone, Copy)]
+#[derive(Default)]
 struct Discard {
-    /// The batches before this position are gone.
-    end: RoundPosition,
+    /// The last batch that is gone, by receiver. Each link numbers its own batches, so the positions of
+    /// different receivers are not comparable.
+    last_positions: BTreeMap<usize, RoundPosition>,
     /// The rest of this epoch is discarded too, because it is useless without its start. Later
     /// epochs are retained, so that committing a checkpoint restores confined recovery.
     last_epoch: Epoch,
@@ -49,27 +51,28 @@ impl Retention {
         self.discard.is_none()
     }
 
-    /// Returns whether `position` is after the committed checkpoint, but was discarded.
-    pub fn has_discarded(&self, position: RoundPosition) -> bool {
-        self.discard
-            .is_some_and(|discard| (self.released_end..discard.end).contains(&position))
+    /// Returns whether the batch for `receiver` at `position` is after the committed checkpoint, but
+    /// was discarded.
+    pub fn has_discarded(&self, receiver: usize, position: RoundPosition) -> bool {
+        (self.discard.as_ref())
+            .and_then(|discard| discard.last_positions.get(&receiver))
+            .is_some_and(|&last| (self.released_end..=last).contains(&position))
     }
 
     /// Removes the batches up to and including `epoch`, which is a committed checkpoint.
     pub fn release_through(&mut self, epoch: Epoch) -> io::Result<()> {
         self.released_end = RoundPosition::start_of(epoch + 1);
         self.discard.take_if(|discard| discard.last_epoch <= epoch);
-        self.log.remove_before(self.released_end)
+        self.log.remove_before(|_| self.released_end).map(drop)
     }
 
     /// Spills batches, or discards them if the disk is short or `is_disk_needed` for a checkpoint.
     ///
-    /// `position` is that of the instance's oldest epoch. The round before it is kept for neighbors
-    /// that reconnect, and so is everything from the `unsent` positions on.
+    /// `epoch` is the instance's oldest. Each receiver's batches from `get_first_needed` on are kept.
     pub fn reclaim_space(
         &mut self,
-        position: RoundPosition,
-        unsent: impl Iterator<Item = RoundPosition>,
+        epoch: Epoch,
+        get_first_needed: impl Fn(usize) -> RoundPosition,
         is_disk_needed: bool,
     ) -> io::Result<()> {
         let is_disk_short = !self.log.spill_excess()? || is_disk_needed;
@@ -79,30 +82,16 @@ impl Retention {
         {
             if self.is_complete() {
                 tracing::warn!(
-                    "discarding retained batches for lack of disk space; a failure before epoch {} \
-                     is checkpointed will restart this worker too",
-                    position.epoch,
+                    "discarding retained batches for lack of disk space; a failure before epoch \
+                     {epoch} is checkpointed will restart this worker too",
                 );
             }
-            let end = self
-                .discard
-                .map_or(self.released_end, |discard| discard.end);
-            self.discard = Some(Discard {
-                end,
-                last_epoch: position.epoch,
-            });
+            self.discard.get_or_insert_default().last_epoch = epoch;
         }
         if let Some(discard) = &mut self.discard {
-            let consumed_end = RoundPosition {
-                round: position.round.saturating_sub(1),
-                ..position
-            };
-            let limit = consumed_end.min(RoundPosition::start_of(discard.last_epoch + 1));
-            let end = unsent.fold(limit, RoundPosition::min);
-            if end > discard.end {
-                discard.end = end;
-                self.log.remove_before(end)?;
-            }
+            let limit = RoundPosition::start_of(discard.last_epoch + 1);
+            let get_end = |receiver| get_first_needed(receiver).min(limit);
+            (discard.last_positions).extend(self.log.remove_before(get_end)?);
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use gyre_service::WorkerId;
-use gyre_service::execution::RoundPosition;
+
 use gyre_storage::frame::{append_frame, split_frame};
 use gyre_storage::{File, FileSystem, corruption_error};
 
@@ -44,8 +44,8 @@ pub struct SpillLocation {
 struct Segment {
     file: Box<dyn File>,
     length: u64,
-    /// The highest position of any payload in the segment.
-    last_position: RoundPosition,
+    /// The number of payloads that have not been released.
+    payload_count: usize,
 }
 
 /// The spill files of one worker instance. They are removed when it is dropped.
@@ -90,7 +90,7 @@ impl SpillFiles {
     /// the locations of those that it wrote.
     pub fn write_payloads<'a>(
         &mut self,
-        payloads: impl Iterator<Item = (RoundPosition, &'a Bytes)>,
+        payloads: impl Iterator<Item = &'a Bytes>,
     ) -> io::Result<Vec<SpillLocation>> {
         self.file_system.check_free_space(self.reserved_bytes)?;
         if self
@@ -108,7 +108,7 @@ impl SpillFiles {
                 Segment {
                     file,
                     length: 0,
-                    last_position: RoundPosition::start_of(0),
+                    payload_count: 0,
                 },
             );
             self.next_segment += 1;
@@ -120,7 +120,7 @@ impl SpillFiles {
             .expect("a segment is open");
         let mut frames = Vec::with_capacity(WRITE_LENGTH);
         let mut locations = Vec::new();
-        for (position, payload) in payloads {
+        for payload in payloads {
             let start = frames.len();
             append_frame(&mut frames, payload);
             let (offset, length) = (segment.length + start as u64, (frames.len() - start) as u32);
@@ -129,7 +129,7 @@ impl SpillFiles {
                 length,
                 offset,
             });
-            segment.last_position = segment.last_position.max(position);
+
             if frames.len() >= WRITE_LENGTH {
                 break;
             }
@@ -137,6 +137,7 @@ impl SpillFiles {
         segment.file.write_all_at(&frames, segment.length)?;
         let previous_length = segment.length;
         segment.length += frames.len() as u64;
+        segment.payload_count += locations.len();
         if segment.length / EVICTION_LENGTH > previous_length / EVICTION_LENGTH {
             // The end of the previous segment was still dirty at its last eviction.
             let uncached_segments = self.segments.values().skip(CACHED_SEGMENT_COUNT);
@@ -156,9 +157,17 @@ impl SpillFiles {
         Ok(frame.slice_ref(payload))
     }
 
-    /// Removes the segments that hold only payloads before `position`.
-    pub fn remove_before(&mut self, position: RoundPosition) -> io::Result<()> {
-        let is_removed = |_: &u32, segment: &mut Segment| segment.last_position < position;
+    /// Records that the payload at `location` will not be read again.
+    pub fn release_payload(&mut self, location: SpillLocation) {
+        let segment = self.segments.get_mut(&location.segment);
+        segment
+            .expect("a segment outlives its payloads")
+            .payload_count -= 1;
+    }
+
+    /// Removes the segments whose payloads have all been released.
+    pub fn remove_released_segments(&mut self) -> io::Result<()> {
+        let is_removed = |_: &u32, segment: &mut Segment| segment.payload_count == 0;
         for (index, segment) in Vec::from_iter(self.segments.extract_if(.., is_removed)) {
             self.file_system.remove_file(&self.build_path(index))?;
             self.removed_files.push(segment.file);
@@ -180,7 +189,8 @@ impl SpillFiles {
 
 impl Drop for SpillFiles {
     fn drop(&mut self) {
+        (self.segments.values_mut()).for_each(|segment| segment.payload_count = 0);
         // Files that cannot be removed now are removed when the worker next starts on this node.
-        let _ = self.remove_before(RoundPosition::start_of(u64::MAX));
+        let _ = self.remove_released_segments();
     }
 }
