@@ -6,6 +6,7 @@ use gyre_model::AccountId;
 use serde::{Deserialize, Serialize};
 
 use super::placement::{Placement, WorkerSet};
+use super::plan::{MassSet, RankPlan, Slot};
 use super::units::Units;
 use crate::graph::{Direction, Graph, ListChange, SharedGraph, Vertex};
 use crate::state::{Decoder, Lookahead, append_list, write_list, write_varint};
@@ -21,8 +22,13 @@ pub(super) struct GraphDelta {
     /// The input of [`read_toggled_edges`].
     pub toggled_edges: Bytes,
     /// The new masses of iteration 0.
-    pub seed_masses: Vec<(u32, u64)>,
+    pub seed_masses: Vec<SeedMass>,
+    /// Present in the first part.
+    pub plan: Option<RankPlan>,
 }
+
+/// The slot of a set, and a rank index with its mass.
+pub(super) type SeedMass = (Slot, (u32, u64));
 
 /// What a rank worker knows of the out-edges of one of its accounts.
 #[derive(Clone, Copy, Debug, Default)]
@@ -43,15 +49,15 @@ pub(super) struct SourceChange<'a> {
     pub removed: &'a [Vertex],
 }
 
-/// Returns the changes of `graph` in each epoch that has `units`.
+/// Returns the changes of `graph` in each epoch that has one of `plans`.
 pub(super) fn build(
     graph: &SharedGraph,
-    units: &Stream<Units>,
+    plans: &Stream<RankPlan>,
     placement: Placement,
 ) -> Stream<GraphDelta> {
-    let base_width = units.scope().partitioner().worker_count();
-    let mut builder = units.scope().new_operator("rank.delta");
-    let units = builder.new_input(units);
+    let base_width = plans.scope().partitioner().worker_count();
+    let mut builder = plans.scope().new_operator("rank.delta");
+    let plans = builder.new_input(plans);
     let (output, deltas) = builder.new_output();
     let (graph, part_bytes) = (graph.clone(), deltas.scope().part_bytes());
     let rank_workers: Vec<_> = (0..base_width)
@@ -69,14 +75,18 @@ pub(super) fn build(
             rank_workers: &rank_workers,
         };
         let mut delta = GraphDelta::default();
-        for units in units.take(context) {
-            let Units { previous, current } = units;
+        for plan in plans.take(context) {
+            let Units { previous, current } = plan.live.units;
             if previous != current {
                 context.explain_delay(format!(
                     "recomputing all ranks: units_per_seed changes from {previous} to {current}"
                 ));
             }
-            delta.seed_masses = encoder.list_seed_masses(units);
+            let seed_masses = plan
+                .iterate_sets()
+                .flat_map(|set| encoder.list_seed_masses(set));
+            delta.seed_masses = seed_masses.collect();
+            delta.plan = Some(plan);
         }
         [delta.source_changes, delta.toggled_edges] = Direction::BOTH
             .map(|direction| encoder.encode_part(direction, &mut sent_counts[direction as usize]));
@@ -105,8 +115,8 @@ impl Encoder<'_> {
         self.placement.locate_vertex(self.graph.vertex(index)).1
     }
 
-    /// Returns the masses of the seeds that changed, or of all seeds after a rescale.
-    fn list_seed_masses(&self, units: Units) -> Vec<(u32, u64)> {
+    /// Returns the masses of the seeds that changed, or of all seeds if the units of the set did.
+    fn list_seed_masses(&self, &MassSet { slot, units, .. }: &MassSet) -> Vec<SeedMass> {
         let mut masses = Vec::new();
         if let Some(changes) = self.graph.changes(self.epoch) {
             masses.extend(changes.removed_seeds.iter().map(|&index| (index, 0)));
@@ -126,7 +136,7 @@ impl Encoder<'_> {
             );
         }
         (masses.into_iter())
-            .map(|(index, mass)| (self.get_rank_index(index), mass))
+            .map(|(index, mass)| (slot, (self.get_rank_index(index), mass)))
             .collect()
     }
 

@@ -1,15 +1,17 @@
 //! The operator that applies the deltas to a rank worker's copy of the graph.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use gyre_dataflow::{
     Context, DecodeError, Epoch, Input, Iteration, Operator, Output, StateWriter, Stream,
 };
 
-use super::delta::GraphDelta;
+use super::delta::{GraphDelta, SeedMass};
 use super::edges::EdgeIndex;
 use super::placement::Placement;
+use super::plan::RankPlan;
 use super::sources::Sources;
 use crate::graph::SharedGraph;
 
@@ -21,6 +23,8 @@ const HAS_RUN_TABLE: u8 = 2;
 pub(super) struct RankGraph {
     pub edges: EdgeIndex,
     pub sources: Sources,
+    /// Those of the epochs in flight.
+    pub plans: BTreeMap<Epoch, RankPlan>,
 }
 
 pub(super) type SharedRankGraph = Rc<RefCell<RankGraph>>;
@@ -31,11 +35,12 @@ pub(super) fn build(
     base_graph: &SharedGraph,
     deltas: &Stream<GraphDelta>,
     placement: Placement,
-) -> (SharedRankGraph, Stream<(u32, u64)>) {
+) -> (SharedRankGraph, Stream<SeedMass>) {
     let base_graph = (deltas.scope().is_on_base_group()).then(|| base_graph.clone());
     let graph = Rc::new(RefCell::new(RankGraph {
         edges: EdgeIndex::new(base_graph.is_none()),
         sources: Sources::default(),
+        plans: BTreeMap::new(),
     }));
     let mut builder = deltas.scope().new_operator("rank.edit");
     let deltas = builder.new_input(deltas);
@@ -55,7 +60,7 @@ pub(super) fn build(
 
 struct Edit {
     deltas: Input<GraphDelta>,
-    seed_masses: Output<(u32, u64)>,
+    seed_masses: Output<SeedMass>,
     graph: SharedRankGraph,
     /// Present on the base group, where it holds the same edges and a restore derives them from it.
     base_graph: Option<SharedGraph>,
@@ -80,6 +85,7 @@ impl Operator for Edit {
                     .apply_changes(epoch, &delta.source_changes, None);
             }
             self.seed_masses.send_all(delta.seed_masses);
+            graph.plans.extend(delta.plan.map(|plan| (epoch, plan)));
         }
         if context.is_complete() {
             graph.edges.apply_buffered_toggles(epoch);
@@ -124,5 +130,8 @@ impl Operator for Edit {
         let graph = &mut *self.graph.borrow_mut();
         graph.edges.retire_epoch(epoch);
         graph.sources.retire_epoch(epoch);
+        graph
+            .plans
+            .retain(|&planned_epoch, _| planned_epoch > epoch);
     }
 }

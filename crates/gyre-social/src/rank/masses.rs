@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use gyre_dataflow::growth::reserve_array;
 use gyre_dataflow::prefetch::prefetch_packed;
-use gyre_dataflow::{DecodeError, TableDelta};
+use gyre_dataflow::{DecodeError, StateWriter, TableDelta};
 use hashbrown::HashMap;
 
-use super::changes::{ChangeList, SmallChange, decode_changes, encode_lists};
+use super::changes::{Change, ChangeList, SmallChange, decode_changes, encode_lists};
 use super::mass_block::{LARGE, MassBlock};
+use super::plan::Slot;
 use super::share::Slack;
 use crate::state::{Lookahead, PREFETCH_DISTANCE, RollingSnapshot, SnapshotRecord, grow_to};
 
@@ -108,6 +109,8 @@ pub(super) struct MassColumn {
     /// The changes since the last checkpoint, unless `snapshot` has abandoned its log.
     log: Vec<Arc<ChangeList>>,
     snapshot: RollingSnapshot,
+    /// The snapshot and the block count before [`Self::clear`], until a checkpoint deletes the records.
+    cleared_snapshot: Option<(RollingSnapshot, usize)>,
 }
 
 impl Default for MassColumn {
@@ -116,11 +119,25 @@ impl Default for MassColumn {
             cells: Cells::default(),
             log: Vec::new(),
             snapshot: RollingSnapshot::new(1),
+            cleared_snapshot: None,
         }
     }
 }
 
 impl MassColumn {
+    /// Returns an upper bound of the indexes that have a mass.
+    pub fn index_count(&self) -> usize {
+        self.cells.cells.len()
+    }
+
+    /// Sets all masses to 0, and frees their memory.
+    fn clear(&mut self) {
+        let block_count = self.index_count().div_ceil(BLOCK_LENGTH);
+        let previous = std::mem::take(self);
+        self.cleared_snapshot = (previous.cleared_snapshot)
+            .or((block_count > 0).then_some((previous.snapshot, block_count)));
+    }
+
     #[inline]
     pub fn get(&self, index: u32) -> u64 {
         self.cells.get(index)
@@ -173,6 +190,42 @@ impl MassColumn {
             }
             changes.extend_small(&fitting[..chunk.len() - exceeding_count]);
         }
+    }
+
+    /// Adds `messages` to masses that have no share. They are not logged, so the next checkpoint
+    /// writes the whole column.
+    #[inline(never)]
+    pub fn accumulate_messages(&mut self, messages: &[SmallChange]) {
+        let Some(max_index) = messages.iter().map(|it| it.index).max() else {
+            return;
+        };
+        self.grow_to(max_index as usize + 1);
+        self.count_changes(self.index_count());
+        let mut lookahead = Lookahead::with_distance(messages, 4 * PREFETCH_DISTANCE);
+        for &SmallChange { index, difference } in messages {
+            lookahead.advance(|later| self.prefetch(later.index));
+            let cell = &mut self.cells.cells[index as usize];
+            let sum = i64::from(cell.mass) + i64::from(difference);
+            if cell.mass != LARGE && (0..LARGE.into()).contains(&sum) {
+                (cell.mass, cell.slack) = (sum as u16, 0);
+            } else {
+                self.add_beyond_slack(index, difference.into());
+            }
+        }
+    }
+
+    /// Adds and logs `changes`.
+    pub fn add_changes(&mut self, changes: &[Change]) {
+        let (mut list, mut lookahead) = (
+            ChangeList::with_capacity(changes.len()),
+            Lookahead::new(changes),
+        );
+        for &Change { index, difference } in changes {
+            lookahead.advance(|later| self.prefetch(later.index));
+            self.add_beyond_slack(index, difference);
+            list.push(index, difference);
+        }
+        self.log_changes(&Arc::new(list));
     }
 
     /// Adds `difference` to the mass at `index`, leaves it no slack, and returns the previous mass.
@@ -230,6 +283,9 @@ impl MassColumn {
 
     /// Hands the log and copies of the due blocks to `table`, which encodes them later.
     pub fn write(&mut self, table: &mut TableDelta) {
+        if let Some((snapshot, block_count)) = self.cleared_snapshot.take() {
+            snapshot.delete_records(table, block_count);
+        }
         let (log, cells) = (std::mem::take(&mut self.log), &self.cells);
         let put_log = |table: &mut TableDelta, key: Vec<u8>| {
             let change_count = log.iter().map(|list| list.len()).sum();
@@ -270,6 +326,34 @@ impl MassColumn {
             })?,
         }
         Ok(())
+    }
+}
+
+/// One column for each slot.
+#[derive(Debug, Default)]
+pub(super) struct MassColumns(Vec<MassColumn>);
+
+impl MassColumns {
+    pub fn get_or_create(&mut self, slot: Slot) -> &mut MassColumn {
+        let column_count = self.0.len().max(usize::from(slot) + 1);
+        self.0.resize_with(column_count, MassColumn::default);
+        &mut self.0[usize::from(slot)]
+    }
+
+    /// Clears the columns that are not in `slots`.
+    pub fn retain_slots(&mut self, slots: impl Iterator<Item = Slot> + Clone) {
+        for (slot, column) in (0..).zip(&mut self.0) {
+            if !slots.clone().any(|it| it == slot) {
+                column.clear();
+            }
+        }
+    }
+
+    /// Writes the column of slot `s` to the table `first_table + s`.
+    pub fn write(&mut self, writer: &mut StateWriter, first_table: u8) {
+        for (table, column) in (first_table..).zip(&mut self.0) {
+            column.write(writer.table(table));
+        }
     }
 }
 

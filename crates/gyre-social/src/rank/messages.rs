@@ -6,6 +6,7 @@ use gyre_dataflow::{DecodeError, Message, codec};
 use serde::{Deserialize, Serialize};
 
 use super::changes::{ChangeList, decode_changes, encode_lists};
+use super::plan::Slot;
 use crate::graph::Vertex;
 use crate::state::Decoder;
 
@@ -13,6 +14,7 @@ use crate::state::Decoder;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct ShareBatch {
     pub worker: usize,
+    pub slot: Slot,
     /// Where the corrections end in `bytes`, and the changed shares start.
     pub share_offset: usize,
     pub bytes: bytes::Bytes,
@@ -46,6 +48,8 @@ impl ShareBatch {
 #[derive(Clone, Debug)]
 pub(super) struct MassReport {
     pub base_worker: usize,
+    /// The slot of the masses, if they belong to a shadow.
+    pub shadow_slot: Option<Slot>,
     /// The last of those iterations.
     pub iteration: u32,
     /// By local index. Only their sums are deterministic, because a restore forgets the slack.
@@ -87,13 +91,18 @@ impl Message for MassReport {
             }
             ReportedChanges::Encoded(changes) => changes.clone(),
         };
-        codec::encode_into(&(self.base_worker, self.iteration, changes), bytes);
+        codec::encode_into(
+            &(self.base_worker, self.shadow_slot, self.iteration, changes),
+            bytes,
+        );
     }
 
     fn decode(bytes: &mut &[u8]) -> Result<Self, DecodeError> {
-        let (base_worker, iteration, changes): (_, _, &[u8]) = codec::decode_next(bytes)?;
+        let (base_worker, shadow_slot, iteration, changes): (_, _, _, &[u8]) =
+            codec::decode_next(bytes)?;
         Ok(Self {
             base_worker,
+            shadow_slot,
             iteration,
             changes: ReportedChanges::List(decode_list(changes)?),
         })

@@ -21,12 +21,14 @@ mod masses;
 mod message_sums;
 mod messages;
 mod placement;
+mod plan;
 mod propagate;
 mod provisional;
 mod radix_sort;
 mod rank_snapshot;
 mod report_writer;
 mod results;
+mod shadow_ranks;
 mod share;
 mod share_writer;
 mod sources;
@@ -72,19 +74,19 @@ pub fn build(
     resumed_units: Option<ResumedUnits>,
     top_k: usize,
 ) -> RankOutput {
-    let units = units::build(&graph.totals, settings, resumed_units);
+    let plans = units::build(&graph.totals, settings, resumed_units);
     let region = dataflow.new_region(REGION_NAME);
     let placement = Placement::new(dataflow, &region);
     let rank_loop = region.new_bounded_loop("rank", settings.iterations + 1, &graph.changes);
     let rank_worker = placement.get_rank_worker(dataflow.worker_index());
-    let deltas = delta::build(&graph.graph, &units, placement)
+    let deltas = delta::build(&graph.graph, &plans, placement)
         .link_to(&region, Route::nested(move |_| rank_worker));
     let edited = edit::build(&graph.graph, &deltas, placement);
     let reports = propagate::build(&region, &rank_loop, edited, placement, settings);
-    let (results, summaries) = sum::build(dataflow, &graph.graph, &reports, top_k);
+    let (results, summaries) = sum::build(dataflow, &graph.graph, &plans, &reports, top_k);
     RankOutput {
         results,
-        units_per_seed: units.map(|units| units.current),
+        units_per_seed: plans.map(|plan| plan.live.units.current),
         summary: summaries.gather(RankSummary::merge),
         local_summary: summaries,
     }

@@ -10,11 +10,13 @@ use gyre_dataflow::{
 use gyre_model::RankSettings;
 
 use super::changes::{ChangeList, consolidate_lists};
-use super::edit::SharedRankGraph;
-use super::masses::MassColumn;
+use super::delta::SeedMass;
+use super::edit::{RankGraph, SharedRankGraph};
+use super::masses::MassColumns;
 use super::message_sums::MessageSums;
 use super::messages::{MassReport, ReportedChanges, ShareBatch};
 use super::placement::Placement;
+use super::plan::{MassSet, SLICE_COUNT, Slot};
 use super::report_writer::ReportWriter;
 use super::share_writer::ShareWriter;
 use super::sources::EpochEdits;
@@ -32,6 +34,7 @@ const MAX_DENSE_ACCOUNTS_PER_BYTE: usize = 8;
 enum Report {
     /// Those up to `iteration`, which are split outside the loop.
     Unsplit {
+        shadow_slot: Option<Slot>,
         iteration: u32,
         lists: Vec<Arc<ChangeList>>,
     },
@@ -42,7 +45,7 @@ enum Report {
 pub(super) fn build(
     region: &Scope,
     rank_loop: &BoundedLoop,
-    (graph, seed_masses): (SharedRankGraph, Stream<(u32, u64)>),
+    (graph, seed_masses): (SharedRankGraph, Stream<SeedMass>),
     placement: Placement,
     settings: RankSettings,
 ) -> Stream<MassReport> {
@@ -64,7 +67,7 @@ pub(super) fn build(
         (
             iteration,
             Stage {
-                masses: MassColumn::default(),
+                masses: MassColumns::default(),
                 is_reported,
             },
         )
@@ -96,13 +99,18 @@ pub(super) fn build(
 
     share_feedback.connect(&shares, Route::to(|batch: &ShareBatch| batch.worker));
     reports.leave().flat_map(move |report| match report {
-        Report::Unsplit { iteration, lists } => split_report(iteration, &lists, placement, worker),
+        Report::Unsplit {
+            shadow_slot,
+            iteration,
+            lists,
+        } => split_report(shadow_slot, iteration, &lists, placement, worker),
         Report::Split(reports) => reports,
     })
 }
 
 /// Returns one report of the sums of `lists` for each base worker of `rank_worker`.
 pub(super) fn split_report(
+    shadow_slot: Option<Slot>,
     iteration: u32,
     lists: &[Arc<ChangeList>],
     placement: Placement,
@@ -113,6 +121,7 @@ pub(super) fn split_report(
     {
         return vec![MassReport {
             base_worker: rank_worker,
+            shadow_slot,
             iteration,
             changes: ReportedChanges::List(list.clone()),
         }];
@@ -121,12 +130,12 @@ pub(super) fn split_report(
     let mut writer = ReportWriter::new(placement, rank_worker, change_count);
     let lists = Vec::from_iter(lists.iter().map(Arc::as_ref));
     consolidate_lists(&lists, |changes| writer.extend(changes));
-    writer.finish(iteration)
+    writer.finish(shadow_slot, iteration)
 }
 
 /// The state of one iteration.
 struct Stage {
-    masses: MassColumn,
+    masses: MassColumns,
     /// Whether a report follows the iteration in every epoch.
     is_reported: bool,
 }
@@ -136,7 +145,7 @@ struct Propagate {
     graph: SharedRankGraph,
     placement: Placement,
     worker: usize,
-    seed_masses: Input<(u32, u64)>,
+    seed_masses: Input<SeedMass>,
     shares: Input<ShareBatch>,
     share_output: Output<ShareBatch>,
     report_output: Output<Report>,
@@ -145,7 +154,7 @@ struct Propagate {
     /// An iteration that receives this many bytes of shares is *large*. It is reported at once, to bound
     /// the memory, and by itself, so that the reports do not depend on whether it is dense.
     min_large_share_bytes: usize,
-    unreported_lists: BTreeMap<Epoch, Vec<Arc<ChangeList>>>,
+    unreported_lists: BTreeMap<(Epoch, Slot), Vec<Arc<ChangeList>>>,
     buffers: StepBuffers,
     /// The working memory of dense iterations, which is kept through `newest_dense_epoch`.
     message_sums: Option<MessageSums>,
@@ -153,21 +162,23 @@ struct Propagate {
     share_writer: ShareWriter,
 }
 
-impl Operator for Propagate {
-    fn run(&mut self, context: &mut Context) {
+impl Propagate {
+    /// Runs the iteration of `context` for `set`.
+    fn run_set(
+        &mut self,
+        context: &Context,
+        graph: &RankGraph,
+        set: &MassSet,
+        seed_masses: &[(u32, u64)],
+        shares: &[ShareBatch],
+    ) {
         let (epoch, iteration) = (context.epoch(), context.iteration().counter());
+        let (shadow_slot, slices) = (set.get_shadow_slot(), set.get_admitted_slices(iteration));
+        let admitted_slice_count = slices.as_ref().map_or(SLICE_COUNT, |slices| slices.start);
         let is_last_iteration = iteration == self.settings.iterations;
-        let (graph, no_edits) = (&*self.graph.borrow(), EpochEdits::default());
-        let edits = graph
-            .sources
-            .get_edits(epoch)
-            .filter(|_| !is_last_iteration);
-        if self.message_sums.is_some()
-            && epoch > self.newest_dense_epoch
-            && self.stages.keys().next_back() == Some(&iteration)
-        {
-            self.message_sums = None;
-        }
+        let no_edits = EpochEdits::default();
+        let edits = (graph.sources.get_edits(epoch))
+            .filter(|_| !is_last_iteration && admitted_slice_count > 0);
         let stage = (self.stages.get_mut(&iteration)).expect("the group runs this iteration");
         let mut step = Step {
             graph,
@@ -181,56 +192,97 @@ impl Operator for Propagate {
             } else {
                 self.settings.damping_percent
             },
-            masses: &mut stage.masses,
+            shadow_slot,
+            admitted_slice_count,
+            masses: stage.masses.get_or_create(set.slot),
             buffers: &mut self.buffers,
             share_writer: &mut self.share_writer,
         };
-        let (seed_masses, shares) = (self.seed_masses.take(context), self.shares.take(context));
+        let send_report = |lists: Vec<_>| {
+            if !lists.is_empty() {
+                self.report_output.send(Report::Unsplit {
+                    shadow_slot,
+                    iteration,
+                    lists,
+                });
+            }
+        };
         let share_byte_count: usize = shares.iter().map(|batch| batch.bytes.len()).sum();
         let is_large = share_byte_count >= self.min_large_share_bytes;
-        let mut lists = self.unreported_lists.remove(&epoch).unwrap_or_default();
-        if is_large && !lists.is_empty() {
-            let lists = std::mem::take(&mut lists);
-            self.report_output
-                .send(Report::Unsplit { iteration, lists });
+        let mut lists = self
+            .unreported_lists
+            .remove(&(epoch, set.slot))
+            .unwrap_or_default();
+        if is_large {
+            send_report(std::mem::take(&mut lists));
         }
         let index_count = graph.sources.index_count();
-        // Only iteration 0 has seed masses, and it has no shares.
-        if is_large && share_byte_count >= index_count / MAX_DENSE_ACCOUNTS_PER_BYTE {
+        if let Some(slices) = slices {
+            let is_admitted = slices.end > 0;
+            let changes = step.run_admission(seed_masses, shares, slices);
+            lists.extend(is_admitted.then_some(changes));
+        } else if is_large && share_byte_count >= index_count / MAX_DENSE_ACCOUNTS_PER_BYTE {
+            // Only iteration 0 has seed masses, and it has no shares.
             self.newest_dense_epoch = self.newest_dense_epoch.max(epoch);
             let sums = (self.message_sums).get_or_insert_with(|| MessageSums::new(index_count));
             self.report_output
-                .send(Report::Split(step.run_dense(&shares, sums)));
+                .send(Report::Split(step.run_dense(shares, sums)));
         } else {
-            lists.push(step.run_sparse(&seed_masses, &shares));
-            if stage.is_reported || is_large {
-                self.report_output
-                    .send(Report::Unsplit { iteration, lists });
-            } else {
-                self.unreported_lists.insert(epoch, lists);
-            }
+            lists.push(step.run_sparse(seed_masses, shares));
         }
-        self.share_output.send_all(self.share_writer.take_batches());
+        if stage.is_reported || is_large {
+            send_report(lists);
+        } else {
+            self.unreported_lists.insert((epoch, set.slot), lists);
+        }
+        self.share_output
+            .send_all(self.share_writer.take_batches(set.slot));
+    }
+}
+
+impl Operator for Propagate {
+    fn run(&mut self, context: &mut Context) {
+        let (epoch, iteration) = (context.epoch(), context.iteration().counter());
+        if self.message_sums.is_some()
+            && epoch > self.newest_dense_epoch
+            && self.stages.keys().next_back() == Some(&iteration)
+        {
+            self.message_sums = None;
+        }
+        let shared_graph = self.graph.clone();
+        let graph = &*shared_graph.borrow();
+        let sets = graph.plans[&epoch].iterate_sets();
+        let stage = (self.stages.get_mut(&iteration)).expect("the group runs this iteration");
+        stage.masses.retain_slots(sets.clone().map(|set| set.slot));
+        let (seed_masses, mut shares) = (self.seed_masses.take(context), self.shares.take(context));
+        for set in sets {
+            let seed_masses = seed_masses.iter().filter(|it| it.0 == set.slot);
+            let seed_masses = Vec::from_iter(seed_masses.map(|it| it.1));
+            let shares = Vec::from_iter(shares.extract_if(.., |batch| batch.slot == set.slot));
+            self.run_set(context, graph, set, &seed_masses, &shares);
+        }
     }
 
     fn checkpoint(&mut self, iteration: Iteration, writer: &mut StateWriter) {
         if let Some(stage) = self.stages.get_mut(&iteration.counter()) {
-            stage.masses.write(writer.table(0));
+            stage.masses.write(writer, 0);
         }
     }
 
     fn restore(
         &mut self,
         iteration: Iteration,
-        _: u8,
+        slot: Slot,
         key: &[u8],
         value: &[u8],
     ) -> Result<(), DecodeError> {
         let stage = (self.stages.get_mut(&iteration.counter())).ok_or_else(|| {
             DecodeError::new(format!("this group has no iteration {iteration:?}"))
         })?;
-        stage
-            .masses
-            .restore(key, value, self.graph.borrow().sources.index_count())
+        stage.masses.get_or_create(slot).restore(
+            key,
+            value,
+            self.graph.borrow().sources.index_count(),
+        )
     }
 }

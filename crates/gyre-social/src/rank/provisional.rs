@@ -87,22 +87,32 @@ impl ChangeSample {
 }
 
 impl RankResults {
+    /// Returns the first epoch in flight that has reported only shadows. It may promote one, and the
+    /// changes of later epochs then do not apply to the finished ranks.
+    fn find_promoting_epoch(&self) -> Epoch {
+        let mut epochs = self.shadows.pending_epochs.keys().map(|key| key.0);
+        (epochs.find(|epoch| !self.pending_epochs.contains_key(epoch))).unwrap_or(Epoch::MAX)
+    }
+
     /// Estimates the `rank_units` of the account at `index`, or of an unknown account.
     pub fn estimate_account(&self, index: Option<u32>) -> Estimates<u64> {
         let finished = index.map_or(0, |index| self.finished.get(index));
         let mut value = finished;
-        let pending = self.pending_epochs.iter().map(|(&epoch, pending)| {
-            value = (pending.changes.iter().flat_map(|list| list.iter()))
-                .filter(|change| Some(change.index) == index)
-                .fold(value, |sum, change| {
-                    sum.wrapping_add_signed(change.difference)
-                });
-            Estimate {
-                epoch,
-                iteration: pending.iteration,
-                value,
-            }
-        });
+        let pending = self
+            .pending_epochs
+            .range(..self.find_promoting_epoch())
+            .map(|(&epoch, pending)| {
+                value = (pending.changes.iter().flat_map(|list| list.iter()))
+                    .filter(|change| Some(change.index) == index)
+                    .fold(value, |sum, change| {
+                        sum.wrapping_add_signed(change.difference)
+                    });
+                Estimate {
+                    epoch,
+                    iteration: pending.iteration,
+                    value,
+                }
+            });
         Estimates {
             finished,
             pending: pending.collect(),
@@ -112,6 +122,7 @@ impl RankResults {
     /// Estimates this worker's total and top ranks, among the accounts that were near the top or
     /// have gained much. The digests are 0.
     pub fn estimate_summary(&mut self, graph: &Graph) -> Estimates<RankSummary> {
+        let end_epoch = self.find_promoting_epoch();
         let Self {
             finished,
             pending_epochs,
@@ -125,30 +136,32 @@ impl RankResults {
         };
         let (mut total, mut candidates) =
             (finished.total_rank_units, finished.top_candidates.clone());
-        let pending = pending_epochs.iter_mut().map(|(&epoch, pending)| {
-            pending
-                .sample
-                .read_new_changes(&pending.changes, &finished.top_candidates);
-            total = total.wrapping_add_signed(pending.sample.total_difference);
-            // A report can precede its epoch on a worker that is catching up.
-            let is_known = |entry: &(&u32, &i64)| (*entry.0 as usize) < graph.index_count();
-            for (&index, &difference) in pending.sample.differences.iter().filter(is_known) {
-                let previous_units = candidates
-                    .get(index)
-                    .map_or_else(|| finished.get(index), |it| it.rank_units);
-                let rank_units = previous_units.saturating_add_signed(difference);
-                let ranked = RankedAccount {
-                    rank_units,
-                    account: graph.account_id(index),
-                };
-                candidates.update(index, previous_units, ranked);
-            }
-            Estimate {
-                epoch,
-                iteration: pending.iteration,
-                value: summarize(total, &candidates),
-            }
-        });
+        let pending = pending_epochs
+            .range_mut(..end_epoch)
+            .map(|(&epoch, pending)| {
+                pending
+                    .sample
+                    .read_new_changes(&pending.changes, &finished.top_candidates);
+                total = total.wrapping_add_signed(pending.sample.total_difference);
+                // A report can precede its epoch on a worker that is catching up.
+                let is_known = |entry: &(&u32, &i64)| (*entry.0 as usize) < graph.index_count();
+                for (&index, &difference) in pending.sample.differences.iter().filter(is_known) {
+                    let previous_units = candidates
+                        .get(index)
+                        .map_or_else(|| finished.get(index), |it| it.rank_units);
+                    let rank_units = previous_units.saturating_add_signed(difference);
+                    let ranked = RankedAccount {
+                        rank_units,
+                        account: graph.account_id(index),
+                    };
+                    candidates.update(index, previous_units, ranked);
+                }
+                Estimate {
+                    epoch,
+                    iteration: pending.iteration,
+                    value: summarize(total, &candidates),
+                }
+            });
         Estimates {
             pending: pending.collect(),
             finished: summarize(finished.total_rank_units, &finished.top_candidates),

@@ -3,6 +3,7 @@
 use super::changes::{CHUNK_LENGTH, Change, encode_chunk};
 use super::messages::{MassReport, ReportedChanges};
 use super::placement::Placement;
+use super::plan::Slot;
 
 /// The report for one base worker.
 struct Part {
@@ -47,11 +48,12 @@ impl ReportWriter {
     }
 
     /// Returns one report for each base worker.
-    pub fn finish(self, iteration: u32) -> Vec<MassReport> {
+    pub fn finish(self, shadow_slot: Option<Slot>, iteration: u32) -> Vec<MassReport> {
         let finish_part = |mut part: Part| {
             encode_chunk(&part.changes, &mut part.bytes);
             MassReport {
                 base_worker: part.base_worker,
+                shadow_slot,
                 iteration,
                 changes: ReportedChanges::Encoded(part.bytes.into()),
             }

@@ -10,14 +10,17 @@ use serde::{Deserialize, Serialize};
 use super::changes::{Change, ChangeList, consolidate_lists};
 use super::history::{ChangePacker, PackedChanges};
 use super::messages::MassReport;
+use super::plan::RankPlan;
 use super::provisional::ChangeSample;
 use super::rank_snapshot::RankSnapshot;
+use super::shadow_ranks::{ShadowRanks, visit_differences};
 use super::top::{RankedAccount, TopCandidates};
 use crate::graph::Graph;
 use crate::state::{EpochLog, Lookahead, grow_to, prefetch};
 
 const BLOCKS_TABLE: u8 = 0;
 const HISTORY_TABLE: u8 = 1;
+const FIRST_SHADOW_TABLE: u8 = 2;
 
 /// An epoch sums its changes early if they exceed this and twice their previous sums.
 const MIN_SUMMED_CHANGE_COUNT: usize = 1 << 21;
@@ -59,7 +62,24 @@ pub(super) struct PendingEpoch {
 }
 
 impl PendingEpoch {
-    fn consolidate(&self, visit: impl FnMut(&[Change])) {
+    fn add_report(&mut self, report: &MassReport) {
+        self.iteration = self.iteration.max(report.iteration);
+        let changes = report.changes.to_list();
+        self.change_count += changes.len();
+        self.changes.push(changes);
+        if self.change_count > MIN_SUMMED_CHANGE_COUNT.max(2 * self.changes[0].len()) {
+            let mut sums = ChangeList::default();
+            self.consolidate(|changes| {
+                changes
+                    .iter()
+                    .for_each(|it| sums.push(it.index, it.difference))
+            });
+            (self.change_count, self.sample) = (sums.len(), ChangeSample::default());
+            self.changes = vec![Arc::new(sums)];
+        }
+    }
+
+    pub fn consolidate(&self, visit: impl FnMut(&[Change])) {
         consolidate_lists(&Vec::from_iter(self.changes.iter().map(Arc::as_ref)), visit);
     }
 }
@@ -76,6 +96,10 @@ pub(super) struct FinishedRanks {
 }
 
 impl FinishedRanks {
+    pub fn index_count(&self) -> usize {
+        self.accounts.len()
+    }
+
     pub fn get(&self, index: u32) -> u64 {
         self.accounts
             .get(index as usize)
@@ -122,6 +146,7 @@ pub struct RankResults {
     pub(super) finished: FinishedRanks,
     pub(super) pending_epochs: BTreeMap<Epoch, PendingEpoch>,
     pub(super) history: EpochLog<PackedChanges>,
+    pub(super) shadows: ShadowRanks,
     snapshot: RankSnapshot,
 }
 
@@ -136,6 +161,7 @@ impl RankResults {
             },
             pending_epochs: BTreeMap::new(),
             history: EpochLog::default(),
+            shadows: ShadowRanks::default(),
             snapshot: RankSnapshot::default(),
         }
     }
@@ -158,31 +184,34 @@ impl RankResults {
 
     /// Adds `report` to the changes of `epoch`, which is in flight.
     pub(super) fn add_report(&mut self, epoch: Epoch, report: &MassReport) {
-        let pending = self.pending_epochs.entry(epoch).or_default();
-        pending.iteration = pending.iteration.max(report.iteration);
-        let changes = report.changes.to_list();
-        pending.change_count += changes.len();
-        pending.changes.push(changes);
-        if pending.change_count > MIN_SUMMED_CHANGE_COUNT.max(2 * pending.changes[0].len()) {
-            let mut sums = ChangeList::default();
-            pending.consolidate(|changes| {
-                changes
-                    .iter()
-                    .for_each(|it| sums.push(it.index, it.difference))
-            });
-            (pending.change_count, pending.sample) = (sums.len(), ChangeSample::default());
-            pending.changes = vec![Arc::new(sums)];
-        }
+        let pending = match report.shadow_slot {
+            Some(slot) => self
+                .shadows
+                .pending_epochs
+                .entry((epoch, slot))
+                .or_default(),
+            None => self.pending_epochs.entry(epoch).or_default(),
+        };
+        pending.add_report(report);
     }
 
     /// Applies the changes of `epoch`, whose last iteration has finished.
-    pub(super) fn finish_epoch(&mut self, epoch: Epoch, graph: &Graph) -> RankSummary {
+    pub(super) fn finish_epoch(
+        &mut self,
+        epoch: Epoch,
+        plan: &RankPlan,
+        graph: &Graph,
+    ) -> RankSummary {
         let pending = self.pending_epochs.remove(&epoch).unwrap_or_default();
         let mut packer = ChangePacker::default();
-        pending.consolidate(|changes| {
-            self.finished.apply_changes(changes, graph);
+        let mut apply_changes = |finished: &mut FinishedRanks, changes: &[Change]| {
+            finished.apply_changes(changes, graph);
             packer.extend(changes);
-        });
+        };
+        match self.shadows.finish_epoch(epoch, plan) {
+            Some(promoted) => visit_differences(&mut self.finished, promoted, apply_changes),
+            None => pending.consolidate(|changes| apply_changes(&mut self.finished, changes)),
+        }
         if let Some(changes) = packer.finish() {
             self.history.push(epoch, changes);
         }
@@ -194,6 +223,7 @@ impl RankResults {
         (self.snapshot).write(writer.table(BLOCKS_TABLE), epoch, &self.finished.accounts);
         self.history
             .write(writer, HISTORY_TABLE, codec::encode_into);
+        self.shadows.write(writer, FIRST_SHADOW_TABLE);
     }
 
     pub(super) fn restore(
@@ -205,7 +235,7 @@ impl RankResults {
         match table {
             BLOCKS_TABLE => self.snapshot.restore(key, value),
             HISTORY_TABLE => self.history.restore(key, |_| codec::decode(value)),
-            _ => Err(DecodeError::new(format!("the ranks have no table {table}"))),
+            _ => self.shadows.restore(table - FIRST_SHADOW_TABLE, key, value),
         }
     }
 

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use super::changes::{CHUNK_LENGTH, Change, encode_chunk};
 use super::messages::ShareBatch;
 use super::placement::WorkerSet;
+use super::plan::Slot;
 use crate::graph::Vertex;
 use crate::state::write_signed;
 
@@ -65,7 +66,7 @@ impl ShareWriter {
     }
 
     /// Removes the output, and returns a batch for each worker that has any. They share one allocation.
-    pub fn take_batches(&mut self) -> Vec<ShareBatch> {
+    pub fn take_batches(&mut self, slot: Slot) -> Vec<ShareBatch> {
         self.encode_shares();
         let parts = (self.encoded_corrections.iter()).zip(self.encoded_shares.iter().cycle());
         let byte_count = parts.clone().map(|it| it.0.len() + it.1.len()).sum();
@@ -80,6 +81,7 @@ impl ShareWriter {
             let length = corrections.len() + shares.len();
             batches.extend((length > 0).then(|| ShareBatch {
                 worker,
+                slot,
                 share_offset: corrections.len(),
                 bytes: bytes.split_to(length),
             }));

@@ -2,6 +2,7 @@
 //!
 //! The work is split into passes over short lists, so that each pass can prefetch what the next reads.
 
+mod admission;
 mod dense;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ use super::edit::RankGraph;
 use super::masses::{MAX_CHUNK_LENGTH, MassColumn};
 use super::messages::ShareBatch;
 use super::placement::Placement;
+use super::plan::{Slot, get_slice};
 use super::radix_sort::sort_by_radix;
 use super::share::{ShareFunction, Slack};
 use super::share_writer::ShareWriter;
@@ -73,6 +75,9 @@ pub(super) struct Step<'a> {
     pub iteration: u32,
     /// 0 at the last iteration, which passes nothing on.
     pub damping_percent: u32,
+    pub shadow_slot: Option<Slot>,
+    /// The accounts of later slices pass nothing on.
+    pub admitted_slice_count: u32,
     pub masses: &'a mut MassColumn,
     pub buffers: &'a mut StepBuffers,
     pub share_writer: &'a mut ShareWriter,
@@ -202,6 +207,10 @@ impl<'a> Step<'a> {
             mass_changes,
             ..
         } = self.buffers;
+        if self.admitted_slice_count == 0 {
+            self.masses.accumulate_messages(messages);
+            return messages.clear();
+        }
         self.masses
             .add_messages(messages, mass_changes, |index, previous_mass| {
                 if touched_indexes.insert(index) {
@@ -244,7 +253,7 @@ impl<'a> Step<'a> {
                 self.masses.prefetch(later.index);
             });
             let (id, fan_out) = self.graph.sources.get(account.index, self.epoch);
-            let function = self.create_share_function(id, fan_out);
+            let function = self.create_share_function(account.index, id, fan_out);
             let (previous_share, _) = function.evaluate(account.previous_mass);
             self.finish_account(account, previous_share, function, fan_out);
         }
@@ -259,8 +268,9 @@ impl<'a> Step<'a> {
         let mut lookahead = Lookahead::new(&self.edits.sources);
         for (edit, previous_mass) in self.edits.sources.iter().zip(previous_masses.drain(..)) {
             lookahead.advance(|later| self.masses.prefetch(later.index));
-            let previous_function = self.create_share_function(edit.id, edit.previous_fan_out);
-            let function = self.create_share_function(edit.id, edit.fan_out);
+            let previous_function =
+                self.create_share_function(edit.index, edit.id, edit.previous_fan_out);
+            let function = self.create_share_function(edit.index, edit.id, edit.fan_out);
             let (previous_share, _) = previous_function.evaluate(previous_mass);
             if previous_share != 0 {
                 let [start, removed_start, end] = edit.target_offsets;
@@ -282,9 +292,15 @@ impl<'a> Step<'a> {
     }
 
     #[inline]
-    fn create_share_function(&self, account: AccountId, fan_out: FanOut) -> ShareFunction {
+    fn create_share_function(
+        &self,
+        index: u32,
+        account: AccountId,
+        fan_out: FanOut,
+    ) -> ShareFunction {
+        let is_admitted = get_slice(index) < self.admitted_slice_count;
         ShareFunction::new(
-            self.damping_percent,
+            self.damping_percent * u32::from(is_admitted),
             account,
             self.iteration,
             fan_out.degree,

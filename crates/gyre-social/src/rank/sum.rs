@@ -9,6 +9,7 @@ use gyre_dataflow::{
 };
 
 use super::messages::MassReport;
+use super::plan::RankPlan;
 use super::{RankResults, RankSummary};
 use crate::graph::SharedGraph;
 
@@ -16,6 +17,7 @@ use crate::graph::SharedGraph;
 pub(super) fn build(
     dataflow: &Dataflow,
     graph: &SharedGraph,
+    plans: &Stream<RankPlan>,
     reports: &Stream<MassReport>,
     top_k: usize,
 ) -> (Rc<RefCell<RankResults>>, Stream<RankSummary>) {
@@ -28,9 +30,11 @@ pub(super) fn build(
     let arrivals = reports.link_to(&dataflow.root(), route).map(drop);
     let mut builder = dataflow.root().new_operator("rank.sum");
     let arrivals = builder.new_input(&arrivals);
+    let plans = builder.new_input(plans);
     let (output, summaries) = builder.new_output();
     builder.build(Sum {
         arrivals,
+        plans,
         output,
         graph: graph.clone(),
         results: results.clone(),
@@ -40,6 +44,7 @@ pub(super) fn build(
 
 struct Sum {
     arrivals: Input<()>,
+    plans: Input<RankPlan>,
     output: Output<RankSummary>,
     graph: SharedGraph,
     results: Rc<RefCell<RankResults>>,
@@ -49,8 +54,10 @@ impl Operator for Sum {
     fn run(&mut self, context: &mut Context) {
         self.arrivals.take(context);
         let mut results = self.results.borrow_mut();
-        self.output
-            .send(results.finish_epoch(context.epoch(), &self.graph.borrow()));
+        for plan in self.plans.take(context) {
+            self.output
+                .send(results.finish_epoch(context.epoch(), &plan, &self.graph.borrow()));
+        }
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter) {

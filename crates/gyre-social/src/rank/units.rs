@@ -2,18 +2,32 @@
 
 use gyre_dataflow::{Context, Epoch, Stream};
 use gyre_model::RankSettings;
+use serde::{Deserialize, Serialize};
 
+use super::plan::{Planner, RankPlan};
 use crate::graph::GraphTotals;
 use crate::state::scan;
 
 /// Graphs with fewer edges get the precision of this many.
 const MIN_EDGE_COUNT: u64 = 1 << 20;
 
+/// With fewer seeds, one seed moves too much mass for a prepared rescale to make its epoch short.
+const MIN_PREPARED_SEED_COUNT: u64 = 64;
+
 /// The mass of each seed in an epoch, and in the epoch before.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Units {
     pub previous: u64,
     pub current: u64,
+}
+
+/// A value that `units_per_seed` may take at a rescale.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct NextUnits {
+    pub units: u64,
+    /// The fraction by which the edge count must change until one added or removed seed can cause
+    /// that rescale. It is negative from there on.
+    pub distance: f64,
 }
 
 /// The `units_per_seed` of all epochs through `last_epoch`, in a job that starts from a snapshot.
@@ -26,12 +40,14 @@ pub struct ResumedUnits {
     pub units_per_seed: u64,
 }
 
-/// Returns the units for each record of `totals`. A pinned value and `resumed_units` override the rule.
+/// Returns the plan for each record of `totals`. A pinned value and `resumed_units` override the rule.
 pub(super) fn build(
     totals: &Stream<GraphTotals>,
     settings: RankSettings,
     resumed_units: Option<ResumedUnits>,
-) -> Stream<Units> {
+) -> Stream<RankPlan> {
+    // A smaller graph, of up to a million edges by default, is recomputed quickly enough.
+    let min_prepared_edge_count = totals.scope().part_bytes() as u64 / 2;
     let mut builder = totals.scope().new_operator("rank.epoch_totals");
     let input = builder.new_input(totals);
     let (output, totals) = builder.new_output();
@@ -43,21 +59,30 @@ pub(super) fn build(
     scan(
         &totals,
         "rank.units",
-        move |units: &mut u64, (epoch, totals): (Epoch, GraphTotals)| {
+        move |planner: &mut Planner, (epoch, totals): (Epoch, GraphTotals)| {
             let resumed_units = resumed_units.filter(|resumed| epoch <= resumed.last_epoch);
             let pinned_units = settings
                 .limit_pinned_units(totals.seed_count)
                 .or(resumed_units.map(|resumed| resumed.units_per_seed));
-            let current = select_units(*units, totals, pinned_units);
-            Units {
-                previous: std::mem::replace(units, current),
-                current,
-            }
+            let units = select_units(planner.live_units(), totals, pinned_units);
+            let is_prepared =
+                settings.units_per_seed.is_none() && totals.edge_count > min_prepared_edge_count;
+            let next_units = is_prepared.then(|| list_next_units(units, totals));
+            planner.plan_epoch(
+                settings,
+                totals.edge_count,
+                units,
+                &next_units.unwrap_or_default(),
+            )
         },
     )
 }
 
-fn select_units(previous_units: u64, totals: GraphTotals, pinned_units: Option<u64>) -> u64 {
+pub(super) fn select_units(
+    previous_units: u64,
+    totals: GraphTotals,
+    pinned_units: Option<u64>,
+) -> u64 {
     let GraphTotals {
         edge_count,
         seed_count,
@@ -72,6 +97,28 @@ fn select_units(previous_units: u64, totals: GraphTotals, pinned_units: Option<u
     } else {
         min_total.div_ceil(seed_count).next_power_of_two()
     }
+}
+
+/// Returns the values that [`select_units`] may select after `units`, as `totals` change gradually.
+pub(super) fn list_next_units(units: u64, totals: GraphTotals) -> Vec<NextUnits> {
+    if totals.seed_count == 0 {
+        return Vec::new();
+    }
+    let edge_count = totals.edge_count.max(MIN_EDGE_COUNT);
+    let units_per_edge = units as f64 * totals.seed_count as f64 / edge_count as f64;
+    let seed_fraction = 1.0 / totals.seed_count.max(MIN_PREPARED_SEED_COUNT) as f64;
+    let growth = units_per_edge / 4.0 * (1.0 - seed_fraction) - 1.0;
+    let shrinkage = 1.0 - units_per_edge / 16.0 * (1.0 + seed_fraction);
+    // A rescale to a quarter ends at the other threshold, so that any growth then doubles the units.
+    [
+        (2 * units, growth),
+        (units / 4, shrinkage),
+        (units / 2, shrinkage),
+    ]
+    .into_iter()
+    .filter(|&(units, _)| units > 0)
+    .map(|(units, distance)| NextUnits { units, distance })
+    .collect()
 }
 
 #[cfg(test)]

@@ -214,6 +214,13 @@ impl RollingSnapshot {
         table.put(&encode_key(PROGRESS, 0), &codec::encode(&self.progress));
     }
 
+    /// Deletes all records of an array that had at most `block_count` blocks.
+    pub fn delete_records(self, table: &mut TableDelta, block_count: usize) {
+        table.delete(&encode_key(PROGRESS, 0));
+        (0..block_count).for_each(|block| table.delete(&encode_key(BLOCK, block as u64)));
+        (self.stored_logs.iter()).for_each(|id| table.delete(&id.encode_key()));
+    }
+
     /// Returns the kind of a restored record, whose `value` the owner then decodes.
     ///
     /// # Errors

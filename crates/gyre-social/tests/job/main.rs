@@ -9,4 +9,5 @@ mod large_epochs;
 mod long_runs;
 mod provisional;
 mod random_streams;
+mod rescales;
 mod restores;

@@ -64,7 +64,7 @@ fn generate_case(random: &mut StdRng) -> Case {
     }
 }
 
-fn generate_layout(random: &mut StdRng) -> WorkerLayout {
+pub fn generate_layout(random: &mut StdRng) -> WorkerLayout {
     let mut layout = WorkerLayout::from(Grid::new(GRIDS.choose(random).unwrap()));
     if random.random_bool(0.7) {
         let width = random.random_range(1..=layout.base_worker_count().min(4));

@@ -1,4 +1,4 @@
-//! An iteration that reaches a large part of the accounts, as in a load or a rescale.
+//! An iteration that reaches a large part of the accounts, as in a load.
 //!
 //! It reads the edges once in the order of their sources and sums the messages in an array. One
 //! ascending scan of that array then updates the masses and encodes the output, so nothing is sorted.
@@ -167,13 +167,13 @@ impl Step<'_> {
         if let Some(list) = logged_changes {
             self.masses.append_to_log(Arc::new(list));
         }
-        report_writer.finish(self.iteration)
+        report_writer.finish(self.shadow_slot, self.iteration)
     }
 
     #[inline(always)]
     fn apply_sum(&mut self, Change { index, difference }: Change) {
         let (id, fan_out) = self.graph.sources.get(index, self.epoch);
-        let function = self.create_share_function(id, fan_out);
+        let function = self.create_share_function(index, id, fan_out);
         let previous_mass = self.masses.add_beyond_slack(index, difference);
         let previous_share = match previous_mass {
             0 => 0,

@@ -8,6 +8,7 @@ use crate::rank::edges::EdgeIndex;
 use crate::rank::masses::tests::restore_column;
 use crate::rank::message_sums::MessageSums;
 use crate::rank::placement::WorkerSet;
+use crate::rank::plan::SLICE_COUNT;
 use crate::rank::propagate::split_report;
 use crate::rank::sources::Sources;
 use crate::state::{write_list, write_varint};
@@ -77,7 +78,7 @@ fn generate_batches(random: &mut StdRng, probability: f64) -> Vec<ShareBatch> {
             }
             writer.encode_shares();
         }
-        writer.take_batches()
+        writer.take_batches(0)
     };
     (0..WIDTH).flat_map(generate_batch).collect()
 }
@@ -91,6 +92,7 @@ fn dense_and_sparse_iterations_write_the_same_bytes_with_overlap_and_restores() 
         let mut graph = RankGraph {
             edges: EdgeIndex::new(false),
             sources: Sources::default(),
+            plans: Default::default(),
         };
         // All epochs are in flight, so each must undo the edits of the later ones.
         for epoch in 0..probabilities.len() as Epoch {
@@ -110,6 +112,8 @@ fn dense_and_sparse_iterations_write_the_same_bytes_with_overlap_and_restores() 
                     epoch,
                     iteration: 3,
                     damping_percent: 85,
+                    shadow_slot: None,
+                    admitted_slice_count: SLICE_COUNT,
                     masses: &mut masses,
                     buffers: &mut buffers,
                     share_writer: &mut share_writer,
@@ -117,10 +121,10 @@ fn dense_and_sparse_iterations_write_the_same_bytes_with_overlap_and_restores() 
                 let reports = if is_dense(epoch) {
                     step.run_dense(batches, &mut sums)
                 } else {
-                    split_report(3, &[step.run_sparse(&[], batches)], placement, 1)
+                    split_report(None, 3, &[step.run_sparse(&[], batches)], placement, 1)
                 };
                 reports.iter().for_each(|it| it.encode(&mut output));
-                (share_writer.take_batches().iter()).for_each(|it| it.encode(&mut output));
+                (share_writer.take_batches(0).iter()).for_each(|it| it.encode(&mut output));
                 if is_restored {
                     masses = restore_column(&mut masses, &mut records);
                 }
