@@ -23,7 +23,7 @@ use gyre_dataflow::{Context, Dataflow, Epoch, codec};
 use gyre_service::Settings;
 use gyre_service::input::AppendRequest;
 use rand::RngCore;
-use support::{ClusterSize, get_metric, start_nodes};
+use support::{ClusterSize, start_nodes};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -113,7 +113,7 @@ async fn main() -> Result<()> {
             cpu_time.as_secs_f64() / seconds
         );
     }
-    let sync_count = get_metric(&handles[0], "log_syncs");
+    let sync_count = handles[0].metrics().sum_series("log_syncs");
     println!("node 0: {:.0} syncs/s", sync_count as f64 / seconds);
 
     let last_epoch = samples.iter().map(|sample| sample.epoch).max().unwrap_or(0);

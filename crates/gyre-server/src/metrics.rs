@@ -7,11 +7,10 @@ use axum::extract::{MatchedPath, Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
 use gyre_service::control::{ClusterStatus, NodeState, Redundancy, Summary};
-use gyre_service::metrics::{MetricFamily, MetricKind};
 use prometheus::core::Collector;
 use prometheus::{
-    CounterVec, Gauge, GaugeVec, Histogram, HistogramOpts, HistogramVec, IntCounterVec, Opts,
-    Registry, TextEncoder,
+    Gauge, GaugeVec, Histogram, HistogramOpts, HistogramVec, IntCounterVec, Opts, Registry,
+    TextEncoder,
 };
 
 const LATENCY_BUCKETS: [f64; 14] = [
@@ -108,44 +107,6 @@ impl Exposition {
         exposition
     }
 
-    /// Adds a metric of the node's services, converting times to seconds.
-    pub fn add_service_metric(&self, family: &MetricFamily) {
-        let (name, divisor) = [
-            ("_nanoseconds", 1e9),
-            ("_microseconds", 1e6),
-            ("_milliseconds", 1e3),
-        ]
-        .into_iter()
-        .find_map(|(unit, divisor)| {
-            Some((
-                format!("{}_seconds", family.name.strip_suffix(unit)?),
-                divisor,
-            ))
-        })
-        .unwrap_or((family.name.to_owned(), 1.0));
-        let Some((first_labels, _)) = family.samples.first() else {
-            return;
-        };
-        let label_names: Vec<_> = first_labels.iter().map(|(name, _)| *name).collect();
-        let samples = family.samples.iter().map(|(labels, value)| {
-            let label_values: Vec<_> = labels.iter().map(|(_, value)| value).collect();
-            (label_values, *value as f64 / divisor)
-        });
-        match family.kind {
-            MetricKind::Counter => {
-                let options = Opts::new(name + "_total", family.help);
-                let counters = self.register(CounterVec::new(options, &label_names));
-                samples
-                    .for_each(|(labels, value)| counters.with_label_values(&labels).inc_by(value));
-            }
-            MetricKind::Gauge => {
-                let gauges =
-                    self.register(GaugeVec::new(Opts::new(name, family.help), &label_names));
-                samples.for_each(|(labels, value)| gauges.with_label_values(&labels).set(value));
-            }
-        }
-    }
-
     /// Adds the gauges of the last announced epoch.
     pub fn add_last_announcement(&self, summary: &Summary) {
         self.add_gauge(
@@ -207,10 +168,12 @@ impl Exposition {
         }
     }
 
-    /// Returns the Prometheus text format.
-    pub fn render(self) -> String {
+    /// Returns the Prometheus text format, including the `service_metrics` of the node.
+    pub fn render(self, service_metrics: &gyre_service::metrics::Registry) -> String {
+        let mut families = [self.0.gather(), service_metrics.gather()].concat();
+        families.sort_by(|left, right| left.name().cmp(right.name()));
         TextEncoder::new()
-            .encode_to_string(&self.0.gather())
+            .encode_to_string(&families)
             .expect(VALID_DEFINITION)
     }
 

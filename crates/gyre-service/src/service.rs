@@ -51,11 +51,9 @@ pub trait Service {
     fn stop(&mut self, _now: Instant, _outbox: &mut Outbox) -> Result<(), Fatal> {
         Ok(())
     }
-}
 
-impl dyn Service {
     /// Handles and removes all `deliveries`, polls, and returns the next deadline.
-    pub fn run_iteration(
+    fn run_iteration(
         &mut self,
         clock: &dyn Clock,
         deliveries: &mut Vec<Delivery>,
@@ -66,7 +64,7 @@ impl dyn Service {
     }
 
     /// Handles and removes all `deliveries`. A poll must follow.
-    pub fn handle_deliveries(
+    fn handle_deliveries(
         &mut self,
         now: Instant,
         deliveries: &mut Vec<Delivery>,

@@ -24,7 +24,7 @@ use gyre_service::Settings;
 use gyre_service::control::Redundancy;
 use gyre_storage::{FileSystem, OsFileSystem};
 use job::{PAGE_LENGTH, PageJob};
-use support::{ClusterSize, get_metric, start_nodes};
+use support::{ClusterSize, start_nodes};
 
 /// Measures the checkpoint cost and recovery time of a job with a large state.
 #[derive(Parser)]
@@ -112,8 +112,9 @@ async fn main() -> Result<()> {
     );
     removal.join().expect("the thread does not panic")?;
     for node in nodes.iter().map(Node::handle) {
-        let byte_count = get_metric(&node, "worker_restored_bytes");
-        let duration = Duration::from_micros(get_metric(&node, "worker_restore_microseconds"));
+        let byte_count = node.metrics().sum_series("worker_restored_bytes");
+        let duration =
+            Duration::from_micros(node.metrics().sum_series("worker_restore_microseconds"));
         println!(
             "node {}: restored {byte_count} bytes in {duration:.2?}",
             node.node_id()
@@ -163,7 +164,7 @@ async fn measure_checkpoints(nodes: &[Node], duration: Duration) {
     let get_values = |name| {
         nodes
             .iter()
-            .map(move |node| get_metric(&node.handle(), name))
+            .map(move |node| node.handle().metrics().sum_series(name))
     };
     let initial_values = METRICS.map(|name| get_values(name).collect::<Vec<_>>());
     let gap = measure_longest_gap(&nodes[0].handle(), tokio::time::sleep(duration)).await;

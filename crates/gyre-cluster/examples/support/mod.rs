@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use gyre_cluster::{DataDirectory, Node, NodeConfig, NodeHandle};
+use gyre_cluster::{DataDirectory, Node, NodeConfig};
 use gyre_dataflow::Job;
 use gyre_service::{ClusterConfig, NodeDescriptor, NodeId, Settings};
 
@@ -59,13 +59,4 @@ pub fn start_nodes(
         .zip(listeners)
         .map(start_node)
         .collect()
-}
-
-/// Returns the sum of all series of the metric `name`.
-pub fn get_metric(node: &NodeHandle, name: &str) -> u64 {
-    let families = node.metrics().take_snapshot().into_iter();
-    let samples = families
-        .filter(|family| family.name == name)
-        .flat_map(|family| family.samples);
-    samples.map(|(_, value)| value).sum()
 }

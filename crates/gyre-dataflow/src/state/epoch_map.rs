@@ -3,8 +3,11 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use crate::codec::{DecodeError, decode};
-use crate::{Epoch, Record, TableDelta};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::codec::{DecodeError, decode, encode_into};
+use crate::{Epoch, HISTORY_EPOCHS, TableDelta};
 
 /// One value per epoch, for a window or an undo log. A checkpoint writes only the epochs that were
 /// inserted or removed.
@@ -24,7 +27,7 @@ impl<T> Default for EpochMap<T> {
     }
 }
 
-impl<T: Record> EpochMap<T> {
+impl<T> EpochMap<T> {
     /// Returns the value of `epoch`.
     pub fn get(&self, epoch: Epoch) -> Option<&T> {
         self.values.get(&epoch)
@@ -49,6 +52,12 @@ impl<T: Record> EpochMap<T> {
         (oldest_epoch <= epoch.checked_sub(age)?).then(|| self.remove(oldest_epoch))?
     }
 
+    /// Removes the entries of an undo log that no query reads once `epoch` has started.
+    pub fn expire_history(&mut self, epoch: Epoch) {
+        // The changes of the oldest readable epoch are never undone, but can be listed.
+        while self.remove_expired(epoch, HISTORY_EPOCHS + 1).is_some() {}
+    }
+
     /// Returns the values of the epochs after `epoch`, oldest first.
     pub fn iterate_after(&self, epoch: Epoch) -> impl DoubleEndedIterator<Item = &T> {
         let later_epochs = (Bound::Excluded(epoch), Bound::Unbounded);
@@ -56,17 +65,49 @@ impl<T: Record> EpochMap<T> {
     }
 
     /// Writes the epochs that changed since the last call.
-    pub fn checkpoint(&mut self, table: &mut TableDelta) {
+    pub fn checkpoint(&mut self, table: &mut TableDelta)
+    where
+        T: Serialize,
+    {
+        self.checkpoint_with(table, encode_into);
+    }
+
+    /// Like [`Self::checkpoint`], with a function `encode` that appends one value to a buffer.
+    pub fn checkpoint_with(
+        &mut self,
+        table: &mut TableDelta,
+        mut encode: impl FnMut(&T, &mut Vec<u8>),
+    ) {
         self.dirty_epochs.sort_unstable();
         self.dirty_epochs.dedup();
+        let mut buffer = Vec::new();
         for epoch in self.dirty_epochs.drain(..) {
-            table.set_encoded(&epoch.to_be_bytes(), self.values.get(&epoch));
+            let Some(value) = self.values.get(&epoch) else {
+                table.delete(&epoch.to_be_bytes());
+                continue;
+            };
+            buffer.clear();
+            encode(value, &mut buffer);
+            table.put(&epoch.to_be_bytes(), &buffer);
         }
     }
 
     /// Loads one record that [`Self::checkpoint`] wrote.
-    pub fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
-        (self.values).insert(Epoch::from_be_bytes(decode(key)?), decode(value)?);
+    pub fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError>
+    where
+        T: DeserializeOwned,
+    {
+        self.restore_with(key, |_| decode(value))
+    }
+
+    /// Loads the record with `key`, whose value `decode_value` returns given its epoch.
+    pub fn restore_with(
+        &mut self,
+        key: &[u8],
+        decode_value: impl FnOnce(Epoch) -> Result<T, DecodeError>,
+    ) -> Result<(), DecodeError> {
+        let epoch = Epoch::from_be_bytes(decode(key)?);
+        self.values.insert(epoch, decode_value(epoch)?);
         Ok(())
     }
 }

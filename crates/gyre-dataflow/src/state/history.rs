@@ -29,8 +29,7 @@ impl<K: Record + Ord, V: Record> History<K, V> {
     ///
     /// If a key repeats within an epoch, in one call or several, its first value is kept.
     pub fn record(&mut self, epoch: Epoch, mut previous_values: Vec<(K, V)>) {
-        // The changes of the oldest readable epoch are never undone, but can be listed.
-        while (self.epochs.remove_expired(epoch, HISTORY_EPOCHS + 1)).is_some() {}
+        self.epochs.expire_history(epoch);
         // No query asks about the state before epoch 0.
         if previous_values.is_empty() || epoch == 0 {
             return;

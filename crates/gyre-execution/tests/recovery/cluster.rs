@@ -14,9 +14,10 @@ use gyre_service::control::{
 use gyre_service::execution::{WorkerMessage, WorkerReply};
 use gyre_service::input::{InputDelivery, LogMessage, SavedBatch};
 use gyre_service::metrics::Registry;
+use gyre_service::testing::{ServiceHost, build_cluster, create_context};
 use gyre_service::{
-    Address, Clock, ClusterConfig, ClusterId, Instant, Lane, Message, NodeDescriptor, NodeId,
-    Notice, Outbox, Output, Reply, RequestId, Service, ServiceContext, ServiceId, Settings,
+    Address, ClusterConfig, ClusterId, Delivery, Instant, Lane, Message, NodeId, Notice, Outbox,
+    Output, Reply, RequestId, Service, ServiceContext, ServiceId, Settings,
 };
 use gyre_storage::SimulatedFileSystem;
 use rand::rngs::SmallRng;
@@ -30,18 +31,6 @@ pub const CHECKPOINT_INTERVAL: Epoch = 4;
 
 /// The virtual time after which [`Cluster::run_until`] fails.
 const TIMEOUT: Duration = Duration::from_secs(120);
-
-struct StoppedClock;
-
-impl Clock for StoppedClock {
-    fn now(&self) -> Instant {
-        Instant::ZERO
-    }
-
-    fn unix_time_micros(&self) -> u64 {
-        0
-    }
-}
 
 struct InputSubscription {
     id: u64,
@@ -66,7 +55,7 @@ pub struct Cluster {
     settings: Arc<Settings>,
     metrics: Vec<Arc<Registry>>,
     now: Instant,
-    services: BTreeMap<Address, (Box<dyn Service>, Option<Instant>)>,
+    services: BTreeMap<Address, ServiceHost<dyn Service>>,
     queues: BTreeMap<(Address, NodeId, Lane), VecDeque<(ServiceId, Message)>>,
     inputs: BTreeMap<Address, InputSubscription>,
     store_reports: BTreeMap<NodeId, StoreReport>,
@@ -78,22 +67,10 @@ pub struct Cluster {
 impl Cluster {
     pub fn new(worker_count: usize, workload: Workload, settings: Settings, seed: u64) -> Self {
         let nodes = || (0..=worker_count as u32).map(NodeId);
-        let describe_node = |id: NodeId| NodeDescriptor {
-            id,
-            peer_address: String::new(),
-            http_address: String::new(),
-            is_spare: id.0 as usize == worker_count,
-            zone: None,
-        };
         let config = ClusterConfig {
-            restored_partition_count: None,
             cluster_id: ClusterId(0),
-            regions: Vec::new(),
-            copy_count: 1,
             seed,
-            grid: gyre_dataflow::Grid::for_worker_count(worker_count),
-            job_identity: Vec::new(),
-            initial_members: nodes().map(describe_node).collect(),
+            ..build_cluster(worker_count as u32, 1, worker_count)
         };
         let place_worker = |(primary, holder)| WorkerPlacement {
             primary,
@@ -132,12 +109,7 @@ impl Cluster {
 
     /// Returns the sum of all series of the metric `name` on `node`.
     pub fn get_metric(&self, node: u32, name: &str) -> u64 {
-        let families = self.metrics[node as usize].take_snapshot();
-        let family = families.iter().filter(|family| family.name == name);
-        family
-            .flat_map(|family| &family.samples)
-            .map(|(_, value)| value)
-            .sum()
+        self.metrics[node as usize].sum_series(name)
     }
 
     /// Starts and stops services as `self.view` says, and delivers the view to all of them.
@@ -158,15 +130,15 @@ impl Cluster {
             .copied()
             .collect();
         for address in obsolete {
-            let (mut service, _) = self.services.remove(&address).unwrap();
+            let mut host = self.services.remove(&address).unwrap();
             let mut outbox = Outbox::default();
-            service.stop(self.now, &mut outbox).unwrap();
+            host.service.stop(self.now, &mut outbox).unwrap();
             self.flush_outbox(address, outbox);
         }
         for address in expected {
             if !self.services.contains_key(&address) {
                 let service = self.create_service(address);
-                self.services.insert(address, (service, None));
+                self.services.insert(address, ServiceHost::new(service));
             }
             self.deliver_notice(address, Notice::View(view.clone()));
         }
@@ -257,12 +229,12 @@ impl Cluster {
         let due = self
             .services
             .iter()
-            .filter(|(_, (_, time))| time.is_some_and(|time| time <= self.now));
+            .filter(|(_, host)| host.is_due(self.now));
         let due = due.map(|(&address, _)| address).choose(&mut self.random);
         let queue = self.queues.keys().copied().choose(&mut self.random);
         match (due, queue) {
             (Some(address), _) if queue.is_none() || self.random.random() => {
-                self.call_service(address, |_, _, _| {});
+                self.run_service(address, None);
             }
             (_, Some(key @ (from, node, _))) => {
                 let mut messages = self.queues.remove(&key).unwrap();
@@ -274,26 +246,23 @@ impl Cluster {
                 }
             }
             _ => {
-                let deadlines = self.services.values().filter_map(|(_, deadline)| *deadline);
+                let deadlines = self.services.values().filter_map(|host| host.deadline);
                 self.now = deadlines.min().unwrap();
             }
         }
     }
 
     fn create_service(&mut self, address: Address) -> Box<dyn Service> {
+        let node_index = address.node.0 as usize;
         let context = ServiceContext {
-            node_id: address.node,
-            incarnation: 0,
             random_seed: self.random.random(),
-            cluster: self.config.clone(),
-            settings: self.settings.clone(),
-            file_system: Arc::new(self.disks[address.node.0 as usize].clone()),
-            clock: Arc::new(StoppedClock),
-            archive: None,
-            directory_marker: None,
-            measure_memory: || None,
-            process_id: 1,
-            metrics: self.metrics[address.node.0 as usize].clone(),
+            metrics: self.metrics[node_index].clone(),
+            ..create_context(
+                address.node,
+                &self.config,
+                &self.settings,
+                &self.disks[node_index],
+            )
         };
         match address.service {
             ServiceId::Worker(index) => {
@@ -303,18 +272,14 @@ impl Cluster {
         }
     }
 
-    /// Calls `handle`, polls the service and queues its messages.
-    fn call_service(
-        &mut self,
-        address: Address,
-        handle: impl FnOnce(&mut dyn Service, Instant, &mut Outbox),
-    ) {
-        let Some((service, deadline)) = self.services.get_mut(&address) else {
+    /// Passes `delivery` to the service, polls it and queues its messages.
+    fn run_service(&mut self, address: Address, delivery: Option<Delivery>) {
+        let Some(host) = self.services.get_mut(&address) else {
             return;
         };
         let mut outbox = Outbox::default();
-        handle(&mut **service, self.now, &mut outbox);
-        *deadline = service.poll(self.now, &mut outbox).unwrap();
+        host.mailbox.extend(delivery);
+        host.run_service(self.now, &mut outbox).unwrap();
         self.flush_outbox(address, outbox);
     }
 
@@ -338,9 +303,7 @@ impl Cluster {
     }
 
     fn deliver_notice(&mut self, to: Address, notice: Notice) {
-        self.call_service(to, |service, now, outbox| {
-            service.handle_notice(now, notice, outbox).unwrap()
-        });
+        self.run_service(to, Some(Delivery::Notice(notice)));
     }
 
     fn deliver_message(&mut self, from: Address, to: Address, message: Message) {
@@ -360,9 +323,7 @@ impl Cluster {
             _ if !self.services.contains_key(&to) => {
                 self.deliver_notice(from, Notice::Undeliverable(to))
             }
-            _ => self.call_service(to, |service, now, outbox| {
-                service.handle_message(now, from, message, outbox).unwrap();
-            }),
+            _ => self.run_service(to, Some(Delivery::Message(from, message))),
         }
     }
 

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use gyre_archive::Archive;
@@ -14,6 +13,7 @@ use gyre_service::control::{
 };
 use gyre_service::execution::WorkerMessage;
 use gyre_service::input::{LogMessage, LogReply, LogRequest};
+use gyre_service::testing::{ManualClock, ServiceHost, build_cluster, create_context};
 use gyre_service::*;
 use gyre_storage::SimulatedFileSystem;
 use rand::rngs::SmallRng;
@@ -24,40 +24,15 @@ use crate::history::History;
 /// The epochs by which a worker's credit runs ahead.
 const CREDIT_EPOCHS: u64 = 8;
 
-#[derive(Default)]
-pub struct VirtualClock {
-    millis: AtomicU64,
-    pub wall_offset_millis: AtomicU64,
-}
-
-impl Clock for VirtualClock {
-    fn now(&self) -> Instant {
-        Instant::from_origin(Duration::from_millis(self.millis.load(Ordering::Relaxed)))
-    }
-
-    fn unix_time_micros(&self) -> u64 {
-        (self.millis.load(Ordering::Relaxed) + self.wall_offset_millis.load(Ordering::Relaxed))
-            * 1000
-    }
-}
-
 /// The encoded messages in transit from one node to another, each with its arrival time.
 type Link = VecDeque<(Instant, Vec<u8>)>;
-
-#[allow(clippy::large_enum_variant, reason = "nearly every input is a message")]
-enum Input {
-    Message(Address, Message),
-    Notice(Notice),
-}
 
 pub struct Node {
     pub disk: SimulatedFileSystem,
     pub is_paused: bool,
     /// The error that last stopped the service.
     pub failure: Option<Fatal>,
-    service: Option<LogService>,
-    mailbox: VecDeque<Input>,
-    deadline: Option<Instant>,
+    host: Option<ServiceHost<LogService>>,
 }
 
 /// Stands in for the worker that a partition feeds.
@@ -74,7 +49,7 @@ pub struct Cluster {
     /// When a metadata replica first heard of each run of seals, by the run's last epoch.
     pub seal_times: BTreeMap<Epoch, Duration>,
     pub random: SmallRng,
-    pub clock: Arc<VirtualClock>,
+    pub clock: Arc<ManualClock>,
     /// While set, no further epoch is announced as complete.
     pub is_completion_stalled: bool,
     /// The directed links that hold their messages back.
@@ -95,30 +70,16 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(seed: u64, node_count: usize, partition_count: usize, settings: Settings) -> Self {
-        let initial_members = (0..node_count as u32).map(|id| NodeDescriptor {
-            id: NodeId(id),
-            peer_address: String::new(),
-            http_address: String::new(),
-            is_spare: false,
-            zone: None,
-        });
         let config = ClusterConfig {
-            restored_partition_count: None,
             cluster_id: ClusterId(seed),
-            regions: Vec::new(),
-            copy_count: 1,
             seed,
-            grid: gyre_dataflow::Grid::for_worker_count(partition_count),
-            job_identity: Vec::new(),
-            initial_members: initial_members.collect(),
+            ..build_cluster(node_count as u32, 0, partition_count)
         };
         let nodes = (0..node_count as u64).map(|index| Node {
             disk: SimulatedFileSystem::new(seed * 100 + index),
             is_paused: false,
             failure: None,
-            service: None,
-            mailbox: VecDeque::new(),
-            deadline: None,
+            host: None,
         });
         let mut cluster = Self {
             nodes: nodes.collect(),
@@ -153,7 +114,7 @@ impl Cluster {
     }
 
     pub fn is_running(&self, node: usize) -> bool {
-        self.nodes[node].service.is_some()
+        self.nodes[node].host.is_some()
     }
 
     pub fn list_segments(&self, node: usize) -> Vec<PathBuf> {
@@ -172,26 +133,23 @@ impl Cluster {
 
     pub fn start_node(&mut self, node: usize) {
         let context = ServiceContext {
-            node_id: NodeId(node as u32),
             incarnation: self.random.random(),
             random_seed: self.random.random(),
-            cluster: Arc::clone(&self.config),
-            settings: Arc::clone(&self.settings),
-            file_system: Arc::new(self.nodes[node].disk.clone()),
             clock: self.clock.clone(),
             archive: self.archive.clone(),
-            directory_marker: None,
-            measure_memory: || None,
-            process_id: 1,
-            metrics: Arc::default(),
+            ..create_context(
+                NodeId(node as u32),
+                &self.config,
+                &self.settings,
+                &self.nodes[node].disk,
+            )
         };
         self.stop_node(node, true);
         let state = &mut self.nodes[node];
         match LogService::new(context) {
-            Ok(service) => state.service = Some(service),
+            Ok(service) => state.host = Some(ServiceHost::new(Box::new(service))),
             Err(error) => return state.failure = Some(error),
         }
-        state.deadline = Some(Instant::ZERO);
         self.notify(node, Notice::View(Arc::new(self.view.clone())));
         if let Some(epoch) = self.complete_epoch {
             self.notify(node, Notice::Complete(epoch));
@@ -201,8 +159,7 @@ impl Cluster {
     /// Kills the process. Peers notice only if `closes_connections` is set, or on the restart.
     pub fn stop_node(&mut self, node: usize, closes_connections: bool) {
         let state = &mut self.nodes[node];
-        (state.service, state.is_paused) = (None, false);
-        state.mailbox.clear();
+        (state.host, state.is_paused) = (None, false);
         self.subscribers
             .retain(|_, subscriber| subscriber.node != node);
         self.reports.retain(|_, (leader, _)| *leader != node);
@@ -253,12 +210,12 @@ impl Cluster {
     }
 
     fn notify(&mut self, node: usize, notice: Notice) {
-        self.deliver(node, Input::Notice(notice));
+        self.deliver(node, Delivery::Notice(notice));
     }
 
-    fn deliver(&mut self, node: usize, input: Input) {
-        if self.is_running(node) {
-            self.nodes[node].mailbox.push_back(input);
+    fn deliver(&mut self, node: usize, delivery: Delivery) {
+        if let Some(host) = &mut self.nodes[node].host {
+            host.mailbox.push(delivery);
         }
     }
 
@@ -271,7 +228,7 @@ impl Cluster {
         };
         self.deliver(
             node,
-            Input::Message(Address::gateway(NodeId(node as u32)), message.into()),
+            Delivery::Message(Address::gateway(NodeId(node as u32)), message.into()),
         );
         request_id
     }
@@ -313,7 +270,7 @@ impl Cluster {
     fn send_from_worker(&mut self, node: usize, worker: usize, message: LogMessage) {
         self.deliver(
             node,
-            Input::Message(
+            Delivery::Message(
                 Address::worker(NodeId(node as u32), 0, worker),
                 message.into(),
             ),
@@ -374,16 +331,16 @@ impl Cluster {
 
     /// Advances the time by one millisecond.
     pub fn step(&mut self) {
-        self.clock.millis.fetch_add(1, Ordering::Relaxed);
+        self.clock.advance_time(Duration::from_millis(1));
         let now = self.now();
         for (&(from, to), queue) in &mut self.links {
             while !self.blocked_links.contains(&(from, to))
                 && let Some((_, bytes)) = queue.pop_front_if(|(arrival, _)| *arrival <= now)
             {
-                if self.nodes[to].service.is_some() {
+                if let Some(host) = &mut self.nodes[to].host {
                     let message = postcard::from_bytes(&bytes).unwrap();
-                    let input = Input::Message(Address::log(NodeId(from as u32)), message);
-                    self.nodes[to].mailbox.push_back(input);
+                    let sender = Address::log(NodeId(from as u32));
+                    host.mailbox.push(Delivery::Message(sender, message));
                 }
             }
         }
@@ -425,25 +382,12 @@ impl Cluster {
     fn run_node(&mut self, node: usize) -> Result<(), Fatal> {
         let now = self.now();
         let state = &mut self.nodes[node];
-        let is_due =
-            !state.mailbox.is_empty() || state.deadline.is_some_and(|deadline| deadline <= now);
-        let Some(service) = state
-            .service
-            .as_mut()
-            .filter(|_| is_due && !state.is_paused)
+        let Some(host) = (state.host.as_mut()).filter(|host| host.is_due(now) && !state.is_paused)
         else {
             return Ok(());
         };
         let mut outbox = Outbox::default();
-        for input in state.mailbox.drain(..) {
-            match input {
-                Input::Message(from, message) => {
-                    service.handle_message(now, from, message, &mut outbox)?
-                }
-                Input::Notice(notice) => service.handle_notice(now, notice, &mut outbox)?,
-            }
-        }
-        state.deadline = service.poll(now, &mut outbox)?;
+        host.run_service(now, &mut outbox)?;
         let mut peers = BTreeSet::new();
         for output in outbox.drain() {
             let Output::Send(Envelope { to, message, .. }) = output else {

@@ -1,7 +1,7 @@
 //! The limits on producers, and their eviction and deletion.
 
 use std::ops::Range;
-use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use gyre_service::input::{
     LogError, LogRequest, LogResponse, ProducerRange, Receipt, TEMPORARY_PRODUCER_PREFIX,
@@ -46,8 +46,9 @@ fn full_partition_keeps_every_permanent_producer_until_one_is_deleted() {
     let mut cluster = Cluster::start(1, 3, 1, create_manual_settings());
     let receipt = append_batch(&mut cluster, "idle", 0).unwrap();
     register_producers(&mut cluster, "other-", 1..20_000);
-    let year_millis = 365 * 86_400_000;
-    (cluster.clock.wall_offset_millis).store(year_millis, Ordering::Relaxed);
+    cluster
+        .clock
+        .set_wall_offset(Duration::from_secs(365 * 86_400));
     let expected_error = LogError::TooManyProducers {
         name: "new".into(),
         producer_count: 20_000,

@@ -1,7 +1,6 @@
 //! Seeded fault schedules under load. `GYRE_LOG_SEEDS=FROM..TO` selects other seeds.
 
 use std::path::Path;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use gyre_service::control::NodeState;
@@ -35,10 +34,7 @@ fn inject_transient_fault(cluster: &mut Cluster) {
         10 => cluster.nodes[node].disk.fail_next_sync(),
         11 => {
             let offset = cluster.random.random_range(0..1 << 30);
-            cluster
-                .clock
-                .wall_offset_millis
-                .store(offset, Ordering::Relaxed);
+            cluster.clock.set_wall_offset(Duration::from_millis(offset));
         }
         12 => {
             let info = cluster.view.nodes.get_mut(&NodeId(node as u32)).unwrap();

@@ -201,9 +201,6 @@ fn get_variant_name(unit_variant: impl Serialize) -> String {
 )]
 pub(super) async fn get_metrics(State(server): State<Arc<Server>>) -> impl IntoResponse {
     let exposition = Exposition::new(&server.metrics);
-    for family in server.node.metrics().take_snapshot() {
-        exposition.add_service_metric(&family);
-    }
     if let Some(summary) = server.epochs.get_last_announced() {
         exposition.add_last_announcement(&summary);
     }
@@ -225,7 +222,7 @@ pub(super) async fn get_metrics(State(server): State<Arc<Server>>) -> impl IntoR
     }
     (
         [(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)],
-        exposition.render(),
+        exposition.render(server.node.metrics()),
     )
 }
 

@@ -167,7 +167,7 @@ impl Operator for Edit {
         }
         let changes = Rc::new(self.apply_epoch(graph, context.epoch()));
         if !changes.is_empty() {
-            graph.history.push(context.epoch(), changes.clone());
+            graph.history.insert(context.epoch(), changes.clone());
             self.output.send(changes);
         }
     }
@@ -180,11 +180,10 @@ impl Operator for Edit {
         }
         graph.seeds.checkpoint(writer.table(SEEDS_TABLE));
         self.idle_epochs.checkpoint(writer.table(IDLE_TABLE));
-        graph
-            .history
-            .write(writer, HISTORY_TABLE, |changes, buffer| {
-                encode_changes(changes, buffer)
-            });
+        graph.history.expire_history(writer.epoch());
+        (graph.history).checkpoint_with(writer.table(HISTORY_TABLE), |changes, buffer| {
+            encode_changes(changes, buffer)
+        });
     }
 
     fn restore(
@@ -207,7 +206,7 @@ impl Operator for Edit {
                     .push_back((codec::decode(value)?, codec::decode(key)?));
                 self.idle_epochs.restore(key, value)
             }
-            HISTORY_TABLE => graph.history.restore(key, |epoch| {
+            HISTORY_TABLE => graph.history.restore_with(key, |epoch| {
                 decode_changes(value, epoch, &mut graph.adjacency).map(Rc::new)
             }),
             _ => Err(DecodeError::new(format!("the graph has no table {table}"))),
@@ -224,6 +223,6 @@ impl Operator for Edit {
     }
 
     fn retire_epoch(&mut self, epoch: Epoch) {
-        self.graph.borrow_mut().history.retire_epoch(epoch);
+        self.graph.borrow_mut().history.expire_history(epoch);
     }
 }

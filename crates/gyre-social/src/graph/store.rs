@@ -4,12 +4,12 @@ use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
-use gyre_dataflow::{Epoch, StateMap};
+use gyre_dataflow::{Epoch, EpochMap, StateMap};
 
 use super::accounts::AccountDirectory;
 use super::adjacency::Adjacency;
 use super::{Direction, GraphChanges, ListChange, Vertex, VertexSpace};
-use crate::state::{EpochLog, append_toggled};
+use crate::state::append_toggled;
 
 /// The accounts of one worker, with their neighbors in both directions, and its seeds.
 ///
@@ -28,7 +28,7 @@ pub struct Graph {
     pub(super) accounts: AccountDirectory,
     pub(super) adjacency: [Adjacency; 2],
     pub(super) seeds: StateMap<u32, ()>,
-    pub(super) history: EpochLog<Rc<GraphChanges>>,
+    pub(super) history: EpochMap<Rc<GraphChanges>>,
     /// Accounts that an epoch left without edges and outside the seed set, oldest epoch first.
     pub(super) idle_accounts: VecDeque<(Epoch, u32)>,
     /// The newest epoch whose events have been applied.
@@ -43,7 +43,7 @@ impl Graph {
             accounts: AccountDirectory::default(),
             adjacency: Default::default(),
             seeds: StateMap::default(),
-            history: EpochLog::default(),
+            history: EpochMap::default(),
             idle_accounts: VecDeque::new(),
             newest_epoch: 0,
         }
@@ -168,7 +168,7 @@ impl Graph {
     /// Returns the local indexes of the seeds at the end of `epoch`.
     pub fn seeds(&self, epoch: Epoch) -> BTreeSet<u32> {
         let mut seeds: BTreeSet<u32> = self.seeds.iter().map(|(&index, ())| index).collect();
-        for changes in self.history.iterate_after(epoch) {
+        for changes in self.history.iterate_after(epoch).rev() {
             seeds.extend(&changes.removed_seeds);
             for index in &changes.added_seeds {
                 seeds.remove(index);

@@ -1,10 +1,10 @@
 //! The checkpoint of the ranks: blocks of different ages, for which the query history is the log.
 
-use gyre_dataflow::{DecodeError, Epoch, HISTORY_EPOCHS, TableDelta, codec};
+use gyre_dataflow::{DecodeError, Epoch, EpochMap, HISTORY_EPOCHS, TableDelta, codec};
 
 use super::history::PackedChanges;
 use super::top::RankedAccount;
-use crate::state::{Decoder, EpochLog, grow_to, write_varint};
+use crate::state::{Decoder, grow_to, write_varint};
 
 const BLOCK_LENGTH: usize = 4096;
 
@@ -58,7 +58,7 @@ impl RankSnapshot {
     }
 
     /// Returns the ranks at the checkpoint, by local index.
-    pub fn finish_restore(&mut self, history: &EpochLog<PackedChanges>) -> Vec<u64> {
+    pub fn finish_restore(&mut self, history: &EpochMap<PackedChanges>) -> Vec<u64> {
         let mut ranks = std::mem::take(&mut self.restored_ranks);
         ranks.resize(self.block_epochs.len() * BLOCK_LENGTH, 0);
         for (number, block) in ranks.chunks_mut(BLOCK_LENGTH).enumerate() {

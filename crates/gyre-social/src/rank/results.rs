@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use gyre_dataflow::{DecodeError, Epoch, StateWriter, codec};
+use gyre_dataflow::{DecodeError, Epoch, EpochMap, StateWriter};
 use gyre_model::mix;
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,7 @@ use super::rank_snapshot::RankSnapshot;
 use super::shadow_ranks::{ShadowRanks, visit_differences};
 use super::top::{RankedAccount, TopCandidates};
 use crate::graph::Graph;
-use crate::state::{EpochLog, Lookahead, grow_to, prefetch};
+use crate::state::{Lookahead, grow_to, prefetch};
 
 const BLOCKS_TABLE: u8 = 0;
 const HISTORY_TABLE: u8 = 1;
@@ -145,7 +145,7 @@ impl FinishedRanks {
 pub struct RankResults {
     pub(super) finished: FinishedRanks,
     pub(super) pending_epochs: BTreeMap<Epoch, PendingEpoch>,
-    pub(super) history: EpochLog<PackedChanges>,
+    pub(super) history: EpochMap<PackedChanges>,
     pub(super) shadows: ShadowRanks,
     snapshot: RankSnapshot,
 }
@@ -160,7 +160,7 @@ impl RankResults {
                 top_candidates: TopCandidates::new(top_k),
             },
             pending_epochs: BTreeMap::new(),
-            history: EpochLog::default(),
+            history: EpochMap::default(),
             shadows: ShadowRanks::default(),
             snapshot: RankSnapshot::default(),
         }
@@ -213,7 +213,7 @@ impl RankResults {
             None => pending.consolidate(|changes| apply_changes(&mut self.finished, changes)),
         }
         if let Some(changes) = packer.finish() {
-            self.history.push(epoch, changes);
+            self.history.insert(epoch, changes);
         }
         self.finished.summarize()
     }
@@ -221,8 +221,8 @@ impl RankResults {
     pub(super) fn checkpoint(&mut self, writer: &mut StateWriter) {
         let epoch = writer.epoch();
         (self.snapshot).write(writer.table(BLOCKS_TABLE), epoch, &self.finished.accounts);
-        self.history
-            .write(writer, HISTORY_TABLE, codec::encode_into);
+        self.history.expire_history(epoch);
+        self.history.checkpoint(writer.table(HISTORY_TABLE));
         self.shadows.write(writer, FIRST_SHADOW_TABLE);
     }
 
@@ -234,7 +234,7 @@ impl RankResults {
     ) -> Result<(), DecodeError> {
         match table {
             BLOCKS_TABLE => self.snapshot.restore(key, value),
-            HISTORY_TABLE => self.history.restore(key, |_| codec::decode(value)),
+            HISTORY_TABLE => self.history.restore(key, value),
             _ => self.shadows.restore(table - FIRST_SHADOW_TABLE, key, value),
         }
     }

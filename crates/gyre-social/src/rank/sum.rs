@@ -81,6 +81,6 @@ impl Operator for Sum {
     }
 
     fn retire_epoch(&mut self, epoch: Epoch) {
-        self.results.borrow_mut().history.retire_epoch(epoch);
+        self.results.borrow_mut().history.expire_history(epoch);
     }
 }

@@ -4,7 +4,6 @@
 //! record per element.
 
 mod bitmap;
-mod epoch_log;
 mod key_index;
 mod memory;
 mod packed_list;
@@ -13,7 +12,6 @@ mod scan;
 mod sorted;
 
 pub use bitmap::Bitmap;
-pub use epoch_log::EpochLog;
 pub use gyre_dataflow::codec::{Decoder, write_ascending, write_signed, write_varint};
 pub use gyre_dataflow::prefetch::{Lookahead, PREFETCH_DISTANCE, prefetch};
 pub use key_index::KeyIndex;

@@ -1,16 +1,20 @@
-//! A sparse latency histogram that merges exactly and serializes compactly.
+//! A latency histogram that merges exactly and serializes compactly.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Values are rounded up to this many significant bits, an error below 0.8%.
-const SIGNIFICANT_BIT_COUNT: u32 = 8;
+/// The precision of a bucket, which gives an error below 0.8%.
+const SIGNIFICANT_DIGIT_COUNT: u8 = 2;
 
-/// The number of samples by the upper bound of their bucket, in microseconds.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Histogram(BTreeMap<u64, u64>);
+/// The serialized form: the number of samples by the upper bound of their bucket, in microseconds.
+type Buckets = BTreeMap<u64, u64>;
+
+/// Holds each latency in microseconds minus 1, so that the upper bounds are round numbers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Buckets", into = "Buckets")]
+pub(super) struct Histogram(hdrhistogram::Histogram<u64>);
 
 /// Quantiles in milliseconds. They are 0 without samples.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -22,37 +26,52 @@ pub(super) struct Quantiles {
     pub max: f64,
 }
 
+impl Default for Histogram {
+    fn default() -> Self {
+        Self(hdrhistogram::Histogram::new(SIGNIFICANT_DIGIT_COUNT).expect("the precision is valid"))
+    }
+}
+
+impl From<Buckets> for Histogram {
+    fn from(buckets: Buckets) -> Self {
+        let mut histogram = Self::default();
+        for (bound, count) in buckets {
+            histogram.record(Duration::from_micros(bound), count);
+        }
+        histogram
+    }
+}
+
+impl From<Histogram> for Buckets {
+    fn from(histogram: Histogram) -> Self {
+        (histogram.0.iter_recorded())
+            .map(|bucket| (bucket.value_iterated_to() + 1, bucket.count_at_value()))
+            .collect()
+    }
+}
+
 impl Histogram {
     pub fn record(&mut self, latency: Duration, count: u64) {
-        let microseconds = latency.as_micros() as u64;
-        let shift =
-            (u64::BITS - microseconds.leading_zeros()).saturating_sub(SIGNIFICANT_BIT_COUNT);
-        *self
-            .0
-            .entry(microseconds.next_multiple_of(1 << shift))
-            .or_default() += count;
-    }
-
-    pub fn merge(&mut self, other: &Self) {
-        for (&bound, count) in &other.0 {
-            *self.0.entry(bound).or_default() += count;
+        let value = (latency.as_micros() as u64).saturating_sub(1);
+        if self.0.record_n(value, count).is_err() {
+            self.0.saturating_record_n(value, count);
         }
     }
 
+    pub fn merge(&mut self, other: &Self) {
+        self.0.add(&other.0).expect("the histogram grows as needed");
+    }
+
     pub fn count_samples(&self) -> u64 {
-        self.0.values().sum()
+        self.0.len()
     }
 
     pub fn compute_quantiles(&self) -> Quantiles {
-        let sample_count = self.count_samples();
-        let [p50, p90, p99, p999, max] = [500, 900, 990, 999, 1000].map(|per_mille| {
-            let mut remaining_count = (sample_count * per_mille).div_ceil(1000);
-            let bucket = self.0.iter().find(|&(_, &count)| {
-                remaining_count = remaining_count.saturating_sub(count);
-                remaining_count == 0
-            });
-            bucket.map_or(0.0, |(&bound, _)| bound as f64 / 1000.0)
-        });
+        if self.0.is_empty() {
+            return Quantiles::default();
+        }
+        let [p50, p90, p99, p999, max] = [0.5, 0.9, 0.99, 0.999, 1.0]
+            .map(|quantile| (self.0.value_at_quantile(quantile) + 1) as f64 / 1000.0);
         Quantiles {
             p50,
             p90,
@@ -80,5 +99,16 @@ mod tests {
             Histogram::default().compute_quantiles(),
             Quantiles::default()
         );
+    }
+
+    #[test]
+    fn serialized_buckets_are_those_of_release_0_1() {
+        let mut histogram = Histogram::default();
+        for microseconds in [1, 255, 256, 257, 258, 10_000, 900_000] {
+            histogram.record(Duration::from_micros(microseconds), 1);
+        }
+        let text = r#"{"1":1,"255":1,"256":1,"258":2,"10048":1,"901120":1}"#;
+        assert_eq!(serde_json::to_string(&histogram).unwrap(), text);
+        assert_eq!(serde_json::from_str::<Histogram>(text).unwrap(), histogram);
     }
 }

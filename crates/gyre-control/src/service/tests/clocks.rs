@@ -83,7 +83,7 @@ fn local_clock_alone_gives_no_time_although_the_other_replicas_are_marked_down()
     let network = Network::start(3);
     let mut view = network.get_view(NodeId(0)).clone();
     (view.nodes.values_mut().skip(1)).for_each(|node| node.state = NodeState::Down);
-    let context = &network.processes[&NodeId(0)].service.context;
+    let context = &network.processes[&NodeId(0)].host.service.context;
     let time = ClusterClock::default().get_time_at(network.now, network.now, context, &view);
     assert_eq!(time, None);
 }

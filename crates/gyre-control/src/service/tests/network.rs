@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,10 +9,10 @@ use gyre_service::control::{
     AdminCommand, ClusterView, ControlMessage, ControlReply, ControlRequest, ControlResult,
     SettingsProposal, Summary, SummaryOffer,
 };
-use gyre_service::testing::build_cluster;
+use gyre_service::testing::{ManualClock, ServiceHost, build_cluster, create_context};
 use gyre_service::{
-    Address, Clock, ClusterConfig, Epoch, Fatal, Instant, Message, NodeId, Notice, Outbox, Output,
-    Reply, RequestId, Service, ServiceContext, ServiceId, Settings,
+    Address, ClusterConfig, Delivery, Epoch, Fatal, Instant, Message, NodeId, Notice, Outbox,
+    Output, Reply, RequestId, ServiceContext, ServiceId, Settings,
 };
 use gyre_storage::SimulatedFileSystem;
 
@@ -24,28 +23,10 @@ pub const START_TIME: u64 = 1_800_000_000_000;
 
 const DELAY: Duration = Duration::from_millis(1);
 
-/// Both clocks as of the start of the process. Services get the present as a parameter, and use only
-/// the difference between the two.
-struct StartClock {
-    started_at: Instant,
-    error_micros: Arc<AtomicI64>,
-}
-
-impl Clock for StartClock {
-    fn now(&self) -> Instant {
-        Instant::ZERO
-    }
-
-    fn unix_time_micros(&self) -> u64 {
-        (START_TIME * 1000 + self.started_at.since_origin().as_micros() as u64)
-            .saturating_add_signed(self.error_micros.load(Ordering::Relaxed))
-    }
-}
-
 pub struct Process {
-    pub service: ControlService,
+    pub host: ServiceHost<ControlService>,
+    clock: Arc<ManualClock>,
     started_at: Instant,
-    deadline: Instant,
     pub view: Option<Arc<ClusterView>>,
     pub complete_epoch: Option<Epoch>,
     /// The socket writes and reads, counted as one per peer and poll.
@@ -62,7 +43,7 @@ pub struct Network {
     pub refuses_connections: bool,
     /// What each node proposes from its next start on.
     pub proposals: BTreeMap<NodeId, Arc<SettingsProposal>>,
-    clock_errors: BTreeMap<NodeId, Arc<AtomicI64>>,
+    clock_errors: BTreeMap<NodeId, i64>,
     /// Nodes that may stop with an error, each with that error once it has.
     pub expected_failures: BTreeMap<NodeId, Option<String>>,
     cluster: Arc<ClusterConfig>,
@@ -79,6 +60,15 @@ pub fn build_summary(epoch: Epoch, run_length: u64) -> Summary {
         sealed_at: START_TIME + 1000 + epoch * 100,
         payload,
     }
+}
+
+/// Sets `clock` to the start of its process, with the wall clock ahead by `error_seconds`. Services
+/// get the present as a parameter, and use only the difference between the two clocks.
+fn set_start_time(clock: &ManualClock, started_at: Instant, error_seconds: i64) {
+    let true_millis = START_TIME + started_at.since_origin().as_millis() as u64;
+    clock.set_wall_offset(Duration::from_millis(
+        true_millis.saturating_add_signed(error_seconds * 1000),
+    ));
 }
 
 impl Network {
@@ -111,31 +101,23 @@ impl Network {
             .disks
             .entry(node)
             .or_insert_with(|| SimulatedFileSystem::new(node.0.into()));
+        let settings = Arc::new(Settings {
+            proposal: self.proposals.get(&node).cloned(),
+            ..Settings::default()
+        });
+        let clock = Arc::new(ManualClock::default());
+        let error_seconds = self.clock_errors.get(&node).copied().unwrap_or(0);
+        set_start_time(&clock, self.now, error_seconds);
         let context = ServiceContext {
-            node_id: node,
             incarnation: self.next_id,
             random_seed: self.next_id << 32,
-            cluster: Arc::clone(&self.cluster),
-            settings: Arc::new(Settings {
-                proposal: self.proposals.get(&node).cloned(),
-                ..Settings::default()
-            }),
-            file_system: Arc::new(disk.clone()),
-            clock: Arc::new(StartClock {
-                started_at: self.now,
-                error_micros: Arc::clone(self.clock_errors.entry(node).or_default()),
-            }),
-            archive: None,
-            directory_marker: None,
-            measure_memory: || None,
-            process_id: 1,
-            metrics: Arc::default(),
+            clock: clock.clone(),
+            ..create_context(node, &self.cluster, &settings, disk)
         };
-        let service = ControlService::new(context).unwrap();
         let process = Process {
-            service,
+            host: ServiceHost::new(Box::new(ControlService::new(context).unwrap())),
+            clock,
             started_at: self.now,
-            deadline: Instant::ZERO,
             view: None,
             complete_epoch: None,
             packet_count: 0,
@@ -181,7 +163,7 @@ impl Network {
     pub fn find_leader(&self) -> Option<NodeId> {
         self.processes
             .iter()
-            .find(|(_, process)| process.service.leadership.is_some())
+            .find(|(_, process)| process.host.service.leadership.is_some())
             .map(|(&node, _)| node)
     }
 
@@ -199,14 +181,17 @@ impl Network {
 
     /// Sets the wall clock of `node` ahead of the true time by `error_seconds`.
     pub fn set_clock_error(&mut self, node: NodeId, error_seconds: i64) {
-        self.clock_errors[&node].store(error_seconds * 1_000_000, Ordering::Relaxed);
+        self.clock_errors.insert(node, error_seconds);
+        if let Some(process) = self.processes.get(&node) {
+            set_start_time(&process.clock, process.started_at, error_seconds);
+        }
     }
 
     /// Tells the metadata replicas that `epoch` was sealed at the true time `sealed_at`.
     pub fn seal_epoch(&mut self, epoch: Epoch, sealed_at: u64) {
         let instant = Instant::from_origin(Duration::from_millis(sealed_at - START_TIME));
         for (node, process) in &mut self.processes {
-            let service = &mut process.service;
+            let service = &mut process.host.service;
             if service.feed.view().metadata_replicas.contains(node) {
                 let local_instant = Instant::from_origin(instant - process.started_at);
                 service.seal_times.record_seal(epoch, local_instant);
@@ -226,8 +211,7 @@ impl Network {
         .into();
         self.run_process(
             node,
-            vec![(Address::worker(node, 0, 0), message)],
-            Vec::new(),
+            vec![Delivery::Message(Address::worker(node, 0, 0), message)],
         );
     }
 
@@ -240,7 +224,10 @@ impl Network {
             request,
         }
         .into();
-        self.run_process(node, vec![(Address::gateway(node), message)], Vec::new());
+        self.run_process(
+            node,
+            vec![Delivery::Message(Address::gateway(node), message)],
+        );
         request_id
     }
 
@@ -282,28 +269,32 @@ impl Network {
 
     fn run_step(&mut self) {
         self.now += DELAY;
-        let mut inputs = BTreeMap::<NodeId, (Vec<_>, Vec<_>)>::new();
+        let mut inputs = BTreeMap::<NodeId, Vec<_>>::new();
+        let mut disconnects = Vec::new();
         for (from, to, bytes) in std::mem::take(&mut self.in_flight) {
             if self.processes.contains_key(&to) {
-                inputs.entry(to).or_default().0.push((
-                    Address::control(from),
-                    postcard::from_bytes(&bytes).unwrap(),
-                ));
-            } else if self.refuses_connections {
+                let message = postcard::from_bytes(&bytes).unwrap();
                 inputs
-                    .entry(from)
+                    .entry(to)
                     .or_default()
-                    .1
-                    .push(Notice::PeerDisconnected(to));
+                    .push(Delivery::Message(Address::control(from), message));
+            } else if self.refuses_connections {
+                disconnects.push((from, Delivery::Notice(Notice::PeerDisconnected(to))));
             }
         }
+        for (node, notice) in disconnects {
+            inputs.entry(node).or_default().push(notice);
+        }
         for (&node, process) in &self.processes {
-            if process.started_at + process.deadline.since_origin() <= self.now {
+            if process
+                .host
+                .is_due(Instant::from_origin(self.now - process.started_at))
+            {
                 inputs.entry(node).or_default();
             }
         }
-        for (node, (messages, notices)) in inputs {
-            self.run_process(node, messages, notices);
+        for (node, deliveries) in inputs {
+            self.run_process(node, deliveries);
         }
     }
 
@@ -313,46 +304,27 @@ impl Network {
         self.cut_power(node);
     }
 
-    fn run_process(
-        &mut self,
-        node: NodeId,
-        messages: Vec<(Address, Message)>,
-        notices: Vec<Notice>,
-    ) {
+    fn run_process(&mut self, node: NodeId, deliveries: Vec<Delivery>) {
         let Some(process) = self.processes.get_mut(&node) else {
             return;
         };
         let now = Instant::from_origin(self.now - process.started_at);
         let mut outbox = Outbox::default();
-        process.packet_count += messages
-            .iter()
-            .map(|(from, _)| from.node)
-            .collect::<BTreeSet<_>>()
-            .len();
-        for (from, message) in messages {
-            if let Err(error) = process
-                .service
-                .handle_message(now, from, message, &mut outbox)
-            {
-                return self.stop_failed_node(node, &error);
-            }
-        }
-        for notice in notices {
-            process
-                .service
-                .handle_notice(now, notice, &mut outbox)
-                .unwrap();
-        }
+        let senders = deliveries.iter().filter_map(|delivery| match delivery {
+            Delivery::Message(from, _) => Some(from.node),
+            Delivery::Notice(_) => None,
+        });
+        process.packet_count += BTreeSet::from_iter(senders).len();
+        process.host.mailbox = deliveries;
         for poll_count in 0.. {
             assert!(
                 poll_count < 100,
                 "node {node} keeps asking to be polled at once"
             );
-            match process.service.poll(now, &mut outbox) {
-                Ok(deadline) => process.deadline = deadline.unwrap(),
-                Err(error) => return self.stop_failed_node(node, &error),
+            if let Err(error) = process.host.run_service(now, &mut outbox) {
+                return self.stop_failed_node(node, &error);
             }
-            if process.deadline > now {
+            if process.host.deadline.unwrap() > now {
                 break;
             }
         }
