@@ -1,5 +1,7 @@
 # Connected components: cores in front of a contraction
 
+The contraction has since been replaced by [a forest](community-forest.md).
+
 All figures come from `experiments/communities/` on a 32-core AMD EPYC that eight other jobs shared (load average
 25 to 75). Rounds, bytes and counts are deterministic. CPU times are noisy and include thread wake-ups.
 
