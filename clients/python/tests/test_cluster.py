@@ -123,6 +123,11 @@ def test_example_finds_the_bot_ring(
     assert output.endswith("its community has 60 accounts\n")
 
 
+def test_url_may_omit_the_scheme_as_on_the_command_line(timed_urls: list[str]) -> None:
+    with gyre.Client(timed_urls[0].removeprefix("http://")) as client:
+        assert client.get_status().node == 0
+
+
 def test_status_lists_the_worker_groups(timed_urls: list[str]) -> None:
     with gyre.Client(timed_urls) as client:
         status = client.get_status()

@@ -116,6 +116,8 @@ class Transport:
         request_timeout: float,
         retry_timeout: float,
     ) -> None:
+        scheme = "https" if ca_file else "http"
+        urls = [url if "://" in url else f"{scheme}://{url}" for url in urls]
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError(f"urls must be one or more http:// or https:// URLs, got {urls!r}")
         self.urls = [url.rstrip("/") for url in urls]
