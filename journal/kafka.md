@@ -69,4 +69,34 @@ Apache Kafka was not available, so each failure had to be traced to one side.
 
 [The audit](audit-integrations.md) later tested aborts and SASL, and guarded against that segmentation fault.
 
-The timings are in `docs/performance.md`. The bridge uses 1.3 µs of CPU per record.
+## Reaching the input rate
+
+Against Apache Kafka 4.0.1, one bridge lagged 2 s with 200 partitions and over 8 s with 648 at only 15,000 records/s, stopped near a
+million events/s, stalled behind one hung broker, and took 1.5 GiB for a compressed backlog.
+
+| Cause | Change |
+|---|---|
+| `position()` lists all partitions, and ran at every end-of-partition event | Ask for one partition |
+| One process per topic | `--shard`. Offsets already belonged to partitions, so overlapping splits need no coordination. |
+| Metadata and offset requests waited for the slowest broker | Hedge the first, and send the second per leader |
+| librdkafka decompresses a whole reply before its queue limit applies | Replies of 512 KiB |
+| Then a saturated bridge read only each broker's first partitions, because a full queue restarts the rotation | Time slices |
+| Unassigning a partition kept the reply that was being parsed: 2.6 GiB in a merge of 200 partitions | Pause it instead |
+
+Apache Kafka was not available for the new figures. `benchmarks/time_kafka.py` has three synthetic brokers that follow its rules for
+fetches, and replicate nothing. One release build ran for 10 s per figure, with the cluster's data in memory, on 32 cores that other work
+overloaded. The changes were not timed separately.
+
+| Records/s | Partitions | Bridges | p50 / p99 until saved, ms, at a load average | Peak memory |
+|---|---|---|---|---|
+| 15,000 | 200 | 1 | 45 / 119 at 74; 40 / 91 at 255 | 123 MiB |
+| 15,000 | 648 | 1 | 79 / 191 at 81; 88 / 255 at 276 | 170 MiB |
+| 1.5 million | 48 | 3 | 30 / 97 at 133; 34 / 159 at 153 | 153 MiB |
+| 1.5 million | 48 | 4 | 31 / 90 at 141; 49 / 220 at 321 | 136 MiB |
+| 1.5 million | 200 | 4 | 116 / 436 at 317 | 208 MiB |
+| A gzip backlog | 48 | 1 | 0.73 million/s at 84; 0.36 million/s at 288 | 192 MiB |
+
+Four earlier runs at 1.5 million had a p99 of 322, 411, 472 and 1,836 ms. There the brokers, bridges and nodes were in one session with
+two other clusters, and Linux divides a busy machine between sessions. The 1.5 million rows, and the runs at a load average above 250,
+gave each program its own. A bridge takes 1.5 to 2.3 µs of CPU time per record at that rate, but a whole core for 15,000 records/s in hundreds of
+partitions, where nearly every record is its own request.
