@@ -59,7 +59,7 @@ p90 169, 230 and 152 ms, maximum 190, 577 and 168 ms.
 |---|---|---|
 | `changes=true` | 100 s | 26 |
 | `accounts=` | 57 s | 33 |
-| `gyre kafka-sink` to librdkafka's mock, from 10,000 behind | 54 s | 30; the load ended after 3,400 epochs |
+| `gyre kafka-sink` to librdkafka's mock, from 10,000 behind | 54 s | 30; the load ended after 3,200 epochs |
 
 With their default niceness of 10, the replay's threads got 6% of a core each on this machine, so these runs raised them to -5. Before
 that, a subscriber of `bot-ring` that was 380 epochs behind had not caught up after 100 s: a job with its own results replays its whole

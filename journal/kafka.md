@@ -91,8 +91,8 @@ overloaded. The changes were not timed separately.
 |---|---|---|---|---|
 | 15,000 | 200 | 1 | 45 / 119 at 74; 40 / 91 at 255 | 123 MiB |
 | 15,000 | 648 | 1 | 79 / 191 at 81; 88 / 255 at 276 | 170 MiB |
-| 1.5 million | 48 | 3 | 30 / 97 at 133; 34 / 159 at 153 | 153 MiB |
-| 1.5 million | 48 | 4 | 31 / 90 at 141; 49 / 220 at 321 | 136 MiB |
+| 1.5 million | 48 | 3 | 30 / 97 at 133; 34 / 159 at 153; 27 / 178 at 148 | 153 MiB |
+| 1.5 million | 48 | 4 | 31 / 90 at 141; 49 / 220 at 321; 26 / 55 at 150 | 136 MiB |
 | 1.5 million | 200 | 4 | 116 / 436 at 317 | 208 MiB |
 | A gzip backlog | 48 | 1 | 0.73 million/s at 84; 0.36 million/s at 288 | 192 MiB |
 
