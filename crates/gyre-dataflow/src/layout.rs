@@ -39,6 +39,8 @@ pub struct LayoutRequest {
     pub edge_count: u64,
     /// The expected rate of the input.
     pub events_per_second: u64,
+    /// The number of copies of each worker.
+    pub copy_count: usize,
 }
 
 /// Workers that share their rounds.

@@ -6,50 +6,68 @@ use gyre_dataflow::{Grid, LayoutRequest, WorkerLayout};
 
 use crate::{communities, rank};
 
-/// The memory that a worker is given per edge. A base worker peaks at half of it during a load, and
-/// a rank worker holds about 60% of it.
-const BASE_BYTES_PER_EDGE: u64 = 120;
+/// The memory that a base worker is given per edge, and the least where hosts are few. It peaks at
+/// about 60 during a load.
+const BASE_BYTES_PER_EDGE: [u64; 2] = [120, 90];
+
+/// The same for a rank worker, which holds about 60% of it.
 const RANK_BYTES_PER_EDGE: u64 = 15;
 
 /// The event rate at which a worker computes for about a quarter of the time.
 const BASE_EVENTS_PER_SECOND: u64 = 50_000;
 const RANK_EVENTS_PER_SECOND: u64 = 200_000;
 
-/// Two copies double the writes of a hop but not its wait, which favors more hops.
-const HOP_COST: usize = 4;
+/// The event rate per rank worker of all groups beyond which packets saturate a machine of one core,
+/// with one copy and with two.
+const MAX_RING_EVENTS_PER_SECOND: [u64; 2] = [40_000, 32_000];
 
-/// Returns layouts for `request`, fastest first. They differ in the number of rank groups.
+/// Two copies double the writes of a hop but not its wait, which favors more hops.
+const HOP_COST: usize = 3;
+
+/// Returns layouts for `request`, fastest first. They differ in the number of rank groups, which
+/// matters most, and in the size of the base group.
 ///
 /// Packets limit the latency, so every group is as narrow as its memory and the event rate allow.
 pub fn list_layouts(request: &LayoutRequest) -> Vec<WorkerLayout> {
-    let count_workers = |bytes_per_edge: u64, events_per_second: u64| {
-        let byte_count = request.edge_count.saturating_mul(bytes_per_edge);
-        let count = (byte_count.div_ceil(request.worker_memory_bytes))
-            .max(request.events_per_second.div_ceil(events_per_second));
-        (count.clamp(1, u16::MAX.into()) as usize).next_multiple_of(request.workers_per_node)
-    };
-    let width = count_workers(RANK_BYTES_PER_EDGE, RANK_EVENTS_PER_SECOND);
-    let min_count =
-        count_workers(BASE_BYTES_PER_EDGE, BASE_EVENTS_PER_SECOND).next_multiple_of(width);
-    let create_grid = |worker_count| match request.workers_per_node {
-        1 => Grid::with_hop_cost(worker_count, HOP_COST),
-        length => Grid::for_nodes(worker_count / length, length),
-    };
-    let base_grid = ((min_count..=min_count + min_count / 6).step_by(width))
-        .map(create_grid)
-        .min_by_key(|grid| (grid.compute_cost(HOP_COST), Reverse(grid.worker_count())))
-        .expect("the range contains min_count");
-    let base = WorkerLayout::from(base_grid);
+    let width = count_workers(request, RANK_BYTES_PER_EDGE, RANK_EVENTS_PER_SECOND);
+    let bases = BASE_BYTES_PER_EDGE.map(|it| select_base_grid(request, it, width).into());
     if width == request.workers_per_node && width > 1 {
         // A group within one machine sends no packet between its iterations.
-        return vec![base.with_region(rank::REGION_NAME, 1, width)];
+        let add_group = |base: WorkerLayout| base.with_region(rank::REGION_NAME, 1, width);
+        return bases.map(add_group).into();
     }
-    let add_groups = |group_count| {
-        let layout = (base.clone()).with_region(rank::REGION_NAME, group_count, width);
+    let add_groups = |base: WorkerLayout, group_count| {
+        let layout = base.with_region(rank::REGION_NAME, group_count, width);
         match request.workers_per_node {
             1 => layout.with_region(communities::REGION_NAME, 1, 1),
             _ => layout,
         }
     };
-    [8, 6, 4, 3, 2].map(add_groups).into()
+    let max_rate = MAX_RING_EVENTS_PER_SECOND[usize::from(request.copy_count > 1)];
+    ([8, 6, 5, 4, 3, 2].into_iter())
+        .filter(|count| (count * width) as u64 * max_rate >= request.events_per_second)
+        .flat_map(|count| bases.clone().map(|base| add_groups(base, count)))
+        .collect()
+}
+
+/// Returns the number of workers that hold `bytes_per_edge` and get at most `events_per_second` each.
+fn count_workers(request: &LayoutRequest, bytes_per_edge: u64, events_per_second: u64) -> usize {
+    let byte_count = request.edge_count.saturating_mul(bytes_per_edge);
+    let count = (byte_count.div_ceil(request.worker_memory_bytes))
+        .max(request.events_per_second.div_ceil(events_per_second));
+    (count.clamp(1, u16::MAX.into()) as usize).next_multiple_of(request.workers_per_node)
+}
+
+/// Returns the cheapest grid that holds `bytes_per_edge` and whose size is a multiple of `rank_width`.
+fn select_base_grid(request: &LayoutRequest, bytes_per_edge: u64, rank_width: usize) -> Grid {
+    let min_count =
+        count_workers(request, bytes_per_edge, BASE_EVENTS_PER_SECOND).next_multiple_of(rank_width);
+    let create_grid = |worker_count| match request.workers_per_node {
+        1 => Grid::with_hop_cost(worker_count, HOP_COST),
+        length => Grid::for_nodes(worker_count / length, length),
+    };
+    ((min_count..=min_count + min_count / 6).step_by(rank_width))
+        .map(create_grid)
+        .min_by_key(|grid| (grid.compute_cost(HOP_COST), Reverse(grid.worker_count())))
+        .expect("the range contains min_count")
 }

@@ -20,6 +20,9 @@ const ASSUMED_WORKER_MEMORY_BYTES: u64 = 4 << 30;
 /// The edges per event and second of the standard load.
 const DEFAULT_EDGES_PER_EVENT_RATE: u64 = 1333;
 
+/// The event rate that takes two thirds of a storage node's core. Three more nodes hold the metadata.
+const STORAGE_EVENTS_PER_SECOND: u64 = 45_000;
+
 /// A node with more workers has cores enough for its share of the log too.
 pub const MAX_DEDICATED_WORKERS_PER_NODE: usize = 2;
 
@@ -126,17 +129,23 @@ pub fn plan_layout(
     }
     let edge_count = (resources.expected_edge_count)
         .unwrap_or(node_count as u64 * (node_memory_bytes / DEFAULT_BYTES_PER_EDGE));
-    let layouts = job.list_layouts(&LayoutRequest {
-        workers_per_node,
-        worker_memory_bytes: (node_memory_bytes / workers_per_node as u64).max(1),
-        edge_count,
-        events_per_second: (resources.expected_events_per_second)
-            .unwrap_or(edge_count / DEFAULT_EDGES_PER_EVENT_RATE),
-    });
+    let events_per_second =
+        (resources.expected_events_per_second).unwrap_or(edge_count / DEFAULT_EDGES_PER_EVENT_RATE);
+    let list_layouts = |copy_count| {
+        job.list_layouts(&LayoutRequest {
+            workers_per_node,
+            worker_memory_bytes: (node_memory_bytes / workers_per_node as u64).max(1),
+            edge_count,
+            events_per_second,
+            copy_count,
+        })
+    };
+    let min_storage_node_count =
+        3 + events_per_second.div_ceil(STORAGE_EVENTS_PER_SECOND).max(1) as usize;
     let fit_layout = |layout: &WorkerLayout, copy_count: usize| {
         let compute_node_count = layout.worker_count().div_ceil(workers_per_node) * copy_count;
         let other_count = match workers_per_node <= MAX_DEDICATED_WORKERS_PER_NODE {
-            true => (layout.base_worker_count() / workers_per_node / 2).max(4),
+            true => (layout.base_worker_count() / workers_per_node / 2).max(min_storage_node_count),
             false => copy_count - 1,
         };
         let fits = compute_node_count + other_count.max(resources.spare_count) <= node_count;
@@ -148,7 +157,11 @@ pub fn plan_layout(
     };
     ([2, 1].into_iter())
         .filter(|&count| copy_count.is_none_or(|it| it == count))
-        .find_map(|count| layouts.iter().find_map(|layout| fit_layout(layout, count)))
+        .find_map(|count| {
+            list_layouts(count)
+                .iter()
+                .find_map(|layout| fit_layout(layout, count))
+        })
 }
 
 #[cfg(test)]
@@ -190,7 +203,11 @@ mod tests {
         assert_eq!(plan_shape(400, 1, None), Some((vec![4, 4, 4], [8, 8], 2)));
         assert_eq!(
             plan_shape(128, 1, full_size),
-            Some((vec![4, 4, 4], [3, 8], 1))
+            Some((vec![4, 4, 3], [5, 8], 1))
+        );
+        assert_eq!(
+            plan_shape(200, 1, full_size),
+            Some((vec![4, 4, 4], [8, 8], 1))
         );
         assert_eq!(plan_shape(12, 8, full_size), Some((vec![8, 7], [1, 8], 1)));
         assert_eq!(plan_shape(32, 1, full_size), None);
