@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 
 use gyre_dataflow::testing::job_from_fn;
 use gyre_dataflow::{EpochInput, Grid, InputBatch, Job, Worker, WorkerConfig, WorkerEvent};
-use gyre_model::{EventBatch, Event, parse_json_lines};
+use gyre_model::{Event, EventBatch, parse_json_lines};
 
 type Decoder = fn(&[u8]);
 
