@@ -139,9 +139,7 @@ impl Snapshotter<'_> {
             }
         };
         let complete_epoch = *environment.node.watch_complete().borrow();
-        if environment.node.settings().epoch_interval.is_zero()
-            && complete_epoch < Some(snapshot.last_part_epoch)
-        {
+        if !view.has_seal_timer() && complete_epoch < Some(snapshot.last_part_epoch) {
             return explain(
                 SnapshotState::Waiting,
                 "its snapshot takes effect after the next seal",

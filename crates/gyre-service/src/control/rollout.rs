@@ -87,6 +87,11 @@ impl Rollout {
 }
 
 impl ClusterView {
+    /// Returns whether the cluster's settings have a timer that seals epochs.
+    pub fn has_seal_timer(&self) -> bool {
+        (self.settings.as_ref()).is_some_and(|it| !it.get_epoch_interval().is_zero())
+    }
+
     /// Returns the rollout that is in progress.
     pub fn get_pending_rollout(&self) -> Option<&Rollout> {
         self.deployments
@@ -131,8 +136,7 @@ impl ClusterView {
             .map_err(ControlError::Invalid)?;
 
         // The parts of a snapshot can be read only after the next seal.
-        let has_timer =
-            (self.settings.as_ref()).is_some_and(|it| !it.get_epoch_interval().is_zero());
+        let has_timer = self.has_seal_timer();
         let deployments = Arc::make_mut(&mut self.deployments);
         deployments
             .job_versions

@@ -329,6 +329,21 @@ fn max_age_frees_log_segments_and_keeps_the_graph() {
 }
 
 #[test]
+fn prune_waits_for_the_timer_to_seal_its_snapshot() {
+    let cluster = Cluster::start("[epochs]\ninterval_ms = 3000\n[trending]\nwindow_epochs = 1\n");
+    let api = cluster.get_api(0);
+    let follow = serde_json::json!({"type": "follow", "source": 1, "target": 2});
+    let receipt = api.send_events("/v1/events", [follow]);
+    let epoch = receipt["epoch"].as_u64().unwrap() + 1;
+    api.wait_for_summary(epoch);
+    let address = cluster.ports.get_address(0);
+    let command = format!("prune --before-epoch {epoch} --url {address}");
+    let output = run_gyre(cluster.path(), &command).unwrap();
+    let expected = format!("from epoch {epoch} on");
+    assert!(output.contains(&expected), "{output}");
+}
+
+#[test]
 fn prune_frees_input_on_a_nearly_full_disk_or_fails_with_the_cause() {
     let mut cluster = Cluster::start("[trending]\nwindow_epochs = 1\n");
     let api = cluster.get_api(0);
