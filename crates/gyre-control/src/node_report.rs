@@ -7,7 +7,7 @@ use gyre_service::control::{
     ClusterView, InstanceReport, LogReport, MemoryUsage, NodeReport, StoreReport,
     StoredCheckpoints, WaitCause, WorkerLoad, WorkerReport, count_epochs,
 };
-use gyre_service::{Epoch, Instant, NodeId, WorkerId};
+use gyre_service::{Epoch, Instant, NodeId, ServiceContext, WorkerId};
 
 /// An instance within this many epochs of the last complete one counts as caught up.
 const MAX_CAUGHT_UP_LAG: u64 = 2;
@@ -36,6 +36,7 @@ pub(super) struct Reporter {
     node: NodeId,
     incarnation: u64,
     process_id: u32,
+    job_build: Option<String>,
     next_sequence: u64,
     instances: BTreeMap<WorkerId, Instance>,
     stuck_workers: Vec<usize>,
@@ -48,11 +49,12 @@ pub(super) struct Reporter {
 }
 
 impl Reporter {
-    pub fn new(node: NodeId, incarnation: u64, process_id: u32) -> Self {
+    pub fn new(context: &ServiceContext) -> Self {
         Self {
-            node,
-            incarnation,
-            process_id,
+            node: context.node_id,
+            incarnation: context.incarnation,
+            process_id: context.process_id,
+            job_build: context.settings.get_job_build().map(str::to_owned),
             next_sequence: 0,
             instances: BTreeMap::new(),
             stuck_workers: Vec::new(),
@@ -201,6 +203,7 @@ impl Reporter {
             sequence: self.next_sequence,
             process_id: self.process_id,
             software_version: env!("CARGO_PKG_VERSION").to_owned(),
+            job_build: self.job_build.clone(),
             committed_checkpoints: view.list_committed_checkpoints(),
             open_epoch: self.log.open_epoch,
             backlog_epoch_count: self

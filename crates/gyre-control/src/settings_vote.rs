@@ -76,17 +76,18 @@ impl SettingsVote {
             }
         }
         // A declaration must not replace the build that the majority runs.
-        if settings.is_final || (settings.agreed_values).contains_key(ClusterSettings::JOB_BUILDS) {
-            for proposal in proposals {
-                settings.add_equivalent_build(proposal);
-            }
+        let are_builds_decided =
+            settings.is_final || (settings.agreed_values).contains_key(ClusterSettings::JOB_BUILDS);
+        let mut next_view = ClusterView {
+            settings: Some(Arc::new(settings)),
+            ..view.clone()
+        };
+        for proposal in proposals.into_iter().filter(|_| are_builds_decided) {
+            next_view.add_equivalent_build(proposal);
         }
-        (view.settings.as_deref() != Some(&settings)).then(|| {
-            settings.version += 1;
-            ClusterView {
-                settings: Some(Arc::new(settings)),
-                ..view.clone()
-            }
-        })
+        if next_view.settings != view.settings {
+            Arc::make_mut(next_view.settings.as_mut()?).version += 1;
+        }
+        (next_view != *view).then_some(next_view)
     }
 }

@@ -53,13 +53,13 @@ pub trait Job: Send + Sync + 'static {
         stored_output == output
     }
 
-    /// Returns this job with the settings in `job_file`, for a deployment that changes them.
+    /// Returns the version of this job that has `identity` and the settings in `job_file`.
     ///
     /// # Errors
     ///
     /// Returns a message if `job_file` is invalid, and by default.
-    fn reconfigure(&self, job_file: &str) -> Result<Arc<dyn Job>, String> {
-        _ = job_file;
+    fn reconfigure(&self, identity: &[(String, String)], job_file: &str) -> Result<Arc<dyn Job>, String> {
+        _ = (identity, job_file);
         Err("this job has no settings".to_owned())
     }
 

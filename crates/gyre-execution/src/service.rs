@@ -132,7 +132,11 @@ impl WorkerService {
 
     fn adopt_view(&mut self, view: Arc<ClusterView>, outbox: &mut Outbox) -> Result<(), Fatal> {
         let was_hosted = self.is_hosted();
-        self.view = view.project(self.generation).unwrap_or_default();
+        // After a restart with another binary, the view may still place workers here.
+        let build = self.context.settings.get_job_build();
+        self.view = (view.project(self.generation))
+            .filter(|it| it.can_build_run_job(build, it.get_current_job_version()))
+            .unwrap_or_default();
         self.memory_limit = MemoryLimit::new(&self.context, &self.view);
         if was_hosted && !self.is_hosted() {
             self.end_session(outbox);
@@ -140,7 +144,7 @@ impl WorkerService {
         }
         if !was_hosted {
             if let Some(version) = self.view.get_current_job() {
-                self.job = (self.job.reconfigure(&version.job_file)).map_err(Fatal::new)?;
+                self.job = (self.job.reconfigure(&version.identity, &version.job_file)).map_err(Fatal::new)?;
             }
             self.discard_instance(outbox);
         }

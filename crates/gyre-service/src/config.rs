@@ -163,6 +163,15 @@ impl ClusterConfig {
             .any(|address| address.ip().is_loopback())
     }
 
+    /// Returns the first job's identity with the format versions of another job's `identity`.
+    pub fn replace_job_formats(&self, identity: &[(String, String)]) -> Vec<(String, String)> {
+        let select_pair = |pair: &(String, String)| {
+            let other = (identity.iter()).find(|(key, _)| *key == pair.0 && is_format_key(key));
+            other.unwrap_or(pair).clone()
+        };
+        self.job_identity.iter().map(select_pair).collect()
+    }
+
     /// Checks that a job with `identity` computes the same results as the cluster's.
     pub fn check_job_identity(&self, identity: &[(String, String)]) -> Result<(), JobMismatch> {
         let get_value = |identity: &[(String, String)], key: &String| {
@@ -199,7 +208,7 @@ pub fn is_format_key(key: &str) -> bool {
 #[derive(Debug, thiserror::Error)]
 #[error(
     "{key} is {actual}, but the cluster was created with {expected}; restore the job or its setting. `gyre deploy \
-     --job` changes a setting, and another job needs a new cluster in another data directory"
+     --job` changes a setting, and --upgrade starts a node with another binary"
 )]
 pub struct JobMismatch {
     /// The setting.

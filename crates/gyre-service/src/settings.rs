@@ -97,6 +97,13 @@ impl Settings {
     }
 }
 
+impl Settings {
+    /// Returns the build of the running executable, if that contains a user's job.
+    pub fn get_job_build(&self) -> Option<&str> {
+        self.proposal.as_ref()?.job_build.as_deref()
+    }
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {

@@ -164,7 +164,7 @@ impl Job for SocialJob {
         matches!(summaries, [Ok(expected), Ok(actual)] if expected == actual)
     }
 
-    fn reconfigure(&self, job_file: &str) -> Result<Arc<dyn Job>, String> {
+    fn reconfigure(&self, _: &[(String, String)], job_file: &str) -> Result<Arc<dyn Job>, String> {
         let settings = JobSettings::from_toml(job_file).map_err(|error| error.to_string())?;
         Ok(Arc::new(Self {
             settings,

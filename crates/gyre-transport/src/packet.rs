@@ -46,7 +46,8 @@ impl ClusterFingerprint {
             &cluster.grid,
             &cluster.regions,
             cluster.copy_count,
-            &cluster.job_identity,
+            // A node with another binary cannot compute the first job's graph.
+            Vec::from_iter((cluster.job_identity.iter()).filter(|it| it.0 != "operator_graph")),
         ));
         Self {
             cluster_id: cluster.cluster_id,

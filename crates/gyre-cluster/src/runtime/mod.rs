@@ -31,6 +31,7 @@ use self::receiver::PacketReceiver;
 use self::router::ServiceRouter;
 use self::supervisor::Supervisor;
 pub use self::worker_queries::Workers;
+use gyre_service::control::FirstJob;
 use gyre_service::{Fatal, JobMismatch, ServiceContext, Settings};
 use gyre_transport::{CredentialsError, PeerTls, Transport, TransportConfig, resolve_address};
 
@@ -93,7 +94,10 @@ impl Node {
         listener: TcpListener,
     ) -> Result<Self, StartError> {
         let config = directory.config();
-        config.cluster.check_job_identity(&job.identity())?;
+        let job_identity = match settings.proposal.as_ref().map(|it| it.first_job) {
+            Some(FirstJob::Missing) => config.cluster.replace_job_formats(&job.identity()),
+            _ => (config.cluster.check_job_identity(&job.identity())).map(|()| job.identity())?,
+        };
         let tls = directory.credentials().map(PeerTls::new).transpose()?;
         let is_loopback = listener.local_addr()?.ip().is_loopback();
         if tls.is_none() && !is_loopback && !settings.allow_plaintext_peers {
@@ -107,7 +111,7 @@ impl Node {
             random_seed: rand::random(),
             // Handshakes and checkpoints depend on the format versions of the running build.
             cluster: Arc::new(gyre_service::ClusterConfig {
-                job_identity: job.identity(),
+                job_identity,
                 ..config.cluster.clone()
             }),
             settings: Arc::new(settings),

@@ -15,6 +15,9 @@ use super::observations::Observations;
 const STUCK_EXPLANATION: &str =
     "the worker's thread is stuck; check the node's disk, and the job for a blocking call";
 
+const MISSING_BINARY_EXPLANATION: &str = "no live node runs the active job's binary; restart one \
+    with it, or replace it with `deploy --upgrade`";
+
 pub(super) fn describe_block(
     node: NodeId,
     reason: BlockReason,
@@ -176,6 +179,7 @@ pub(super) fn list_blocking_workers(
         let has_explanation = own_wait.is_some_and(|wait| wait.explanation.is_some());
         let is_computing = own_wait.is_some_and(|wait| wait.cause == WaitCause::Computation);
         let is_suspect = is_suspect(node) && !is_computing;
+        let lacks_binary = !view.can_run_workers(node) && observations.get_report(now, node).is_some();
         let reason = match (instance, own_wait.map(|wait| &wait.cause)) {
             _ if partitions[view.get_partition_assignment().get_partitions(worker)]
                 .iter()
@@ -187,6 +191,7 @@ pub(super) fn list_blocking_workers(
             _ if !view.is_live(node) || (is_suspect && (is_awaited || instance.is_none())) => {
                 BlockReason::NodeDown
             }
+            _ if lacks_binary => BlockReason::JobVersionUnavailable,
             (_, Some(WaitCause::Failure { .. })) => continue,
             _ if is_stuck => BlockReason::BatchesMissing,
             // A new leader has no reports yet.
@@ -211,6 +216,10 @@ pub(super) fn list_blocking_workers(
             operator: wait.and_then(|wait| wait.operator.clone()),
             iteration: wait.and_then(|wait| wait.iteration),
             explanation: match view.is_live(node) {
+                true if lacks_binary => Some(MISSING_BINARY_EXPLANATION.to_owned()),
+                false if (view.iterate_job_nodes(view.get_current_job_version())).all(|it| !view.is_live(it)) => {
+                    Some(MISSING_BINARY_EXPLANATION.to_owned())
+                }
                 true if is_stuck => Some(STUCK_EXPLANATION.to_owned()),
                 true => explain_memory_wait(memory),
                 false => explain_missing_replacement(now, view, observations),

@@ -240,6 +240,10 @@ fn place_holders(draft: &mut Draft, worker: usize) {
     let mut holders: Vec<_> = placement.instances().collect();
     if draft.has_permanent_copies() {
         holders.extend(choose_successor(draft, worker));
+        // Only one node has the job's binary.
+        if holders.len() < CHECKPOINT_COPY_COUNT {
+            holders.extend(choose_backup(draft, worker));
+        }
     } else {
         holders
             .extend(choose_backup(draft, worker).filter(|&backup| placement.copy != Some(backup)));

@@ -106,7 +106,7 @@ fn start_successor(draft: &mut Draft, worker: usize) {
 pub(super) fn choose_successor(draft: &Draft, worker: usize) -> Option<NodeId> {
     let placement = &draft.view.workers[worker];
     let is_separate =
-        |node| draft.view.is_up(node) && !draft.has_zone_conflict(node, &[placement.primary]);
+        |node| draft.view.is_up(node) && draft.view.can_run_workers(node) && !draft.has_zone_conflict(node, &[placement.primary]);
     match placement.copy.filter(|&copy| draft.view.is_live(copy)) {
         None => choose_host(draft, worker),
         Some(copy) if !draft.view.is_up(copy) => {
@@ -138,12 +138,13 @@ fn choose_host(draft: &Draft, worker: usize) -> Option<NodeId> {
     let current_host = placement.checkpoint_holders.iter().copied().find(|&node| {
         !placement.is_hosted_on(node)
             && draft.view.is_up(node)
+            && draft.view.can_run_workers(node)
             && get_fit(node) != MemoryFit::Impossible
     });
     if current_host.is_some() {
         return current_host;
     }
-    draft.choose_live_node(&Vec::from_iter(placement.instances()), |node| {
+    draft.choose_live_host(&Vec::from_iter(placement.instances()), |node| {
         // Each checkpoint stands for an instance that the node runs or is about to run.
         let worker_count = draft.get_load(node).checkpoint_count;
         let is_full = worker_count >= draft.layout.nominal_worker_count;

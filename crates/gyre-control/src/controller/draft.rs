@@ -116,6 +116,20 @@ impl<'a> Draft<'a> {
         draft
     }
 
+    /// Copies the builds from the nodes' reports into the view.
+    pub fn record_job_builds(&mut self) {
+        for (&node, info) in &mut self.view.nodes {
+            if let Some(report) = self.observations.get_last_report(node) {
+                info.job_build.clone_from(&report.job_build);
+            }
+        }
+    }
+
+    /// Returns whether `node` is live and has the binary of the workers.
+    pub fn is_usable_host(&self, node: NodeId) -> bool {
+        self.view.is_live(node) && self.view.can_run_workers(node)
+    }
+
     /// Returns whether healthy compute and storage nodes may trade roles to shorten the rounds.
     pub fn may_choose_compute_nodes(&self) -> bool {
         self.layout.has_dedicated_roles && self.settings.move_stragglers
@@ -279,6 +293,7 @@ impl<'a> Draft<'a> {
         self.view.nodes.keys().copied().filter(|node| {
             let load = self.get_load(*node);
             self.view.is_up(*node)
+                && self.view.can_run_workers(*node)
                 && load.instance_count() + load.replica_count == 0
                 && !self.view.metadata_replicas.contains(node)
         })
@@ -365,17 +380,29 @@ impl<'a> Draft<'a> {
             .collect()
     }
 
-    /// Returns the node with the smallest `get_cost` among those that are up and not `excluded`.
-    pub fn choose_up_node<Cost: Ord>(
+    /// Like [`Self::choose_live_host`], but only among the nodes that are up.
+    pub fn choose_up_host<Cost: Ord>(
         &self,
         excluded: &[NodeId],
         get_cost: impl Fn(NodeId) -> Cost,
     ) -> Option<NodeId> {
-        self.choose_live_node(excluded, get_cost)
+        self.choose_live_host(excluded, get_cost)
             .filter(|&node| self.view.is_up(node))
     }
 
-    /// Like [`Self::choose_up_node`], but falls back to a slow and then to a draining node.
+    /// Like [`Self::choose_live_node`], but only among the nodes with the binary of the workers.
+    pub fn choose_live_host<Cost: Ord>(
+        &self,
+        excluded: &[NodeId],
+        get_cost: impl Fn(NodeId) -> Cost,
+    ) -> Option<NodeId> {
+        let mut excluded = excluded.to_vec();
+        excluded.extend((self.view.nodes.keys()).filter(|&&it| !self.view.can_run_workers(it)));
+        self.choose_live_node(&excluded, get_cost)
+    }
+
+    /// Returns the node with the smallest `get_cost` among those that are up and not `excluded`. It
+    /// falls back to a slow and then to a draining node.
     ///
     /// A node that the leader is probing without an answer, or that is short of memory, comes last
     /// within its class.

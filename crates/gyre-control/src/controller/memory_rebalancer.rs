@@ -68,6 +68,7 @@ fn move_worker(draft: &mut Draft, source: NodeId, usage: MemoryUsage) -> Option<
     let offers = (draft.observations.list_reports(draft.state.now)).filter_map(|report| {
         let (node, usage) = (report.node, report.memory?);
         let is_eligible = draft.view.is_up(node)
+            && draft.view.can_run_workers(node)
             && Some(node) != twin
             && usage.projected_bytes() < usage.threshold_bytes();
         is_eligible.then(|| (usage.limit_bytes / (count_instances(node) + 1), node))

@@ -162,6 +162,7 @@ impl Controller {
         self.observations.retain_members(state.view);
         let layout = self.layout.with_deployment(state.view);
         let mut draft = Draft::new(state, &layout, &self.settings, &self.observations);
+        draft.record_job_builds();
         let liveness_plan = self.liveness.plan_node_states(&mut draft);
         self.settling.update_draft(&mut draft);
         if self.liveness.has_started() {

@@ -119,7 +119,7 @@ impl RolloutPlanner {
             .checked_div(interval.as_millis());
         let max_lag = MAX_TAKEOVER_LAG.max(epoch_count.unwrap_or(0) as u64);
         let instances = iterate_instances(draft).map(|(node, instance)| {
-            instance.filter(|it| draft.view.is_live(node) && !it.is_restoring && it.lag <= max_lag)
+            instance.filter(|it| draft.is_usable_host(node) && !it.is_restoring && it.lag <= max_lag)
         });
         let Some(instances) = instances.collect::<Option<Vec<_>>>() else {
             return false;
@@ -176,7 +176,7 @@ impl RolloutPlanner {
             || retired
                 .workers
                 .iter()
-                .any(|it| !draft.view.is_up(it.primary))
+                .any(|it| !retired.is_up(it.primary) || !retired.can_run_workers(it.primary))
             || (list_memory_usage(draft).into_iter())
                 .any(|(node, usage)| is_overcommitted(&draft.view, node, usage))
         {
@@ -208,7 +208,8 @@ fn place_candidate(draft: &mut Draft, start: Option<SnapshotStart>) {
     let request = &rollout.request;
     let worker_count = request.layout.worker_count();
     let instance_count = worker_count * request.copy_count;
-    let mut nodes = Vec::from_iter(view.nodes.keys().copied().filter(|&node| view.is_up(node)));
+    let job_version = view.deployments.job_versions.len();
+    let mut nodes = Vec::from_iter((view.iterate_job_nodes(job_version)).filter(|&it| view.is_up(it)));
     if nodes.len() < request.copy_count {
         return;
     }
@@ -247,7 +248,7 @@ fn place_candidate(draft: &mut Draft, start: Option<SnapshotStart>) {
         deployment: Some(Deployment {
             layout: request.layout.clone(),
             copy_count: request.copy_count,
-            job_version: view.deployments.job_versions.len(),
+            job_version,
             home_nodes,
             start,
             first_exact_epoch: rollout.first_exact_epoch,

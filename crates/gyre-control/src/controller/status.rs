@@ -217,6 +217,13 @@ impl Controller {
                 issues.push(format!("the checkpoint of worker {worker} has {copy_count} of {CHECKPOINT_COPY_COUNT} current copies"));
             }
         }
+        let job_nodes = view.iterate_job_nodes(view.get_current_job_version());
+        let host_count = job_nodes.filter(|&node| view.is_live(node)).count();
+        if host_count < 2 && view.nodes.keys().any(|&it| !view.can_run_workers(it)) {
+            issues.push(format!(
+                "{host_count} of at least 2 live nodes run the active job's binary"
+            ));
+        }
         if view.generation > 0 && view.committed_checkpoint.is_none() {
             issues.push("the recomputed state has no checkpoint yet".to_owned());
         }
@@ -278,6 +285,7 @@ fn describe_nodes(
                 zone: info.zone.clone(),
                 pid: report.map(|report| report.process_id),
                 version: report.map(|report| report.software_version.clone()),
+                job_build: info.job_build.clone(),
                 disk: report.and_then(|report| report.disk),
                 state: info.state,
                 role: match (layout.has_dedicated_roles, hosts.contains(&id)) {

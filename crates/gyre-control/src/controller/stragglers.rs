@@ -217,7 +217,7 @@ impl StragglerPlanner {
         if !draft.settings.move_stragglers
             || !draft.view.is_up(node)
             || slow_count >= (nodes.len() / NODES_PER_SLOW_NODE).max(1)
-            || draft.choose_up_node(&[node], |_| ()).is_none()
+            || draft.choose_up_host(&[node], |_| ()).is_none()
         {
             return false;
         }

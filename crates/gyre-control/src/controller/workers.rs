@@ -48,8 +48,12 @@ impl WorkerPlanner {
         let now = draft.state.now;
         let may_start_copies = !has_discarded_batches(draft);
         for worker in 0..draft.view.workers.len() {
+            let placement = &draft.view.workers[worker];
+            if (placement.copy).is_some_and(|node| !draft.view.can_run_workers(node)) {
+                draft.place_worker(worker, placement.primary, None);
+            }
             if let Some(hosts) = find_crashed_hosts(&draft.view, worker) {
-                let live_host = hosts.iter().copied().find(|&node| draft.view.is_live(node));
+                let live_host = hosts.iter().copied().find(|&it| draft.is_usable_host(it));
                 confine_worker(draft, worker, live_host);
                 continue;
             }
@@ -148,7 +152,7 @@ fn get_hosting_cost(draft: &Draft, worker: usize, node: NodeId) -> impl Ord + us
 /// Drops the copy of `worker`, and replaces its failed primary only by `live_host`.
 fn confine_worker(draft: &mut Draft, worker: usize, live_host: Option<NodeId>) {
     let placement = &draft.view.workers[worker];
-    let replacement = live_host.filter(|_| !draft.view.is_live(placement.primary));
+    let replacement = live_host.filter(|_| !draft.is_usable_host(placement.primary));
     if replacement.is_some() || placement.copy.is_some() {
         draft.place_worker(worker, replacement.unwrap_or(placement.primary), None);
     }
@@ -156,7 +160,7 @@ fn confine_worker(draft: &mut Draft, worker: usize, live_host: Option<NodeId>) {
 
 fn replace_failed_primary(draft: &mut Draft, worker: usize) {
     let placement = &draft.view.workers[worker];
-    if draft.view.is_live(placement.primary) {
+    if draft.is_usable_host(placement.primary) {
         return;
     }
     let holders = draft.view.committed_holders(worker);
@@ -170,7 +174,7 @@ fn replace_failed_primary(draft: &mut Draft, worker: usize) {
         let get_fit = estimate_memory_fit(draft, worker);
         let mut full_nodes: Vec<_> = draft.view.nodes.keys().copied().collect();
         full_nodes.retain(|&node| get_fit(node) == MemoryFit::Impossible);
-        draft.choose_live_node(&full_nodes, |node| {
+        draft.choose_live_host(&full_nodes, |node| {
             (
                 get_fit(node),
                 needs_holder && !holders.contains(&node),
@@ -184,11 +188,11 @@ fn replace_failed_primary(draft: &mut Draft, worker: usize) {
     // The checkpoint needs a second copy anyway. Fetching it to the worker's final node saves the
     // overloaded holder from serving it twice.
     let copy = (needs_holder && !draft.has_permanent_copies() && !has_capacity(target))
-        .then(|| draft.choose_up_node(&[target], |node| get_hosting_cost(draft, worker, node)))
+        .then(|| draft.choose_up_host(&[target], |node| get_hosting_cost(draft, worker, node)))
         .flatten()
         .filter(|&node| has_capacity(node));
     // A node that was only paused or cut off still runs the worker, and can take it back at once.
-    let former_primary = Some(placement.primary).filter(|&node| !draft.is_gone(node));
+    let former_primary = Some(placement.primary).filter(|&node| !draft.is_gone(node) && draft.view.can_run_workers(node));
     draft.place_worker(worker, target, copy.or(former_primary));
 }
 
@@ -200,7 +204,7 @@ fn start_required_copy(draft: &mut Draft, worker: usize) {
         return;
     }
     let get_fit = estimate_memory_fit(draft, worker);
-    let target = draft.choose_up_node(&[primary], |node| {
+    let target = draft.choose_up_host(&[primary], |node| {
         (
             get_fit(node),
             draft.get_load(node).instance_count() >= draft.layout.nominal_worker_count,
@@ -218,7 +222,7 @@ fn rebalance_workers(draft: &mut Draft, liveness: &LivenessPlanner) {
     let nominal_count = draft.layout.nominal_worker_count;
     let min_uptime = draft.settings.failure_timeout * MIN_UPTIME_IN_TIMEOUTS;
     let mut counts: BTreeMap<NodeId, usize> = (draft.view.nodes.keys())
-        .filter(|&&node| draft.view.is_up(node))
+        .filter(|&&node| draft.view.is_up(node) && draft.view.can_run_workers(node))
         .map(|&node| (node, draft.get_load(node).instance_count()))
         .collect();
     let max_count = counts.values().copied().max().unwrap_or(0);

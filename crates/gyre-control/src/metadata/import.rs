@@ -33,21 +33,32 @@ pub struct RetainedHistory {
     input_snapshot: Option<InputSnapshot>,
     /// The last one is active.
     job_versions: Vec<JobVersion>,
+    /// Empty unless an upgrade has taken over. Without one, the new cluster accepts any build.
+    binaries: Vec<BTreeSet<String>>,
     first_exact_epoch: Epoch,
 }
 
 impl RetainedHistory {
     /// Describes the history that `view` retains.
     pub fn from_view(view: &ClusterView) -> Self {
+        let job_versions = &view.deployments.job_versions[..view.get_current_job_version()];
+        let last_index = job_versions.iter().map(|it| it.binary_index).max();
+        let binary_count = last_index.filter(|&it| it > 0).map_or(0, |it| it + 1);
         Self {
+            binaries: view.deployments.binaries[..binary_count].to_vec(),
             oldest_epoch: view.oldest_epoch,
             first_summary_epoch: view.get_first_stored_epoch(),
             first_log_epoch: view.get_first_log_epoch(),
             pins: view.pins.clone(),
             input_snapshot: view.input_snapshot,
-            job_versions: view.deployments.job_versions[..view.get_current_job_version()].to_vec(),
+            job_versions: job_versions.to_vec(),
             first_exact_epoch: view.get_first_exact_epoch(),
         }
+    }
+
+    /// Returns the builds that can run the active job, if an upgrade has restricted them.
+    pub fn get_active_builds(&self) -> Option<&BTreeSet<String>> {
+        self.binaries.get(self.job_versions.last()?.binary_index)
     }
 
     /// Returns the history for a copy with the summaries through `complete_epoch` and the sealed
@@ -74,6 +85,7 @@ impl RetainedHistory {
             cluster.worker_count() * cluster.copy_count,
         );
         deployments.job_versions.clone_from(&self.job_versions);
+        deployments.binaries.clone_from(&self.binaries);
         deployments.current = Some(Deployment {
             layout: cluster.worker_layout(),
             copy_count: cluster.copy_count,

@@ -216,6 +216,7 @@ impl From<NodeInfo> for control::NodeInfo {
             zone: None,
             join_token: node.join_token,
             drained_incarnation: node.drained_incarnation,
+            job_build: None,
         }
     }
 }

@@ -130,7 +130,7 @@ impl ControlService {
             uplink: Uplink::new(node, settings),
             children: Children::new(settings),
             path: None,
-            reporter: Reporter::new(node, context.incarnation, context.process_id),
+            reporter: Reporter::new(&context),
             memory_monitor: MemoryMonitor::new(&context),
             speed_monitor: SpeedMonitor::default(),
             preconnect_queue: PreconnectQueue::default(),

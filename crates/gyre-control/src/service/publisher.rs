@@ -74,6 +74,7 @@ impl NoticePublisher {
             if is_new_membership
                 || self.stored_view.settings != view.settings
                 || self.stored_view.deployments.current != view.deployments.current
+                || self.stored_view.deployments.binaries != view.deployments.binaries
             {
                 self.store_view(context, view)?;
             }

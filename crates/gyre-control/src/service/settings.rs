@@ -57,18 +57,25 @@ impl ControlService {
         let uptime = now - self.settings_adoption.started_at;
         let is_confirmed = self.publisher.is_confirmed();
         let is_current = is_confirmed || uptime >= CONFIRMATION_TIMEOUT;
-        match settings.find_unknown_build(proposal) {
-            None => self.publisher.accept_settings(),
-            Some(build) if settings.is_final && is_current && !proposal.is_build_equivalent => {
-                return Err(Fatal::new(format_args!(
-                    "this binary is build {build} of the job, but the cluster's job_builds are [{}]; \
-                     run one of those, or pass `--accept-build {build}` if this build computes the \
-                     same results and stores the same types, or else raise `with_version` and \
-                     create a new cluster",
-                    settings.get_value(ClusterSettings::JOB_BUILDS)
-                )));
-            }
-            Some(_) => {}
+        let view = self.feed.view();
+        // Until the builds of a user's job are decided, the view lets every node run it.
+        let is_first_build_known = !view.list_job_builds(0).is_empty()
+            || !view.deployments.binaries.is_empty()
+            || proposal.get_value(ClusterSettings::JOB_BUILDS).is_empty();
+        let is_declared = proposal.equivalent_binary.is_some();
+        if is_first_build_known
+            && (proposal.is_upgrade && !is_declared || view.find_unknown_build(proposal).is_none())
+        {
+            self.publisher.accept_settings();
+        } else if settings.is_final && is_current && !is_declared {
+            let build = proposal.job_build.as_deref().unwrap_or_default();
+            let builds = Vec::from_iter(view.list_job_builds(view.get_current_job_version()));
+            return Err(Fatal::new(format_args!(
+                "this binary is build {build} of the job, but the cluster runs the builds [{}]; \
+                 run one of those, or pass `--accept-build {build}` if this build computes the \
+                 same results and stores the same types, or else pass `--upgrade` and deploy it",
+                builds.join(",")
+            )));
         }
         if is_confirmed
             && uptime >= OPTION_WARNING_DELAY
@@ -89,7 +96,8 @@ impl ControlService {
             && self.feed.view().settings.as_ref().is_none_or(|settings| {
                 !settings.is_final
                     || !settings.list_changed_options(&proposal).is_empty()
-                    || settings.find_unknown_build(&proposal).is_some()
+                    || proposal.equivalent_binary.is_some()
+                        && self.feed.view().find_unknown_build(&proposal).is_some()
             })
         {
             self.relay_proposal(now, self.context.node_id, proposal, outbox);

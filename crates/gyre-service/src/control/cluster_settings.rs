@@ -36,8 +36,24 @@ pub struct SettingsProposal {
     pub option_values: SettingValues,
     /// The hash of the executable, if it contains a user's job.
     pub job_build: Option<String>,
-    /// Whether the user has declared `job_build` equivalent to the cluster's builds.
-    pub is_build_equivalent: bool,
+    /// The index of the binary to which the user has declared `job_build` equivalent.
+    pub equivalent_binary: Option<usize>,
+    /// Whether the node may run although no job version has `job_build` yet.
+    pub is_upgrade: bool,
+    /// How the executable relates to the job that the cluster was created with.
+    pub first_job: FirstJob,
+}
+
+/// How an executable relates to the job that its cluster was created with.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FirstJob {
+    /// Its own job has the same identity.
+    #[default]
+    Own,
+    /// That is the built-in job, which the executable extends.
+    BuiltIn,
+    /// It does not contain that job.
+    Missing,
 }
 
 /// Who has confirmed a node's settings since its process started.
@@ -60,7 +76,7 @@ impl ClusterSettings {
     pub const ARCHIVE_URL: &str = "archive_url";
     /// The comma-separated origins whose web pages may call the API.
     pub const ALLOWED_ORIGINS: &str = "allowed_origins";
-    /// The comma-separated builds of a user's job that may run workers.
+    /// The comma-separated builds of a user's job with which the cluster was created.
     pub const JOB_BUILDS: &str = "job_builds";
 
     /// Returns the value of `key`, which is empty if it is unset.
@@ -70,8 +86,11 @@ impl ClusterSettings {
 
     /// Returns whether the comma-separated value of `key` includes `element`.
     pub fn has_element(&self, key: &str, element: &str) -> bool {
-        let mut elements = self.get_value(key).split_terminator(',');
-        elements.any(|other| other == element)
+        self.list_elements(key).any(|other| other == element)
+    }
+
+    pub(super) fn list_elements(&self, key: &str) -> impl Iterator<Item = &str> {
+        self.get_value(key).split_terminator(',')
     }
 
     /// Returns the time between seals. Zero means that an epoch is sealed only on request.
@@ -106,12 +125,6 @@ impl ClusterSettings {
         options
             .filter(|&(key, value)| self.agreed_values.get(key).map_or("", String::as_str) != value)
             .collect()
-    }
-
-    /// Returns the build of `proposal`, unless it may run workers.
-    pub fn find_unknown_build<'a>(&self, proposal: &'a SettingsProposal) -> Option<&'a str> {
-        let build = proposal.job_build.as_deref();
-        build.filter(|build| !self.has_element(Self::JOB_BUILDS, build))
     }
 }
 
@@ -155,7 +168,12 @@ impl SettingsProposal {
     /// Returns the proposed value of `key`, which is empty if there is none.
     pub fn get_value(&self, key: &str) -> &str {
         let value = match key {
-            ClusterSettings::JOB_BUILDS => self.job_build.as_ref(),
+            ClusterSettings::JOB_BUILDS => match self.first_job {
+                FirstJob::Own => self.job_build.as_ref(),
+                FirstJob::BuiltIn => None,
+                // An empty value would let every node run that job.
+                FirstJob::Missing => return "unknown",
+            },
             _ => self.option_values.get(key).or(self.stored_values.get(key)),
         };
         value.map_or("", String::as_str)
@@ -201,15 +219,5 @@ impl ClusterSettings {
     pub fn adopt_agreed_value(&mut self, key: &str, value: &str) {
         self.set_value(key, value);
         self.agreed_values.insert(key.into(), value.into());
-    }
-
-    /// Adds the build of `proposal` to the known builds, if it is declared equivalent.
-    pub fn add_equivalent_build(&mut self, proposal: &SettingsProposal) {
-        if proposal.is_build_equivalent
-            && let Some(build) = self.find_unknown_build(proposal)
-        {
-            let builds = format!("{},{build}", self.get_value(Self::JOB_BUILDS));
-            self.set_value(Self::JOB_BUILDS, builds.trim_start_matches(','));
-        }
     }
 }

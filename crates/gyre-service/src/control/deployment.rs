@@ -26,6 +26,9 @@ pub struct Deployments {
     pub former_generations: BTreeSet<u64>,
     /// The versions of the job from 1 on. The nodes' files hold version 0.
     pub job_versions: Vec<JobVersion>,
+    /// The equivalent builds of each binary. It is empty until the first upgrade, which copies the
+    /// setting `job_builds`.
+    pub binaries: Vec<BTreeSet<String>>,
     /// The most recent attempt to replace the active deployment.
     pub rollout: Option<Rollout>,
     /// Whether `current` is not the active deployment.
@@ -50,13 +53,17 @@ pub struct Deployment {
     pub first_exact_epoch: Epoch,
 }
 
-/// Settings of the job that a deployment has introduced.
+/// Settings or a binary of the job that a deployment has introduced.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobVersion {
     /// The first epoch with these settings. It is [`Epoch::MAX`] until the takeover.
     pub first_epoch: Epoch,
     /// The argument of [`Job::reconfigure`](gyre_dataflow::Job::reconfigure).
     pub job_file: String,
+    /// The [identity](gyre_dataflow::Job::identity) of the job with these settings.
+    pub identity: Vec<(String, String)>,
+    /// The index in [`Deployments::binaries`].
+    pub binary_index: usize,
     /// See [`DeploymentRequest::window_epochs`](super::DeploymentRequest::window_epochs).
     pub window_epochs: Epoch,
 }
@@ -199,6 +206,7 @@ impl ClusterView {
         views.find(|view| {
             view.get_role() != DeploymentRole::Candidate
                 && view.get_job_epochs().contains(&epoch)
+                && view.workers.iter().all(|it| view.can_run_workers(it.primary))
                 && (view.deployments.current.as_ref())
                     .is_none_or(|it| it.first_exact_epoch <= epoch)
         })

@@ -304,6 +304,7 @@ impl NodeInfo {
             zone,
             join_token: None,
             drained_incarnation: None,
+            job_build: None,
         }
     }
 }

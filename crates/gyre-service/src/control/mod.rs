@@ -2,6 +2,7 @@
 
 mod cluster_settings;
 mod deployment;
+mod job_builds;
 mod layout;
 mod memory_usage;
 mod message;
@@ -16,7 +17,7 @@ mod view;
 #[allow(missing_docs, reason = "the other fields are described by their names")]
 mod view_delta;
 
-pub use cluster_settings::{ClusterSettings, SettingValues, SettingsProposal, SettingsSource};
+pub use cluster_settings::{ClusterSettings, FirstJob, SettingValues, SettingsProposal, SettingsSource};
 pub use deployment::{Computation, Deployment, DeploymentRole, Deployments, JobVersion};
 pub use layout::{
     CHECKPOINT_COPY_COUNT, InitialPlacement, REPLICA_COUNT, build_initial_view, spread_instances,
@@ -36,7 +37,7 @@ pub use report::{
     StoredCheckpoints, WaitCause, WorkerLoad, WorkerReport, WorkerWait, count_epochs,
 };
 pub use retention::{InputSnapshot, MAX_PIN_COUNT, SnapshotStart};
-pub use rollout::{DeploymentRequest, Rollout, RolloutPhase};
+pub use rollout::{DeploymentRequest, NewJob, Rollout, RolloutPhase};
 pub use status::{
     BlockReason, BlockedOn, ClusterStatus, NodeRole, NodeStatus, Redundancy, WorkerStatus,
 };

@@ -187,6 +187,8 @@ pub struct NodeReport {
     pub sequence: u64,
     pub process_id: u32,
     pub software_version: String,
+    /// See [`SettingsProposal::job_build`](super::SettingsProposal::job_build).
+    pub job_build: Option<String>,
     /// The generation and the epoch of each committed checkpoint in the node's view.
     pub committed_checkpoints: Vec<(u64, Epoch)>,
     pub open_epoch: Option<Epoch>,

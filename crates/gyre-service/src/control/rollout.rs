@@ -33,11 +33,22 @@ pub struct DeploymentRequest {
     pub copy_count: usize,
     /// The number of nodes that run them, if the cluster has as many.
     pub node_count: usize,
-    /// The new settings of the job, if they change its results.
-    pub job_file: Option<String>,
+    /// The new version of the job, if its results may change.
+    pub job: Option<NewJob>,
     /// The number of epochs up to a result whose input no snapshot can replace. It is
     /// [`Epoch::MAX`] for a job without snapshots.
     pub window_epochs: Epoch,
+}
+
+/// A version of the job that an operator asks for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewJob {
+    /// See [`JobVersion::job_file`].
+    pub job_file: String,
+    /// See [`JobVersion::identity`].
+    pub identity: Vec<(String, String)>,
+    /// One of the builds that can run it, or `None` for the built-in job.
+    pub build: Option<String>,
 }
 
 /// One attempt to replace the active deployment.
@@ -125,7 +136,7 @@ impl ClusterView {
             _ => {}
         }
         // With the same job, the candidate takes over the queries of the recent epochs too.
-        let first_exact_epoch = match (complete_epoch.unwrap_or(0), &request.job_file) {
+        let first_exact_epoch = match (complete_epoch.unwrap_or(0), &request.job) {
             (epoch, Some(_)) => epoch,
             (epoch, None) => epoch
                 .saturating_sub(HISTORY_EPOCHS)
@@ -137,14 +148,15 @@ impl ClusterView {
 
         // The parts of a snapshot can be read only after the next seal.
         let has_timer = self.has_seal_timer();
+        let version = request.job.as_ref().map(|job| JobVersion {
+            first_epoch: Epoch::MAX,
+            job_file: job.job_file.clone(),
+            identity: job.identity.clone(),
+            binary_index: self.add_binary(job.build.as_deref()),
+            window_epochs: request.window_epochs,
+        });
         let deployments = Arc::make_mut(&mut self.deployments);
-        deployments
-            .job_versions
-            .extend(request.job_file.clone().map(|job_file| JobVersion {
-                first_epoch: Epoch::MAX,
-                job_file,
-                window_epochs: request.window_epochs,
-            }));
+        deployments.job_versions.extend(version);
         deployments.rollout = Some(Rollout {
             request: request.clone(),
             phase: RolloutPhase::Snapshotting { next_epoch },
@@ -181,18 +193,29 @@ impl ClusterView {
         request: &DeploymentRequest,
         first_input_epoch: Epoch,
     ) -> Result<(), String> {
-        let up_count = self.nodes.keys().filter(|&&node| self.is_up(node)).count();
+        let build = request.job.as_ref().and_then(|it| it.build.as_deref());
+        let mut next_view = self.clone();
+        let builds = match request.job {
+            Some(_) => {
+                let index = next_view.add_binary(build);
+                BTreeSet::from_iter(next_view.deployments.binaries[index].iter().map(String::as_str))
+            }
+            None => self.list_job_builds(self.get_current_job_version()),
+        };
+        let up_count = (self.nodes.iter())
+            .filter(|&(&node, info)| self.is_up(node) && info.has_any_build(&builds))
+            .count();
         let (first_log_epoch, copy_count) = (self.get_first_log_epoch(), request.copy_count);
         let instance_count = request.layout.worker_count() * copy_count;
         let node_count = up_count.min(request.node_count);
-        if instance_count > node_count * MAX_WORKERS_PER_NODE {
+        if up_count < copy_count {
+            Err(format!(
+                "copy_count {copy_count} needs as many nodes that are up and run the job's binary, got {up_count}"
+            ))
+        } else if instance_count > node_count * MAX_WORKERS_PER_NODE {
             Err(format!(
                 "{instance_count} workers on {node_count} nodes exceed {MAX_WORKERS_PER_NODE} per node; \
                  add nodes, or choose smaller groups"
-            ))
-        } else if up_count < copy_count {
-            Err(format!(
-                "{copy_count} copies need as many nodes that are up, got {up_count}"
             ))
         } else if first_input_epoch < first_log_epoch {
             Err(format!(
@@ -242,6 +265,7 @@ impl ClusterView {
         Arc::make_mut(&mut self.deployments)
             .job_versions
             .truncate(version);
+        self.remove_unused_binaries();
         let rollout = self.get_rollout_mut();
         (rollout.phase, rollout.other) = (RolloutPhase::Aborted(reason), None);
     }

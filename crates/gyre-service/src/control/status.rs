@@ -62,6 +62,8 @@ pub struct NodeStatus {
     pub pid: Option<u32>,
     /// The software version, once the node has reported it.
     pub version: Option<String>,
+    /// The build of a user's job in its executable.
+    pub job_build: Option<String>,
     /// The space on its disk, as last reported.
     pub disk: Option<crate::DiskForecast>,
     /// The controller's classification.
@@ -138,6 +140,8 @@ pub enum BlockReason {
     NodeDown,
     /// Three nodes have failed under the worker in one epoch, so it is started on no other.
     CrashLoop,
+    /// The worker's node runs another binary of the job, and no live node has the worker's.
+    JobVersionUnavailable,
     /// The worker is fetching or loading its checkpoint.
     Restoring,
     /// The worker is replaying epochs that the others have finished.

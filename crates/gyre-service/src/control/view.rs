@@ -109,6 +109,8 @@ pub struct NodeInfo {
     pub join_token: Option<u64>,
     /// The run of the node's process that was asked to drain. A restart ends the drain.
     pub drained_incarnation: Option<u64>,
+    /// The build that the node has last reported, if its executable contains a user's job.
+    pub job_build: Option<String>,
 }
 
 /// The controller's classification of a node.

@@ -479,6 +479,7 @@ impl Model {
             sequence: self.sequence,
             process_id: 1,
             software_version: String::new(),
+            job_build: None,
             committed_checkpoints: view.list_committed_checkpoints(),
             open_epoch: (self.complete_epoch.map(|epoch| epoch + 5))
                 .or(self.awaits_load.then_some(0)),

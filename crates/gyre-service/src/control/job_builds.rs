@@ -1,0 +1,128 @@
+//! Which executables can run which versions of the job.
+//!
+//! A **build** is the hash of an executable. A **binary** is a set of builds that the user has declared
+//! equivalent, and every job version names one. The built-in job's binary is the empty set, because
+//! every executable contains that job. A node of any build serves the log, the metadata and the API,
+//! but runs only the workers of its own binary.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::{ClusterSettings, ClusterView, Deployments, NodeInfo, NodeState, SettingsProposal};
+use crate::NodeId;
+
+fn is_build_included(build: Option<&str>, builds: &BTreeSet<&str>) -> bool {
+    builds.is_empty() || build.is_some_and(|it| builds.contains(it))
+}
+
+impl NodeInfo {
+    /// Returns whether the node can run the binary that consists of `builds`.
+    pub(super) fn has_any_build(&self, builds: &BTreeSet<&str>) -> bool {
+        is_build_included(self.job_build.as_deref(), builds)
+    }
+}
+
+impl Deployments {
+    /// Returns the index of the binary that job `version` needs. The first job's is 0.
+    pub fn get_binary_index(&self, version: usize) -> usize {
+        (self.job_versions[..version].last()).map_or(0, |it| it.binary_index)
+    }
+
+    /// Returns whether `build` belongs to a binary that an upgrade has recorded. `None` is the
+    /// built-in job's executable.
+    pub fn has_build(&self, build: Option<&str>) -> bool {
+        self.binaries.iter().any(|builds| match build {
+            Some(build) => builds.contains(build),
+            None => builds.is_empty(),
+        })
+    }
+}
+
+impl ClusterView {
+    /// Returns the builds that can run job `version`. It is empty if all can.
+    pub fn list_job_builds(&self, version: usize) -> BTreeSet<&str> {
+        let index = self.deployments.get_binary_index(version);
+        match self.deployments.binaries.get(index) {
+            Some(builds) => builds.iter().map(String::as_str).collect(),
+            None => (self.settings.iter())
+                .flat_map(|it| it.list_elements(ClusterSettings::JOB_BUILDS))
+                .collect(),
+        }
+    }
+
+    /// Returns whether an executable with `build` can run job `version`.
+    pub fn can_build_run_job(&self, build: Option<&str>, version: usize) -> bool {
+        is_build_included(build, &self.list_job_builds(version))
+    }
+
+    /// Returns whether the last reported build of `node` can run job `version`.
+    pub fn can_run_job(&self, node: NodeId, version: usize) -> bool {
+        (self.nodes.get(&node)).is_some_and(|it| it.has_any_build(&self.list_job_builds(version)))
+    }
+
+    /// Returns whether `node` has the binary of the workers that this view describes.
+    pub fn can_run_workers(&self, node: NodeId) -> bool {
+        self.can_run_job(node, self.get_current_job_version())
+    }
+
+    /// Iterates over the members that can run job `version`, including those that are down.
+    pub fn iterate_job_nodes(&self, version: usize) -> impl Iterator<Item = NodeId> {
+        (self.nodes.iter())
+            .filter(|(_, info)| info.state != NodeState::Removed)
+            .map(|(&node, _)| node)
+            .filter(move |&node| self.can_run_job(node, version))
+    }
+
+    /// Returns the index of the binary with `build`, which is added if it is new.
+    pub(super) fn add_binary(&mut self, build: Option<&str>) -> usize {
+        let first_builds = self.list_job_builds(0).into_iter().map(str::to_owned);
+        let first_builds = first_builds.collect();
+        let binaries = &mut Arc::make_mut(&mut self.deployments).binaries;
+        if binaries.is_empty() {
+            binaries.push(first_builds);
+        }
+        let builds = BTreeSet::from_iter(build.map(str::to_owned));
+        let index = (binaries.iter())
+            .position(|it| it.is_superset(&builds) && it.is_empty() == builds.is_empty());
+        index.unwrap_or_else(|| {
+            binaries.push(builds);
+            binaries.len() - 1
+        })
+    }
+
+    /// Forgets the binaries that no job version needs.
+    pub(super) fn remove_unused_binaries(&mut self) {
+        let deployments = Arc::make_mut(&mut self.deployments);
+        let indexes = deployments.job_versions.iter().map(|it| it.binary_index);
+        let last_index = indexes.max().filter(|&it| it > 0);
+        // The first binary stays, because it may have gained builds that the setting lacks.
+        deployments.binaries.truncate(last_index.unwrap_or(0) + 1);
+    }
+
+    /// Returns the build of `proposal`, unless some job version has it.
+    pub fn find_unknown_build<'a>(&self, proposal: &'a SettingsProposal) -> Option<&'a str> {
+        proposal.job_build.as_deref().filter(|&build| {
+            !self.list_job_builds(0).contains(build) && !self.deployments.has_build(Some(build))
+        })
+    }
+
+    /// Adds the build of `proposal` to the binary that it is declared equivalent to, if any.
+    pub fn add_equivalent_build(&mut self, proposal: &SettingsProposal) {
+        let Some((index, build)) = (proposal.equivalent_binary).zip(self.find_unknown_build(proposal))
+        else {
+            return;
+        };
+        if self.deployments.binaries.is_empty() {
+            let mut builds = self.list_job_builds(0);
+            builds.insert(build);
+            let value = Vec::from_iter(builds).join(",");
+            if let Some(settings) = self.settings.as_mut().filter(|_| index == 0) {
+                Arc::make_mut(settings).set_value(ClusterSettings::JOB_BUILDS, &value);
+            }
+        } else if let Some(builds) = Arc::make_mut(&mut self.deployments).binaries.get_mut(index)
+            && !builds.is_empty()
+        {
+            builds.insert(build.to_owned());
+        }
+    }
+}
