@@ -3,6 +3,8 @@
 //! A restore that does not fit waits inside an allocation. It can pause the node's other workers,
 //! and until it ends the node serves the checkpoint to no spare.
 
+use std::collections::BTreeMap;
+
 use gyre_dataflow::{WorkerGroup, WorkerLayout};
 use gyre_service::NodeId;
 
@@ -17,19 +19,81 @@ const WARNING_PERCENT: u64 = 85;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum MemoryFit {
     Likely,
-    /// Less is free than a typical worker takes, with its share of its node's fixed memory.
+    /// Less is free than a typical worker of its region takes, with its share of its node's fixed memory.
     Unlikely,
     /// Less is free than half of that. Unless memory is short, also less than twice its checkpoint.
     Impossible,
 }
 
+/// The sizes of the workers, in base workers. Only a node's memory can be measured, so the mean
+/// checkpoint of each region stands for the size of its workers.
+pub(super) struct WorkerSizes {
+    /// The index of each worker's region.
+    regions: Vec<usize>,
+    region_sizes: Vec<f64>,
+}
+
+impl WorkerSizes {
+    pub fn estimate(draft: &Draft) -> Self {
+        let groups = draft.layout.workers.groups();
+        let regions = Vec::from_iter(groups.flat_map(|it| it.workers().map(move |_| it.region_index)));
+        let compute_mean = |region| {
+            let workers = (0..regions.len()).filter(|&worker| regions[worker] == region);
+            let sizes = workers.map(|worker| draft.get_checkpoint_bytes(worker));
+            let known_sizes = Vec::from_iter(sizes.filter(|&it| it > 0));
+            known_sizes.iter().sum::<u64>().checked_div(known_sizes.len() as u64)
+        };
+        let means = Vec::from_iter((0..draft.layout.workers.regions().len()).map(compute_mean));
+        let divide_by_base = |mean: &Option<u64>| {
+            (mean.zip(means[0])).map_or(1.0, |(mean, base_mean)| mean as f64 / base_mean as f64)
+        };
+        Self {
+            region_sizes: means.iter().map(divide_by_base).collect(),
+            regions,
+        }
+    }
+
+    pub fn get_size(&self, worker: usize) -> f64 {
+        self.region_sizes[self.regions[worker]]
+    }
+
+    /// Returns the size of all instances on each member. One of another deployment counts as 1.
+    pub fn sum_by_node(&self, draft: &Draft) -> BTreeMap<NodeId, f64> {
+        let count_instances = |&node| (node, draft.get_load(node).instance_count() as f64);
+        let mut sizes = BTreeMap::from_iter(draft.view.nodes.keys().map(count_instances));
+        for (worker, placement) in draft.view.workers.iter().enumerate() {
+            for node in placement.instances() {
+                *sizes.entry(node).or_default() += self.get_size(worker) - 1.0;
+            }
+        }
+        sizes
+    }
+
+    /// Returns the median memory of the running workers in the region of `worker`, or in any region
+    /// if none of those runs.
+    fn estimate_typical_bytes(&self, draft: &Draft, worker: usize) -> u64 {
+        let (mut own_samples, mut other_samples) = (Vec::new(), Vec::new());
+        for report in draft.observations.list_reports(draft.state.now) {
+            let (mut node_size, mut has_region) = (0.0, false);
+            for instance in &report.instances {
+                let is_own = instance.generation == draft.view.generation;
+                node_size += if is_own { self.get_size(instance.worker) } else { 1.0 };
+                has_region |= is_own && self.regions[instance.worker] == self.regions[worker];
+            }
+            if let Some(usage) = report.memory.filter(|_| node_size > 0.0) {
+                let samples = if has_region { &mut own_samples } else { &mut other_samples };
+                samples.push((usage.resident_bytes as f64 * self.get_size(worker) / node_size) as f32);
+            }
+        }
+        let samples = if own_samples.is_empty() { other_samples } else { own_samples };
+        compute_median(samples.into_iter()) as u64
+    }
+}
+
 /// Returns a function that tells whether `worker` fits on a node.
 pub(super) fn estimate_memory_fit(draft: &Draft, worker: usize) -> impl Fn(NodeId) -> MemoryFit {
-    let bytes_per_worker =
-        (draft.observations.list_reports(draft.state.now)).filter_map(|report| {
-            (report.memory?.resident_bytes).checked_div(report.instances.len() as u64)
-        });
-    let typical_bytes = compute_median(bytes_per_worker.map(|bytes| bytes as f32)) as u64;
+    let sizes = WorkerSizes::estimate(draft);
+    let (typical_bytes, node_sizes) = (sizes.estimate_typical_bytes(draft, worker), sizes.sum_by_node(draft));
     let min_bytes = match draft.view.memory_shortage {
         // The checkpoint may lack the epoch that caused the shortage.
         Some(_) => typical_bytes / 2,
@@ -40,7 +104,8 @@ pub(super) fn estimate_memory_fit(draft: &Draft, worker: usize) -> impl Fn(NodeI
         let Some(usage) = report.and_then(|report| report.memory) else {
             return MemoryFit::Likely;
         };
-        let instance_count = draft.get_load(node).instance_count() as u64;
+        let instance_count = draft.get_load(node).instance_count();
+        let placed_bytes = (typical_bytes as f64 * node_sizes[&node] / sizes.get_size(worker)) as u64;
         // The first worker reuses the memory that a former one has left.
         let used_bytes = if instance_count == 0 {
             0
@@ -49,7 +114,7 @@ pub(super) fn estimate_memory_fit(draft: &Draft, worker: usize) -> impl Fn(NodeI
         };
         if usage.awaited_bytes > 0 || !usage.can_grow_to(used_bytes + min_bytes) {
             MemoryFit::Impossible
-        } else if usage.can_grow_to(used_bytes.max(instance_count * typical_bytes) + typical_bytes)
+        } else if usage.can_grow_to(used_bytes.max(placed_bytes) + typical_bytes)
         {
             MemoryFit::Likely
         } else {

@@ -43,6 +43,12 @@ pub(super) fn plan_input_limits(draft: &mut Draft, shared_at: &mut BTreeMap<Node
     }
 }
 
+/// Returns the number of workers among which the memory for new input is divided. Every group sees
+/// all input, and is sized so that its workers grow about as fast as those of the base group.
+fn count_input_shares(draft: &Draft) -> u64 {
+    draft.layout.workers.base_worker_count() as u64
+}
+
 /// Returns whether some worker is down, restoring or replaying.
 fn is_recovering(draft: &Draft) -> bool {
     let mut primaries = (draft.view.workers.iter().enumerate())
@@ -87,7 +93,8 @@ fn update_max_pending_bytes(draft: &mut Draft) {
     let Some(headroom) = draft.view.nodes.keys().filter_map(count_headroom).min() else {
         return;
     };
-    let safe_bytes = headroom / MAX_BYTES_PER_INPUT_BYTE;
+    let total_headroom = headroom.saturating_mul(count_input_shares(draft));
+    let safe_bytes = total_headroom / draft.view.partitions.len() as u64 / MAX_BYTES_PER_INPUT_BYTE;
     let configured_bytes = draft.settings.max_pending_bytes;
     // Each change costs a view, so the limit stays while it is safe and at least half of that.
     let current_bytes = draft.view.max_pending_bytes.unwrap_or(configured_bytes);
@@ -107,7 +114,7 @@ fn update_shortage(draft: &mut Draft, shared_at: &BTreeMap<NodeId, Instant>) {
         .filter(|report| draft.view.is_live(report.node));
     let pending_event_count: u64 = reports.map(|report| report.pending_event_count).sum();
     let pending_bytes_per_worker =
-        pending_event_count * BYTES_PER_PENDING_EVENT / draft.view.workers.len() as u64;
+        pending_event_count * BYTES_PER_PENDING_EVENT / count_input_shares(draft);
     let find_shortage = |node, threshold_percent: u64| {
         let usage = draft.observations.get_report(now, node)?.memory?;
         let instance_count = draft.view.hosted_workers(node).count() as u64;

@@ -1,6 +1,6 @@
 //! Moves workers off the nodes on which they wait for memory.
 //!
-//! A worker moves only to a node where its share of the limit is larger. Workers therefore stay put
+//! A worker moves only to a node where the limit per unit of worker size is larger. Workers therefore stay put
 //! while all nodes are equally full, and a sequence of moves cannot cycle. The move is that of a
 //! failover, because a copy could not catch up while its neighbors wait for memory.
 
@@ -10,6 +10,7 @@ use std::time::Duration;
 use gyre_service::control::MemoryUsage;
 use gyre_service::{Instant, NodeId};
 
+use super::capacity::WorkerSizes;
 use super::draft::Draft;
 
 /// A shorter wait can end by itself, when a checkpoint is saved or free pages are returned.
@@ -57,25 +58,33 @@ impl MemoryRebalancer {
     }
 }
 
-/// Moves one worker from `source`, which has `usage`, to the node that offers the largest share.
+/// Moves the largest worker that gains from it from `source`, which has `usage`, to the node that
+/// offers the largest share.
 fn move_worker(draft: &mut Draft, source: NodeId, usage: MemoryUsage) -> Option<()> {
-    let worker =
-        (0..draft.view.workers.len()).rfind(|&worker| is_movable(draft, source, worker))?;
-    let twin =
-        (draft.view.workers[worker].find_twin(source)).filter(|_| draft.has_permanent_copies());
-    let count_instances = |node| draft.get_load(node).instance_count() as u64;
-    let current_share = usage.limit_bytes / count_instances(source);
-    let offers = (draft.observations.list_reports(draft.state.now)).filter_map(|report| {
-        let (node, usage) = (report.node, report.memory?);
-        let is_eligible = draft.view.is_up(node)
-            && draft.view.can_run_workers(node)
-            && Some(node) != twin
-            && usage.projected_bytes() < usage.threshold_bytes();
-        is_eligible.then(|| (usage.limit_bytes / (count_instances(node) + 1), node))
-    });
-    let (share, target) = offers.max()?;
-    (share as f64 >= current_share as f64 * MIN_SHARE_GAIN)
-        .then(|| draft.place_worker(worker, twin.unwrap_or(target), twin.map(|_| target)))
+    let sizes = WorkerSizes::estimate(draft);
+    let node_sizes = sizes.sum_by_node(draft);
+    let min_share = usage.limit_bytes as f64 / node_sizes[&source] * MIN_SHARE_GAIN;
+    let find_move = |worker: usize| {
+        let twin =
+            (draft.view.workers[worker].find_twin(source)).filter(|_| draft.has_permanent_copies());
+        let offers = (draft.observations.list_reports(draft.state.now)).filter_map(|report| {
+            let (node, usage) = (report.node, report.memory?);
+            let is_eligible = draft.view.is_up(node)
+                && draft.view.can_run_workers(node)
+                && Some(node) != twin
+                && usage.projected_bytes() < usage.threshold_bytes();
+            let size = node_sizes.get(&node)? + sizes.get_size(worker);
+            is_eligible.then_some(((usage.limit_bytes as f64 / size) as u64, node))
+        });
+        let (share, target) = offers.max()?;
+        (share as f64 >= min_share).then_some((worker, twin, target))
+    };
+    let (worker, twin, target) = (0..draft.view.workers.len())
+        .filter(|&worker| is_movable(draft, source, worker))
+        .filter_map(find_move)
+        .max_by(|left, right| sizes.get_size(left.0).total_cmp(&sizes.get_size(right.0)))?;
+    draft.place_worker(worker, twin.unwrap_or(target), twin.map(|_| target));
+    Some(())
 }
 
 /// Returns whether `node` runs `worker`, other than as the target of a move.

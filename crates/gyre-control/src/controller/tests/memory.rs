@@ -1,4 +1,8 @@
-use gyre_service::NodeId;
+use std::sync::Arc;
+
+use gyre_service::control::Deployment;
+use gyre_service::{NodeId, Settings};
+use gyre_service::testing::build_cluster;
 
 use super::model::Model;
 
@@ -140,4 +144,67 @@ fn exhausted_nodes_share_an_empty_one() {
     let worker_counts = [0, 1, 2, 3].map(|id| model.count_primaries(NodeId(id)));
     assert_eq!(worker_counts, [3; 4]);
     assert_eq!(model.started_instances.len(), 3);
+}
+
+/// Returns a cluster of `node_count` nodes with 4 base workers, and 4 rank workers of a tenth of
+/// their size.
+fn start_grouped_cluster(node_count: u32, spare_count: u32) -> Model {
+    let mut cluster = build_cluster(node_count, spare_count, 4);
+    cluster.set_worker_layout(&cluster.worker_layout().with_region("rank", 2, 2));
+    let mut model = Model::from_cluster(&cluster, Settings::default());
+    (model.checkpoint_bytes, model.region_checkpoint_bytes) = (250 << 20, Some(25 << 20));
+    model.run_until_healed();
+    model
+}
+
+#[test]
+fn further_groups_do_not_dilute_the_unprocessed_input() {
+    let mut model = start_grouped_cluster(8, 0);
+    // The 8 nodes report 40 million events, which take 954 MiB on each of 4 workers.
+    model.pending_event_count = 5_000_000;
+    model.run_for_seconds(1);
+    assert!(model.view.memory_shortage.is_some());
+}
+
+#[test]
+fn pending_input_of_all_partitions_fits_the_workers() {
+    let total_budgets = [1, 4, 16].map(|partition_count| {
+        let mut cluster = build_cluster(4, 0, 4);
+        cluster.restored_partition_count = Some(partition_count);
+        let mut model = Model::from_cluster(&cluster, Settings::default());
+        Arc::make_mut(&mut model.view.deployments).current = Some(Deployment {
+            layout: cluster.worker_layout(),
+            copy_count: 1,
+            job_version: 0,
+            home_nodes: (0..4).map(NodeId).collect(),
+            start: None,
+            first_exact_epoch: 0,
+        });
+        model.resident_bytes.insert(NodeId(2), 700 << 20);
+        model.run_for_seconds(5);
+        (model.view.max_pending_bytes.unwrap() * partition_count as u64) >> 10
+    });
+    assert_eq!(total_budgets, [4 * 720; 3]);
+}
+
+#[test]
+fn exhausted_node_moves_a_large_worker_to_a_node_with_small_ones() {
+    let mut model = start_grouped_cluster(4, 0);
+    model.resident_bytes = [950, 790, 95, 95].into_iter().zip(0..).map(|(it, id)| (NodeId(id), it << 20)).collect();
+    model.run_for_seconds(8);
+    assert_eq!(model.started_instances, [(NodeId(3), 1)]);
+}
+
+#[test]
+fn failover_expects_the_size_of_the_worker_s_own_region() {
+    for (failed_node, is_replaced) in [(0, false), (7, true)] {
+        let mut model = start_grouped_cluster(8, 0);
+        let get_bytes = |id| if id < 4 { 900 << 20 } else { 600 << 20 };
+        model.resident_bytes = (0..8).map(|id| (NodeId(id), get_bytes(id))).collect();
+        model.run_for_seconds(1);
+        model.stopped_nodes.insert(NodeId(failed_node));
+        model.run_for_seconds(30);
+        let primary = model.view.workers[failed_node as usize].primary;
+        assert_eq!(primary != NodeId(failed_node), is_replaced, "node {failed_node}");
+    }
 }

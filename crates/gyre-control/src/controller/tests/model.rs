@@ -55,6 +55,8 @@ pub struct Model {
     /// The instances whose threads are stuck.
     pub stuck_threads: BTreeSet<(NodeId, usize)>,
     pub checkpoint_bytes: u64,
+    /// The same for the workers outside the base group, if it differs.
+    pub region_checkpoint_bytes: Option<u64>,
     pub backlog_epoch_count: u64,
     /// Why the job refuses input, by worker.
     pub refusal_reasons: BTreeMap<usize, String>,
@@ -138,6 +140,7 @@ impl Model {
             reports_full_disks: false,
             stuck_threads: BTreeSet::new(),
             checkpoint_bytes: 1 << 20,
+            region_checkpoint_bytes: None,
             backlog_epoch_count: 4,
             resident_bytes: BTreeMap::new(),
             refusal_reasons: BTreeMap::new(),
@@ -455,7 +458,10 @@ impl Model {
     pub fn build_report(&mut self, node: NodeId) -> NodeReport {
         self.sequence += 1;
         let view = &self.view;
-        let byte_count = self.checkpoint_bytes;
+        let get_byte_count = |worker| {
+            (self.region_checkpoint_bytes.filter(|_| worker >= self.layout.workers.base_worker_count()))
+                .unwrap_or(self.checkpoint_bytes)
+        };
         let generations = (self.former_stored.iter()).chain([(&view.generation, &self.stored)]);
         let checkpoints = generations.flat_map(|(&generation, stored)| {
             let entries = stored.range((node, 0)..=(node, usize::MAX));
@@ -463,7 +469,7 @@ impl Model {
                 worker,
                 generation,
                 epochs: epochs.iter().copied().collect(),
-                byte_count,
+                byte_count: get_byte_count(worker),
             })
         });
         let led_partitions = view
