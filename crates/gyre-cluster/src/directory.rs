@@ -21,7 +21,7 @@ use std::time::UNIX_EPOCH;
 
 use gyre_archive::DirectoryMarker;
 use gyre_control::{load_view, save_view};
-use gyre_service::control::{ClusterView, Deployments};
+use gyre_service::control::ClusterView;
 use gyre_service::{ClusterConfig, NodeDescriptor, NodeId};
 use gyre_storage::OsFileSystem;
 use gyre_transport::Credentials;
@@ -116,9 +116,9 @@ fn read_json<T: DeserializeOwned>(path: PathBuf) -> Result<T, DirectoryError> {
 
 impl DataDirectory {
     /// Returns the deployments that the node in the directory at `path` has last stored.
-    pub fn read_deployments(path: &Path) -> std::io::Result<Arc<Deployments>> {
+    pub fn read_view(path: &Path) -> std::io::Result<ClusterView> {
         let view = load_view(&OsFileSystem::new(path)?)?;
-        Ok(view.unwrap_or_default().deployments)
+        Ok(view.unwrap_or_default())
     }
 
     /// Returns whether [`DataDirectory::create`] has finished at `path`.

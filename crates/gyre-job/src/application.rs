@@ -20,7 +20,9 @@ pub struct Application {
     pub(crate) event_format: EventFormat,
     pub(crate) create_base: Option<BaseFactory>,
     /// `None` for a base job alone.
-    pub(crate) build: Option<Arc<BuildFunction>>,
+    build: Option<Arc<BuildFunction>>,
+    /// Whether `build` is ignored, because only the base job is to run.
+    is_base_only: bool,
 }
 
 impl Application {
@@ -35,6 +37,7 @@ impl Application {
             version: 1,
             event_format: EventFormat::Json(JsonEvents::new::<E>()),
             create_base: None,
+            is_base_only: false,
             build: Some(Arc::new(build)),
         }
     }
@@ -47,6 +50,7 @@ impl Application {
             event_format,
             create_base: Some(create_base),
             build: None,
+            is_base_only: false,
         }
     }
 
@@ -82,6 +86,19 @@ impl Application {
 
     /// Returns whether this is a base job alone, which has no named results.
     pub fn is_built_in(&self) -> bool {
-        self.build.is_none()
+        self.get_build_function().is_none()
+    }
+
+    /// Returns the base job alone if `is_base_only`, and otherwise all that the executable defines.
+    #[must_use]
+    pub fn select_extent(&self, is_base_only: bool) -> Self {
+        Self {
+            is_base_only: is_base_only && self.create_base.is_some(),
+            ..self.clone()
+        }
+    }
+
+    pub(crate) fn get_build_function(&self) -> Option<&BuildFunction> {
+        self.build.as_deref().filter(|_| !self.is_base_only)
     }
 }

@@ -59,6 +59,12 @@ pub enum ConfigurationError {
     UnusedSocialSettings,
 }
 
+/// Returns the names of the results in a job's `identity`, or `None` if the job is built in.
+pub fn list_result_names(identity: &[(String, String)]) -> Option<Vec<&str>> {
+    let (_, names) = identity.iter().find(|(key, _)| key == "results")?;
+    Some(names.split_terminator(',').collect())
+}
+
 /// An [`Application`] with its settings.
 pub struct ConfiguredJob {
     application: Application,
@@ -81,7 +87,7 @@ impl Application {
     ) -> Result<Arc<ConfiguredJob>, ConfigurationError> {
         let dataflow = Dataflow::new_detached();
         let mut builder = JobBuilder::new(&dataflow, &settings.parameters);
-        if let Some(build) = &self.build {
+        if let Some(build) = self.get_build_function() {
             build(&mut builder);
         }
         if let Some(error) = builder.error {
@@ -161,14 +167,15 @@ impl ConfiguredJob {
         &self.settings
     }
 
-    /// Returns the same application with the settings in `job_file`.
+    /// Returns the executable's job, or its base job if `is_built_in`, with the settings in `job_file`.
     ///
     /// # Errors
     ///
     /// Returns a message that names the invalid key.
-    pub fn with_job_file(&self, job_file: &str) -> Result<Arc<Self>, String> {
+    pub fn configure_version(&self, is_built_in: bool, job_file: &str) -> Result<Arc<Self>, String> {
         let settings = JobSettings::from_toml(job_file).map_err(|error| error.to_string())?;
-        (self.application.configure(settings)).map_err(|error| error.to_string())
+        let application = self.application.select_extent(is_built_in);
+        application.configure(settings).map_err(|error| error.to_string())
     }
 
     /// Returns how a snapshot can replace old input, unless the job needs it from epoch 0.
@@ -192,7 +199,7 @@ impl ConfiguredJob {
     ///
     /// Fails if `output` is not from this job, or the job [is built in](Application::is_built_in).
     pub fn decode_totals(&self, output: &[u8]) -> Result<ResultTotals, DecodeError> {
-        results::decode_totals(output, &self.results)
+        results::decode_totals(output, &Vec::from_iter(self.results.iter().map(ResultReader::name)))
     }
 
     /// Returns the base job if the application adds nothing to it.
@@ -218,7 +225,7 @@ impl Job for ConfiguredJob {
             (base_summaries, base_handler) = (Some(operators.summaries), Some(operators.handler));
             builder.base_streams = Some(operators.streams);
         }
-        if let Some(build) = &self.application.build {
+        if let Some(build) = self.application.get_build_function() {
             build(&mut builder);
         }
         results::build_summary(dataflow, &builder.results, base_summaries.as_ref());
@@ -248,12 +255,12 @@ impl Job for ConfiguredJob {
         Ok(job)
     }
 
-    fn reconfigure(&self, job_file: &str) -> Result<Arc<dyn Job>, String> {
-        Ok(self.with_job_file(job_file)?)
+    fn reconfigure(&self, identity: &[(String, String)], job_file: &str) -> Result<Arc<dyn Job>, String> {
+        Ok(self.configure_version(list_result_names(identity).is_none(), job_file)?)
     }
 
     fn is_from_same_input(&self, stored_output: &[u8], output: &[u8]) -> bool {
-        (self.get_unextended_job()).is_none_or(|job| job.is_from_same_input(stored_output, output))
+        (self.base.as_ref()).is_none_or(|base| base.as_job().is_from_same_input(stored_output, output))
     }
 
     fn is_output_expected(&self, stored_output: &[u8], output: &[u8]) -> bool {

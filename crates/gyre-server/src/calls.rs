@@ -22,6 +22,7 @@ pub(crate) enum Endpoint {
     History,
     AccountEvents,
     ExportLeases,
+    Job,
 }
 
 /// A request to another node. Its reply is the encoding of a `Result` with an [`ApiError`].

@@ -1,13 +1,13 @@
 //! The changes of an epoch as JSON Lines, for the built-in and the named results.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use futures::future::{BoxFuture, Shared};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use gyre_dataflow::QueryError;
-use gyre_job::{ConfiguredJob, ResultReader};
+use gyre_job::{ResultReader, list_result_names};
 use gyre_model::api::{Change, ChangeSelection, ErrorCode};
 use gyre_model::{Epoch, EventFormat};
 use gyre_service::control::Summary;
@@ -53,17 +53,15 @@ pub(crate) struct SelectionParameters {
 /// One node's access to the changes of all retained epochs.
 pub(crate) struct ChangeFeed {
     context: JobContext,
-    job: Arc<ConfiguredJob>,
     recent_fields: Mutex<VecDeque<(Epoch, ChangeSelection, SharedField)>>,
     collection_limit: Semaphore,
     pub download_limit: Arc<Semaphore>,
 }
 
 impl ChangeFeed {
-    pub fn new(context: JobContext, job: Arc<ConfiguredJob>) -> Self {
+    pub fn new(context: JobContext) -> Self {
         Self {
             context,
-            job,
             recent_fields: Mutex::default(),
             collection_limit: Semaphore::new(MAX_COLLECTED_EVENT_COUNT),
             download_limit: Arc::new(Semaphore::new(MAX_DOWNLOAD_COUNT)),
@@ -71,7 +69,7 @@ impl ChangeFeed {
     }
 
     fn is_social(&self) -> bool {
-        matches!(self.job.application().event_format(), EventFormat::Social)
+        matches!(self.context.jobs.get_event_format(), EventFormat::Social)
     }
 
     /// Returns the selection of `parameters`, or a 400 error if the job lacks a part of it.
@@ -84,9 +82,14 @@ impl ChangeFeed {
             results: names.map(|name| name.trim().to_owned()).collect(),
             min_rank_change: parameters.min_rank_change,
         };
+        let (jobs, view) = (&self.context.jobs, self.context.jobs.get_view());
+        // A reader may start at an epoch of any version.
+        let result_names = (0..=view.get_current_job_version())
+            .flat_map(|version| list_result_names(jobs.get_identity(&view, version)))
+            .flatten();
         let known_names: Vec<_> = (ChangeSelection::SOCIAL_RESULTS.into_iter())
             .filter(|_| self.is_social())
-            .chain(self.job.results().iter().map(ResultReader::name))
+            .chain(BTreeSet::from_iter(result_names))
             .collect();
         let unknown_name =
             (selection.results.iter()).find(|it| !known_names.contains(&it.as_str()));
@@ -112,12 +115,13 @@ impl ChangeFeed {
         summary: &Summary,
         selection: ChangeSelection,
     ) -> Result<Lines, ApiError> {
-        let (epoch, job, is_social) = (summary.epoch, Arc::clone(&self.job), self.is_social());
+        let (epoch, is_social) = (summary.epoch, self.is_social());
         let previous_summary = match self.context.history.find_previous_epoch(epoch).await? {
             Some(previous_epoch) => Some(self.context.epochs.get_summary(previous_epoch).await?),
             None => None,
         };
         let source = self.context.history.select_sequential_source(epoch).await?;
+        let results = self.context.jobs.list_results(epoch)?;
         let is_initial = previous_summary.is_none();
         let reset = (is_initial && epoch > 0).then_some(Change::Reset);
         let rescale = match is_social && selection.includes("rank") {
@@ -133,7 +137,7 @@ impl ChangeFeed {
                 };
                 parts.push(rows.map_ok(format_json_lines).boxed());
             }
-            for result in job.results() {
+            for result in &results {
                 if selection.includes(result.name()) {
                     parts.push(stream_result(result, &source, epoch, is_initial));
                 }

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::body::BodyBudget;
 use crate::calls::CallRouter;
+use crate::job_catalog::JobCatalog;
 use crate::{ApiError, EpochTracker, History, ReplyBudget, Scope};
 
 /// The pause between two provisional samples, as a multiple of the time that the first took.
@@ -32,8 +33,7 @@ pub struct JobContext {
     pub epochs: EpochTracker,
     /// What answers the queries of each complete epoch.
     pub history: Arc<History>,
-    /// The job with the settings that the cluster was created with.
-    pub(crate) first_job: Arc<gyre_job::ConfiguredJob>,
+    pub(crate) jobs: Arc<JobCatalog>,
     pub(crate) calls: CallRouter,
     pub(crate) body_budget: BodyBudget,
     /// Bounds the concurrent exports and downloads of events.
@@ -50,6 +50,18 @@ pub struct EncodedBatch {
     pub required_scope: Scope,
     /// Whether every event removes data, so that the batch is accepted while memory is short.
     pub is_removal: bool,
+}
+
+impl EncodedBatch {
+    /// Describes `event_count` valid events of a job with its own event type.
+    pub(crate) fn from_json_lines(payload: Bytes, event_count: u32) -> Self {
+        Self {
+            payload,
+            event_count,
+            required_scope: Scope::Write,
+            is_removal: false,
+        }
+    }
 }
 
 /// Returns the reply to a batch with an invalid event.

@@ -17,6 +17,7 @@ mod error;
 mod extract;
 mod history;
 mod job;
+mod job_catalog;
 mod log_scan;
 mod metrics;
 mod openapi;
@@ -34,6 +35,7 @@ pub use error::ApiError;
 pub use history::{
     EpochFolding, EpochSource, History, InputCompactor, InputFolding, RebuildMethod, Replica,
 };
+pub use job_catalog::check_new_job;
 use job::{EncodedBatch, JobContext};
 use results::{JobApi, Subscription};
 pub use routes::{

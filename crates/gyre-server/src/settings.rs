@@ -7,7 +7,6 @@ use std::time::Duration;
 use axum::http::uri::Authority;
 use gyre_archive::Archive;
 use gyre_cluster::NodeHandle;
-use gyre_job::ConfiguredJob;
 use gyre_model::api::ErrorCode;
 use gyre_model::{Epoch, JobSettings};
 use gyre_service::control::{ClusterSettings, ClusterView, SettingValues};
@@ -65,19 +64,6 @@ pub(crate) async fn wait_for_view(
     })
 }
 
-/// Returns `first_job` with the settings that `view` has for `epoch`.
-pub(crate) fn configure_job_at(
-    first_job: &Arc<ConfiguredJob>,
-    view: &ClusterView,
-    epoch: Epoch,
-) -> Result<Arc<ConfiguredJob>, ApiError> {
-    let Some(version) = view.find_job(epoch) else {
-        return Ok(Arc::clone(first_job));
-    };
-    (first_job.with_job_file(&version.job_file))
-        .map_err(|error| ApiError::new(ErrorCode::Internal, error))
-}
-
 /// The query parameters of `GET /v1/job`.
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -89,7 +75,7 @@ pub(crate) struct JobParameters {
 /// Returns the job file that `parameters` select, with the values that the metadata group holds.
 pub(crate) async fn find_job_settings(
     JobContext {
-        node, first_job, ..
+        node, jobs, ..
     }: &JobContext,
     parameters: JobParameters,
 ) -> Result<JobSettings, ApiError> {
@@ -101,9 +87,7 @@ pub(crate) async fn find_job_settings(
         wait_for_view(node, 0).await?,
         parameters.epoch.unwrap_or(Epoch::MAX),
     );
-    let mut job = configure_job_at(first_job, &view, epoch)?
-        .settings()
-        .clone();
+    let mut job = jobs.get_settings(&view, view.find_job_version(epoch))?;
     job.epochs.interval_ms = settings.get_epoch_interval().as_millis() as u64;
     job.retention.max_age = settings.get_max_age();
     Ok(job)

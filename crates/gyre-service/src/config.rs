@@ -174,19 +174,25 @@ impl ClusterConfig {
 
     /// Checks that a job with `identity` computes the same results as the cluster's.
     pub fn check_job_identity(&self, identity: &[(String, String)]) -> Result<(), JobMismatch> {
+        check_same_job(&self.job_identity, identity)
+    }
+}
+
+/// Checks that a job with `identity` computes the same results as one with `expected_identity`.
+pub fn check_same_job(expected_identity: &[(String, String)], identity: &[(String, String)]) -> Result<(), JobMismatch> {
         let get_value = |identity: &[(String, String)], key: &String| {
             let entry = identity.iter().find(|(other, _)| other == key);
             entry.map_or("unset", |(_, value)| value).to_owned()
         };
-        let pairs = self.job_identity.iter().chain(identity);
+        let pairs = expected_identity.iter().chain(identity);
         // The operators that the library builds for a user's job may change with its format.
         let has_other_format = (pairs.clone()).any(|(key, _)| {
-            is_format_key(key) && get_value(&self.job_identity, key) != get_value(identity, key)
+            is_format_key(key) && get_value(expected_identity, key) != get_value(identity, key)
         });
         let may_differ =
             |key: &str| is_format_key(key) || has_other_format && key == "operator_graph";
         for (key, _) in pairs.filter(|(key, _)| !may_differ(key)) {
-            let (expected, actual) = (get_value(&self.job_identity, key), get_value(identity, key));
+            let (expected, actual) = (get_value(expected_identity, key), get_value(identity, key));
             if expected != actual {
                 return Err(JobMismatch {
                     key: key.clone(),
@@ -197,7 +203,6 @@ impl ClusterConfig {
         }
         Ok(())
     }
-}
 
 /// Returns whether `key` of a job's identity describes checkpoints and batches instead of results.
 pub fn is_format_key(key: &str) -> bool {
@@ -208,7 +213,7 @@ pub fn is_format_key(key: &str) -> bool {
 #[derive(Debug, thiserror::Error)]
 #[error(
     "{key} is {actual}, but the cluster was created with {expected}; restore the job or its setting. `gyre deploy \
-     --job` changes a setting, and --upgrade starts a node with another binary"
+     --job` changes a setting, and `--upgrade` the binary"
 )]
 pub struct JobMismatch {
     /// The setting.

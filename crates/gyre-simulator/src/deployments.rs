@@ -3,9 +3,10 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use gyre_dataflow::Job;
 use gyre_dataflow::testing::draw_layout;
 use gyre_model::JobSettings;
-use gyre_service::control::{AdminCommand, ClusterView, DeploymentRequest, RolloutPhase};
+use gyre_service::control::{AdminCommand, ClusterView, DeploymentRequest, NewJob, RolloutPhase};
 use gyre_social::SocialJob;
 
 use crate::Violation;
@@ -102,10 +103,14 @@ fn draw_request(handle: &WorldHandle) -> DeploymentRequest {
     let mut job = view.get_current_job().map_or(scenario.job, |it| {
         JobSettings::from_toml(&it.job_file).expect("job_file is valid")
     });
-    let job_file = handle.draw_bool(0.4).then(|| {
+    let new_job = handle.draw_bool(0.4).then(|| {
         job.rank.iterations = handle.draw_number(1..7) as u32;
         job.trending.window_epochs = choose(&mut handle.random(), &[1, 4, 30]);
-        job.to_toml()
+        NewJob {
+            job_file: job.to_toml(),
+            identity: SocialJob::new(job.clone()).identity(),
+            build: None,
+        }
     });
     let base_worker_count = handle.draw_number(1..7) as usize;
     DeploymentRequest {
@@ -118,7 +123,7 @@ fn draw_request(handle: &WorldHandle) -> DeploymentRequest {
         ),
         copy_count: handle.draw_number(1..3) as usize,
         node_count: handle.draw_number(2..8) as usize,
-        job_file,
+        job: new_job,
     }
 }
 

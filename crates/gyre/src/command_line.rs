@@ -114,7 +114,7 @@ fn run_command<Tool: Subcommand, F: Future<Output = Result<()>>>(
         Command::Node(command) => {
             process::run_async(Some(node::MAX_SERVER_THREADS), command.run(application))
         }
-        Command::Deploy(command) => process::run_async(Some(1), command.run()),
+        Command::Deploy(command) => process::run_async(Some(1), command.run(application)),
         Command::Drain(command) => process::run_async(Some(1), command.run()),
         Command::Remove(command) => process::run_async(Some(1), command.run()),
         Command::Prune(command) => process::run_async(Some(1), command.run()),

@@ -1,24 +1,28 @@
 //! `gyre deploy`.
 
+use std::fmt::Display;
+use std::io::{IsTerminal, stdin};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use gyre_client::{Client, Method};
 use gyre_dataflow::WorkerLayout;
+use gyre_job::Application;
 use gyre_model::JobSettings;
-use gyre_model::api::{DeploymentLayout, DeploymentPhase, Deployments, NewDeployment, Status};
+use gyre_model::api::{DeploymentLayout, DeploymentPhase, Deployments, ErrorCode, NewDeployment, Status};
 use gyre_server::{convert_regions, describe_regions, list_job_values};
 use gyre_tools::{ConnectionArgs, print_diagnostic, print_outcome, read_job_settings};
 
 use crate::group_options::GroupOptions;
+use crate::job_build::JobBuild;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The time between two lines of progress within one phase.
 const PRINT_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Change the workers or the job's settings of a running cluster
+/// Change the workers, the job's settings or the job's binary of a running cluster
 #[derive(clap::Args)]
 #[command(
     mut_arg("groups", |it| it.help(
@@ -29,6 +33,7 @@ const PRINT_INTERVAL: Duration = Duration::from_secs(5);
   gyre deploy --workers-per-node 2
   gyre deploy --group rank=4x10 --copies 2
   gyre deploy --job job.toml
+  gyre deploy --upgrade           After starting some nodes of this binary with --upgrade
 
 What no option names stays as it is. The new workers catch up beside the running ones, on the least
 busy nodes, and take over at an epoch. A differing result or a lack of memory aborts the deployment,
@@ -47,15 +52,21 @@ pub struct DeployCommand {
     /// The job file whose settings apply from the takeover on. Earlier epochs keep their results
     #[arg(long, value_name = "FILE")]
     job: Option<PathBuf>,
+    /// Make this binary's job the active one, or that of the build which `status` shows for some nodes
+    #[arg(long, value_name = "BUILD")]
+    upgrade: Option<Option<String>>,
+    /// Do not ask before earlier epochs come to depend on the former binary
+    #[arg(long, requires = "upgrade")]
+    yes: bool,
     /// Abort the deployment that is in progress
-    #[arg(long, conflicts_with_all = ["workers_per_node", "groups", "copies", "ungroup", "job"])]
+    #[arg(long, conflicts_with_all = ["workers_per_node", "groups", "copies", "ungroup", "job", "upgrade"])]
     cancel: bool,
     #[command(flatten)]
     connection: ConnectionArgs,
 }
 
 impl DeployCommand {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run(self, application: &Application) -> Result<()> {
         let job = (self
             .job
             .as_deref()
@@ -74,23 +85,24 @@ impl DeployCommand {
             ))?);
         }
         let layout = self.change_layout(&deployments.layout, deployments.compute_node_count)?;
+        let job_build = match self.upgrade {
+            Some(None) => Some(JobBuild::identify(application)?.name().to_owned()),
+            build => build.flatten(),
+        };
+        let job_build = job_build.filter(|it| !deployments.job_builds.contains(it));
         if let Some(job) = &job {
             report_cluster_settings(job, &client.get_job_settings().await?);
-        } else if layout == deployments.layout {
+        } else if layout == deployments.layout && job_build.is_none() {
             return match deployments
                 .latest
                 .filter(|it| it.first_epoch.is_none() && it.reason.is_none())
             {
                 Some(progress) => wait_for_takeover(&client, progress.number).await,
-                None => Ok(print_outcome("The cluster already has this layout.")?),
+                None => Ok(print_outcome("The cluster already has this layout and job.")?),
             };
         }
-        let number = last_number.unwrap_or(0) + 1;
-        let body = serde_json::to_value(NewDeployment { layout, job })?;
-        let _: Deployments = client
-            .request_with_body(Method::PUT, &format!("/v1/deployments/{number}"), &body)
-            .await?;
-        wait_for_takeover(&client, number).await
+        let deployment = NewDeployment { layout, job, job_build, is_confirmed: self.yes };
+        run_deployment(&client, last_number.unwrap_or(0) + 1, deployment).await
     }
 
     /// Applies the options to the `current` layout, in a cluster with `compute_node_count` nodes.
@@ -127,6 +139,32 @@ impl DeployCommand {
             node_count: node_count.clamp(copy_count, instance_count),
         })
     }
+}
+
+/// Starts `deployment` under `number`, after asking for a confirmation if it needs one, and waits for
+/// its takeover.
+pub async fn run_deployment(client: &Client, number: u64, mut deployment: NewDeployment) -> Result<()> {
+    let path = format!("/v1/deployments/{number}");
+    loop {
+        let body = serde_json::to_value(&deployment)?;
+        match client.request_with_body::<Deployments>(Method::PUT, &path, &body).await {
+            Ok(_) => return wait_for_takeover(client, number).await,
+            Err(error) if error.code() == Some(ErrorCode::ConfirmationRequired) && !deployment.is_confirmed => {
+                let is_confirmed = tokio::task::spawn_blocking(move || ask_for_confirmation(&error));
+                deployment.is_confirmed = is_confirmed.await?.map(|()| true)?;
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+}
+
+fn ask_for_confirmation(consequence: &impl Display) -> Result<()> {
+    ensure!(stdin().is_terminal(), "{consequence}. Pass --yes to accept that");
+    print_diagnostic(format_args!("{consequence}. Continue? [y/N]"));
+    let mut answer = String::new();
+    stdin().read_line(&mut answer)?;
+    ensure!(["y", "yes"].contains(&&*answer.trim().to_lowercase()), "nothing was deployed");
+    Ok(())
 }
 
 /// Names the keys of the `given` job file that a deployment leaves at their `current` values.

@@ -5,17 +5,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use gyre_dataflow::Job;
-use gyre_job::{Application, ConfiguredJob};
+use gyre_job::{Application, ConfiguredJob, list_result_names};
 use gyre_model::JobSettings;
 use gyre_service::ClusterConfig;
 use gyre_tools::read_job_settings;
-
-/// Checks the limits of `job` that apply only to new clusters, so that existing ones still open.
-pub fn check_new_job(job: &ConfiguredJob) -> Result<()> {
-    job.settings()
-        .check_cluster_limits()
-        .map_err(anyhow::Error::msg)
-}
 
 /// Configures `application` with the job file at `path`, or with the default settings.
 pub fn configure_job(application: &Application, path: Option<&Path>) -> Result<Arc<ConfiguredJob>> {
@@ -35,7 +28,8 @@ pub fn configure_stored_job(
 ) -> Result<Arc<ConfiguredJob>> {
     // Another job's file would be rejected with a less helpful error.
     let name = cluster.job_identity.iter().find(|(key, _)| key == "name");
-    if let Some((_, name)) = name {
+    let are_both_built_in = application.is_built_in() && list_result_names(&cluster.job_identity).is_none();
+    if let Some((_, name)) = name.filter(|_| !are_both_built_in) {
         ensure!(
             name == application.name(),
             "this binary runs the job {}, but the cluster runs the job {name}; use that job's binary",

@@ -63,6 +63,7 @@ mod files;
 mod group_options;
 mod hosts;
 mod init;
+mod job_build;
 mod job_file;
 mod layout_plan;
 mod logging;

@@ -47,6 +47,9 @@ pub struct RuntimeOptions {
     /// the cluster's build of your job
     #[arg(long, value_name = "ID", env = "GYRE_ACCEPT_BUILD")]
     pub accept_build: Option<String>,
+    /// Run although this binary's job is not the cluster's yet, so that `deploy --upgrade` can make it so
+    #[arg(long)]
+    pub upgrade: bool,
     /// Override a timer or limit, such as failure_timeout=2s. An unknown key lists all keys
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub overrides: Vec<Override>,

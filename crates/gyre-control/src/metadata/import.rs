@@ -12,7 +12,7 @@ use bytes::Bytes;
 use gyre_log::{GroupImporter, ImportedLog, StateMachine};
 use gyre_service::control::{
     ClusterView, Deployment, InitialPlacement, InputSnapshot, JobVersion, Summary,
-    build_initial_view,
+    build_initial_view, find_binary,
 };
 use gyre_service::{ClusterConfig, Epoch, NodeId, input};
 use gyre_storage::{FileSystem, OsFileSystem};
@@ -56,9 +56,19 @@ impl RetainedHistory {
         }
     }
 
-    /// Returns the builds that can run the active job, if an upgrade has restricted them.
-    pub fn get_active_builds(&self) -> Option<&BTreeSet<String>> {
-        self.binaries.get(self.job_versions.last()?.binary_index)
+    /// Returns the active version of the job, if the history includes an upgrade.
+    pub fn get_upgraded_job(&self) -> Option<&JobVersion> {
+        self.job_versions.last().filter(|_| !self.binaries.is_empty())
+    }
+
+    /// Declares `build` equivalent to those of [`Self::get_upgraded_job`], unless it is known.
+    pub fn accept_build(&mut self, build: &str) {
+        if find_binary(&self.binaries, Some(build)).is_none()
+            && let Some(index) = self.get_upgraded_job().map(|it| it.binary_index)
+            && !self.binaries[index].is_empty()
+        {
+            self.binaries[index].insert(build.to_owned());
+        }
     }
 
     /// Returns the history for a copy with the summaries through `complete_epoch` and the sealed

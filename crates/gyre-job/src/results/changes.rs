@@ -18,8 +18,6 @@ const WORKER_CONCURRENCY: usize = 64;
 
 const INITIAL_PAGE_LENGTH: usize = 10_000;
 
-pub(super) type DecodeChanges = fn(&[u8]) -> Result<ChangePage<ResultRow>, QueryError>;
-
 /// Has the JSON of a [`Change`](gyre_model::api::Change) of a named result, without parsing the job's
 /// keys and values.
 #[derive(Debug, Serialize)]
@@ -44,7 +42,7 @@ impl ResultReader {
                 };
                 let request = ResultRequest::ListChanges { start }.encode_for_result(self.index);
                 let reply = transport.query(worker, Some(epoch), request).await?;
-                (self.decode_changes)(&reply).map(Some)
+                self.converter.decode_changes(reply).await.map(Some)
             };
             stream::try_unfold(Some(0), read_page).boxed()
         };

@@ -7,6 +7,7 @@
 //! ```
 
 mod changes;
+mod conversion;
 mod handler;
 mod operator;
 mod reader;
@@ -17,10 +18,12 @@ use gyre_collections::{Data, hash_key};
 use gyre_dataflow::{Message, Stream};
 
 pub use self::changes::ResultChange;
+pub use self::conversion::Conversion;
 pub(crate) use self::handler::ResultHandler;
 pub(crate) use self::operator::PublishedResult;
 pub use self::reader::{PageRequest, ResultReader};
-pub(crate) use self::summary::{build_summary, decode_totals};
+pub(crate) use self::summary::build_summary;
+pub use self::summary::decode_totals;
 
 /// Sends each record to the worker that owns its key. A record that a collection has already
 /// partitioned by that key stays on its worker.

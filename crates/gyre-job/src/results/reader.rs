@@ -1,13 +1,15 @@
 //! Queries of a named result from outside the workers.
 
-use futures::future::try_join_all;
+use std::sync::Arc;
+
+use futures::future::{BoxFuture, try_join_all};
 use gyre_collections::{Data, hash_key};
 use gyre_dataflow::{DecodeError, Epoch, Partitioner, QueryError, QueryTransport, codec};
 use gyre_model::api::{ProvisionalValues, ResultPage, ResultRow, ResultStatus, ResultValues};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-use super::changes::{DecodeChanges, decode_changes};
+use super::conversion::{Conversion, Converter};
 use super::handler::{Estimate, ResultRequest, TableRequest};
 
 /// Each worker is asked for this many rows beyond twice its even share of a page.
@@ -27,16 +29,13 @@ pub struct PageRequest<'a> {
 pub struct ResultReader {
     pub(super) index: usize,
     name: String,
-    pub(super) decode_changes: DecodeChanges,
-    parse_key: fn(&str, Partitioner) -> Result<Key, QueryError>,
-    merge_pages: MergePages,
-    decode_estimate: fn(&[u8]) -> Result<Estimate<Json>, QueryError>,
+    pub(super) converter: Converter,
 }
 
-type Json = Box<RawValue>;
-type MergePages = fn(&[Vec<u8>], usize, usize) -> Result<ResultPage, QueryError>;
+pub(super) type Json = Box<RawValue>;
 
-struct Key {
+#[derive(Serialize, Deserialize)]
+pub(super) struct Key {
     encoded: Vec<u8>,
     json: Json,
     worker: usize,
@@ -47,11 +46,27 @@ impl ResultReader {
         Self {
             index,
             name: name.to_owned(),
-            decode_changes: decode_changes::<K, V>,
-            parse_key: parse_key::<K>,
-            merge_pages: merge_pages::<K, V>,
-            decode_estimate: decode_estimate::<V>,
+            converter: Converter::for_types::<K, V>(),
         }
+    }
+
+    /// Creates the reader of result number `index` of a job that this executable lacks. `convert`
+    /// must return what [`Self::convert`] does in a process with that job.
+    pub fn with_remote_conversion(
+        index: usize,
+        name: &str,
+        convert: impl Fn(Conversion) -> BoxFuture<'static, Result<String, QueryError>> + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            index,
+            name: name.to_owned(),
+            converter: Converter::Remote(Arc::new(convert)),
+        }
+    }
+
+    /// Performs `conversion` for a reader from [`Self::with_remote_conversion`].
+    pub fn convert(&self, conversion: Conversion) -> Result<String, QueryError> {
+        self.converter.convert(conversion)
     }
 
     /// Returns the result's name.
@@ -59,9 +74,13 @@ impl ResultReader {
         &self.name
     }
 
-    /// Checks that `key` is a key of this result: the text of a string, or else JSON.
+    /// Checks that `key` is a key of this result: the text of a string, or else JSON. Without
+    /// the types, that is left to the query.
     pub fn validate_key(&self, key: &str) -> Result<(), QueryError> {
-        (self.parse_key)(key, Partitioner::new(0, 1)).map(drop)
+        match &self.converter {
+            Converter::Local(functions) => (functions.parse_key)(key, Partitioner::new(0, 1)).map(drop),
+            Converter::Remote(_) => Ok(()),
+        }
     }
 
     /// Returns the values of `key` in `epoch`, in ascending order.
@@ -72,12 +91,12 @@ impl ResultReader {
         key: &str,
         page: PageRequest<'_>,
     ) -> Result<ResultValues, QueryError> {
-        let key = (self.parse_key)(key, transport.partitioner())?;
+        let key = self.converter.parse_key(key, transport.partitioner()).await?;
         // The surplus row shows whether another page follows.
         let request = self.encode_request(Some(&key), page.after, page.limit + 1)?;
         let reply = transport.query(key.worker, Some(epoch), request).await?;
         let ResultPage { rows, next_after } =
-            (self.merge_pages)(&[reply], page.limit + 1, page.limit)?;
+            self.converter.merge_pages(vec![reply], page.limit + 1, page.limit).await?;
         Ok(ResultValues {
             result: self.name.clone(),
             key: key.json,
@@ -100,7 +119,7 @@ impl ResultReader {
         let request = self.encode_request(None, page.after, worker_limit)?;
         let query_worker = |worker| transport.query(worker, Some(epoch), request.clone());
         let replies = try_join_all((0..worker_count).map(query_worker)).await?;
-        (self.merge_pages)(&replies, worker_limit, page.limit)
+        self.converter.merge_pages(replies, worker_limit, page.limit).await
     }
 
     /// Returns up to `limit` values of `key`, as far as the epochs in flight have computed them.
@@ -110,9 +129,10 @@ impl ResultReader {
         key: &str,
         limit: usize,
     ) -> Result<ProvisionalValues, QueryError> {
-        let key = (self.parse_key)(key, transport.partitioner())?;
+        let key = self.converter.parse_key(key, transport.partitioner()).await?;
         let request = self.encode_request(Some(&key), None, limit)?;
-        let estimate = (self.decode_estimate)(&transport.query(key.worker, None, request).await?)?;
+        let reply = transport.query(key.worker, None, request).await?;
+        let estimate = self.converter.decode_estimate(reply).await?;
         Ok(ProvisionalValues {
             status: ResultStatus::Provisional,
             epoch: estimate.epoch,
@@ -138,7 +158,7 @@ impl ResultReader {
     }
 }
 
-fn parse_key<K: Data>(text: &str, partitioner: Partitioner) -> Result<Key, QueryError> {
+pub(super) fn parse_key<K: Data>(text: &str, partitioner: Partitioner) -> Result<Key, QueryError> {
     let key: K = serde_json::from_value(text.into())
         .or_else(|_| serde_json::from_str(text))
         .map_err(|error| {
@@ -157,7 +177,7 @@ fn parse_key<K: Data>(text: &str, partitioner: Partitioner) -> Result<Key, Query
 /// Merges the sorted rows of `replies` into a page of up to `limit` rows.
 ///
 /// A reply with `worker_limit` rows may be truncated, so the page ends at or before its last row.
-fn merge_pages<K: Data, V: Data>(
+pub(super) fn merge_pages<K: Data, V: Data>(
     replies: &[Vec<u8>],
     worker_limit: usize,
     limit: usize,
@@ -186,7 +206,7 @@ fn merge_pages<K: Data, V: Data>(
     })
 }
 
-fn decode_estimate<V: Data>(reply: &[u8]) -> Result<Estimate<Json>, QueryError> {
+pub(super) fn decode_estimate<V: Data>(reply: &[u8]) -> Result<Estimate<Json>, QueryError> {
     let estimate: Estimate<V> = codec::decode(reply).map_err(describe_bad_reply)?;
     Ok(Estimate {
         epoch: estimate.epoch,

@@ -10,7 +10,7 @@ use gyre_model::api::{ResultSummary, ResultTotals};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{PublishedResult, ResultReader};
+use super::PublishedResult;
 
 /// Wrapping sums over a result's rows, or a change of them. They are independent of partitioning.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,10 +89,14 @@ pub(crate) fn build_summary(
     dataflow.output(&payloads);
 }
 
-/// Decodes the totals of `results` from an epoch's `output`.
-pub(crate) fn decode_totals(
+/// Decodes the event count and the summaries of the results with `names` from an epoch's `output`.
+///
+/// # Errors
+///
+/// Fails unless `output` is from a job with as many named results.
+pub fn decode_totals(
     output: &[u8],
-    results: &[ResultReader],
+    names: &[&str],
 ) -> Result<ResultTotals, DecodeError> {
     let encoding = output.split_last_chunk().and_then(|(body, length)| {
         body.get(
@@ -102,16 +106,20 @@ pub(crate) fn decode_totals(
     });
     let encoding = encoding.ok_or_else(|| DecodeError::new("the summary has no result totals"))?;
     let totals: JobTotals = codec::decode(encoding)?;
-    let summarize = |(result, totals): (&ResultReader, Totals)| {
+    if totals.results.len() != names.len() {
+        let count = totals.results.len();
+        return Err(DecodeError::new(format!("the summary has {count} results, expected {names:?}")));
+    }
+    let summarize = |(&name, totals): (&&str, Totals)| {
         let summary = ResultSummary {
             row_count: totals.row_count as u64,
             digest: totals.digest,
         };
-        (result.name().to_owned(), summary)
+        (name.to_owned(), summary)
     };
     Ok(ResultTotals {
         event_count: totals.event_count,
-        results: results.iter().zip(totals.results).map(summarize).collect(),
+        results: names.iter().zip(totals.results).map(summarize).collect(),
     })
 }
 

@@ -5,6 +5,9 @@ use utoipa::ToSchema;
 
 use crate::{Epoch, JobSettings};
 
+/// Stands for the build of the built-in job, which every executable contains.
+pub const BUILT_IN_BUILD: &str = "built-in";
+
 /// The workers of a deployment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -37,6 +40,13 @@ pub struct NewDeployment {
     pub layout: DeploymentLayout,
     /// The job file, or null to keep the settings. Its `epochs` and `retention` have no effect.
     pub job: Option<JobSettings>,
+    /// The `job_build` of the nodes whose job is to run, `built-in` for the built-in job, or null to
+    /// keep the binary.
+    #[serde(default)]
+    pub job_build: Option<String>,
+    /// Whether earlier epochs may come to depend on a binary that is no longer active.
+    #[serde(default)]
+    pub is_confirmed: bool,
 }
 
 /// The reply to `GET /v1/deployments`.
@@ -48,6 +58,8 @@ pub struct Deployments {
     pub compute_node_count: usize,
     /// The first epoch of each version of the job's settings, ascending from 0.
     pub job_epochs: Vec<Epoch>,
+    /// The equivalent builds of the active job, or only `built-in`.
+    pub job_builds: Vec<String>,
     /// The most recently requested deployment, if there is one.
     pub latest: Option<DeploymentProgress>,
 }

@@ -51,6 +51,10 @@ pub enum ErrorCode {
     TooManyProducers,
     /// 409: the request contradicts the state of the cluster.
     Conflict,
+    /// No node runs the binary of the job that computed the epoch.
+    JobVersionUnavailable,
+    /// The deployment would make epochs unavailable, and the request does not accept that.
+    ConfirmationRequired,
     /// 410: the epoch was pruned.
     EpochPruned,
     /// 413: the body exceeds its limit. Nothing was saved.
@@ -87,6 +91,8 @@ impl ErrorCode {
             | Self::SequenceExpired
             | Self::ProducerExpired
             | Self::TooManyProducers
+            | Self::JobVersionUnavailable
+            | Self::ConfirmationRequired
             | Self::Conflict => 409,
             Self::EpochPruned => 410,
             Self::PayloadTooLarge => 413,

@@ -72,6 +72,9 @@ pub struct NodeStatus {
     pub role: String,
     /// The version of its binary, or null if it has never started.
     pub version: Option<String>,
+    /// The hash of its executable, if that contains a user's job.
+    #[serde(default)]
+    pub job_build: Option<String>,
     /// The workers that it runs.
     pub workers: Vec<u32>,
     /// The workers of which it runs a second copy, permanently or for a move.

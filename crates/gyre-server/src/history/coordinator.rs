@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use gyre_model::Epoch;
 use gyre_model::api::{ErrorCode, RebuildProgress};
-use gyre_service::control::{ClusterView, InputSnapshot, Summary};
+use gyre_service::control::{ClusterView, InputSnapshot, RolloutPhase, Summary};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -134,7 +134,7 @@ impl Coordinator {
 
     fn create_replica_task(&self, key: Key, summary: Summary) -> RebuildTask {
         let node = &self.environment.node;
-        let last_epoch = match self.environment.is_folded() {
+        let last_epoch = match self.environment.is_folded(summary.epoch) {
             true => summary.epoch,
             // The following epochs cost little more, and a subscriber asks for them next.
             false => (node.watch_complete().borrow().unwrap_or(0))
@@ -144,6 +144,7 @@ impl Coordinator {
         let next_job = (view.deployments.job_versions).get(view.find_job_version(summary.epoch));
         let last_epoch = next_job.map_or(last_epoch, |it| last_epoch.min(it.first_epoch - 1));
         RebuildTask {
+            job_version: view.find_job_version(summary.epoch),
             summary,
             base: view.input_snapshot,
             goal: match key {
@@ -167,17 +168,24 @@ impl Coordinator {
         Ok(parts.reduce(merge_parts).expect("a plan has a shard"))
     }
 
-    /// Runs a task for the first stored epoch.
+    /// Runs a task for the first stored epoch of the active binary. A snapshot follows the rules of
+    /// the binary that is to read it.
     pub async fn run_oldest_task(
         &self,
         base: Option<InputSnapshot>,
         goal: RebuildKind,
     ) -> Result<Vec<ShardStatus>, ApiError> {
         let mut runner = self.runner.lock().await;
-        let epoch = self.get_view()?.get_first_stored_epoch();
+        let view = self.get_view()?;
+        let epoch = view.get_first_binary_epoch();
+        let job_version = match (goal, view.get_pending_rollout().map(|it| &it.phase)) {
+            (RebuildKind::Snapshot { .. }, Some(RolloutPhase::Snapshotting { .. })) => view.deployments.job_versions.len(),
+            _ => view.find_job_version(epoch),
+        };
         let summary = self.environment.epochs.get_summary(epoch).await?;
         let task = RebuildTask {
             summary,
+            job_version,
             base,
             goal,
         };

@@ -27,7 +27,6 @@ use gyre_dataflow::codec::encode;
 use gyre_dataflow::{
     HISTORY_EPOCHS, MAX_EPOCHS_IN_FLIGHT, Partitioner, QueryError, QueryTransport,
 };
-use gyre_job::ConfiguredJob;
 use gyre_model::Epoch;
 use gyre_model::api::{ErrorCode, PruneProgress};
 use gyre_service::NodeId;
@@ -43,8 +42,8 @@ use self::protocol::{RebuildPlan, Request};
 pub use self::replica::Replica;
 use self::retention::InputPruner;
 use crate::calls::{CallRouter, call_node};
+use crate::job_catalog::JobCatalog;
 use crate::results::KeyedFolding;
-use crate::settings::configure_job_at;
 use crate::social::SocialFolding;
 use crate::{ApiError, EpochTracker};
 
@@ -60,28 +59,28 @@ const LOCATION_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) struct RebuildEnvironment {
     pub node: NodeHandle,
     pub epochs: EpochTracker,
-    /// The job with the settings that the cluster was created with.
-    pub first_job: Arc<ConfiguredJob>,
+    pub jobs: Arc<JobCatalog>,
     /// See [`ServerConfig::release_memory`](crate::ServerConfig::release_memory).
     pub release_memory: fn(),
 }
 
 impl RebuildEnvironment {
-    /// Returns whether the job's input is folded into one epoch, whatever its settings are.
-    fn is_folded(&self) -> bool {
-        self.first_job.application().is_built_in()
+    /// Returns whether the input of the complete `epoch` is folded into one epoch.
+    fn is_folded(&self, epoch: Epoch) -> bool {
+        let view = self.jobs.get_view();
+        self.jobs.is_built_in(&view, view.find_job_version(epoch))
     }
 
-    /// Returns the method for the job version that `view` has for `epoch`.
-    fn select_method(&self, view: &ClusterView, epoch: Epoch) -> Result<RebuildMethod, ApiError> {
-        let job = configure_job_at(&self.first_job, view, epoch)?;
+    /// Returns the method for job `version`.
+    fn select_method(&self, view: &ClusterView, version: usize) -> Result<RebuildMethod, ApiError> {
+        let job = self.jobs.configure_job(view, version)?;
         let Some(rule) = job.snapshot_rule().cloned() else {
             return Ok(RebuildMethod::Replay(job, None));
         };
         let mut social_folding = Box::new(SocialFolding(job.settings().clone()));
         social_folding.0.trending.window_epochs = rule.window_epochs;
         Ok(match rule.classify_event {
-            None if self.is_folded() => RebuildMethod::Fold(social_folding),
+            None if job.application().is_built_in() => RebuildMethod::Fold(social_folding),
             None => RebuildMethod::Replay(job, Some(social_folding)),
             Some(_) => RebuildMethod::Replay(job, Some(Box::new(KeyedFolding(rule)))),
         })
@@ -175,6 +174,7 @@ impl History {
         let plan = match self.find_location(|plan| plan.covers(summary.epoch)) {
             Some(plan) => plan,
             None => {
+                self.coordinator.environment.jobs.check_available(summary.epoch)?;
                 let coordinator = self.locate_coordinator()?;
                 let request = Request::Locate(summary.clone());
                 let plan: Arc<RebuildPlan> = call_node(&self.node, coordinator, &request).await?;

@@ -37,6 +37,8 @@ pub(super) struct RebuildPlan {
 pub(super) struct RebuildTask {
     /// The epoch whose results the input must give.
     pub summary: Summary,
+    /// The version of the job that runs. Only for a snapshot can it differ from that of `summary`.
+    pub job_version: usize,
     /// The snapshot that replaces the start of the log.
     pub base: Option<InputSnapshot>,
     pub goal: RebuildKind,

@@ -50,6 +50,7 @@ impl History {
             return Ok(EpochSource::Workers(workers));
         }
 
+        self.coordinator.environment.jobs.check_available(epoch)?;
         let (view, mut rejected) = (wait_for_view(&self.node, 0).await?, Vec::new());
         loop {
             let plan = self.locate_replay(first_epoch, &rejected).await?;

@@ -106,15 +106,22 @@ impl Snapshotter<'_> {
         let environment = &self.coordinator.environment;
         let first_epoch = view.get_first_log_epoch();
         let explain = |state, reason: &str| Ok((state, Some(reason.to_owned())));
-        let method = environment.select_method(view, view.get_first_stored_epoch())?;
-        let Some(folding) = method.folding() else {
+        let first_stored_epoch = view.get_first_stored_epoch();
+        let version = view.find_job_version(first_stored_epoch);
+        let window_epochs = match view.find_job(first_stored_epoch) {
+            Some(job) => job.window_epochs,
+            None => match environment.jobs.find_window(view, version).await? {
+                Some(window_epochs) => window_epochs,
+                None => return explain(SnapshotState::Idle, "the epochs of the job's first binary are not all pruned yet"),
+            },
+        };
+        if window_epochs == Epoch::MAX {
             return explain(
                 SnapshotState::Idle,
                 "a job that does not enable snapshots needs its input from epoch 0",
             );
-        };
-        let next_epoch = (folding.get_window_start(view.get_first_stored_epoch()))
-            .min(view.get_first_window_epoch());
+        }
+        let next_epoch = ((first_stored_epoch + 1).saturating_sub(window_epochs)).min(view.get_first_window_epoch());
         if next_epoch <= first_epoch {
             return Ok((SnapshotState::Idle, None));
         }
@@ -148,7 +155,7 @@ impl Snapshotter<'_> {
         (environment.epochs)
             .wait_until_announced(snapshot.last_part_epoch)
             .await;
-        let last_epoch = self.coordinator.get_view()?.get_first_stored_epoch();
+        let last_epoch = self.coordinator.get_view()?.get_first_binary_epoch();
         self.coordinator
             .run_oldest_task(Some(snapshot), RebuildKind::Replica { last_epoch })
             .await?;

@@ -75,9 +75,11 @@ impl Runner {
         avoids_critical: bool,
     ) -> Result<RebuildPlan, ApiError> {
         let node = &self.environment.node;
-        let candidates = list_candidates(node).await;
+        let candidates = list_candidates(node, task.job_version).await;
+        let view = self.environment.jobs.get_view();
+        let version = task.job_version.min(view.deployments.job_versions.len());
         // A replay has one shard per partition.
-        let fixed_grid = (!self.environment.is_folded()).then(|| node.cluster().grid.clone());
+        let fixed_grid = (!self.environment.jobs.is_built_in(&view, version)).then(|| node.cluster().grid.clone());
         let max_count = fixed_grid.as_ref().map_or(usize::MAX, Grid::worker_count);
         let nodes = choose_hosts(candidates, max_count, avoids_critical);
         if nodes.is_empty() {
@@ -130,8 +132,8 @@ impl Runner {
     }
 }
 
-/// Returns the nodes that are up and report their budget.
-async fn list_candidates(node: &NodeHandle) -> Vec<Candidate> {
+/// Returns the nodes that are up, can run `job_version` and report their budget.
+async fn list_candidates(node: &NodeHandle, job_version: usize) -> Vec<Candidate> {
     let view = node.get_view().unwrap_or_default();
     let describe_node = async |id| {
         Some(Candidate {
@@ -140,7 +142,9 @@ async fn list_candidates(node: &NodeHandle) -> Vec<Candidate> {
             is_critical: is_critical(&view, id),
         })
     };
-    let nodes = view.nodes.keys().copied().filter(|&id| view.is_up(id));
+    // The deployment of that version may have been aborted.
+    let is_known = job_version <= view.deployments.job_versions.len();
+    let nodes = (view.nodes.keys().copied()).filter(|&id| is_known && view.is_up(id) && view.can_run_job(id, job_version));
     let candidates = join_all(nodes.map(describe_node)).await;
     candidates.into_iter().flatten().collect()
 }

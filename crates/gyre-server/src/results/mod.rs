@@ -11,9 +11,9 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{FromRef, State};
 use bytes::Bytes;
-use gyre_job::{ConfiguredJob, ResultReader};
+use gyre_job::{ResultReader, decode_totals, list_result_names};
 use gyre_model::api::{ErrorCode, JobSummary, ResultStatus};
-use gyre_model::{BATCH_CONTENT_TYPE, EventFormat};
+use gyre_model::{BATCH_CONTENT_TYPE, Epoch, EventFormat};
 use gyre_service::control::Summary;
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -27,20 +27,21 @@ use crate::extract::Query;
 use crate::job::{convert_seal_time, reject_event};
 use crate::settings::{JobParameters, find_job_settings};
 use crate::social::{self, Social};
-use crate::{ApiError, EncodedBatch, EpochSource, EpochTracker, JobContext, Scope};
+use crate::{ApiError, EncodedBatch, EpochSource, EpochTracker, JobContext};
 
 /// The part of the HTTP API that depends on the job.
 pub(crate) struct JobApi {
     context: JobContext,
-    job: Arc<ConfiguredJob>,
     social: Option<Arc<Social>>,
 }
 
 impl JobApi {
-    /// Returns the result that is called `name`, or a 404 error.
-    fn find_result(&self, name: &str) -> Result<&ResultReader, ApiError> {
-        self.job.find_result(name).ok_or_else(|| {
-            let names = Vec::from_iter(self.job.results().iter().map(ResultReader::name));
+    /// Returns the result of `epoch` that is called `name`, or a 404 error. [`Epoch::MAX`] selects the
+    /// active job version.
+    fn find_result(&self, name: &str, epoch: Epoch) -> Result<ResultReader, ApiError> {
+        let results = self.context.jobs.list_results(epoch)?;
+        (results.iter().find(|it| it.name() == name).cloned()).ok_or_else(|| {
+            let names = Vec::from_iter(results.iter().map(ResultReader::name));
             let message = format!("there is no result {name:?}; the job's results are {names:?}");
             ApiError::new(ErrorCode::NotFound, message)
         })
@@ -57,9 +58,11 @@ impl JobApi {
         summary: &Summary,
         social_part: Option<impl Serialize>,
     ) -> Result<String, ApiError> {
-        let decode_totals = || self.job.decode_totals(&summary.payload);
+        let (jobs, view) = (&self.context.jobs, self.context.jobs.get_view());
+        let names = list_result_names(jobs.get_identity(&view, view.find_job_version(summary.epoch)));
+        let decode_totals = || decode_totals(&summary.payload, names.as_deref().unwrap_or_default());
         Ok(match social_part {
-            Some(part) if self.job.application().is_built_in() => format_json(&part),
+            Some(part) if names.is_none() => format_json(&part),
             Some(part) => append_field(&format_json(&part), "results", &decode_totals()?.results),
             None => format_json(&JobSummary {
                 status: ResultStatus::Complete,
@@ -79,12 +82,10 @@ impl FromRef<Arc<JobApi>> for EpochTracker {
 
 impl JobApi {
     pub fn new(context: JobContext) -> Self {
-        let job = Arc::clone(&context.first_job);
-        let is_social = matches!(job.application().event_format(), EventFormat::Social);
+        let is_social = matches!(context.jobs.get_event_format(), EventFormat::Social);
         Self {
             social: is_social.then(|| Social::start(context.clone())),
             context,
-            job,
         }
     }
 
@@ -93,22 +94,16 @@ impl JobApi {
     /// `media_type` is the request's `Content-Type` without parameters, or empty. Equal bodies give
     /// equal payloads, because the log recognizes a retry by its payload.
     pub fn encode_batch(&self, media_type: &str, body: Bytes) -> Result<EncodedBatch, ApiError> {
-        let application = self.job.application();
-        let EventFormat::Json(events) = application.event_format() else {
+        let EventFormat::Json(events) = self.context.jobs.get_event_format() else {
             return social::encode_batch(media_type, body);
         };
         if media_type == BATCH_CONTENT_TYPE {
             return Err(ApiError::invalid_request(format!(
-                "job {} accepts only JSON Lines, got the social job's {media_type}",
-                application.name()
+                "the job accepts only JSON Lines, got the social job's {media_type}"
             )));
         }
-        Ok(EncodedBatch {
-            event_count: events.count_events(&body).map_err(reject_event)?,
-            payload: body,
-            required_scope: Scope::Write,
-            is_removal: false,
-        })
+        let event_count = events.count_events(&body).map_err(reject_event)?;
+        Ok(EncodedBatch::from_json_lines(body, event_count))
     }
 
     /// Converts the job's output for a complete epoch to JSON on one line.
@@ -124,19 +119,17 @@ impl JobApi {
         let key = ("key", "Add the values of `RESULT/KEY` to each event.");
         (self.social.iter())
             .flat_map(|_| Social::SUBSCRIPTION_PARAMETERS)
-            .chain((!self.job.application().is_built_in()).then_some(key))
+            .chain([key])
             .collect()
     }
 
     /// Returns the job's own routes. Every valid token can call them.
     pub fn create_routes(self: &Arc<Self>) -> OpenApiRouter {
-        let mut routes = OpenApiRouter::new();
-        if !self.job.application().is_built_in() {
-            routes = routes
+        // An upgrade can add named results to the built-in job.
+        let routes = OpenApiRouter::new()
                 .routes(routes!(queries::list_rows))
                 .routes(routes!(queries::get_values))
                 .routes(routes!(queries::get_provisional_values));
-        }
         let state = Arc::clone(self);
         match &self.social {
             Some(social) => routes.with_state(state).merge(social.create_routes()),

@@ -7,6 +7,7 @@ use axum::extract::State;
 use gyre_job::PageRequest;
 use gyre_model::api::{Complete, ProvisionalValues, ResultPage, ResultValues};
 use gyre_service::control::Summary;
+use gyre_model::Epoch;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -65,7 +66,7 @@ impl JobApi {
         KeyPath { name, key }: &KeyPath,
         page: &PageParameters,
     ) -> Result<ResultValues, ApiError> {
-        let (result, page) = (self.find_result(name)?, page.create_request()?);
+        let (result, page) = (self.find_result(name, summary.epoch)?, page.create_request()?);
         // An invalid key must not start the rebuild of an old epoch.
         result.validate_key(key)?;
         let source = self.select_source(summary).await?;
@@ -77,7 +78,7 @@ impl JobApi {
         KeyPath { name, key }: &KeyPath,
     ) -> Result<ProvisionalValues, ApiError> {
         let (result, workers) = (
-            self.find_result(name)?,
+            self.find_result(name, Epoch::MAX)?,
             self.context.node.get_workers().await?,
         );
         Ok(result.get_provisional(&workers, key, DEFAULT_LIMIT).await?)
@@ -99,7 +100,7 @@ pub(super) async fn list_rows(
     CompleteEpoch(summary): CompleteEpoch,
     budget: ReplyBudget,
 ) -> Result<Json<Complete<ResultPage>>, ApiError> {
-    let (result, page) = (results.find_result(&name)?, page.create_request()?);
+    let (result, page) = (results.find_result(&name, summary.epoch)?, page.create_request()?);
     let source = results.select_source(&summary).await?;
     let _permit = budget.reserve_rows(page.limit).await?;
     let rows = result.list_rows(&source, summary.epoch, page).await?;

@@ -38,7 +38,7 @@ impl Subscription {
             let (name, key) = text.split_once('/').ok_or_else(|| {
                 ApiError::invalid_request(format!("key must be RESULT/KEY, got {text:?}"))
             })?;
-            results.find_result(name)?.validate_key(key)?;
+            results.find_result(name, Epoch::MAX)?.validate_key(key)?;
             keys.push(KeyPath {
                 name: name.to_owned(),
                 key: key.to_owned(),
@@ -71,9 +71,12 @@ impl Subscription {
             after: None,
             limit: DEFAULT_LIMIT,
         };
+        let results = self.results.context.jobs.list_results(epoch)?;
         let mut lookups = Vec::new();
         for KeyPath { name, key } in &self.keys {
-            lookups.push((self.results.find_result(name)?).get_values(&source, epoch, key, page));
+            // Another version of the job may lack the result.
+            let result = results.iter().find(|it| it.name() == name);
+            lookups.extend(result.map(|it| it.get_values(&source, epoch, key, page)));
         }
         Ok(append_field(&json, "keys", &try_join_all(lookups).await?))
     }

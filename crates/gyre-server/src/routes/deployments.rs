@@ -1,22 +1,26 @@
-//! Replacing the layout or the job's settings. Changes need the admin token.
+//! Replacing the layout, or the job's settings or binary. Changes need the admin token.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
 use axum::{Extension, Json};
-use gyre_dataflow::{Grid, Job, RegionLayout, WorkerLayout};
+use gyre_dataflow::{Grid, RegionLayout, WorkerLayout};
 use gyre_model::api::{
-    DeploymentLayout, DeploymentPhase, DeploymentProgress, Deployments, NewDeployment, RegionShape,
+    BUILT_IN_BUILD, ErrorCode, DeploymentLayout, DeploymentPhase, DeploymentProgress, Deployments, NewDeployment, RegionShape,
 };
-use gyre_model::{Epoch, JobSettings};
+use gyre_model::{Epoch, EventFormat, JobSettings};
 use gyre_service::control::{
-    AdminCommand, ClusterStatus, ClusterView, DeploymentRequest, NodeState, RolloutPhase,
+    AdminCommand, ClusterStatus, ClusterView, DeploymentRequest, NewJob, NodeState, RolloutPhase,
 };
+
+use gyre_service::check_same_job;
 
 use super::Server;
 use crate::extract::Path;
-use crate::settings::{configure_job_at, wait_for_view};
+use crate::job_catalog::{JobDescription, JobRequest};
+use crate::settings::wait_for_view;
 use crate::{ApiError, Scope};
 
 /// Returns the regions of `layout`, as the API shows them.
@@ -119,6 +123,7 @@ fn describe_deployments(
         job_epochs: std::iter::once(0)
             .chain(job_versions.iter().map(|it| it.first_epoch))
             .collect(),
+        job_builds: list_active_builds(view),
         latest: describe_progress(view, status),
     })
 }
@@ -151,7 +156,7 @@ pub(super) async fn start_deployment(
     scope.require(Scope::Admin, "deploying")?;
     let deployment = server.body_budget.read_json(body).await?;
     let view = wait_for_view(&server.node, server.node.get_status().await?.view_version).await?;
-    let request = build_request(&server, &view, number, deployment)?;
+    let request = build_request(&server, &view, number, deployment).await?;
     let view = server
         .node
         .administer(AdminCommand::Deploy(request))
@@ -179,7 +184,7 @@ pub(super) async fn cancel_deployment(
 }
 
 /// Validates `deployment` as the successor of deployment `number - 1` in `view`.
-fn build_request(
+async fn build_request(
     server: &Server,
     view: &ClusterView,
     number: u64,
@@ -197,51 +202,94 @@ fn build_request(
             "copy_count must be 1 or 2 and at most node_count {node_count}, got {copy_count}"
         )));
     }
-    let current_job = configure_job_at(&server.first_job, view, Epoch::MAX)?;
-    let job = match deployment.job {
-        Some(settings) => {
-            settings.validate().map_err(ApiError::invalid_request)?;
-            (current_job.application().configure(settings)).map_err(ApiError::invalid_request)?
-        }
-        None => Arc::clone(&current_job),
-    };
-    let (settings, has_snapshots) = (job.settings(), job.snapshot_rule().is_some());
-    let mut job_file = None;
-    if job.identity() != current_job.identity() {
-        let is_pinned = |settings: &JobSettings| settings.rank.units_per_seed.is_some();
-        let list_results = |job: &gyre_job::ConfiguredJob| {
-            Vec::from_iter(job.results().iter().map(|it| it.name().to_owned()))
-        };
-        if has_snapshots && is_pinned(current_job.settings()) && !is_pinned(settings) {
-            return Err(ApiError::invalid_request(
-                "rank.units_per_seed must stay pinned, because its automatic value depends on \
-                 every earlier epoch; give it a value",
-            ));
-        } else if list_results(&job) != list_results(&current_job) {
-            return Err(ApiError::invalid_request(format!(
-                "the parameters must keep the results {:?}, got {:?}",
-                list_results(&current_job),
-                list_results(&job)
-            )));
-        }
-        settings
-            .check_cluster_limits()
-            .map_err(ApiError::invalid_request)?;
-        let text = job_file.insert(settings.try_to_toml().map_err(ApiError::invalid_request)?);
-        // The workers parse this text.
-        job.with_job_file(text).map_err(ApiError::invalid_request)?;
+    let (jobs, version) = (&server.jobs, view.get_current_job_version());
+    let current_settings = jobs.get_settings(view, version)?;
+    let settings = deployment.job.unwrap_or_else(|| current_settings.clone());
+    settings.validate().map_err(ApiError::invalid_request)?;
+    let current_builds = list_active_builds(view);
+    let build = (deployment.job_build).unwrap_or_else(|| current_builds[0].clone());
+    let is_upgrade = !current_builds.contains(&build);
+    let build = Some(build).filter(|it| it != BUILT_IN_BUILD);
+    let is_social = matches!(jobs.get_event_format(), EventFormat::Social);
+    if build.is_none() && !is_social {
+        return Err(ApiError::invalid_request("the built-in job cannot read this cluster's events"));
     }
+    let nodes = view.list_binary_nodes(build.as_deref());
+    if !nodes.iter().any(|&node| view.is_up(node)) {
+        return Err(ApiError::invalid_request(format!(
+            "no node that is up runs build {}; start or restart nodes with that binary and --upgrade",
+            build.as_deref().unwrap_or(BUILT_IN_BUILD)
+        )));
+    }
+
     let layout = convert_regions(&regions)?;
-    (layout.check_regions(&*job))
-        .map_err(|error| ApiError::invalid_request(format!("group {error}")))?;
+    let job_file = settings.try_to_toml().map_err(ApiError::invalid_request)?;
+    let request = JobRequest::Describe {
+        is_built_in: build.is_none(),
+        job_file: job_file.clone(),
+        layout: layout.clone(),
+    };
+    let JobDescription { identity, window_epochs, limit_error } = jobs.call_any_node(view, nodes, request).await?;
+    let is_new_job = is_upgrade || check_same_job(jobs.get_identity(view, version), &identity).is_err();
+    let is_pinned = |settings: &JobSettings| settings.rank.units_per_seed.is_some();
+    if window_epochs < Epoch::MAX && is_pinned(&current_settings) && !is_pinned(&settings) {
+        return Err(ApiError::invalid_request(
+            "rank.units_per_seed must stay pinned, because its automatic value depends on \
+             every earlier epoch; give it a value",
+        ));
+    } else if let Some(error) = limit_error.filter(|_| is_new_job) {
+        return Err(ApiError::invalid_request(error));
+    } else if is_upgrade && !deployment.is_confirmed {
+        check_lost_epochs(view, build.as_deref(), is_social)?;
+    }
     Ok(DeploymentRequest {
         number,
         layout,
         copy_count,
         node_count,
-        job_file,
-        window_epochs: job
-            .snapshot_rule()
-            .map_or(Epoch::MAX, |it| it.window_epochs),
+        job: is_new_job.then_some(NewJob { job_file, identity, build }),
+        window_epochs,
     })
+}
+
+fn list_active_builds(view: &ClusterView) -> Vec<String> {
+    let mut builds = view.list_job_builds(view.get_current_job_version());
+    builds.extend(builds.is_empty().then_some(BUILT_IN_BUILD));
+    builds.into_iter().map(str::to_owned).collect()
+}
+
+/// Fails if `build` could not rebuild some retained epoch.
+fn check_lost_epochs(view: &ClusterView, build: Option<&str>, is_social: bool) -> Result<(), ApiError> {
+    let versions = &view.deployments.job_versions[..view.get_current_job_version()];
+    let mut ranges: Vec<Range<Epoch>> = Vec::new();
+    let mut start = view.get_first_stored_epoch();
+    let ends = versions.iter().map(|it| it.first_epoch).chain([Epoch::MAX]);
+    for (version, end) in ends.enumerate() {
+        if start < end && !view.can_build_run_job(build, version) {
+            match ranges.last_mut().filter(|it| it.end == start) {
+                Some(range) => range.end = end,
+                None => ranges.push(start..end),
+            }
+        }
+        start = start.max(end);
+    }
+    if ranges.is_empty() {
+        return Ok(());
+    }
+    let describe_range = |range: &Range<Epoch>| match range.end {
+        Epoch::MAX => format!("from {} up to the takeover", range.start),
+        end => format!("{} to {}", range.start, end - 1),
+    };
+    let mut message = format!(
+        "the epochs {} need another binary. They keep their summaries, but once no node runs that \
+         binary, their other queries get job_version_unavailable",
+        Vec::from_iter(ranges.iter().map(describe_range)).join(" and ")
+    );
+    if let Some(snapshot) = view.input_snapshot.filter(|_| !is_social) {
+        message += &format!(
+            ". Of the input before epoch {}, the new job gets only what the snapshot has kept",
+            snapshot.next_epoch
+        );
+    }
+    Err(ApiError::new(ErrorCode::ConfirmationRequired, message))
 }

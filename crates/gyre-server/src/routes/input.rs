@@ -13,7 +13,10 @@ use gyre_service::input::{AppendRequest, ProducerSequence};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
+use gyre_model::BATCH_CONTENT_TYPE;
+
 use super::Server;
+use crate::job_catalog::JobRequest;
 use crate::extract::Query;
 use crate::{ApiError, EncodedBatch, Scope};
 
@@ -149,6 +152,12 @@ async fn encode_batch(
     media_type: String,
     body: Bytes,
 ) -> Result<EncodedBatch, ApiError> {
+    let request = JobRequest::CountEvents(body.clone());
+    if media_type != BATCH_CONTENT_TYPE
+        && let Some(event_count) = (server.jobs.forward_events(request).await).map_err(ApiError::into_refusal)?
+    {
+        return Ok(EncodedBatch::from_json_lines(body, event_count));
+    }
     if body.len() <= MAX_INLINE_BODY_BYTES {
         return server.job.encode_batch(&media_type, body);
     }

@@ -1,5 +1,6 @@
 //! Adding, draining and removing nodes. All of it needs the admin token.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -24,6 +25,9 @@ pub struct ClusterDescription {
     pub access: AccessConfig,
     /// The text of the job file.
     pub job_file: String,
+    /// The builds of the job that upgrades have recorded, by binary.
+    #[serde(default)]
+    pub binaries: Vec<BTreeSet<String>>,
     /// The certificates of the replying node, if it uses TLS.
     pub certificates: Option<NodeCertificates>,
 }
@@ -58,6 +62,7 @@ pub(super) async fn describe_cluster(
         cluster: server.node.cluster().clone(),
         access: server.config.access.clone(),
         job_file: server.config.job_file.clone(),
+        binaries: server.jobs.get_view().deployments.binaries.clone(),
         certificates: server.config.certificates.clone(),
     }))
 }

@@ -25,6 +25,7 @@ use bytes::Bytes;
 use gyre_cluster::NodeHandle;
 use gyre_job::ConfiguredJob;
 use gyre_model::api::ErrorCode;
+use gyre_service::control::ClusterView;
 use tokio::sync::Semaphore;
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
@@ -33,12 +34,14 @@ use utoipa_axum::routes;
 pub use self::backup::HistoryDescription;
 pub use self::deployments::{convert_regions, describe_regions};
 pub use self::membership::{ClusterDescription, NodeCertificates};
+pub(crate) use self::validation::find_invalid_lines;
 use crate::body::BodyBudget;
 use crate::calls::CallRouter;
 use crate::change_feed::ChangeFeed;
 use crate::connection::{ReadLimit, limit_reads};
 use crate::download::MAX_CONCURRENT_DOWNLOADS;
 use crate::history::RebuildEnvironment;
+use crate::job_catalog::JobCatalog;
 use crate::metrics::{self, ServerMetrics};
 use crate::request_check::RejectUndeclaredInput;
 use crate::{AccessConfig, ApiError, EpochTracker, History, JobApi, JobContext, access, openapi};
@@ -50,6 +53,8 @@ pub struct ServerConfig {
     pub access: AccessConfig,
     /// The text of the job file, which is passed on to joining nodes.
     pub job_file: String,
+    /// The view in the data directory, or else the default one.
+    pub stored_view: Arc<ClusterView>,
     /// The public part of the credentials with which the node runs, if it uses TLS.
     pub certificates: Option<NodeCertificates>,
     /// Returns the allocator's free memory to the operating system. It is called after a rebuild.
@@ -59,8 +64,7 @@ pub struct ServerConfig {
 struct Server {
     node: NodeHandle,
     job: Arc<JobApi>,
-    /// The job with the settings that the cluster was created with.
-    first_job: Arc<ConfiguredJob>,
+    jobs: Arc<JobCatalog>,
     epochs: EpochTracker,
     history: Arc<History>,
     change_feed: Arc<ChangeFeed>,
@@ -75,7 +79,7 @@ impl FromRef<Arc<Server>> for EpochTracker {
     }
 }
 
-/// Creates the whole API of `node`, which runs `job`.
+/// Creates the whole API of `node`, which was started with `job`.
 ///
 /// # Panics
 ///
@@ -89,24 +93,25 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
     let epochs = EpochTracker::start(node.clone(), Arc::clone(&metrics));
     let body_budget = BodyBudget::default();
     let calls = CallRouter::start(node.clone());
-    let first_job = Arc::clone(&job);
+    let (job_file, stored_view) = (config.job_file.clone(), Arc::clone(&config.stored_view));
+    let jobs = JobCatalog::start(node.clone(), job, job_file, stored_view, &calls);
     let environment = RebuildEnvironment {
         node: node.clone(),
         epochs: epochs.clone(),
-        first_job: Arc::clone(&job),
+        jobs: Arc::clone(&jobs),
         release_memory: config.release_memory,
     };
     let context = JobContext {
         history: History::start(environment, &calls),
         calls,
-        first_job: Arc::clone(&job),
+        jobs: Arc::clone(&jobs),
         node: node.clone(),
         epochs: epochs.clone(),
         body_budget: body_budget.clone(),
         download_limit: Arc::new(Semaphore::new(MAX_CONCURRENT_DOWNLOADS)),
     };
     let history = Arc::clone(&context.history);
-    let change_feed = Arc::new(ChangeFeed::new(context.clone(), Arc::clone(&job)));
+    let change_feed = Arc::new(ChangeFeed::new(context.clone()));
     let job = Arc::new(JobApi::new(context));
     let job_routes = job.create_routes();
     let server = Arc::new(Server {
@@ -114,7 +119,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
         change_feed,
         node,
         job,
-        first_job,
+        jobs,
         epochs,
         body_budget,
         metrics: Arc::clone(&metrics),

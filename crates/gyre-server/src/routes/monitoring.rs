@@ -173,6 +173,7 @@ fn convert_node_status(node: control::NodeStatus, is_drained: bool) -> NodeStatu
         zone: node.zone.map(|zone| zone.to_string()),
         pid: node.pid,
         version: node.version,
+        job_build: node.job_build,
     }
 }
 

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::State;
 use axum::{Extension, Json};
-use bytes::Bytes;
 use gyre_model::api::{ErrorCode, ErrorReply, InvalidLine, ValidationReply};
 use gyre_model::{JSON_LINES_CONTENT_TYPE, MAX_BATCH_BYTES};
 
 use super::Server;
-use crate::{ApiError, JobApi, Scope};
+use crate::job_catalog::JobRequest;
+use crate::{ApiError, Scope};
 
 /// Bounds the reply, which could otherwise be far longer than the request.
 const MAX_INVALID_LINE_COUNT: usize = 10_000;
@@ -33,8 +33,15 @@ pub(super) async fn validate_events(
 ) -> Result<Json<ValidationReply>, ApiError> {
     scope.require(Scope::Write, "validating events")?;
     let body = server.body_budget.read_body(body, MAX_BATCH_BYTES).await?;
+    let request = JobRequest::FindInvalidLines(body.bytes.clone());
+    if let Some(invalid_lines) = server.jobs.forward_events(request).await? {
+        return Ok(Json(ValidationReply { invalid_lines }));
+    }
     let task = tokio::task::spawn_blocking(move || {
-        let invalid_lines = find_invalid_lines(&server.job, scope, &body.bytes);
+        let invalid_lines = find_invalid_lines(&body.bytes, |line| {
+            let batch = (server.job).encode_batch(JSON_LINES_CONTENT_TYPE, body.bytes.slice_ref(line))?;
+            scope.require(batch.required_scope, "the event")
+        });
         drop(body);
         Json(ValidationReply { invalid_lines })
     });
@@ -42,11 +49,8 @@ pub(super) async fn validate_events(
         .map_err(|error| ApiError::new(ErrorCode::Internal, error))
 }
 
-fn find_invalid_lines(job: &JobApi, scope: Scope, body: &Bytes) -> Vec<InvalidLine> {
-    let check_line = |line: &[u8]| {
-        let batch = job.encode_batch(JSON_LINES_CONTENT_TYPE, body.slice_ref(line))?;
-        scope.require(batch.required_scope, "the event")
-    };
+/// Returns the lines of `body` for which `check_line` fails.
+pub(crate) fn find_invalid_lines(body: &[u8], check_line: impl Fn(&[u8]) -> Result<(), ApiError>) -> Vec<InvalidLine> {
     (1..)
         .zip(body.split(|&byte| byte == b'\n'))
         .filter(|(_, text)| !text.trim_ascii().is_empty())

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::{ClusterSettings, ClusterView, Deployments, NodeInfo, NodeState, SettingsProposal};
-use crate::NodeId;
+use crate::{Epoch, NodeId};
 
 fn is_build_included(build: Option<&str>, builds: &BTreeSet<&str>) -> bool {
     builds.is_empty() || build.is_some_and(|it| builds.contains(it))
@@ -17,7 +17,7 @@ fn is_build_included(build: Option<&str>, builds: &BTreeSet<&str>) -> bool {
 
 impl NodeInfo {
     /// Returns whether the node can run the binary that consists of `builds`.
-    pub(super) fn has_any_build(&self, builds: &BTreeSet<&str>) -> bool {
+    fn has_any_build(&self, builds: &BTreeSet<&str>) -> bool {
         is_build_included(self.job_build.as_deref(), builds)
     }
 }
@@ -28,14 +28,11 @@ impl Deployments {
         (self.job_versions[..version].last()).map_or(0, |it| it.binary_index)
     }
 
-    /// Returns whether `build` belongs to a binary that an upgrade has recorded. `None` is the
-    /// built-in job's executable.
-    pub fn has_build(&self, build: Option<&str>) -> bool {
-        self.binaries.iter().any(|builds| match build {
-            Some(build) => builds.contains(build),
-            None => builds.is_empty(),
-        })
-    }
+}
+
+/// Returns the index of the one of `binaries` that has `build`. `None` is the built-in job's executable.
+pub fn find_binary(binaries: &[BTreeSet<String>], build: Option<&str>) -> Option<usize> {
+    (binaries.iter()).position(|it| build.map_or(it.is_empty(), |build| it.contains(build)))
 }
 
 impl ClusterView {
@@ -73,6 +70,26 @@ impl ClusterView {
             .filter(move |&node| self.can_run_job(node, version))
     }
 
+    /// Returns the first stored epoch from which all epochs are of the active job's binary.
+    pub fn get_first_binary_epoch(&self) -> Epoch {
+        let (deployments, version) = (&self.deployments, self.get_current_job_version());
+        let is_active = |it| deployments.get_binary_index(it) == deployments.get_binary_index(version);
+        let last_other_version = (0..version).rfind(|&it| !is_active(it));
+        let first_epoch = last_other_version.map_or(0, |it| deployments.job_versions[it].first_epoch);
+        first_epoch.max(self.get_first_stored_epoch())
+    }
+
+    /// Returns the members that can run the job of the executable with `build`.
+    pub fn list_binary_nodes(&self, build: Option<&str>) -> Vec<NodeId> {
+        let mut view = self.clone();
+        let index = view.add_binary(build);
+        let builds = view.deployments.binaries[index].iter().map(String::as_str).collect();
+        (self.nodes.iter())
+            .filter(|(_, info)| info.state != NodeState::Removed && info.has_any_build(&builds))
+            .map(|(&node, _)| node)
+            .collect()
+    }
+
     /// Returns the index of the binary with `build`, which is added if it is new.
     pub(super) fn add_binary(&mut self, build: Option<&str>) -> usize {
         let first_builds = self.list_job_builds(0).into_iter().map(str::to_owned);
@@ -81,11 +98,8 @@ impl ClusterView {
         if binaries.is_empty() {
             binaries.push(first_builds);
         }
-        let builds = BTreeSet::from_iter(build.map(str::to_owned));
-        let index = (binaries.iter())
-            .position(|it| it.is_superset(&builds) && it.is_empty() == builds.is_empty());
-        index.unwrap_or_else(|| {
-            binaries.push(builds);
+        find_binary(binaries, build).unwrap_or_else(|| {
+            binaries.push(BTreeSet::from_iter(build.map(str::to_owned)));
             binaries.len() - 1
         })
     }
@@ -102,7 +116,7 @@ impl ClusterView {
     /// Returns the build of `proposal`, unless some job version has it.
     pub fn find_unknown_build<'a>(&self, proposal: &'a SettingsProposal) -> Option<&'a str> {
         proposal.job_build.as_deref().filter(|&build| {
-            !self.list_job_builds(0).contains(build) && !self.deployments.has_build(Some(build))
+            !self.list_job_builds(0).contains(build) && find_binary(&self.deployments.binaries, Some(build)).is_none()
         })
     }
 

@@ -19,6 +19,7 @@ mod view_delta;
 
 pub use cluster_settings::{ClusterSettings, FirstJob, SettingValues, SettingsProposal, SettingsSource};
 pub use deployment::{Computation, Deployment, DeploymentRole, Deployments, JobVersion};
+pub use job_builds::find_binary;
 pub use layout::{
     CHECKPOINT_COPY_COUNT, InitialPlacement, REPLICA_COUNT, build_initial_view, spread_instances,
 };

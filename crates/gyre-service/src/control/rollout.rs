@@ -193,18 +193,11 @@ impl ClusterView {
         request: &DeploymentRequest,
         first_input_epoch: Epoch,
     ) -> Result<(), String> {
-        let build = request.job.as_ref().and_then(|it| it.build.as_deref());
-        let mut next_view = self.clone();
-        let builds = match request.job {
-            Some(_) => {
-                let index = next_view.add_binary(build);
-                BTreeSet::from_iter(next_view.deployments.binaries[index].iter().map(String::as_str))
-            }
-            None => self.list_job_builds(self.get_current_job_version()),
+        let nodes = match &request.job {
+            Some(job) => self.list_binary_nodes(job.build.as_deref()),
+            None => self.iterate_job_nodes(self.get_current_job_version()).collect(),
         };
-        let up_count = (self.nodes.iter())
-            .filter(|&(&node, info)| self.is_up(node) && info.has_any_build(&builds))
-            .count();
+        let up_count = nodes.into_iter().filter(|&node| self.is_up(node)).count();
         let (first_log_epoch, copy_count) = (self.get_first_log_epoch(), request.copy_count);
         let instance_count = request.layout.worker_count() * copy_count;
         let node_count = up_count.min(request.node_count);

@@ -8,10 +8,12 @@ use gyre_cluster::DataDirectory;
 use gyre_control::NodeImporter;
 use gyre_job::{Application, ConfiguredJob};
 use gyre_service::control::{ClusterSettings, Summary};
+use gyre_model::JobSettings;
 use serde::{Deserialize, Serialize};
 
 use super::files::{Backup, Stream};
 use crate::bundle::BootstrapConfig;
+use crate::job_build::JobBuild;
 use crate::job_file::configure_stored_job;
 
 /// The backup that an initial member has to import before it first runs.
@@ -22,19 +24,31 @@ pub struct PendingImport {
 }
 
 impl Backup {
-    /// Returns the original cluster's first job, with the last values of its changeable settings.
+    /// Returns the original cluster's first job, or its active one after an upgrade, with the last
+    /// values of the changeable settings.
     pub fn configure_job(&self, application: &Application) -> Result<Arc<ConfiguredJob>> {
-        let job =
-            configure_stored_job(application, &self.manifest.cluster, &self.manifest.job_file)?;
-        let (mut job_settings, settings) = (job.settings().clone(), self.get_settings());
-        job_settings.epochs.interval_ms = settings.get_epoch_interval().as_millis() as u64;
-        job_settings.retention.max_age = settings.get_max_age();
-        Ok(application.configure(job_settings)?)
+        let (mut cluster, mut job_file) = (self.manifest.cluster.clone(), &self.manifest.job_file);
+        if let Some(version) = self.manifest.history.get_upgraded_job() {
+            (cluster.job_identity, job_file) = (version.identity.clone(), &version.job_file);
+        }
+        configure_stored_job(application, &cluster, &self.update_job_file(job_file)?)
     }
 
-    /// Makes the new cluster of `config` start from this backup.
-    pub fn configure_cluster(&self, config: &mut BootstrapConfig) {
+    fn update_job_file(&self, job_file: &str) -> Result<String> {
+        let (mut job_settings, settings) = (JobSettings::from_toml(job_file)?, self.get_settings());
+        job_settings.epochs.interval_ms = settings.get_epoch_interval().as_millis() as u64;
+        job_settings.retention.max_age = settings.get_max_age();
+        Ok(job_settings.to_toml())
+    }
+
+    /// Makes the new cluster of `config`, which runs `application`, start from this backup.
+    pub fn configure_cluster(&self, application: &Application, config: &mut BootstrapConfig) -> Result<()> {
         let original = &self.manifest.cluster;
+        if self.manifest.history.get_upgraded_job().is_some() {
+            config.cluster.job_identity = original.replace_job_formats(&config.cluster.job_identity);
+            config.job_file = self.update_job_file(&self.manifest.job_file)?;
+            config.server.job_build = Some(JobBuild::identify(application)?.name().to_owned());
+        }
         // These two determine each producer's partition.
         config.cluster.seed = original.seed;
         config.cluster.restored_partition_count = Some(original.partition_count());
@@ -48,6 +62,7 @@ impl Backup {
             location: self.location.name().to_owned(),
             backup_id: self.manifest.backup_id,
         });
+        Ok(())
     }
 
     fn get_settings(&self) -> ClusterSettings {
@@ -56,13 +71,16 @@ impl Backup {
         settings
     }
 
-    async fn import_replicas(&self, directory: &DataDirectory) -> Result<()> {
+    async fn import_replicas(&self, directory: &DataDirectory, build: Option<&str>) -> Result<()> {
+        // The recomputation compares every summary, so any build with the job's identity may try.
+        let mut history = self.manifest.history.clone();
+        build.inspect(|build| history.accept_build(build));
         let config = directory.config();
         let mut importer = NodeImporter::create(
             directory.path(),
             config.node.id,
             &config.cluster,
-            &self.manifest.history,
+            &history,
         )?;
         for partition in 0..self.manifest.cluster.partition_count() {
             let Some(mut log) = importer.start_partition(partition) else {
@@ -104,6 +122,7 @@ impl PendingImport {
         &self,
         directory: &DataDirectory,
         location: Option<&str>,
+        build: Option<&str>,
     ) -> Result<()> {
         let import = async {
             let backup = Backup::open(location.unwrap_or(&self.location)).await?;
@@ -112,7 +131,7 @@ impl PendingImport {
                 "{} holds another backup",
                 backup.location.name()
             );
-            backup.import_replicas(directory).await
+            backup.import_replicas(directory, build).await
         };
         import.await.with_context(|| {
             format!(

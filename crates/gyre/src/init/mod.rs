@@ -21,7 +21,7 @@ use crate::certificate::Authorities;
 use crate::files::write_text;
 use crate::group_options::GroupOptions;
 use crate::hosts::parse_hosts;
-use crate::job_file::{check_new_job, configure_job};
+use crate::job_file::configure_job;
 use crate::layout_plan::SizingOptions;
 use crate::node::ServerFile;
 use crate::options::{check_load_options, choose_workers_per_node};
@@ -88,7 +88,7 @@ impl InitCommand {
         let node_count = addresses.len();
         check_load_options(application, self.await_load)?;
         let job = configure_job(application, self.job.as_deref())?;
-        check_new_job(&job)?;
+        gyre_server::check_new_job(&job).map_err(anyhow::Error::msg)?;
         let job = backup.map_or(Ok(job), |backup| backup.configure_job(application))?;
 
         let workers_per_node = self.workers_per_node.map_or_else(
@@ -130,10 +130,11 @@ impl InitCommand {
                 awaits_load: self.await_load,
                 is_insecure: self.insecure,
                 pending_import: None,
+                job_build: None,
             },
         };
         if let Some(backup) = backup {
-            backup.configure_cluster(&mut bootstrap_config);
+            backup.configure_cluster(application, &mut bootstrap_config)?;
         }
 
         if !self.grid.is_empty() {

@@ -33,6 +33,9 @@ pub struct ServerFile {
     /// The backup that the node has yet to import.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pending_import: Option<PendingImport>,
+    /// The build that created the directory, if an upgrade had already made it a part of the cluster.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub job_build: Option<String>,
 }
 
 /// Returns the name of the data directory of node `index` of `gyre up`.
@@ -146,7 +149,7 @@ pub async fn complete_import(
     location: Option<&str>,
 ) -> Result<()> {
     if let Some(import) = server.pending_import.take() {
-        import.import_replicas(directory, location).await?;
+        import.import_replicas(directory, location, server.job_build.as_deref()).await?;
         write_json(&directory.path().join(SERVER_FILE), server)?;
     }
     Ok(())

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use gyre_client::{Client, ClientConfig, Method};
 use gyre_cluster::NodeConfig;
 use gyre_job::Application;
+use gyre_service::control::find_binary;
 use gyre_server::{ClusterDescription, Scope};
 use gyre_service::ClusterConfig;
 use gyre_tools::read_text;
@@ -15,7 +16,7 @@ use super::directory::{ServerFile, check_no_orphaned_data, create_data_directory
 use super::parse_directory_index;
 use crate::address::{NodeAddress, PEER_PORT_OFFSET, bind_listener};
 use crate::bundle::Bundle;
-use crate::job_file::configure_stored_job;
+use crate::job_build::{JobBuild, configure_node_job};
 
 #[derive(clap::Args)]
 pub struct JoinOptions {
@@ -43,6 +44,7 @@ impl JoinOptions {
         path: &Path,
         bundle: Option<&Bundle<'_>>,
         listen_ip: Option<IpAddr>,
+        is_upgrade: bool,
     ) -> Result<()> {
         check_no_orphaned_data(path)?;
         let mut client_config = ClientConfig {
@@ -69,7 +71,9 @@ impl JoinOptions {
                 Some(_) => "cannot join",
                 None => "cannot join (a cluster from `gyre init` needs --bundle)",
             })?;
-        configure_stored_job(application, &description.cluster, &description.job_file)
+        let build = JobBuild::identify(application)?;
+        let is_known = find_binary(&description.binaries, build.0.as_deref()).is_some();
+        configure_node_job(application, &description.cluster, &description.job_file, is_known || is_upgrade)
             .context("cannot join")?;
 
         let address = match &self.address {
@@ -106,6 +110,7 @@ impl JoinOptions {
             awaits_load: true,
             is_insecure,
             pending_import: None,
+            job_build: is_known.then(|| build.name().to_owned()),
         };
         create_data_directory(
             path,

@@ -16,6 +16,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use gyre_cluster::{DataDirectory, Node, NodeHandle};
 use gyre_job::Application;
+use gyre_service::control::find_binary;
 use gyre_server::{NodeCertificates, ServerConfig, create_router, create_tls_acceptor, serve};
 use gyre_service::Settings;
 
@@ -24,9 +25,10 @@ pub use self::directory::{
     open_data_directory, parse_directory_index,
 };
 use self::growth_record::GrowthRecord;
+use self::proposal::NodeJob;
 use crate::address::bind_listener;
 use crate::bundle::Bundle;
-use crate::job_file::configure_stored_job;
+use crate::job_build::{JobBuild, configure_node_job};
 use crate::logging::{LogFormat, start_logging};
 use crate::options::RuntimeOptions;
 use crate::process;
@@ -114,7 +116,7 @@ impl NodeCommand {
             let bundle = self.bundle.as_deref().map(Bundle);
             if !self.join.members.is_empty() {
                 self.join
-                    .join_cluster(application, &self.data_dir, bundle.as_ref(), self.listen)
+                    .join_cluster(application, &self.data_dir, bundle.as_ref(), self.listen, self.runtime.upgrade)
                     .await?;
             } else if let Some(bundle) = bundle {
                 let id = match self.id {
@@ -130,10 +132,17 @@ impl NodeCommand {
             return Ok(());
         }
         let cluster = &directory.config().cluster;
-        let job = configure_stored_job(application, cluster, directory.job_file())?;
+        let stored_view = Arc::new(DataDirectory::read_view(directory.path())?);
+        let build = JobBuild::identify(application)?;
+        let may_differ = self.runtime.upgrade
+            || self.runtime.accept_build.as_deref() == Some(build.name())
+            || server.job_build.as_deref() == Some(build.name())
+            || find_binary(&stored_view.deployments.binaries, build.0.as_deref()).is_some();
+        let (job, first_job) = configure_node_job(application, cluster, directory.job_file(), may_differ)?;
+        let node_job = NodeJob { job: &job, first_job, build, stored_view: &stored_view };
         let token_path = self.admin_token_file.as_deref();
         let proposal =
-            proposal::build_proposal(&directory, &job, &server.access, &self.runtime, token_path)?;
+            proposal::build_proposal(&directory, node_job, &server.access, &self.runtime, token_path)?;
         directory::add_checksums(&directory, &server);
         let growth_record = match &self.bundle {
             Some(path) => GrowthRecord::open(path, directory.config())?,
@@ -151,6 +160,7 @@ impl NodeCommand {
         let config = ServerConfig {
             access: server.access,
             job_file: directory.job_file().to_owned(),
+            stored_view,
             certificates: directory.credentials().map(|it| NodeCertificates {
                 certificate: it.certificate.clone(),
                 authorities: it.authority_certificate.clone(),

@@ -150,10 +150,11 @@ impl ClusterDirectory {
                 awaits_load: true,
                 is_insecure: false,
                 pending_import: None,
+                job_build: None,
             },
         };
         if let Some(backup) = backup {
-            backup.configure_cluster(&mut bootstrap_config);
+            backup.configure_cluster(&job.application().select_extent(false), &mut bootstrap_config)?;
         }
         write_json(
             &self.path.join(STATE_FILE),

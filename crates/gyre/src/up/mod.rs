@@ -2,6 +2,7 @@
 
 mod directory;
 mod processes;
+mod upgrade;
 
 use std::io::Write;
 use std::path::PathBuf;
@@ -18,7 +19,7 @@ use gyre_model::EventFormat;
 use self::directory::{ClusterDirectory, Layout};
 use self::processes::{Exit, NodeProcesses};
 use crate::address::{DEFAULT_PORT, bind_listener};
-use crate::job_file::{check_new_job, configure_job};
+use crate::job_file::configure_job;
 use crate::logging::{LogFormat, start_logging};
 use crate::node::is_in_use;
 use crate::options::{RuntimeOptions, check_load_options, choose_workers_per_node};
@@ -35,7 +36,7 @@ macro_rules! report {
 
 /// Start or restart a cluster of node processes on this machine
 #[derive(clap::Args)]
-#[command(after_help = "Examples:
+#[command(mut_arg("upgrade", |it| it.help("Restart the cluster with this binary, and deploy its job")), after_help = "Examples:
   gyre up --demo                                   A synthetic graph under live load
   gyre up --edges follows.csv --seeds seeds.txt    Your own graph
   gyre up --nodes 5 --data-dir five --port 9000
@@ -69,6 +70,9 @@ pub struct UpCommand {
     /// Create the cluster from the backup in this directory or s3://BUCKET/PREFIX. A restart ignores it
     #[arg(long, value_name = "LOCATION", conflicts_with_all = ["edges", "seeds", "demo", "await_load", "job"])]
     restore: Option<String>,
+    /// With --upgrade, do not ask before earlier epochs come to depend on the former binary
+    #[arg(long, requires = "upgrade")]
+    yes: bool,
     #[command(flatten)]
     groups: crate::group_options::GroupOptions,
     #[command(flatten)]
@@ -92,7 +96,7 @@ impl UpCommand {
         let layout = self.choose_layout(stored_layout)?;
         let is_new = stored_layout.is_none() && self.restore.is_none();
         if is_new {
-            check_new_job(&job)?;
+            gyre_server::check_new_job(&job).map_err(anyhow::Error::msg)?;
             directory.create_cluster(layout, &self.groups, self.sizing, &job, None)?;
         }
 
@@ -169,8 +173,8 @@ impl UpCommand {
         if let Some(difference) = self.groups.describe_difference(&cluster) {
             bail!(self.explain_fixed_option(&difference));
         }
-        let deployments = DataDirectory::read_deployments(&directory.get_node_path(indexes[0]));
-        let (worker_count, copy_count) = match &deployments.unwrap_or_default().current {
+        let view = DataDirectory::read_view(&directory.get_node_path(indexes[0]));
+        let (worker_count, copy_count) = match &view.unwrap_or_default().deployments.current {
             Some(it) => (it.layout.worker_count(), it.copy_count),
             None => (cluster.worker_count(), cluster.copy_count),
         };
@@ -215,6 +219,9 @@ impl UpCommand {
                     "Awaiting the initial load at {}: run `gyre load --initial`, then `gyre load --finish`",
                     urls[0]
                 );
+            }
+            if self.runtime.upgrade {
+                upgrade::deploy_own_build(&client, application, self.runtime.job.as_deref(), self.yes).await?;
             }
             let description = describe_latest_epoch(&client, application).await?;
             // Every partition answers this, and only if its log is whole.

@@ -46,6 +46,7 @@ impl NodeProcesses {
             .arg("--data-dir")
             .arg(directory)
             .arg("--stop-with-stdin")
+            .args(options.upgrade.then_some("--upgrade"))
             .args(is_new_cluster.then_some("--new-cluster"));
         if !gyre_cluster::DataDirectory::is_initialized(directory) {
             command.args(["--join", &urls.join(",")]);

@@ -147,7 +147,11 @@ impl RebuildShard {
         // Only then does this node know the epoch's job version.
         environment.epochs.wait_until_announced(epoch).await;
         let view = wait_for_view(&environment.node, 0).await?;
-        let method = environment.select_method(&view, epoch)?;
+        if self.plan.task.job_version > view.deployments.job_versions.len() {
+            let message = "this node's view lacks the job version of the snapshot";
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        }
+        let method = environment.select_method(&view, self.plan.task.job_version)?;
         let worker = match (&method, self.plan.task.goal) {
             (_, RebuildKind::Replay) => return self.run_replay(&method, queries).await,
             (RebuildMethod::Fold(folding), RebuildKind::Replica { .. }) => {
@@ -197,7 +201,7 @@ impl RebuildShard {
     ) {
         self.report_ready();
         while let Some((query, reply)) = queries.recv().await {
-            let epoch = match self.environment.is_folded() {
+            let epoch = match self.environment.is_folded(self.plan.task.summary.epoch) {
                 true => 0,
                 false => query.epoch,
             };
