@@ -58,7 +58,11 @@ pub trait Job: Send + Sync + 'static {
     /// # Errors
     ///
     /// Returns a message if `job_file` is invalid, and by default.
-    fn reconfigure(&self, identity: &[(String, String)], job_file: &str) -> Result<Arc<dyn Job>, String> {
+    fn reconfigure(
+        &self,
+        identity: &[(String, String)],
+        job_file: &str,
+    ) -> Result<Arc<dyn Job>, String> {
         _ = (identity, job_file);
         Err("this job has no settings".to_owned())
     }

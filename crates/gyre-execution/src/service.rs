@@ -144,7 +144,8 @@ impl WorkerService {
         }
         if !was_hosted {
             if let Some(version) = self.view.get_current_job() {
-                self.job = (self.job.reconfigure(&version.identity, &version.job_file)).map_err(Fatal::new)?;
+                self.job = (self.job.reconfigure(&version.identity, &version.job_file))
+                    .map_err(Fatal::new)?;
             }
             self.discard_instance(outbox);
         }

@@ -172,10 +172,16 @@ impl ConfiguredJob {
     /// # Errors
     ///
     /// Returns a message that names the invalid key.
-    pub fn configure_version(&self, is_built_in: bool, job_file: &str) -> Result<Arc<Self>, String> {
+    pub fn configure_version(
+        &self,
+        is_built_in: bool,
+        job_file: &str,
+    ) -> Result<Arc<Self>, String> {
         let settings = JobSettings::from_toml(job_file).map_err(|error| error.to_string())?;
         let application = self.application.select_extent(is_built_in);
-        application.configure(settings).map_err(|error| error.to_string())
+        application
+            .configure(settings)
+            .map_err(|error| error.to_string())
     }
 
     /// Returns how a snapshot can replace old input, unless the job needs it from epoch 0.
@@ -199,7 +205,10 @@ impl ConfiguredJob {
     ///
     /// Fails if `output` is not from this job, or the job [is built in](Application::is_built_in).
     pub fn decode_totals(&self, output: &[u8]) -> Result<ResultTotals, DecodeError> {
-        results::decode_totals(output, &Vec::from_iter(self.results.iter().map(ResultReader::name)))
+        results::decode_totals(
+            output,
+            &Vec::from_iter(self.results.iter().map(ResultReader::name)),
+        )
     }
 
     /// Returns the base job if the application adds nothing to it.
@@ -255,12 +264,17 @@ impl Job for ConfiguredJob {
         Ok(job)
     }
 
-    fn reconfigure(&self, identity: &[(String, String)], job_file: &str) -> Result<Arc<dyn Job>, String> {
+    fn reconfigure(
+        &self,
+        identity: &[(String, String)],
+        job_file: &str,
+    ) -> Result<Arc<dyn Job>, String> {
         Ok(self.configure_version(list_result_names(identity).is_none(), job_file)?)
     }
 
     fn is_from_same_input(&self, stored_output: &[u8], output: &[u8]) -> bool {
-        (self.base.as_ref()).is_none_or(|base| base.as_job().is_from_same_input(stored_output, output))
+        (self.base.as_ref())
+            .is_none_or(|base| base.as_job().is_from_same_input(stored_output, output))
     }
 
     fn is_output_expected(&self, stored_output: &[u8], output: &[u8]) -> bool {

@@ -148,7 +148,11 @@ impl JobCatalog {
     }
 
     /// Returns the identity of job `version`.
-    pub fn get_identity<'a>(&'a self, view: &'a ClusterView, version: usize) -> &'a [(String, String)] {
+    pub fn get_identity<'a>(
+        &'a self,
+        view: &'a ClusterView,
+        version: usize,
+    ) -> &'a [(String, String)] {
         let job = view.deployments.job_versions[..version].last();
         job.map_or(&self.node.cluster().job_identity, |it| &it.identity)
     }
@@ -160,7 +164,11 @@ impl JobCatalog {
     }
 
     /// Returns the settings of job `version`.
-    pub fn get_settings(&self, view: &ClusterView, version: usize) -> Result<JobSettings, ApiError> {
+    pub fn get_settings(
+        &self,
+        view: &ClusterView,
+        version: usize,
+    ) -> Result<JobSettings, ApiError> {
         JobSettings::from_toml(self.get_job_file(view, version))
             .map_err(|error| ApiError::new(ErrorCode::Internal, error))
     }
@@ -176,17 +184,32 @@ impl JobCatalog {
     }
 
     /// Returns job `version`, if this node's executable contains it.
-    pub fn configure_job(&self, view: &ClusterView, version: usize) -> Result<Arc<ConfiguredJob>, ApiError> {
+    pub fn configure_job(
+        &self,
+        view: &ClusterView,
+        version: usize,
+    ) -> Result<Arc<ConfiguredJob>, ApiError> {
         if !self.has_job(view, version) {
-            let message = format!("node {} runs another binary of the job", self.node.node_id());
+            let message = format!(
+                "node {} runs another binary of the job",
+                self.node.node_id()
+            );
             return Err(ApiError::new(ErrorCode::JobVersionUnavailable, message));
         }
-        self.configure_own_job(self.is_built_in(view, version), self.get_job_file(view, version))
+        self.configure_own_job(
+            self.is_built_in(view, version),
+            self.get_job_file(view, version),
+        )
     }
 
-    fn configure_own_job(&self, is_built_in: bool, job_file: &str) -> Result<Arc<ConfiguredJob>, ApiError> {
+    fn configure_own_job(
+        &self,
+        is_built_in: bool,
+        job_file: &str,
+    ) -> Result<Arc<ConfiguredJob>, ApiError> {
         let mut jobs = self.configured_jobs.lock();
-        if let Some((.., job)) = (jobs.iter()).find(|it| (it.0, &*it.1) == (is_built_in, job_file)) {
+        if let Some((.., job)) = (jobs.iter()).find(|it| (it.0, &*it.1) == (is_built_in, job_file))
+        {
             return Ok(Arc::clone(job));
         }
         let job = (self.first_job.configure_version(is_built_in, job_file))
@@ -211,7 +234,11 @@ impl JobCatalog {
             let job_file = self.get_job_file(&view, version).to_owned();
             ResultReader::with_remote_conversion(index, name, move |conversion| {
                 let (catalog, job_file) = (Arc::clone(&catalog), job_file.clone());
-                let request = JobRequest::Convert { job_file, index, conversion };
+                let request = JobRequest::Convert {
+                    job_file,
+                    index,
+                    conversion,
+                };
                 async move {
                     let reply = catalog.call_job_node(version, request).await;
                     reply.map_err(|error| QueryError::Unavailable(error.to_string()))?
@@ -223,7 +250,11 @@ impl JobCatalog {
     }
 
     /// Returns the `window_epochs` of job `version`, or `None` if no member has its binary.
-    pub async fn find_window(&self, view: &ClusterView, version: usize) -> Result<Option<Epoch>, ApiError> {
+    pub async fn find_window(
+        &self,
+        view: &ClusterView,
+        version: usize,
+    ) -> Result<Option<Epoch>, ApiError> {
         if self.has_job(view, version) {
             return Ok(Some(get_window(&*self.configure_job(view, version)?)));
         } else if view.iterate_job_nodes(version).next().is_none() {
@@ -242,7 +273,9 @@ impl JobCatalog {
     pub fn check_available(&self, epoch: Epoch) -> Result<(), ApiError> {
         let view = self.get_view();
         let version = view.find_job_version(epoch);
-        if view.list_job_builds(version).is_empty() || view.iterate_job_nodes(version).next().is_some() {
+        if view.list_job_builds(version).is_empty()
+            || view.iterate_job_nodes(version).next().is_some()
+        {
             return Ok(());
         }
         let builds = Vec::from_iter(view.list_job_builds(version)).join(", ");
@@ -261,7 +294,8 @@ impl JobCatalog {
         request: JobRequest,
     ) -> Result<Option<Reply>, ApiError> {
         let proposal = self.node.settings().proposal.as_ref();
-        let is_first_build = proposal.is_none_or(|it| !it.is_upgrade && it.first_job == FirstJob::Own);
+        let is_first_build =
+            proposal.is_none_or(|it| !it.is_upgrade && it.first_job == FirstJob::Own);
         if matches!(self.get_event_format(), EventFormat::Social)
             || is_first_build && self.node.get_view().is_none()
         {
@@ -269,14 +303,19 @@ impl JobCatalog {
         }
         let needs_other_node = |view: &ClusterView| {
             let version = view.get_current_job_version();
-            !self.has_job(view, version) && view.iterate_job_nodes(version).any(|it| view.is_live(it))
+            !self.has_job(view, version)
+                && view.iterate_job_nodes(version).any(|it| view.is_live(it))
         };
         let mut view = wait_for_view(&self.node, 0).await?;
         let (mut views, mut attempt_count) = (self.node.watch_view(), 0);
         while needs_other_node(&view) {
-            let reply = self.call_job_node(view.get_current_job_version(), request.clone()).await;
+            let reply = self
+                .call_job_node(view.get_current_job_version(), request.clone())
+                .await;
             attempt_count += 1;
-            if attempt_count == FORWARDING_ATTEMPT_COUNT || !reply.as_ref().is_err_and(ApiError::is_transient) {
+            if attempt_count == FORWARDING_ATTEMPT_COUNT
+                || !reply.as_ref().is_err_and(ApiError::is_transient)
+            {
                 return reply.map(Some);
             }
             // The node has just failed or changed its build, which a view is about to show.
@@ -306,8 +345,14 @@ impl JobCatalog {
     ) -> Result<Reply, ApiError> {
         nodes.retain(|&node| view.is_live(node));
         nodes.shuffle(&mut rand::rng());
-        let mut call = JobCall { build: None, request };
-        let mut error = ApiError::new(ErrorCode::Unavailable, "no live node runs that binary of the job");
+        let mut call = JobCall {
+            build: None,
+            request,
+        };
+        let mut error = ApiError::new(
+            ErrorCode::Unavailable,
+            "no live node runs that binary of the job",
+        );
         for target in nodes.into_iter().take(MAX_ATTEMPT_COUNT) {
             call.build.clone_from(&view.nodes[&target].job_build);
             match call_node(&self.node, target, &call).await {
@@ -320,23 +365,37 @@ impl JobCatalog {
 
     fn answer_call(&self, JobCall { build, request }: JobCall) -> Result<Vec<u8>, ApiError> {
         if build.as_deref() != self.node.settings().get_job_build() {
-            let message = format!("node {} has restarted with another build", self.node.node_id());
+            let message = format!(
+                "node {} has restarted with another build",
+                self.node.node_id()
+            );
             return Err(ApiError::new(ErrorCode::Unavailable, message));
         }
         let count_events = |body: &[u8]| match self.get_event_format() {
             EventFormat::Json(events) => events.count_events(body).map_err(reject_event),
-            EventFormat::Social => Err(ApiError::new(ErrorCode::Internal, "the job has no event type")),
+            EventFormat::Social => Err(ApiError::new(
+                ErrorCode::Internal,
+                "the job has no event type",
+            )),
         };
         Ok(match request {
             JobRequest::CountEvents(body) => encode_reply(count_events(&body)?),
-            JobRequest::FindInvalidLines(body) => {
-                encode_reply(find_invalid_lines(&body, |line| count_events(line).map(drop)))
-            }
-            JobRequest::Convert { job_file, index, conversion } => {
+            JobRequest::FindInvalidLines(body) => encode_reply(find_invalid_lines(&body, |line| {
+                count_events(line).map(drop)
+            })),
+            JobRequest::Convert {
+                job_file,
+                index,
+                conversion,
+            } => {
                 let job = self.configure_own_job(false, &job_file)?;
                 encode_reply(job.results()[index].convert(conversion))
             }
-            JobRequest::Describe { is_built_in, job_file, layout } => {
+            JobRequest::Describe {
+                is_built_in,
+                job_file,
+                layout,
+            } => {
                 let job = self.configure_own_job(is_built_in, &job_file)?;
                 (layout.check_regions(&*job))
                     .map_err(|error| ApiError::invalid_request(format!("group {error}")))?;

@@ -35,8 +35,8 @@ pub use error::ApiError;
 pub use history::{
     EpochFolding, EpochSource, History, InputCompactor, InputFolding, RebuildMethod, Replica,
 };
-pub use job_catalog::check_new_job;
 use job::{EncodedBatch, JobContext};
+pub use job_catalog::check_new_job;
 use results::{JobApi, Subscription};
 pub use routes::{
     ClusterDescription, HistoryDescription, NodeCertificates, ServerConfig, convert_regions,

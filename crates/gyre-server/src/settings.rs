@@ -74,9 +74,7 @@ pub(crate) struct JobParameters {
 
 /// Returns the job file that `parameters` select, with the values that the metadata group holds.
 pub(crate) async fn find_job_settings(
-    JobContext {
-        node, jobs, ..
-    }: &JobContext,
+    JobContext { node, jobs, .. }: &JobContext,
     parameters: JobParameters,
 ) -> Result<JobSettings, ApiError> {
     let settings = match node.get_cluster_settings() {

@@ -179,30 +179,32 @@ impl ClusterConfig {
 }
 
 /// Checks that a job with `identity` computes the same results as one with `expected_identity`.
-pub fn check_same_job(expected_identity: &[(String, String)], identity: &[(String, String)]) -> Result<(), JobMismatch> {
-        let get_value = |identity: &[(String, String)], key: &String| {
-            let entry = identity.iter().find(|(other, _)| other == key);
-            entry.map_or("unset", |(_, value)| value).to_owned()
-        };
-        let pairs = expected_identity.iter().chain(identity);
-        // The operators that the library builds for a user's job may change with its format.
-        let has_other_format = (pairs.clone()).any(|(key, _)| {
-            is_format_key(key) && get_value(expected_identity, key) != get_value(identity, key)
-        });
-        let may_differ =
-            |key: &str| is_format_key(key) || has_other_format && key == "operator_graph";
-        for (key, _) in pairs.filter(|(key, _)| !may_differ(key)) {
-            let (expected, actual) = (get_value(expected_identity, key), get_value(identity, key));
-            if expected != actual {
-                return Err(JobMismatch {
-                    key: key.clone(),
-                    expected,
-                    actual,
-                });
-            }
+pub fn check_same_job(
+    expected_identity: &[(String, String)],
+    identity: &[(String, String)],
+) -> Result<(), JobMismatch> {
+    let get_value = |identity: &[(String, String)], key: &String| {
+        let entry = identity.iter().find(|(other, _)| other == key);
+        entry.map_or("unset", |(_, value)| value).to_owned()
+    };
+    let pairs = expected_identity.iter().chain(identity);
+    // The operators that the library builds for a user's job may change with its format.
+    let has_other_format = (pairs.clone()).any(|(key, _)| {
+        is_format_key(key) && get_value(expected_identity, key) != get_value(identity, key)
+    });
+    let may_differ = |key: &str| is_format_key(key) || has_other_format && key == "operator_graph";
+    for (key, _) in pairs.filter(|(key, _)| !may_differ(key)) {
+        let (expected, actual) = (get_value(expected_identity, key), get_value(identity, key));
+        if expected != actual {
+            return Err(JobMismatch {
+                key: key.clone(),
+                expected,
+                actual,
+            });
         }
-        Ok(())
     }
+    Ok(())
+}
 
 /// Returns whether `key` of a job's identity describes checkpoints and batches instead of results.
 pub fn is_format_key(key: &str) -> bool {

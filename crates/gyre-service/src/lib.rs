@@ -21,7 +21,9 @@ mod time;
 mod zone;
 
 pub use address::{Address, NodeId, ServiceId, WorkerId};
-pub use config::{ClusterConfig, ClusterId, JobMismatch, check_same_job, NodeDescriptor, is_format_key};
+pub use config::{
+    ClusterConfig, ClusterId, JobMismatch, NodeDescriptor, check_same_job, is_format_key,
+};
 pub use disk_forecast::{DiskForecast, DiskForecaster};
 pub use memory::{GuardedAllocator, MemoryReading, set_release_hook};
 pub use message::{Message, Notice, Reply, RequestId};

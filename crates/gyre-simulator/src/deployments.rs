@@ -133,13 +133,22 @@ mod tests {
 
     use super::*;
     use crate::faults::record_fault;
-    use crate::operator::wait_for_progress;
+    use crate::operator::{replace_node, wait_for_progress};
     use crate::world::Shutdown;
     use crate::{Report, Scenario, run_alongside, run_world, writers};
+
+    /// Starts or restarts the node on `machine` with `job_build`.
+    fn install_build(handle: &WorldHandle, machine: usize, job_build: Option<&str>) {
+        let mut world = handle.world();
+        world.stop_process(machine, Shutdown::Crash);
+        world.machines[machine].job_build = job_build.map(str::to_owned);
+        world.start_process(machine);
+    }
 
     /// Runs `script` on a healthy cluster of 3 workers and 3 spares under load.
     fn run_script(
         seed: u64,
+        job_build: Option<&'static str>,
         script: impl AsyncFnOnce(&WorldHandle) -> Result<(), Violation> + 'static,
     ) -> Report {
         let scenario = Scenario {
@@ -147,7 +156,7 @@ mod tests {
             ..Scenario::for_scale_test(seed, 6, 3)
         };
         let report = run_world(&scenario, async move |handle| {
-            (0..6).for_each(|machine| handle.world().start_process(machine));
+            (0..6).for_each(|machine| install_build(&handle, machine, job_build));
             writers::load_initial_graph(&handle).await?;
             let script = async {
                 wait_for_health(&handle).await?;
@@ -162,7 +171,7 @@ mod tests {
 
     #[test]
     fn takeover_leaves_no_gap_in_completions() {
-        let report = run_script(0, async |handle| {
+        let report = run_script(0, None, async |handle| {
             record_fault(handle, "Deployments".to_owned(), 0);
             for _ in 0..6 {
                 start_deployment(handle).await?;
@@ -187,13 +196,97 @@ mod tests {
             |view| view.deployments.current.is_some(),
         ];
         for seed in 0..24 {
-            run_script(seed as u64, async move |handle| {
+            run_script(seed as u64, None, async move |handle| {
                 start_deployment(handle).await?;
                 while !phases[seed / 6](&get_view(handle)) {
                     advance_deployment(handle).await?;
                     handle.sleep_millis(1..5).await;
                 }
                 handle.world().stop_process(seed % 6, Shutdown::PowerLoss);
+                expect_takeover(handle).await
+            });
+        }
+    }
+
+    /// Requests other settings with the build `new`.
+    async fn start_upgrade(handle: &WorldHandle) -> Result<(), Violation> {
+        let mut request = std::iter::repeat_with(|| draw_request(handle))
+            .find(|it| it.job.is_some())
+            .unwrap();
+        request.job.as_mut().unwrap().build = Some("new".to_owned());
+        let send_request = async || {
+            Ok(administer(handle, AdminCommand::Deploy(request.clone()))
+                .await
+                .ok()
+                .map(drop))
+        };
+        wait_until(handle, "the start of an upgrade", send_request).await
+    }
+
+    #[test]
+    fn upgrade_takes_over_after_the_loss_of_any_machine_in_any_phase() {
+        let phases: [fn(&ClusterView) -> bool; 4] = [
+            |_| true,
+            |view| view.project_other().is_some(),
+            |view| {
+                view.project_other()
+                    .is_some_and(|it| it.checkpoint_epoch().is_some())
+            },
+            |view| view.deployments.current.is_some(),
+        ];
+        for seed in 0..48 {
+            run_script(seed as u64, Some("old"), async move |handle| {
+                // One of these machines has workers of the old build.
+                for machine in [2, 3, 4] {
+                    install_build(handle, machine, Some("new"));
+                    wait_for_health(handle).await?;
+                }
+                start_upgrade(handle).await?;
+                while !phases[seed / 6 % 4](&get_view(handle)) {
+                    advance_deployment(handle).await?;
+                    handle.sleep_millis(1..5).await;
+                }
+                let lost_machine = seed % 6;
+                handle
+                    .world()
+                    .stop_process(lost_machine, Shutdown::PowerLoss);
+                expect_takeover(handle).await?;
+                wait_for_progress(handle).await?;
+                let view = get_view(handle);
+                assert!(
+                    view.workers
+                        .iter()
+                        .all(|it| view.can_run_workers(it.primary)),
+                    "seed {seed}"
+                );
+
+                match seed < 24 {
+                    true => handle.world().start_process(lost_machine),
+                    false => replace_node(handle, lost_machine).await?,
+                }
+                for machine in [0, 1, 5] {
+                    wait_for_health(handle).await?;
+                    install_build(handle, machine, Some("new"));
+                }
+                wait_for_health(handle).await
+            });
+        }
+    }
+
+    #[test]
+    fn job_whose_binary_no_node_runs_resumes_or_is_replaced() {
+        for seed in 0..6 {
+            run_script(seed, Some("old"), async move |handle| {
+                (0..6).for_each(|machine| install_build(handle, machine, Some("new")));
+                handle.sleep_millis(3000..4000).await;
+                let stalled_epoch = handle.world().checker.announced_epoch;
+                handle.sleep_millis(3000..4000).await;
+                assert_eq!(handle.world().checker.announced_epoch, stalled_epoch);
+                if seed % 2 == 0 {
+                    install_build(handle, seed as usize, Some("old"));
+                    return Ok(());
+                }
+                start_upgrade(handle).await?;
                 expect_takeover(handle).await
             });
         }

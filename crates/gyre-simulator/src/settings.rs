@@ -21,8 +21,12 @@ pub const MAX_AGES: [Option<Duration>; 5] = [
     Some(Duration::from_secs(15)),
 ];
 
-/// Returns what a node with the scenario's job file, but with `max_age`, asks the settings to be.
-pub fn build_proposal(scenario: &Scenario, max_age: Option<Duration>) -> Arc<SettingsProposal> {
+/// Returns what a node with the scenario's job file, but with `max_age` and `job_build`, asks the settings to be.
+pub fn build_proposal(
+    scenario: &Scenario,
+    max_age: Option<Duration>,
+    job_build: Option<String>,
+) -> Arc<SettingsProposal> {
     let interval = scenario.job.epochs.interval_ms.to_string();
     let values = SettingValues::from([
         (ClusterSettings::EPOCH_INTERVAL.to_owned(), interval),
@@ -31,6 +35,8 @@ pub fn build_proposal(scenario: &Scenario, max_age: Option<Duration>) -> Arc<Set
     Arc::new(SettingsProposal {
         stored_values: values.clone(),
         option_values: values,
+        is_upgrade: job_build.is_some(),
+        job_build,
         ..SettingsProposal::default()
     })
 }

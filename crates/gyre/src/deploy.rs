@@ -10,7 +10,9 @@ use gyre_client::{Client, Method};
 use gyre_dataflow::WorkerLayout;
 use gyre_job::Application;
 use gyre_model::JobSettings;
-use gyre_model::api::{DeploymentLayout, DeploymentPhase, Deployments, ErrorCode, NewDeployment, Status};
+use gyre_model::api::{
+    DeploymentLayout, DeploymentPhase, Deployments, ErrorCode, NewDeployment, Status,
+};
 use gyre_server::{convert_regions, describe_regions, list_job_values};
 use gyre_tools::{ConnectionArgs, print_diagnostic, print_outcome, read_job_settings};
 
@@ -98,10 +100,17 @@ impl DeployCommand {
                 .filter(|it| it.first_epoch.is_none() && it.reason.is_none())
             {
                 Some(progress) => wait_for_takeover(&client, progress.number).await,
-                None => Ok(print_outcome("The cluster already has this layout and job.")?),
+                None => Ok(print_outcome(
+                    "The cluster already has this layout and job.",
+                )?),
             };
         }
-        let deployment = NewDeployment { layout, job, job_build, is_confirmed: self.yes };
+        let deployment = NewDeployment {
+            layout,
+            job,
+            job_build,
+            is_confirmed: self.yes,
+        };
         run_deployment(&client, last_number.unwrap_or(0) + 1, deployment).await
     }
 
@@ -143,14 +152,25 @@ impl DeployCommand {
 
 /// Starts `deployment` under `number`, after asking for a confirmation if it needs one, and waits for
 /// its takeover.
-pub async fn run_deployment(client: &Client, number: u64, mut deployment: NewDeployment) -> Result<()> {
+pub async fn run_deployment(
+    client: &Client,
+    number: u64,
+    mut deployment: NewDeployment,
+) -> Result<()> {
     let path = format!("/v1/deployments/{number}");
     loop {
         let body = serde_json::to_value(&deployment)?;
-        match client.request_with_body::<Deployments>(Method::PUT, &path, &body).await {
+        match client
+            .request_with_body::<Deployments>(Method::PUT, &path, &body)
+            .await
+        {
             Ok(_) => return wait_for_takeover(client, number).await,
-            Err(error) if error.code() == Some(ErrorCode::ConfirmationRequired) && !deployment.is_confirmed => {
-                let is_confirmed = tokio::task::spawn_blocking(move || ask_for_confirmation(&error));
+            Err(error)
+                if error.code() == Some(ErrorCode::ConfirmationRequired)
+                    && !deployment.is_confirmed =>
+            {
+                let is_confirmed =
+                    tokio::task::spawn_blocking(move || ask_for_confirmation(&error));
                 deployment.is_confirmed = is_confirmed.await?.map(|()| true)?;
             }
             Err(error) => return Err(error.into()),
@@ -159,11 +179,17 @@ pub async fn run_deployment(client: &Client, number: u64, mut deployment: NewDep
 }
 
 fn ask_for_confirmation(consequence: &impl Display) -> Result<()> {
-    ensure!(stdin().is_terminal(), "{consequence}. Pass --yes to accept that");
+    ensure!(
+        stdin().is_terminal(),
+        "{consequence}. Pass --yes to accept that"
+    );
     print_diagnostic(format_args!("{consequence}. Continue? [y/N]"));
     let mut answer = String::new();
     stdin().read_line(&mut answer)?;
-    ensure!(["y", "yes"].contains(&&*answer.trim().to_lowercase()), "nothing was deployed");
+    ensure!(
+        ["y", "yes"].contains(&&*answer.trim().to_lowercase()),
+        "nothing was deployed"
+    );
     Ok(())
 }
 

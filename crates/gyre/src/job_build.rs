@@ -21,7 +21,9 @@ pub struct JobBuild(pub Option<String>);
 
 impl JobBuild {
     pub fn identify(application: &Application) -> Result<Self> {
-        let hash = (!application.is_built_in()).then(hash_executable).transpose();
+        let hash = (!application.is_built_in())
+            .then(hash_executable)
+            .transpose();
         hash.map(Self)
             .context("cannot read this process's executable to identify the build of the job")
     }
@@ -65,8 +67,10 @@ pub fn configure_node_job(
     let identity = &cluster.job_identity;
     let has_same_events = match application.event_format() {
         EventFormat::Social => identity.iter().any(|(key, _)| key == "rank.iterations"),
-        EventFormat::Json(_) => identity.contains(&("name".to_owned(), application.name().to_owned()))
-            && identity.iter().all(|(key, _)| key != "rank.iterations"),
+        EventFormat::Json(_) => {
+            identity.contains(&("name".to_owned(), application.name().to_owned()))
+                && identity.iter().all(|(key, _)| key != "rank.iterations")
+        }
     };
     let is_first_job_built_in = list_result_names(identity).is_none();
     if !has_same_events || is_first_job_built_in && application.is_built_in() {
@@ -77,7 +81,8 @@ pub fn configure_node_job(
         let job = configure_stored_job(&application.select_extent(true), cluster, job_file)?;
         return Ok((job, FirstJob::BuiltIn));
     }
-    let mut settings = JobSettings::from_toml(job_file).context("the stored job file is invalid")?;
+    let mut settings =
+        JobSettings::from_toml(job_file).context("the stored job file is invalid")?;
     settings.parameters.clear();
     Ok((application.configure(settings)?, FirstJob::Missing))
 }

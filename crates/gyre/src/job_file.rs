@@ -28,7 +28,8 @@ pub fn configure_stored_job(
 ) -> Result<Arc<ConfiguredJob>> {
     // Another job's file would be rejected with a less helpful error.
     let name = cluster.job_identity.iter().find(|(key, _)| key == "name");
-    let are_both_built_in = application.is_built_in() && list_result_names(&cluster.job_identity).is_none();
+    let are_both_built_in =
+        application.is_built_in() && list_result_names(&cluster.job_identity).is_none();
     if let Some((_, name)) = name.filter(|_| !are_both_built_in) {
         ensure!(
             name == application.name(),

@@ -179,7 +179,8 @@ pub(super) fn list_blocking_workers(
         let has_explanation = own_wait.is_some_and(|wait| wait.explanation.is_some());
         let is_computing = own_wait.is_some_and(|wait| wait.cause == WaitCause::Computation);
         let is_suspect = is_suspect(node) && !is_computing;
-        let lacks_binary = !view.can_run_workers(node) && observations.get_report(now, node).is_some();
+        let lacks_binary =
+            !view.can_run_workers(node) && observations.get_report(now, node).is_some();
         let reason = match (instance, own_wait.map(|wait| &wait.cause)) {
             _ if partitions[view.get_partition_assignment().get_partitions(worker)]
                 .iter()
@@ -217,7 +218,10 @@ pub(super) fn list_blocking_workers(
             iteration: wait.and_then(|wait| wait.iteration),
             explanation: match view.is_live(node) {
                 true if lacks_binary => Some(MISSING_BINARY_EXPLANATION.to_owned()),
-                false if (view.iterate_job_nodes(view.get_current_job_version())).all(|it| !view.is_live(it)) => {
+                false
+                    if (view.iterate_job_nodes(view.get_current_job_version()))
+                        .all(|it| !view.is_live(it)) =>
+                {
                     Some(MISSING_BINARY_EXPLANATION.to_owned())
                 }
                 true if is_stuck => Some(STUCK_EXPLANATION.to_owned()),

@@ -36,12 +36,16 @@ pub(super) struct WorkerSizes {
 impl WorkerSizes {
     pub fn estimate(draft: &Draft) -> Self {
         let groups = draft.layout.workers.groups();
-        let regions = Vec::from_iter(groups.flat_map(|it| it.workers().map(move |_| it.region_index)));
+        let regions =
+            Vec::from_iter(groups.flat_map(|it| it.workers().map(move |_| it.region_index)));
         let compute_mean = |region| {
             let workers = (0..regions.len()).filter(|&worker| regions[worker] == region);
             let sizes = workers.map(|worker| draft.get_checkpoint_bytes(worker));
             let known_sizes = Vec::from_iter(sizes.filter(|&it| it > 0));
-            known_sizes.iter().sum::<u64>().checked_div(known_sizes.len() as u64)
+            known_sizes
+                .iter()
+                .sum::<u64>()
+                .checked_div(known_sizes.len() as u64)
         };
         let means = Vec::from_iter((0..draft.layout.workers.regions().len()).map(compute_mean));
         let divide_by_base = |mean: &Option<u64>| {
@@ -77,15 +81,28 @@ impl WorkerSizes {
             let (mut node_size, mut has_region) = (0.0, false);
             for instance in &report.instances {
                 let is_own = instance.generation == draft.view.generation;
-                node_size += if is_own { self.get_size(instance.worker) } else { 1.0 };
+                node_size += if is_own {
+                    self.get_size(instance.worker)
+                } else {
+                    1.0
+                };
                 has_region |= is_own && self.regions[instance.worker] == self.regions[worker];
             }
             if let Some(usage) = report.memory.filter(|_| node_size > 0.0) {
-                let samples = if has_region { &mut own_samples } else { &mut other_samples };
-                samples.push((usage.resident_bytes as f64 * self.get_size(worker) / node_size) as f32);
+                let samples = if has_region {
+                    &mut own_samples
+                } else {
+                    &mut other_samples
+                };
+                samples
+                    .push((usage.resident_bytes as f64 * self.get_size(worker) / node_size) as f32);
             }
         }
-        let samples = if own_samples.is_empty() { other_samples } else { own_samples };
+        let samples = if own_samples.is_empty() {
+            other_samples
+        } else {
+            own_samples
+        };
         compute_median(samples.into_iter()) as u64
     }
 }
@@ -93,7 +110,10 @@ impl WorkerSizes {
 /// Returns a function that tells whether `worker` fits on a node.
 pub(super) fn estimate_memory_fit(draft: &Draft, worker: usize) -> impl Fn(NodeId) -> MemoryFit {
     let sizes = WorkerSizes::estimate(draft);
-    let (typical_bytes, node_sizes) = (sizes.estimate_typical_bytes(draft, worker), sizes.sum_by_node(draft));
+    let (typical_bytes, node_sizes) = (
+        sizes.estimate_typical_bytes(draft, worker),
+        sizes.sum_by_node(draft),
+    );
     let min_bytes = match draft.view.memory_shortage {
         // The checkpoint may lack the epoch that caused the shortage.
         Some(_) => typical_bytes / 2,
@@ -105,7 +125,8 @@ pub(super) fn estimate_memory_fit(draft: &Draft, worker: usize) -> impl Fn(NodeI
             return MemoryFit::Likely;
         };
         let instance_count = draft.get_load(node).instance_count();
-        let placed_bytes = (typical_bytes as f64 * node_sizes[&node] / sizes.get_size(worker)) as u64;
+        let placed_bytes =
+            (typical_bytes as f64 * node_sizes[&node] / sizes.get_size(worker)) as u64;
         // The first worker reuses the memory that a former one has left.
         let used_bytes = if instance_count == 0 {
             0
@@ -114,8 +135,7 @@ pub(super) fn estimate_memory_fit(draft: &Draft, worker: usize) -> impl Fn(NodeI
         };
         if usage.awaited_bytes > 0 || !usage.can_grow_to(used_bytes + min_bytes) {
             MemoryFit::Impossible
-        } else if usage.can_grow_to(used_bytes.max(placed_bytes) + typical_bytes)
-        {
+        } else if usage.can_grow_to(used_bytes.max(placed_bytes) + typical_bytes) {
             MemoryFit::Likely
         } else {
             MemoryFit::Unlikely

@@ -105,8 +105,11 @@ fn start_successor(draft: &mut Draft, worker: usize) {
 /// the current copy is missing or has to leave its node or zone.
 pub(super) fn choose_successor(draft: &Draft, worker: usize) -> Option<NodeId> {
     let placement = &draft.view.workers[worker];
-    let is_separate =
-        |node| draft.view.is_up(node) && draft.view.can_run_workers(node) && !draft.has_zone_conflict(node, &[placement.primary]);
+    let is_separate = |node| {
+        draft.view.is_up(node)
+            && draft.view.can_run_workers(node)
+            && !draft.has_zone_conflict(node, &[placement.primary])
+    };
     match placement.copy.filter(|&copy| draft.view.is_live(copy)) {
         None => choose_host(draft, worker),
         Some(copy) if !draft.view.is_up(copy) => {

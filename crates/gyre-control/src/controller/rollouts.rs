@@ -119,7 +119,8 @@ impl RolloutPlanner {
             .checked_div(interval.as_millis());
         let max_lag = MAX_TAKEOVER_LAG.max(epoch_count.unwrap_or(0) as u64);
         let instances = iterate_instances(draft).map(|(node, instance)| {
-            instance.filter(|it| draft.is_usable_host(node) && !it.is_restoring && it.lag <= max_lag)
+            instance
+                .filter(|it| draft.is_usable_host(node) && !it.is_restoring && it.lag <= max_lag)
         });
         let Some(instances) = instances.collect::<Option<Vec<_>>>() else {
             return false;
@@ -209,7 +210,8 @@ fn place_candidate(draft: &mut Draft, start: Option<SnapshotStart>) {
     let worker_count = request.layout.worker_count();
     let instance_count = worker_count * request.copy_count;
     let job_version = view.deployments.job_versions.len();
-    let mut nodes = Vec::from_iter((view.iterate_job_nodes(job_version)).filter(|&it| view.is_up(it)));
+    let mut nodes =
+        Vec::from_iter((view.iterate_job_nodes(job_version)).filter(|&it| view.is_up(it)));
     if nodes.len() < request.copy_count {
         return;
     }

@@ -192,7 +192,8 @@ fn replace_failed_primary(draft: &mut Draft, worker: usize) {
         .flatten()
         .filter(|&node| has_capacity(node));
     // A node that was only paused or cut off still runs the worker, and can take it back at once.
-    let former_primary = Some(placement.primary).filter(|&node| !draft.is_gone(node) && draft.view.can_run_workers(node));
+    let former_primary = Some(placement.primary)
+        .filter(|&node| !draft.is_gone(node) && draft.view.can_run_workers(node));
     draft.place_worker(worker, target, copy.or(former_primary));
 }
 

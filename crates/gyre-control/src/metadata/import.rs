@@ -58,7 +58,9 @@ impl RetainedHistory {
 
     /// Returns the active version of the job, if the history includes an upgrade.
     pub fn get_upgraded_job(&self) -> Option<&JobVersion> {
-        self.job_versions.last().filter(|_| !self.binaries.is_empty())
+        self.job_versions
+            .last()
+            .filter(|_| !self.binaries.is_empty())
     }
 
     /// Declares `build` equivalent to those of [`Self::get_upgraded_job`], unless it is known.

@@ -67,7 +67,8 @@ impl ControlService {
             && (proposal.is_upgrade && !is_declared || view.find_unknown_build(proposal).is_none())
         {
             self.publisher.accept_settings();
-        } else if settings.is_final && is_current && !is_declared && !self.publisher.is_publishing() {
+        } else if settings.is_final && is_current && !is_declared && !self.publisher.is_publishing()
+        {
             let build = proposal.job_build.as_deref().unwrap_or_default();
             let builds = Vec::from_iter(view.list_job_builds(view.get_current_job_version()));
             return Err(Fatal::new(format_args!(

@@ -8,6 +8,7 @@ mod identity;
 mod results;
 mod snapshots;
 mod stored_clusters;
+mod upgrades;
 
 use serde_json::{Value, json};
 

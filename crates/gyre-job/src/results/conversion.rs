@@ -61,7 +61,9 @@ impl Converter {
     pub async fn parse_key(&self, text: &str, partitioner: Partitioner) -> Result<Key, QueryError> {
         match self {
             Self::Local(functions) => (functions.parse_key)(text, partitioner),
-            Self::Remote(call) => call_remote(&**call, Step::ParseKey(text.to_owned(), partitioner)).await,
+            Self::Remote(call) => {
+                call_remote(&**call, Step::ParseKey(text.to_owned(), partitioner)).await
+            }
         }
     }
 
@@ -73,7 +75,17 @@ impl Converter {
     ) -> Result<ResultPage, QueryError> {
         match self {
             Self::Local(functions) => (functions.merge_pages)(&replies, worker_limit, limit),
-            Self::Remote(call) => call_remote(&**call, Step::MergePages { replies, worker_limit, limit }).await,
+            Self::Remote(call) => {
+                call_remote(
+                    &**call,
+                    Step::MergePages {
+                        replies,
+                        worker_limit,
+                        limit,
+                    },
+                )
+                .await
+            }
         }
     }
 
@@ -84,7 +96,10 @@ impl Converter {
         }
     }
 
-    pub async fn decode_changes(&self, reply: Vec<u8>) -> Result<ChangePage<ResultRow>, QueryError> {
+    pub async fn decode_changes(
+        &self,
+        reply: Vec<u8>,
+    ) -> Result<ChangePage<ResultRow>, QueryError> {
         match self {
             Self::Local(functions) => (functions.decode_changes)(&reply),
             Self::Remote(call) => call_remote(&**call, Step::DecodeChanges(reply)).await,
@@ -94,21 +109,34 @@ impl Converter {
     /// Returns the outcome of `conversion` as JSON.
     pub fn convert(&self, conversion: Conversion) -> Result<String, QueryError> {
         let Self::Local(functions) = self else {
-            return Err(QueryError::Unavailable("this process lacks the result's types".to_owned()));
+            return Err(QueryError::Unavailable(
+                "this process lacks the result's types".to_owned(),
+            ));
         };
         let json = match conversion.0 {
-            Step::ParseKey(text, partitioner) => serde_json::to_string(&(functions.parse_key)(&text, partitioner)?),
-            Step::MergePages { replies, worker_limit, limit } => {
-                serde_json::to_string(&(functions.merge_pages)(&replies, worker_limit, limit)?)
+            Step::ParseKey(text, partitioner) => {
+                serde_json::to_string(&(functions.parse_key)(&text, partitioner)?)
             }
-            Step::DecodeEstimate(reply) => serde_json::to_string(&(functions.decode_estimate)(&reply)?),
-            Step::DecodeChanges(reply) => serde_json::to_string(&(functions.decode_changes)(&reply)?),
+            Step::MergePages {
+                replies,
+                worker_limit,
+                limit,
+            } => serde_json::to_string(&(functions.merge_pages)(&replies, worker_limit, limit)?),
+            Step::DecodeEstimate(reply) => {
+                serde_json::to_string(&(functions.decode_estimate)(&reply)?)
+            }
+            Step::DecodeChanges(reply) => {
+                serde_json::to_string(&(functions.decode_changes)(&reply)?)
+            }
         };
         Ok(json.expect("the outcome consists of JSON and numbers"))
     }
 }
 
-async fn call_remote<T: DeserializeOwned>(call: &RemoteFunction, step: Step) -> Result<T, QueryError> {
+async fn call_remote<T: DeserializeOwned>(
+    call: &RemoteFunction,
+    step: Step,
+) -> Result<T, QueryError> {
     serde_json::from_str(&call(Conversion(step)).await?).map_err(|error| {
         QueryError::Unavailable(format!("a node sent a malformed conversion: {error}"))
     })

@@ -55,7 +55,10 @@ impl ResultReader {
     pub fn with_remote_conversion(
         index: usize,
         name: &str,
-        convert: impl Fn(Conversion) -> BoxFuture<'static, Result<String, QueryError>> + Send + Sync + 'static,
+        convert: impl Fn(Conversion) -> BoxFuture<'static, Result<String, QueryError>>
+        + Send
+        + Sync
+        + 'static,
     ) -> Self {
         Self {
             index,
@@ -78,7 +81,9 @@ impl ResultReader {
     /// the types, that is left to the query.
     pub fn validate_key(&self, key: &str) -> Result<(), QueryError> {
         match &self.converter {
-            Converter::Local(functions) => (functions.parse_key)(key, Partitioner::new(0, 1)).map(drop),
+            Converter::Local(functions) => {
+                (functions.parse_key)(key, Partitioner::new(0, 1)).map(drop)
+            }
             Converter::Remote(_) => Ok(()),
         }
     }
@@ -91,12 +96,17 @@ impl ResultReader {
         key: &str,
         page: PageRequest<'_>,
     ) -> Result<ResultValues, QueryError> {
-        let key = self.converter.parse_key(key, transport.partitioner()).await?;
+        let key = self
+            .converter
+            .parse_key(key, transport.partitioner())
+            .await?;
         // The surplus row shows whether another page follows.
         let request = self.encode_request(Some(&key), page.after, page.limit + 1)?;
         let reply = transport.query(key.worker, Some(epoch), request).await?;
-        let ResultPage { rows, next_after } =
-            self.converter.merge_pages(vec![reply], page.limit + 1, page.limit).await?;
+        let ResultPage { rows, next_after } = self
+            .converter
+            .merge_pages(vec![reply], page.limit + 1, page.limit)
+            .await?;
         Ok(ResultValues {
             result: self.name.clone(),
             key: key.json,
@@ -119,7 +129,9 @@ impl ResultReader {
         let request = self.encode_request(None, page.after, worker_limit)?;
         let query_worker = |worker| transport.query(worker, Some(epoch), request.clone());
         let replies = try_join_all((0..worker_count).map(query_worker)).await?;
-        self.converter.merge_pages(replies, worker_limit, page.limit).await
+        self.converter
+            .merge_pages(replies, worker_limit, page.limit)
+            .await
     }
 
     /// Returns up to `limit` values of `key`, as far as the epochs in flight have computed them.
@@ -129,7 +141,10 @@ impl ResultReader {
         key: &str,
         limit: usize,
     ) -> Result<ProvisionalValues, QueryError> {
-        let key = self.converter.parse_key(key, transport.partitioner()).await?;
+        let key = self
+            .converter
+            .parse_key(key, transport.partitioner())
+            .await?;
         let request = self.encode_request(Some(&key), None, limit)?;
         let reply = transport.query(key.worker, None, request).await?;
         let estimate = self.converter.decode_estimate(reply).await?;

@@ -94,10 +94,7 @@ pub(crate) fn build_summary(
 /// # Errors
 ///
 /// Fails unless `output` is from a job with as many named results.
-pub fn decode_totals(
-    output: &[u8],
-    names: &[&str],
-) -> Result<ResultTotals, DecodeError> {
+pub fn decode_totals(output: &[u8], names: &[&str]) -> Result<ResultTotals, DecodeError> {
     let encoding = output.split_last_chunk().and_then(|(body, length)| {
         body.get(
             body.len()
@@ -108,7 +105,9 @@ pub fn decode_totals(
     let totals: JobTotals = codec::decode(encoding)?;
     if totals.results.len() != names.len() {
         let count = totals.results.len();
-        return Err(DecodeError::new(format!("the summary has {count} results, expected {names:?}")));
+        return Err(DecodeError::new(format!(
+            "the summary has {count} results, expected {names:?}"
+        )));
     }
     let summarize = |(&name, totals): (&&str, Totals)| {
         let summary = ResultSummary {

@@ -179,7 +179,9 @@ impl Coordinator {
         let view = self.get_view()?;
         let epoch = view.get_first_binary_epoch();
         let job_version = match (goal, view.get_pending_rollout().map(|it| &it.phase)) {
-            (RebuildKind::Snapshot { .. }, Some(RolloutPhase::Snapshotting { .. })) => view.deployments.job_versions.len(),
+            (RebuildKind::Snapshot { .. }, Some(RolloutPhase::Snapshotting { .. })) => {
+                view.deployments.job_versions.len()
+            }
             _ => view.find_job_version(epoch),
         };
         let summary = self.environment.epochs.get_summary(epoch).await?;

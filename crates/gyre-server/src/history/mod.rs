@@ -174,7 +174,10 @@ impl History {
         let plan = match self.find_location(|plan| plan.covers(summary.epoch)) {
             Some(plan) => plan,
             None => {
-                self.coordinator.environment.jobs.check_available(summary.epoch)?;
+                self.coordinator
+                    .environment
+                    .jobs
+                    .check_available(summary.epoch)?;
                 let coordinator = self.locate_coordinator()?;
                 let request = Request::Locate(summary.clone());
                 let plan: Arc<RebuildPlan> = call_node(&self.node, coordinator, &request).await?;

@@ -112,7 +112,12 @@ impl Snapshotter<'_> {
             Some(job) => job.window_epochs,
             None => match environment.jobs.find_window(view, version).await? {
                 Some(window_epochs) => window_epochs,
-                None => return explain(SnapshotState::Idle, "the epochs of the job's first binary are not all pruned yet"),
+                None => {
+                    return explain(
+                        SnapshotState::Idle,
+                        "the epochs of the job's first binary are not all pruned yet",
+                    );
+                }
             },
         };
         if window_epochs == Epoch::MAX {
@@ -121,7 +126,8 @@ impl Snapshotter<'_> {
                 "a job that does not enable snapshots needs its input from epoch 0",
             );
         }
-        let next_epoch = ((first_stored_epoch + 1).saturating_sub(window_epochs)).min(view.get_first_window_epoch());
+        let next_epoch = ((first_stored_epoch + 1).saturating_sub(window_epochs))
+            .min(view.get_first_window_epoch());
         if next_epoch <= first_epoch {
             return Ok((SnapshotState::Idle, None));
         }

@@ -79,7 +79,8 @@ impl Runner {
         let view = self.environment.jobs.get_view();
         let version = task.job_version.min(view.deployments.job_versions.len());
         // A replay has one shard per partition.
-        let fixed_grid = (!self.environment.jobs.is_built_in(&view, version)).then(|| node.cluster().grid.clone());
+        let fixed_grid = (!self.environment.jobs.is_built_in(&view, version))
+            .then(|| node.cluster().grid.clone());
         let max_count = fixed_grid.as_ref().map_or(usize::MAX, Grid::worker_count);
         let nodes = choose_hosts(candidates, max_count, avoids_critical);
         if nodes.is_empty() {
@@ -144,7 +145,8 @@ async fn list_candidates(node: &NodeHandle, job_version: usize) -> Vec<Candidate
     };
     // The deployment of that version may have been aborted.
     let is_known = job_version <= view.deployments.job_versions.len();
-    let nodes = (view.nodes.keys().copied()).filter(|&id| is_known && view.is_up(id) && view.can_run_job(id, job_version));
+    let nodes = (view.nodes.keys().copied())
+        .filter(|&id| is_known && view.is_up(id) && view.can_run_job(id, job_version));
     let candidates = join_all(nodes.map(describe_node)).await;
     candidates.into_iter().flatten().collect()
 }

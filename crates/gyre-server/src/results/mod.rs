@@ -59,8 +59,10 @@ impl JobApi {
         social_part: Option<impl Serialize>,
     ) -> Result<String, ApiError> {
         let (jobs, view) = (&self.context.jobs, self.context.jobs.get_view());
-        let names = list_result_names(jobs.get_identity(&view, view.find_job_version(summary.epoch)));
-        let decode_totals = || decode_totals(&summary.payload, names.as_deref().unwrap_or_default());
+        let names =
+            list_result_names(jobs.get_identity(&view, view.find_job_version(summary.epoch)));
+        let decode_totals =
+            || decode_totals(&summary.payload, names.as_deref().unwrap_or_default());
         Ok(match social_part {
             Some(part) if names.is_none() => format_json(&part),
             Some(part) => append_field(&format_json(&part), "results", &decode_totals()?.results),
@@ -127,9 +129,9 @@ impl JobApi {
     pub fn create_routes(self: &Arc<Self>) -> OpenApiRouter {
         // An upgrade can add named results to the built-in job.
         let routes = OpenApiRouter::new()
-                .routes(routes!(queries::list_rows))
-                .routes(routes!(queries::get_values))
-                .routes(routes!(queries::get_provisional_values));
+            .routes(routes!(queries::list_rows))
+            .routes(routes!(queries::get_values))
+            .routes(routes!(queries::get_provisional_values));
         let state = Arc::clone(self);
         match &self.social {
             Some(social) => routes.with_state(state).merge(social.create_routes()),

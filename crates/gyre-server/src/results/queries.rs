@@ -5,9 +5,9 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use gyre_job::PageRequest;
+use gyre_model::Epoch;
 use gyre_model::api::{Complete, ProvisionalValues, ResultPage, ResultValues};
 use gyre_service::control::Summary;
-use gyre_model::Epoch;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -66,7 +66,10 @@ impl JobApi {
         KeyPath { name, key }: &KeyPath,
         page: &PageParameters,
     ) -> Result<ResultValues, ApiError> {
-        let (result, page) = (self.find_result(name, summary.epoch)?, page.create_request()?);
+        let (result, page) = (
+            self.find_result(name, summary.epoch)?,
+            page.create_request()?,
+        );
         // An invalid key must not start the rebuild of an old epoch.
         result.validate_key(key)?;
         let source = self.select_source(summary).await?;
@@ -100,7 +103,10 @@ pub(super) async fn list_rows(
     CompleteEpoch(summary): CompleteEpoch,
     budget: ReplyBudget,
 ) -> Result<Json<Complete<ResultPage>>, ApiError> {
-    let (result, page) = (results.find_result(&name, summary.epoch)?, page.create_request()?);
+    let (result, page) = (
+        results.find_result(&name, summary.epoch)?,
+        page.create_request()?,
+    );
     let source = results.select_source(&summary).await?;
     let _permit = budget.reserve_rows(page.limit).await?;
     let rows = result.list_rows(&source, summary.epoch, page).await?;

@@ -8,7 +8,8 @@ use axum::extract::State;
 use axum::{Extension, Json};
 use gyre_dataflow::{Grid, RegionLayout, WorkerLayout};
 use gyre_model::api::{
-    BUILT_IN_BUILD, ErrorCode, DeploymentLayout, DeploymentPhase, DeploymentProgress, Deployments, NewDeployment, RegionShape,
+    BUILT_IN_BUILD, DeploymentLayout, DeploymentPhase, DeploymentProgress, Deployments, ErrorCode,
+    NewDeployment, RegionShape,
 };
 use gyre_model::{Epoch, EventFormat, JobSettings};
 use gyre_service::control::{
@@ -212,7 +213,9 @@ async fn build_request(
     let build = Some(build).filter(|it| it != BUILT_IN_BUILD);
     let is_social = matches!(jobs.get_event_format(), EventFormat::Social);
     if build.is_none() && !is_social {
-        return Err(ApiError::invalid_request("the built-in job cannot read this cluster's events"));
+        return Err(ApiError::invalid_request(
+            "the built-in job cannot read this cluster's events",
+        ));
     }
     let nodes = view.list_binary_nodes(build.as_deref());
     if !nodes.iter().any(|&node| view.is_up(node)) {
@@ -229,8 +232,13 @@ async fn build_request(
         job_file: job_file.clone(),
         layout: layout.clone(),
     };
-    let JobDescription { identity, window_epochs, limit_error } = jobs.call_any_node(view, nodes, request).await?;
-    let is_new_job = is_upgrade || check_same_job(jobs.get_identity(view, version), &identity).is_err();
+    let JobDescription {
+        identity,
+        window_epochs,
+        limit_error,
+    } = jobs.call_any_node(view, nodes, request).await?;
+    let is_new_job =
+        is_upgrade || check_same_job(jobs.get_identity(view, version), &identity).is_err();
     let is_pinned = |settings: &JobSettings| settings.rank.units_per_seed.is_some();
     if window_epochs < Epoch::MAX && is_pinned(&current_settings) && !is_pinned(&settings) {
         return Err(ApiError::invalid_request(
@@ -247,7 +255,11 @@ async fn build_request(
         layout,
         copy_count,
         node_count,
-        job: is_new_job.then_some(NewJob { job_file, identity, build }),
+        job: is_new_job.then_some(NewJob {
+            job_file,
+            identity,
+            build,
+        }),
         window_epochs,
     })
 }
@@ -259,7 +271,11 @@ fn list_active_builds(view: &ClusterView) -> Vec<String> {
 }
 
 /// Fails if `build` could not rebuild some retained epoch.
-fn check_lost_epochs(view: &ClusterView, build: Option<&str>, is_social: bool) -> Result<(), ApiError> {
+fn check_lost_epochs(
+    view: &ClusterView,
+    build: Option<&str>,
+    is_social: bool,
+) -> Result<(), ApiError> {
     let versions = &view.deployments.job_versions[..view.get_current_job_version()];
     let mut ranges: Vec<Range<Epoch>> = Vec::new();
     let mut start = view.get_first_stored_epoch();

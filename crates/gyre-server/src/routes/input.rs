@@ -16,8 +16,8 @@ use utoipa::IntoParams;
 use gyre_model::BATCH_CONTENT_TYPE;
 
 use super::Server;
-use crate::job_catalog::JobRequest;
 use crate::extract::Query;
+use crate::job_catalog::JobRequest;
 use crate::{ApiError, EncodedBatch, Scope};
 
 /// A longer body is encoded on the blocking pool, so that it does not delay other requests.
@@ -154,7 +154,8 @@ async fn encode_batch(
 ) -> Result<EncodedBatch, ApiError> {
     let request = JobRequest::CountEvents(body.clone());
     if media_type != BATCH_CONTENT_TYPE
-        && let Some(event_count) = (server.jobs.forward_events(request).await).map_err(ApiError::into_refusal)?
+        && let Some(event_count) =
+            (server.jobs.forward_events(request).await).map_err(ApiError::into_refusal)?
     {
         return Ok(EncodedBatch::from_json_lines(body, event_count));
     }

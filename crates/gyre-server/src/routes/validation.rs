@@ -39,7 +39,8 @@ pub(super) async fn validate_events(
     }
     let task = tokio::task::spawn_blocking(move || {
         let invalid_lines = find_invalid_lines(&body.bytes, |line| {
-            let batch = (server.job).encode_batch(JSON_LINES_CONTENT_TYPE, body.bytes.slice_ref(line))?;
+            let batch =
+                (server.job).encode_batch(JSON_LINES_CONTENT_TYPE, body.bytes.slice_ref(line))?;
             scope.require(batch.required_scope, "the event")
         });
         drop(body);
@@ -50,7 +51,10 @@ pub(super) async fn validate_events(
 }
 
 /// Returns the lines of `body` for which `check_line` fails.
-pub(crate) fn find_invalid_lines(body: &[u8], check_line: impl Fn(&[u8]) -> Result<(), ApiError>) -> Vec<InvalidLine> {
+pub(crate) fn find_invalid_lines(
+    body: &[u8],
+    check_line: impl Fn(&[u8]) -> Result<(), ApiError>,
+) -> Vec<InvalidLine> {
     (1..)
         .zip(body.split(|&byte| byte == b'\n'))
         .filter(|(_, text)| !text.trim_ascii().is_empty())

@@ -80,7 +80,12 @@ impl Social {
         export_leases::serve_lease_requests(&context);
         Arc::new(Self {
             provisional_feed: ProvisionalFeed::start(context.node.clone()),
-            first_top_k: (context.jobs.get_settings(&Default::default(), 0).unwrap_or_default().trending).top_k,
+            first_top_k: (context
+                .jobs
+                .get_settings(&Default::default(), 0)
+                .unwrap_or_default()
+                .trending)
+                .top_k,
             context,
         })
     }

@@ -206,7 +206,10 @@ impl ClusterView {
         views.find(|view| {
             view.get_role() != DeploymentRole::Candidate
                 && view.get_job_epochs().contains(&epoch)
-                && view.workers.iter().all(|it| view.can_run_workers(it.primary))
+                && view
+                    .workers
+                    .iter()
+                    .all(|it| view.can_run_workers(it.primary))
                 && (view.deployments.current.as_ref())
                     .is_none_or(|it| it.first_exact_epoch <= epoch)
         })

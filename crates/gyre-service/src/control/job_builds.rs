@@ -27,7 +27,6 @@ impl Deployments {
     pub fn get_binary_index(&self, version: usize) -> usize {
         (self.job_versions[..version].last()).map_or(0, |it| it.binary_index)
     }
-
 }
 
 /// Returns the index of the one of `binaries` that has `build`. `None` is the built-in job's executable.
@@ -73,9 +72,11 @@ impl ClusterView {
     /// Returns the first stored epoch from which all epochs are of the active job's binary.
     pub fn get_first_binary_epoch(&self) -> Epoch {
         let (deployments, version) = (&self.deployments, self.get_current_job_version());
-        let is_active = |it| deployments.get_binary_index(it) == deployments.get_binary_index(version);
+        let is_active =
+            |it| deployments.get_binary_index(it) == deployments.get_binary_index(version);
         let last_other_version = (0..version).rfind(|&it| !is_active(it));
-        let first_epoch = last_other_version.map_or(0, |it| deployments.job_versions[it].first_epoch);
+        let first_epoch =
+            last_other_version.map_or(0, |it| deployments.job_versions[it].first_epoch);
         first_epoch.max(self.get_first_stored_epoch())
     }
 
@@ -83,7 +84,10 @@ impl ClusterView {
     pub fn list_binary_nodes(&self, build: Option<&str>) -> Vec<NodeId> {
         let mut view = self.clone();
         let index = view.add_binary(build);
-        let builds = view.deployments.binaries[index].iter().map(String::as_str).collect();
+        let builds = view.deployments.binaries[index]
+            .iter()
+            .map(String::as_str)
+            .collect();
         (self.nodes.iter())
             .filter(|(_, info)| info.state != NodeState::Removed && info.has_any_build(&builds))
             .map(|(&node, _)| node)
@@ -116,13 +120,15 @@ impl ClusterView {
     /// Returns the build of `proposal`, unless some job version has it.
     pub fn find_unknown_build<'a>(&self, proposal: &'a SettingsProposal) -> Option<&'a str> {
         proposal.job_build.as_deref().filter(|&build| {
-            !self.list_job_builds(0).contains(build) && find_binary(&self.deployments.binaries, Some(build)).is_none()
+            !self.list_job_builds(0).contains(build)
+                && find_binary(&self.deployments.binaries, Some(build)).is_none()
         })
     }
 
     /// Adds the build of `proposal` to the binary that it is declared equivalent to, if any.
     pub fn add_equivalent_build(&mut self, proposal: &SettingsProposal) {
-        let Some((index, build)) = (proposal.equivalent_binary).zip(self.find_unknown_build(proposal))
+        let Some((index, build)) =
+            (proposal.equivalent_binary).zip(self.find_unknown_build(proposal))
         else {
             return;
         };

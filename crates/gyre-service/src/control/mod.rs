@@ -17,7 +17,9 @@ mod view;
 #[allow(missing_docs, reason = "the other fields are described by their names")]
 mod view_delta;
 
-pub use cluster_settings::{ClusterSettings, FirstJob, SettingValues, SettingsProposal, SettingsSource};
+pub use cluster_settings::{
+    ClusterSettings, FirstJob, SettingValues, SettingsProposal, SettingsSource,
+};
 pub use deployment::{Computation, Deployment, DeploymentRole, Deployments, JobVersion};
 pub use job_builds::find_binary;
 pub use layout::{

@@ -195,7 +195,9 @@ impl ClusterView {
     ) -> Result<(), String> {
         let nodes = match &request.job {
             Some(job) => self.list_binary_nodes(job.build.as_deref()),
-            None => self.iterate_job_nodes(self.get_current_job_version()).collect(),
+            None => self
+                .iterate_job_nodes(self.get_current_job_version())
+                .collect(),
         };
         let up_count = nodes.into_iter().filter(|&node| self.is_up(node)).count();
         let (first_log_epoch, copy_count) = (self.get_first_log_epoch(), request.copy_count);

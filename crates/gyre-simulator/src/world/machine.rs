@@ -22,6 +22,9 @@ pub struct Machine {
     /// The disk before the node first started.
     pub initial_image: DiskImage,
     pub process: Option<Process>,
+    /// The build of the installed executable. Every build has the same code, so it decides only
+    /// which workers the next process may run.
+    pub job_build: Option<String>,
     /// How far the wall clock is ahead of the true time while it has no fault.
     pub clock_skew: Duration,
     /// The factor by which computation takes longer than normal.

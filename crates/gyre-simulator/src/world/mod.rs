@@ -153,6 +153,7 @@ impl World {
             disk: SimulatedFileSystem::new(random.random()),
             initial_image: DiskImage::default(),
             process: None,
+            job_build: None,
             clock_skew: random.random_range(Duration::ZERO..MAX_CLOCK_SKEW),
             slowdown: 1,
             disk_slowdown: 1,
@@ -183,7 +184,11 @@ impl World {
             random_seed: 0,
             cluster: Arc::clone(&self.cluster),
             settings: Arc::new(Settings {
-                proposal: Some(build_proposal(&self.scenario, max_age)),
+                proposal: Some(build_proposal(
+                    &self.scenario,
+                    max_age,
+                    machine.job_build.clone(),
+                )),
                 ..self.scenario.settings.clone()
             }),
             file_system: Arc::new(machine.disk.clone()),

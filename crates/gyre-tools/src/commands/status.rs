@@ -99,7 +99,8 @@ fn format_status(status: &Status) -> String {
             escape_text(&node.role),
             format_optional(node.pid),
             format_optional(node.version.as_ref())
-                + &(node.job_build.as_ref()).map_or_else(String::new, |it| format!("+{}", escape_text(it))),
+                + &(node.job_build.as_ref())
+                    .map_or_else(String::new, |it| format!("+{}", escape_text(it))),
             format_ids(&node.workers),
             format_ids(&node.worker_copies),
         ]

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use gyre_cluster::DataDirectory;
 use gyre_control::NodeImporter;
 use gyre_job::{Application, ConfiguredJob};
-use gyre_service::control::{ClusterSettings, Summary};
 use gyre_model::JobSettings;
+use gyre_service::control::{ClusterSettings, Summary};
 use serde::{Deserialize, Serialize};
 
 use super::files::{Backup, Stream};
@@ -42,10 +42,15 @@ impl Backup {
     }
 
     /// Makes the new cluster of `config`, which runs `application`, start from this backup.
-    pub fn configure_cluster(&self, application: &Application, config: &mut BootstrapConfig) -> Result<()> {
+    pub fn configure_cluster(
+        &self,
+        application: &Application,
+        config: &mut BootstrapConfig,
+    ) -> Result<()> {
         let original = &self.manifest.cluster;
         if self.manifest.history.get_upgraded_job().is_some() {
-            config.cluster.job_identity = original.replace_job_formats(&config.cluster.job_identity);
+            config.cluster.job_identity =
+                original.replace_job_formats(&config.cluster.job_identity);
             config.job_file = self.update_job_file(&self.manifest.job_file)?;
             config.server.job_build = Some(JobBuild::identify(application)?.name().to_owned());
         }
@@ -76,12 +81,8 @@ impl Backup {
         let mut history = self.manifest.history.clone();
         build.inspect(|build| history.accept_build(build));
         let config = directory.config();
-        let mut importer = NodeImporter::create(
-            directory.path(),
-            config.node.id,
-            &config.cluster,
-            &history,
-        )?;
+        let mut importer =
+            NodeImporter::create(directory.path(), config.node.id, &config.cluster, &history)?;
         for partition in 0..self.manifest.cluster.partition_count() {
             let Some(mut log) = importer.start_partition(partition) else {
                 continue;

@@ -149,7 +149,9 @@ pub async fn complete_import(
     location: Option<&str>,
 ) -> Result<()> {
     if let Some(import) = server.pending_import.take() {
-        import.import_replicas(directory, location, server.job_build.as_deref()).await?;
+        import
+            .import_replicas(directory, location, server.job_build.as_deref())
+            .await?;
         write_json(&directory.path().join(SERVER_FILE), server)?;
     }
     Ok(())

@@ -7,9 +7,9 @@ use anyhow::{Context, Result, ensure};
 use gyre_client::{Client, ClientConfig, Method};
 use gyre_cluster::NodeConfig;
 use gyre_job::Application;
-use gyre_service::control::find_binary;
 use gyre_server::{ClusterDescription, Scope};
 use gyre_service::ClusterConfig;
+use gyre_service::control::find_binary;
 use gyre_tools::read_text;
 
 use super::directory::{ServerFile, check_no_orphaned_data, create_data_directory};
@@ -73,8 +73,13 @@ impl JoinOptions {
             })?;
         let build = JobBuild::identify(application)?;
         let is_known = find_binary(&description.binaries, build.0.as_deref()).is_some();
-        configure_node_job(application, &description.cluster, &description.job_file, is_known || is_upgrade)
-            .context("cannot join")?;
+        configure_node_job(
+            application,
+            &description.cluster,
+            &description.job_file,
+            is_known || is_upgrade,
+        )
+        .context("cannot join")?;
 
         let address = match &self.address {
             Some(address) => address.clone(),

@@ -16,9 +16,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use gyre_cluster::{DataDirectory, Node, NodeHandle};
 use gyre_job::Application;
-use gyre_service::control::find_binary;
 use gyre_server::{NodeCertificates, ServerConfig, create_router, create_tls_acceptor, serve};
 use gyre_service::Settings;
+use gyre_service::control::find_binary;
 
 pub use self::directory::{
     ServerFile, complete_import, create_data_directory, format_directory_name, is_in_use,
@@ -116,7 +116,13 @@ impl NodeCommand {
             let bundle = self.bundle.as_deref().map(Bundle);
             if !self.join.members.is_empty() {
                 self.join
-                    .join_cluster(application, &self.data_dir, bundle.as_ref(), self.listen, self.runtime.upgrade)
+                    .join_cluster(
+                        application,
+                        &self.data_dir,
+                        bundle.as_ref(),
+                        self.listen,
+                        self.runtime.upgrade,
+                    )
                     .await?;
             } else if let Some(bundle) = bundle {
                 let id = match self.id {
@@ -138,11 +144,22 @@ impl NodeCommand {
             || self.runtime.accept_build.as_deref() == Some(build.name())
             || server.job_build.as_deref() == Some(build.name())
             || find_binary(&stored_view.deployments.binaries, build.0.as_deref()).is_some();
-        let (job, first_job) = configure_node_job(application, cluster, directory.job_file(), may_differ)?;
-        let node_job = NodeJob { job: &job, first_job, build, stored_view: &stored_view };
+        let (job, first_job) =
+            configure_node_job(application, cluster, directory.job_file(), may_differ)?;
+        let node_job = NodeJob {
+            job: &job,
+            first_job,
+            build,
+            stored_view: &stored_view,
+        };
         let token_path = self.admin_token_file.as_deref();
-        let proposal =
-            proposal::build_proposal(&directory, node_job, &server.access, &self.runtime, token_path)?;
+        let proposal = proposal::build_proposal(
+            &directory,
+            node_job,
+            &server.access,
+            &self.runtime,
+            token_path,
+        )?;
         directory::add_checksums(&directory, &server);
         let growth_record = match &self.bundle {
             Some(path) => GrowthRecord::open(path, directory.config())?,

@@ -10,7 +10,9 @@ use gyre_server::{
     AccessConfig, Scope, format_token_key, hash_token, list_job_values, parse_setting,
 };
 use gyre_service::check_same_job;
-use gyre_service::control::{ClusterSettings, ClusterView, FirstJob, SettingValues, SettingsProposal};
+use gyre_service::control::{
+    ClusterSettings, ClusterView, FirstJob, SettingValues, SettingsProposal,
+};
 use gyre_tools::read_text;
 
 use crate::job_build::JobBuild;
@@ -38,7 +40,8 @@ impl NodeJob<'_> {
     /// Returns the index of the active binary, if `options` declare a new build equivalent to it.
     fn find_equivalent_binary(&self, options: &RuntimeOptions) -> Result<Option<usize>> {
         let (view, build) = (self.stored_view, self.build.0.as_deref());
-        if build.is_none() || options.accept_build.as_deref() != build
+        if build.is_none()
+            || options.accept_build.as_deref() != build
             || gyre_service::control::find_binary(&view.deployments.binaries, build).is_some()
         {
             return Ok(None);

@@ -154,7 +154,10 @@ impl ClusterDirectory {
             },
         };
         if let Some(backup) = backup {
-            backup.configure_cluster(&job.application().select_extent(false), &mut bootstrap_config)?;
+            backup.configure_cluster(
+                &job.application().select_extent(false),
+                &mut bootstrap_config,
+            )?;
         }
         write_json(
             &self.path.join(STATE_FILE),

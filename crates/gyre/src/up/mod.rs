@@ -221,7 +221,13 @@ impl UpCommand {
                 );
             }
             if self.runtime.upgrade {
-                upgrade::deploy_own_build(&client, application, self.runtime.job.as_deref(), self.yes).await?;
+                upgrade::deploy_own_build(
+                    &client,
+                    application,
+                    self.runtime.job.as_deref(),
+                    self.yes,
+                )
+                .await?;
             }
             let description = describe_latest_epoch(&client, application).await?;
             // Every partition answers this, and only if its log is whole.

@@ -34,7 +34,9 @@ pub async fn deploy_own_build(
     }
     let mut deployments: Deployments = client.request(Method::GET, "/v1/deployments").await?;
     let last_number = deployments.latest.as_ref().map_or(0, |it| it.number);
-    if (deployments.latest.as_ref()).is_some_and(|it| it.first_epoch.is_none() && it.reason.is_none()) {
+    if (deployments.latest.as_ref())
+        .is_some_and(|it| it.first_epoch.is_none() && it.reason.is_none())
+    {
         // It may wait for a binary that no longer runs. The request fails if it has taken over.
         let path = format!("/v1/deployments/{last_number}");
         _ = client.request::<Deployments>(Method::DELETE, &path).await;
@@ -45,7 +47,9 @@ pub async fn deploy_own_build(
     }
     let deployment = NewDeployment {
         layout: deployments.layout,
-        job: job_path.map(|path| read_job_settings(Some(path))).transpose()?,
+        job: job_path
+            .map(|path| read_job_settings(Some(path)))
+            .transpose()?,
         job_build: Some(build.name().to_owned()),
         is_confirmed,
     };

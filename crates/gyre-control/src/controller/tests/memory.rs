@@ -1,8 +1,8 @@
 use std::sync::Arc;
 
 use gyre_service::control::Deployment;
-use gyre_service::{NodeId, Settings};
 use gyre_service::testing::build_cluster;
+use gyre_service::{NodeId, Settings};
 
 use super::model::Model;
 
@@ -190,7 +190,11 @@ fn pending_input_of_all_partitions_fits_the_workers() {
 #[test]
 fn exhausted_node_moves_a_large_worker_to_a_node_with_small_ones() {
     let mut model = start_grouped_cluster(4, 0);
-    model.resident_bytes = [950, 790, 95, 95].into_iter().zip(0..).map(|(it, id)| (NodeId(id), it << 20)).collect();
+    model.resident_bytes = [950, 790, 95, 95]
+        .into_iter()
+        .zip(0..)
+        .map(|(it, id)| (NodeId(id), it << 20))
+        .collect();
     model.run_for_seconds(8);
     assert_eq!(model.started_instances, [(NodeId(3), 1)]);
 }
@@ -205,6 +209,10 @@ fn failover_expects_the_size_of_the_worker_s_own_region() {
         model.stopped_nodes.insert(NodeId(failed_node));
         model.run_for_seconds(30);
         let primary = model.view.workers[failed_node as usize].primary;
-        assert_eq!(primary != NodeId(failed_node), is_replaced, "node {failed_node}");
+        assert_eq!(
+            primary != NodeId(failed_node),
+            is_replaced,
+            "node {failed_node}"
+        );
     }
 }

@@ -459,8 +459,10 @@ impl Model {
         self.sequence += 1;
         let view = &self.view;
         let get_byte_count = |worker| {
-            (self.region_checkpoint_bytes.filter(|_| worker >= self.layout.workers.base_worker_count()))
-                .unwrap_or(self.checkpoint_bytes)
+            (self
+                .region_checkpoint_bytes
+                .filter(|_| worker >= self.layout.workers.base_worker_count()))
+            .unwrap_or(self.checkpoint_bytes)
         };
         let generations = (self.former_stored.iter()).chain([(&view.generation, &self.stored)]);
         let checkpoints = generations.flat_map(|(&generation, stored)| {

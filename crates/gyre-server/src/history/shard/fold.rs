@@ -75,7 +75,9 @@ impl RebuildShard {
         let mut splitter = Splitter {
             folding,
             result_epoch: match self.plan.task.goal {
-                RebuildKind::Replica { .. } if self.environment.is_folded(self.plan.task.summary.epoch) => {
+                RebuildKind::Replica { .. }
+                    if self.environment.is_folded(self.plan.task.summary.epoch) =>
+                {
                     self.plan.task.summary.epoch
                 }
                 // A snapshot holds only what outlasts every window.
