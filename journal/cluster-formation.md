@@ -38,6 +38,9 @@ cluster then stops at the first contact. In 0.1.0 a ping could carry a view from
 from an old disk shares the history id; it is recognized by a peer whose id the sole voter never assigned, and gets a
 new history id on disk, so that a restart cannot merge its log into the real one.
 
+The remaining case cannot be closed with unchanged commands, by the argument above. `--existing-cluster` supplies the differing
+input for those who add it: a node with an empty disk then waits for a member however long it takes. It suits a read-only bundle.
+
 Log partitions need no delay. They form only once the metadata group has confirmed where they are placed.
 
 A wrong guess: the first rule refused every uncorroborated replica that its placement excludes. Seed 19 of the Raft schedules then

@@ -77,6 +77,11 @@ pub struct Settings {
     /// wait for members of an existing cluster. See `journal/cluster-formation.md`.
     #[serde(skip)]
     pub is_new_cluster: bool,
+    /// Whether the operator has declared that the cluster has already run. An empty disk then never
+    /// forms a second one, even without a writable bundle or a reachable member. It is off because the
+    /// first start needs that; turn it on afterwards. See `journal/cluster-formation.md`.
+    #[serde(skip)]
+    pub is_existing_cluster: bool,
     /// The number of node ids that the cluster is known to have assigned, from a source other than
     /// the data directory. A node whose view has fewer does not form the metadata group.
     #[serde(skip)]
@@ -131,6 +136,7 @@ impl Default for Settings {
             checkpoint_scrub_interval: Duration::from_secs(600),
             allow_plaintext_peers: false,
             is_new_cluster: false,
+            is_existing_cluster: false,
             min_next_node_id: 0,
         }
     }

@@ -57,8 +57,9 @@ impl ControlService {
     /// Returns whether the cluster is known to have members or a log that this node's files lack.
     fn is_behind_cluster(&self) -> bool {
         let guard = &self.formation_guard;
+        let has_run = guard.existing_member.is_some() || self.context.settings.is_existing_cluster;
         self.feed.view().next_node_id < guard.min_next_node_id
-            || (guard.existing_member.is_some() && self.replica.is_blank())
+            || (has_run && self.replica.is_blank())
     }
 
     /// Records what `message` from `peer` reveals about the cluster. Returns whether to handle it.

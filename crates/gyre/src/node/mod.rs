@@ -80,6 +80,9 @@ pub struct NodeCommand {
     /// replaces a lost one
     #[arg(long, value_name = "FILE")]
     admin_token_file: Option<PathBuf>,
+    /// Never form a new cluster from an empty disk, but wait for a member. Add it after the first start
+    #[arg(long, env = "GYRE_EXISTING_CLUSTER")]
+    existing_cluster: bool,
     /// The format of the log on standard error. GYRE_LOG sets its level
     #[arg(
         long,
@@ -170,6 +173,7 @@ impl NodeCommand {
             // No timer seals an epoch before the node has the cluster's settings.
             epoch_interval: Duration::ZERO,
             is_new_cluster: self.new_cluster,
+            is_existing_cluster: self.existing_cluster && !self.new_cluster,
             min_next_node_id: growth_record.as_ref().map_or(0, GrowthRecord::next_node_id),
             allow_plaintext_peers: server.is_insecure,
             ..apply_overrides(&self.runtime.overrides)?

@@ -176,6 +176,24 @@ fn second_cluster_of_isolated_initial_replicas_stops_at_the_first_contact() {
 }
 
 #[test]
+fn isolated_initial_replicas_of_a_declared_cluster_wait_for_it() {
+    let mut network = replace_initial_replicas(false);
+    network.is_existing_cluster = true;
+    for node in INITIAL_REPLICAS {
+        let links = (3..6).flat_map(|other| [(node, NodeId(other)), (NodeId(other), node)]);
+        network.blocked_links.extend(links);
+        network.start_node(node);
+    }
+    network.run_for(OUTAGE);
+    assert!(network.call(INITIAL_MEMBER, LATEST).is_err());
+    network.blocked_links.clear();
+    assert_single_history(&mut network);
+    restart_cluster(&mut network);
+    assert_single_history(&mut network);
+    assert_eq!(network.processes.len(), 6);
+}
+
+#[test]
 fn lost_one_of_two_nodes_can_be_removed_or_replaced() {
     for (is_replaced, is_restarted) in [(false, false), (false, true), (true, false), (true, true)]
     {

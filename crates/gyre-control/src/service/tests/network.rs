@@ -43,6 +43,8 @@ pub struct Network {
     pub refuses_connections: bool,
     /// What each node proposes from its next start on.
     pub proposals: BTreeMap<NodeId, Arc<SettingsProposal>>,
+    /// The setting of this name for the nodes that start from now on.
+    pub is_existing_cluster: bool,
     clock_errors: BTreeMap<NodeId, i64>,
     /// Nodes that may stop with an error, each with that error once it has.
     pub expected_failures: BTreeMap<NodeId, Option<String>>,
@@ -81,6 +83,7 @@ impl Network {
             blocked_links: BTreeSet::new(),
             refuses_connections: false,
             proposals: BTreeMap::new(),
+            is_existing_cluster: false,
             expected_failures: BTreeMap::new(),
             clock_errors: BTreeMap::new(),
             cluster: Arc::new(build_cluster(node_count, 0, node_count as usize)),
@@ -103,6 +106,7 @@ impl Network {
             .or_insert_with(|| SimulatedFileSystem::new(node.0.into()));
         let settings = Arc::new(Settings {
             proposal: self.proposals.get(&node).cloned(),
+            is_existing_cluster: self.is_existing_cluster,
             ..Settings::default()
         });
         let clock = Arc::new(ManualClock::default());
