@@ -86,7 +86,6 @@ pass with `--deploy`, under 2,151 faults.
 
 ## Not built
 
-- **Another binary.** The handshake, the HTTP layer and the decoding of stored summaries all assume one. Old summaries
-  would have to describe themselves, and queries be routed to nodes of the right build.
+- **Another binary** came later, as [upgrades](upgrades.md).
 - **Rebuilds as deployments.** A view has room for one other deployment, and there can be 32 replicas. Snapshots also come
   from the rebuilds' folding, so `gyre-server/src/history` stays, and the simulator uses a stand-in for it.

@@ -90,3 +90,15 @@ Four workers with 26 million edges at about 75% of their limit, one of them kill
 |---|---|---|
 | With a spare | Stalled until the node was restarted, 15 s later | 25 further epochs within 2.9 s |
 | Without | The holder waits at 90% of its limit (16 million edges) | No node restores; the job resumes 2 s after the restart |
+
+## Worker groups
+
+Three estimates assumed that all workers are alike, and that each reads one partition. Reading the code showed it; no cluster was measured.
+
+| Estimate | Error | Now |
+|---|---|---|
+| A worker's share of the unprocessed input | Divided by all workers, although every group sees all input: half the true share with 64 of 129 workers in the base group | Divided by the base group |
+| The budget per partition | One worker's headroom, so 16 partitions on 4 workers could admit four times too much | The base group's headroom, divided by the partitions |
+| A typical worker, for failover and relief | The median of all, and a count of workers per node | Weighted by the mean checkpoint of the worker's region |
+
+Dividing the input by each group's own width would charge the single forest worker for all of it, and refuse every large load.

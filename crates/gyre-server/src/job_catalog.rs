@@ -257,7 +257,7 @@ impl JobCatalog {
     ) -> Result<Option<Epoch>, ApiError> {
         if self.has_job(view, version) {
             return Ok(Some(get_window(&*self.configure_job(view, version)?)));
-        } else if view.iterate_job_nodes(version).next().is_none() {
+        } else if !view.is_job_available(version) {
             return Ok(None);
         }
         let request = JobRequest::Describe {
@@ -273,9 +273,7 @@ impl JobCatalog {
     pub fn check_available(&self, epoch: Epoch) -> Result<(), ApiError> {
         let view = self.get_view();
         let version = view.find_job_version(epoch);
-        if view.list_job_builds(version).is_empty()
-            || view.iterate_job_nodes(version).next().is_some()
-        {
+        if view.is_job_available(version) {
             return Ok(());
         }
         let builds = Vec::from_iter(view.list_job_builds(version)).join(", ");

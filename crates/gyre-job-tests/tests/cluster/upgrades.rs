@@ -209,7 +209,7 @@ fn up_replaces_a_job_that_fails_from_its_first_incomplete_epoch() {
 fn binary_that_rejects_saved_events_or_is_canceled_changes_nothing() {
     let cluster = Cluster::start_program(FAULTY_JOB, 3, MANUAL_SEAL_JOB);
     let api = cluster.get_api(0);
-    api.wait_for_summary(api.send_epoch([json!({"type": "process_id"})]));
+    api.wait_for_summary(api.send_epoch([json!({"type": "allocate"})]));
     cluster.kill_node(2);
     let process = start_node(&cluster, CORRECTED_JOB, 2, "--upgrade");
     let error = run_client(&cluster, CORRECTED_JOB, "deploy --upgrade --yes").unwrap_err();

@@ -168,8 +168,8 @@ impl Coordinator {
         Ok(parts.reduce(merge_parts).expect("a plan has a shard"))
     }
 
-    /// Runs a task for the first stored epoch of the active binary. A snapshot follows the rules of
-    /// the binary that is to read it.
+    /// Writes a snapshot with the binary that is to read it, or runs another task for the first
+    /// stored epoch of the active binary.
     pub async fn run_oldest_task(
         &self,
         base: Option<InputSnapshot>,
@@ -177,12 +177,21 @@ impl Coordinator {
     ) -> Result<Vec<ShardStatus>, ApiError> {
         let mut runner = self.runner.lock().await;
         let view = self.get_view()?;
-        let epoch = view.get_first_binary_epoch();
-        let job_version = match (goal, view.get_pending_rollout().map(|it| &it.phase)) {
-            (RebuildKind::Snapshot { .. }, Some(RolloutPhase::Snapshotting { .. })) => {
-                view.deployments.job_versions.len()
+        let is_for_candidate = (view.get_pending_rollout())
+            .is_some_and(|it| matches!(it.phase, RolloutPhase::Snapshotting { .. }));
+        let (epoch, job_version) = match goal {
+            RebuildKind::Snapshot { .. } if is_for_candidate => (
+                view.get_first_stored_epoch(),
+                view.deployments.job_versions.len(),
+            ),
+            RebuildKind::Snapshot { .. } => (
+                view.get_first_stored_epoch(),
+                view.get_current_job_version(),
+            ),
+            _ => {
+                let epoch = view.get_first_binary_epoch();
+                (epoch, view.find_job_version(epoch))
             }
-            _ => view.find_job_version(epoch),
         };
         let summary = self.environment.epochs.get_summary(epoch).await?;
         let task = RebuildTask {

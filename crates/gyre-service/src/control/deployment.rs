@@ -206,10 +206,7 @@ impl ClusterView {
         views.find(|view| {
             view.get_role() != DeploymentRole::Candidate
                 && view.get_job_epochs().contains(&epoch)
-                && view
-                    .workers
-                    .iter()
-                    .all(|it| view.can_run_workers(it.primary))
+                && view.is_job_available(view.get_current_job_version())
                 && (view.deployments.current.as_ref())
                     .is_none_or(|it| it.first_exact_epoch <= epoch)
         })

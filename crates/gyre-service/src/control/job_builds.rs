@@ -69,6 +69,11 @@ impl ClusterView {
             .filter(move |&node| self.can_run_job(node, version))
     }
 
+    /// Returns whether some member can run job `version`, now or when it returns.
+    pub fn is_job_available(&self, version: usize) -> bool {
+        self.list_job_builds(version).is_empty() || self.iterate_job_nodes(version).next().is_some()
+    }
+
     /// Returns the first stored epoch from which all epochs are of the active job's binary.
     pub fn get_first_binary_epoch(&self) -> Epoch {
         let (deployments, version) = (&self.deployments, self.get_current_job_version());
