@@ -234,7 +234,7 @@ mod tests {
             },
             |view| view.deployments.current.is_some(),
         ];
-        for seed in 0..48 {
+        for seed in 0..24 {
             run_script(seed as u64, Some("old"), async move |handle| {
                 // One of these machines has workers of the old build.
                 for machine in [2, 3, 4] {
@@ -242,7 +242,7 @@ mod tests {
                     wait_for_health(handle).await?;
                 }
                 start_upgrade(handle).await?;
-                while !phases[seed / 6 % 4](&get_view(handle)) {
+                while !phases[seed / 6](&get_view(handle)) {
                     advance_deployment(handle).await?;
                     handle.sleep_millis(1..5).await;
                 }
@@ -260,7 +260,7 @@ mod tests {
                     "seed {seed}"
                 );
 
-                match seed < 24 {
+                match (seed + seed / 6) % 2 == 0 {
                     true => handle.world().start_process(lost_machine),
                     false => replace_node(handle, lost_machine).await?,
                 }

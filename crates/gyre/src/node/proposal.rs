@@ -92,7 +92,8 @@ pub fn build_proposal(
         let given_job = configure_job(&job.application().select_extent(false), Some(path))?;
         let mut versions = node_job.stored_view.deployments.job_versions.iter();
         // The file of an upgrade takes effect when it is deployed.
-        if !(options.upgrade && !node_job.is_active())
+        let is_staged = options.upgrade && !node_job.is_active();
+        if !is_staged
             && !versions.any(|it| check_same_job(&it.identity, &given_job.identity()).is_ok())
         {
             (directory.config().cluster).check_job_identity(&given_job.identity())?;
