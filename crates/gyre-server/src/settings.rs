@@ -44,19 +44,24 @@ pub fn list_job_values(job: &JobSettings) -> SettingValues {
     values.map(|(key, value)| (key.to_owned(), value)).into()
 }
 
+/// Returns the node's view once `condition` holds for it, or `None` after a timeout.
+pub(crate) async fn wait_for_condition(
+    node: &NodeHandle,
+    condition: impl Fn(&ClusterView) -> bool,
+) -> Option<Arc<ClusterView>> {
+    let mut views = node.watch_view();
+    let wait = views.wait_for(|it| it.as_deref().is_some_and(&condition));
+    let view = tokio::time::timeout(VIEW_TIMEOUT, wait).await.ok()?.ok()?;
+    view.clone()
+}
+
 /// Returns the node's view once that has at least `version`.
 pub(crate) async fn wait_for_view(
     node: &NodeHandle,
     version: u64,
 ) -> Result<Arc<ClusterView>, ApiError> {
-    let is_current = |view: &Arc<ClusterView>| view.version >= version;
-    let mut views = node.watch_view();
-    _ = tokio::time::timeout(
-        VIEW_TIMEOUT,
-        views.wait_for(|it| it.as_ref().is_some_and(is_current)),
-    )
-    .await;
-    node.get_view().filter(is_current).ok_or_else(|| {
+    let view = wait_for_condition(node, |view| view.version >= version).await;
+    view.ok_or_else(|| {
         ApiError::new(
             ErrorCode::Unavailable,
             "this node has not reached the metadata group yet",

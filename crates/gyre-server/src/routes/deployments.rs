@@ -21,7 +21,7 @@ use gyre_service::check_same_job;
 use super::Server;
 use crate::extract::Path;
 use crate::job_catalog::{JobDescription, JobRequest};
-use crate::settings::wait_for_view;
+use crate::settings::{wait_for_condition, wait_for_view};
 use crate::{ApiError, Scope};
 
 /// Returns the regions of `layout`, as the API shows them.
@@ -217,13 +217,18 @@ async fn build_request(
             "the built-in job cannot read this cluster's events",
         ));
     }
-    let nodes = view.list_binary_nodes(build.as_deref());
-    if !nodes.iter().any(|&node| view.is_up(node)) {
+    // The build of a node that has just started may not be in the view yet.
+    let has_build = |view: &ClusterView| {
+        let nodes = view.list_binary_nodes(build.as_deref());
+        nodes.into_iter().any(|node| view.is_up(node))
+    };
+    let Some(node_view) = wait_for_condition(&server.node, has_build).await else {
         return Err(ApiError::invalid_request(format!(
             "no node that is up runs build {}; start or restart nodes with that binary and --upgrade",
             build.as_deref().unwrap_or(BUILT_IN_BUILD)
         )));
-    }
+    };
+    let nodes = node_view.list_binary_nodes(build.as_deref());
 
     let layout = convert_regions(&regions)?;
     let job_file = settings.try_to_toml().map_err(ApiError::invalid_request)?;
@@ -236,7 +241,7 @@ async fn build_request(
         identity,
         window_epochs,
         limit_error,
-    } = jobs.call_any_node(view, nodes, request).await?;
+    } = jobs.call_any_node(&node_view, nodes, request).await?;
     let is_new_job =
         is_upgrade || check_same_job(jobs.get_identity(view, version), &identity).is_err();
     let is_pinned = |settings: &JobSettings| settings.rank.units_per_seed.is_some();
