@@ -3,11 +3,11 @@
 //! This crate performs no I/O and contains no graph algorithm.
 //!
 //! ```
-//! use gyre_model::{Batch, GraphEvent, parse_json_lines};
+//! use gyre_model::{EventBatch, GraphEvent, parse_json_lines};
 //!
 //! let writer = parse_json_lines(br#"{"type":"follow","source":1,"target":"2"}"#)?;
 //! let payload = writer.finish();
-//! let events: Vec<_> = Batch::new(&payload)?.graph_events().collect();
+//! let events: Vec<_> = EventBatch::new(&payload)?.graph_events().collect();
 //! assert_eq!(events, [GraphEvent::Follow { source: 1, target: 2 }]);
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```

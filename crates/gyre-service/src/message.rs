@@ -35,7 +35,7 @@ pub enum Message {
         /// The answer.
         reply: Reply,
     },
-    /// A request to a gateway; see [`NodeHandle::call`](gyre_cluster::NodeHandle::call).
+    /// A request to a gateway; see `gyre_cluster::NodeHandle::call`.
     Call {
         /// Identifies the reply.
         request_id: RequestId,

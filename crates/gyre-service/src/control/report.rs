@@ -222,7 +222,7 @@ pub struct InstanceReport {
     pub is_caught_up: bool,
     /// The number of complete epochs that the instance has not retired.
     pub lag: u64,
-    /// Whether the instance had caught up, has exceeded [`MAX_COPY_LAG`] and has not caught up again.
+    /// Whether the instance had caught up, has exceeded `MAX_COPY_LAG` and has not caught up again.
     pub has_fallen_behind: bool,
     pub has_discarded_batches: bool,
     pub refusal_reason: Option<String>,
