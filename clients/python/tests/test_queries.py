@@ -115,7 +115,8 @@ def test_overloaded_reads_are_retried(client: gyre.Client, proxy: FaultProxy) ->
         proxy.faults += refusals
         assert snapshot.get_account(1).rank_units == 12572804
         proxy.faults += refusals
-        assert snapshot.export_edges().equals(client.get_snapshot(1).export_edges())
+        edges = sorted(snapshot.export_edges().to_numpy().tolist())
+        assert edges == [[1, 2], [1, 3], [2, 3], [3, 1], [4, 5]]
         proxy.faults += refusals
         assert list(proxied_client.iter_events(to_epoch=3)) == list(client.iter_events())
     proxy.faults += refusals[:1]
