@@ -197,8 +197,9 @@ impl LocalCluster {
     /// Returns the nodes that store the checkpoints of `worker`.
     pub fn list_checkpoint_holders(&self, worker: usize) -> Vec<usize> {
         let is_holder = |node: &usize| {
-            self.get_path(&format!("node-{node}/checkpoints/0/{worker}"))
-                .exists()
+            let generations = std::fs::read_dir(self.get_path(&format!("node-{node}/checkpoints")));
+            (generations.into_iter().flatten())
+                .any(|generation| generation.unwrap().path().join(worker.to_string()).exists())
         };
         (0..self.nodes.len()).filter(is_holder).collect()
     }
