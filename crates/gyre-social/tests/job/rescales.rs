@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::num::NonZero;
 use std::ops::Range;
 
+use futures::executor::block_on;
 use gyre_dataflow::{CheckpointReader, Grid, WorkerLayout};
+use gyre_model::api::ProvisionalAccountValue;
 use gyre_model::{Event, JobSettings, mix};
 use gyre_social::rank;
 use proptest::prelude::{ProptestConfig, prop_assert_eq, proptest};
@@ -165,4 +167,38 @@ fn growth_across_a_threshold_promotes_a_shadow_and_restores_repeat_every_batch()
     let units = [8, 9].map(|epoch| fixture.get_summary(epoch).units_per_seed);
     assert_eq!(units, [1 << 16, 1 << 17]);
     assert_eq!(set_counts, [[1, 0], [2, 1], [2, 1], [2, 1], [1, 0], [1, 0]]);
+}
+
+#[test]
+fn estimates_never_mix_the_ranks_before_and_after_a_promotion() {
+    let (seed_count, account) = (128, 1_000);
+    let follow_account = |seeds: Range<u64>| seeds.map(move |seed| follow(seed, account));
+    let mut max_estimate = 0;
+    for schedule_seed in 0..16 {
+        // With a group for each iteration, the first ones report an epoch before its predecessor ends.
+        let layout = WorkerLayout::from(Grid::new(&[2])).with_region(rank::REGION_NAME, 31, 1);
+        let (settings, part_bytes) = (JobSettings::default(), NonZero::new(64));
+        let mut fixture = Fixture::with_part_bytes(&settings, layout, schedule_seed, part_bytes);
+        let events = replace_seeds(0, seed_count).chain(follow_account(0..seed_count));
+        fixture.push_epoch(&Vec::from_iter(events));
+        fixture.cluster.run_until_complete();
+        // The rank doubles, and then falls by more than its value before the rescale.
+        fixture.push_epoch(&Vec::from_iter(replace_seeds(seed_count, seed_count - 1)));
+        fixture.push_epoch(&Vec::from_iter(
+            (0..100).map(|seed| unfollow(seed, account)),
+        ));
+        while fixture.cluster.run_single_step() {
+            let estimates = block_on(fixture.reader().get_provisional_account(account)).unwrap();
+            for result in estimates.results {
+                if let ProvisionalAccountValue::Rank { rank_units } = result.value {
+                    max_estimate = max_estimate.max(rank_units);
+                }
+            }
+        }
+        fixture.complete_and_assert_summaries();
+    }
+    assert!(
+        (1..seed_count << 16).contains(&max_estimate),
+        "max_estimate {max_estimate}"
+    );
 }
