@@ -1,0 +1,72 @@
+# Preparing a rescale in the background
+
+## The problem
+
+Ordinary growth changes `units_per_seed` once per doubling of the graph, at an epoch that the specification fixes. Every mass then changes.
+That took 24 s at 400 million edges, and narrow groups run it one group at a time. The target is a gap of 2 s at any size.
+
+## Design
+
+A *shadow* set of masses is built for the next value and maintained beside the live one ([manual](../docs/graph-and-rank.md#rescales)).
+It travels in the live set's batches, so it adds no packet. Without a shadow, an epoch carries a plan of a few bytes.
+
+| Question | Chosen | Rejected, by reasoning only |
+|---|---|---|
+| How early? | The edge count is the clock: 1/32 of it pays for the whole shadow. No rate is estimated, and an epoch's work stays proportional to its changes. The standard load takes 7 minutes for that at every size. | A fixed amount per epoch needs a forecast, and fails if growth accelerates. A longer distance maintains the shadow for longer. |
+| A seed moves the threshold by 1% | The shadow is complete one seed early. If a seed advances the schedule, it catches up by 1/4096 per epoch. | Following the schedule exactly would do a third of the work in that epoch. |
+| Order of accounts | 512 slices of interleaved runs of 16 | Ascending indexes: the first accounts have the highest degrees, and the end of the array moves. |
+| Ranks | The base group sums the admitted masses, and scans its ranks once at the swap. | Reporting all differences at the swap needs no state there, but sends about 19 MB per rank worker at full size. |
+| Messages into an iteration that has admitted nothing | Plain additions, neither logged nor reported. A mass is reported once, when it is admitted. | The ordinary path would sort and report ten changes per edge. |
+| Recovery | The same checkpoint tables as the live masses, one per slot | Recomputing the shadow would take minutes, before which no batch could be repeated. |
+
+A shrinking graph needs **two** shadows. The rule divides the units by four and so ends exactly at the upper threshold, where the next
+added edge doubles them again.
+
+## Measurements
+
+All ran on a shared 32-core machine at a load average of 80 to 300, so processor times are more credible than latencies. The first two tables use
+`benchmark --grid 4 --rank-groups 8,1 --in-flight 1 --only-rank`. A rank worker then holds 42% of the edges of a full-size one, and
+a base worker 84% of the accounts.
+
+| 104.7 million edges, three runs each, mostly alternating | Before | After |
+|---|---|---|
+| Slowest of the epochs around the rescale | 17.0, 27.4, 16.0 s | 0.27, 0.20, 0.12 s |
+| Slowest of all 400 epochs | The same | 1.35, 0.37, 0.38 s; none is the rescale |
+| Processor time per worker of the load, which now builds the shadow too | 11.8, 10.3, 11.7 s | 16.9, 14.2, 14.2 s |
+
+One run from 100.3 million edges covered a whole preparation, and its last summary equals the reference. Its slowest epoch took 0.54 s.
+
+| Phase | Epochs | Processor ms per worker and epoch | kB sent |
+|---|---|---|---|
+| No shadow | 1 to 500 | 4.4 | 55 |
+| Admission, at its peak | 3,751 to 4,750 | 8.4 | 110 |
+| Complete shadow | 5,251 to 6,000 | 7.6 | 104 |
+| After the rescale | 6,251 to 6,500 | 6.1 | 72 |
+
+A cluster of 4 nodes with `--group base=4 --group rank=2x2` ran `gyre bench --edges 52200K` for 90 s, with a rescale at 58 s. Its
+longest gap was 301 ms, 30 s before the rescale, and freshness p99 was 330 ms. The last epoch equals the reference.
+
+With S seeds, the threshold T is the least `S × 2^k` that is not below the edge count E. The standard load reaches it after
+`(T / E - 1) / 0.000075` seconds.
+
+## One added seed
+
+It is **not prepared**, and probably misses 2 s at full size. With `--scenario seed-churn`, an epoch that adds or removes one of 100 seeds took:
+
+| Edges | Units per edge | Load average | Latency | Processor time of all workers |
+|---|---|---|---|---|
+| 100 million | 4.2 | About 80 | 0.39 to 0.64 s | 0.6 to 0.8 s |
+| 125 million | 6.7, as at full size | About 250 | 1.7 to 6.1 s | 1.1 to 2.3 s |
+
+At 2 billion edges that is at least 18 s of processor time. About half lies on the chain of iterations, which only 8 workers share, so I
+estimate 1.5 to 3 s with the transfers. A shadow that is present receives the seed too, and adds its own share. In a profile, finding targets had 14% of the
+samples, adding messages 12%, and sorting, encoding and decoding about 25%: no single loop offers a factor of two.
+
+A shadow could hold the seed in advance, but batches depend only on the log. That needs a new kind of event that announces the seed,
+and a request that waits until the shadow is complete. It was not built.
+
+## Not done
+
+- The shadow runs before an iteration sends its batch, so it lengthens the loop's latency by its processor time. Sending the live
+  shares first needs a second link, which would cost packets in every epoch.
+- Freshness during a preparation was not measured at full size. The shadow's masses take 150 MB per rank worker there, by arithmetic.
