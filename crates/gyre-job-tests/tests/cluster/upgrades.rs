@@ -8,6 +8,7 @@ use gyre_testing::{
 use serde_json::{Value, json};
 
 use crate::failures::wait_for_block;
+use crate::identity::copy_as_other_build;
 use crate::{FAULTY_JOB, MUTUAL_FOLLOWS, set_value};
 
 const CORRECTED_JOB: &str = env!("CARGO_BIN_EXE_corrected-job");
@@ -152,6 +153,9 @@ fn binary_is_replaced_under_load_and_the_other_nodes_follow() {
         processes.push(start_node(&cluster, CORRECTED_JOB, index, ""));
     }
     apis[0].wait_until_healthy(5);
+    wait_until("workers on the restarted nodes", || {
+        get_deployments(&apis[0])["layout"]["node_count"].as_u64() >= Some(3)
+    });
     processes.remove(0).stop(libc::SIGKILL);
     assert_eq!(
         apis[0].get_rows("values", get_last_epoch(&apis[0])),
@@ -287,4 +291,41 @@ fn built_in_job_gains_a_result_and_keeps_its_history() {
     for epoch in [old_epoch, epoch] {
         run_client(&cluster, BUILT_IN_JOB, &format!("verify --epoch {epoch}")).unwrap();
     }
+}
+
+#[test]
+fn pruning_frees_the_log_while_epochs_of_a_former_binary_are_retained() {
+    let mut cluster = Cluster::start_program(CORRECTED_JOB, 3, MANUAL_SEAL_JOB);
+    let api = cluster.get_api(0);
+    let mut program = CORRECTED_JOB.to_owned();
+    for (round, name) in (0..).zip(["second-build", "third-build"]) {
+        for value in 0..5 {
+            api.wait_for_summary(api.send_epoch([set_value(&round.to_string(), value)]));
+        }
+        program = copy_as_other_build(&cluster, &program, name)
+            .display()
+            .to_string();
+        restart_cluster(&mut cluster, &program, "--upgrade --yes");
+    }
+    assert_eq!(get_deployments(&api)["job_epochs"], json!([0, 6, 11]));
+    api.complete_epoch();
+    run_client(&cluster, &program, "prune --before-epoch 8").unwrap();
+    wait_until("a snapshot", || {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        api.complete_epoch();
+        api.get_with_retries("/v1/pins").expect_json()["first_log_epoch"] == 8
+    });
+
+    // A declaration applies to the active binary.
+    cluster.stop();
+    let program = copy_as_other_build(&cluster, &program, "fourth-build");
+    let error = run_program(&program, cluster.path(), "up --data-dir data").unwrap_err();
+    let option = error.split('`').find(|it| it.starts_with("--accept-build"));
+    let arguments = format!("up --data-dir data {}", option.unwrap());
+    cluster.up = Process::spawn_program(&program, cluster.path(), &arguments);
+    cluster.up.wait_for_output("Ready");
+    run_client(&cluster, CORRECTED_JOB, "deploy --group base=2").unwrap();
+    let expected_rows = ["0", "1"].map(|key| (key.to_owned(), "#4".to_owned()));
+    assert_eq!(api.get_rows("values", get_last_epoch(&api)), expected_rows);
+    assert_eq!(get_deployments(&api)["job_epochs"], json!([0, 6, 11]));
 }

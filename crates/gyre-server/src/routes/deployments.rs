@@ -1,5 +1,6 @@
 //! Replacing the layout, or the job's settings or binary. Changes need the admin token.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -114,11 +115,18 @@ fn describe_deployments(
         .nodes
         .values()
         .filter(|it| it.state != NodeState::Removed);
+    // An upgrade starts on the nodes that have its binary, and spreads to the others later.
+    let copy_count = view.get_copy_count(cluster);
+    let hosts = BTreeSet::from_iter(
+        view.workers
+            .iter()
+            .flat_map(|it| it.instances().take(copy_count)),
+    );
     Json(Deployments {
         layout: DeploymentLayout {
             regions: describe_regions(&view.get_worker_layout(cluster)),
-            copy_count: view.get_copy_count(cluster),
-            node_count: view.count_home_nodes(cluster),
+            copy_count,
+            node_count: view.count_home_nodes(cluster).max(hosts.len()),
         },
         compute_node_count: members.filter(|it| !it.is_spare).count(),
         job_epochs: std::iter::once(0)
