@@ -12,7 +12,7 @@ summaries all assumed one executable. Nodes must not send each other code.
 |---|---|
 | Load jobs as libraries, or as child processes | A second ABI or transport on the path of every batch and query |
 | Link every former version into the new binary | The user keeps old code compiling forever, including the code that panics |
-| Stop all nodes, and recompute | Kept as `up --upgrade`, but writes fail during the restart, and completions pause for a cold load |
+| Stop all nodes, and recompute | Kept for a stopped `up`, but writes fail during the restart, and completions pause for a cold load |
 | **Nodes report their build, and a job version names the builds that can run it** | Chosen. A node of any build holds logs, metadata and checkpoints. |
 
 For the controller, a node of another build is simply no host. The candidate, failover, copies and memory relief

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, BufReader};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use gyre_job::{Application, ConfiguredJob, list_result_names};
 use gyre_model::api::BUILT_IN_BUILD;
 use gyre_model::{EventFormat, JobSettings};
@@ -48,6 +48,23 @@ fn hash_executable() -> io::Result<String> {
     Ok(format!("{:016x}", hasher.digest()))
 }
 
+/// Fails unless `application` can read the events of `cluster`. A job's name stands for its own type.
+pub fn check_same_events(application: &Application, cluster: &ClusterConfig) -> Result<()> {
+    let identity = &cluster.job_identity;
+    let is_social = identity.iter().any(|(key, _)| key == "rank.iterations");
+    let name = (identity.iter().find(|(key, _)| key == "name")).map_or("", |(_, name)| name);
+    let has_same_events = match application.event_format() {
+        EventFormat::Social => is_social,
+        EventFormat::Json(_) => !is_social && name == application.name(),
+    };
+    ensure!(
+        has_same_events,
+        "the job {} cannot read the events of the cluster's job {name}",
+        application.name()
+    );
+    Ok(())
+}
+
 /// Returns the job with which a node of `cluster` starts: the first job, with its stored `job_file`,
 /// or else that of `application` with default parameters.
 ///
@@ -65,15 +82,10 @@ pub fn configure_node_job(
         Err(error) => error,
     };
     let identity = &cluster.job_identity;
-    let has_same_events = match application.event_format() {
-        EventFormat::Social => identity.iter().any(|(key, _)| key == "rank.iterations"),
-        EventFormat::Json(_) => {
-            identity.contains(&("name".to_owned(), application.name().to_owned()))
-                && identity.iter().all(|(key, _)| key != "rank.iterations")
-        }
-    };
     let is_first_job_built_in = list_result_names(identity).is_none();
-    if !has_same_events || is_first_job_built_in && application.is_built_in() {
+    if check_same_events(application, cluster).is_err()
+        || is_first_job_built_in && application.is_built_in()
+    {
         return Err(error);
     } else if !may_differ {
         return Err(error.context("this binary needs --upgrade to run in this cluster"));

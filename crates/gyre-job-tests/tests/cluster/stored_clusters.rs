@@ -77,6 +77,18 @@ fn cluster_of_every_release_is_restored_and_continues() {
 }
 
 #[test]
+fn upgrade_of_a_stored_cluster_recomputes_instead_of_trusting_its_checkpoints() {
+    for stored in StoredCluster::extract_all_variants() {
+        let mut cluster = stored.spawn(STORED_JOB, "--upgrade --yes");
+        cluster.up.wait_for_output("Ready");
+        let api = cluster.get_api(1);
+        let epoch = complete_next_epoch(&api);
+        let deployments = api.get("/v1/deployments").expect_json();
+        assert_eq!(deployments["job_epochs"], serde_json::json!([0, epoch]));
+    }
+}
+
+#[test]
 #[ignore = "writes to the repository; run it once per release"]
 fn store_cluster() {
     let options = "--set checkpoint_interval=1ms";

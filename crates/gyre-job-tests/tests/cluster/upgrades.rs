@@ -329,3 +329,36 @@ fn pruning_frees_the_log_while_epochs_of_a_former_binary_are_retained() {
     assert_eq!(api.get_rows("values", get_last_epoch(&api)), expected_rows);
     assert_eq!(get_deployments(&api)["job_epochs"], json!([0, 6, 11]));
 }
+
+#[test]
+fn up_takes_over_the_nodes_of_a_running_up() {
+    let mut cluster = Cluster::start_program(FAULTY_JOB, 3, "epochs.interval_ms = 20");
+    let api = cluster.get_api(0);
+    api.wait_for_summary(api.send_epoch([set_value("key", 7)]));
+    let arguments = "up --data-dir data --upgrade --yes";
+    let error = run_program(MUTUAL_FOLLOWS.as_ref(), cluster.path(), arguments).unwrap_err();
+    assert!(error.contains("cannot read the events"), "{error}");
+
+    let first_pid = cluster.get_pid(0);
+    let mut up = Process::spawn_program(CORRECTED_JOB.as_ref(), cluster.path(), arguments);
+    up.wait_for_output("Ready");
+    let output = up.get_output();
+    let positions = [
+        "node-2 with",
+        "is active from",
+        "node-0 with",
+        "node-1 with",
+    ]
+    .map(|it| output.find(it).unwrap());
+    assert!(positions.is_sorted(), "{output}");
+    assert_ne!(cluster.get_pid(0), first_pid);
+    cluster.stop();
+    api.wait_until_healthy(3);
+    assert_eq!(
+        api.get_rows("values", get_last_epoch(&api)),
+        [("key".to_owned(), "#7".to_owned())]
+    );
+    let error =
+        run_program(CORRECTED_JOB.as_ref(), cluster.path(), "up --data-dir data").unwrap_err();
+    assert!(error.contains("another `gyre up` is using"), "{error}");
+}

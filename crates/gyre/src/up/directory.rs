@@ -56,13 +56,22 @@ pub struct ClusterDirectory {
 }
 
 impl ClusterDirectory {
-    /// Locks the directory at `path`, creating it if necessary.
-    pub fn lock(path: &Path) -> Result<Self> {
+    /// Locks the directory at `path`, creating it if necessary. With `may_defer`, a lock that another
+    /// `gyre up` of a fully loaded cluster holds is taken once that has stopped.
+    pub fn lock(path: &Path, may_defer: bool) -> Result<Self> {
         let lock = fs::create_dir_all(path).and_then(|()| File::create(path.join(LOCK_FILE)));
         let lock =
             lock.with_context(|| format!("cannot write to --data-dir {}", path.display()))?;
-        lock.try_lock()
-            .with_context(|| format!("another `gyre up` is using {}", path.display()))?;
+        if let Err(error) = lock.try_lock() {
+            let is_loaded =
+                || read_json(&path.join(STATE_FILE)).is_ok_and(|it: State| it.is_loaded);
+            if !(may_defer && is_loaded()) {
+                return Err(error)
+                    .with_context(|| format!("another `gyre up` is using {}", path.display()));
+            }
+            let shared_lock = lock.try_clone()?;
+            std::thread::spawn(move || shared_lock.lock());
+        }
         Ok(Self {
             path: path.to_owned(),
             _lock: lock,

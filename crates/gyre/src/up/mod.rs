@@ -18,7 +18,9 @@ use gyre_model::EventFormat;
 
 use self::directory::{ClusterDirectory, Layout};
 use self::processes::{Exit, NodeProcesses};
+use self::upgrade::Upgrade;
 use crate::address::{DEFAULT_PORT, bind_listener};
+use crate::job_build::{JobBuild, check_same_events};
 use crate::job_file::configure_job;
 use crate::logging::{LogFormat, start_logging};
 use crate::node::is_in_use;
@@ -36,7 +38,7 @@ macro_rules! report {
 
 /// Start or restart a cluster of node processes on this machine
 #[derive(clap::Args)]
-#[command(mut_arg("upgrade", |it| it.help("Restart the cluster with this binary, and deploy its job")), after_help = "Examples:
+#[command(mut_arg("upgrade", |it| it.help("Deploy this binary's job, and take over the nodes of a running `up` one at a time")), after_help = "Examples:
   gyre up --demo                                   A synthetic graph under live load
   gyre up --edges follows.csv --seeds seeds.txt    Your own graph
   gyre up --nodes 5 --data-dir five --port 9000
@@ -91,7 +93,7 @@ impl UpCommand {
             self.demo || self.await_load || self.edges.is_some() || self.seeds.is_some();
         check_load_options(application, loads_graph)?;
         let job = configure_job(application, self.runtime.job.as_deref())?;
-        let directory = ClusterDirectory::lock(&self.data_dir)?;
+        let directory = ClusterDirectory::lock(&self.data_dir, self.runtime.upgrade)?;
         let stored_layout = directory.recover_layout().await?;
         let layout = self.choose_layout(stored_layout)?;
         let is_new = stored_layout.is_none() && self.restore.is_none();
@@ -170,6 +172,10 @@ impl UpCommand {
             .collect::<Result<_>>()?;
         let verb = if is_new { "Starting" } else { "Restarting" };
         let cluster = directory.read_cluster_config(&indexes)?;
+        if self.runtime.upgrade {
+            // No running node is stopped for a binary that could not replace it.
+            check_same_events(application, &cluster)?;
+        }
         if let Some(difference) = self.groups.describe_difference(&cluster) {
             bail!(self.explain_fixed_option(&difference));
         }
@@ -187,11 +193,14 @@ impl UpCommand {
             self.data_dir.display(),
             indexes.len()
         );
-        let mut stopped_paths = Vec::new();
+        let (mut running_indexes, mut stopped_paths) = (Vec::new(), Vec::new());
         for index in indexes {
             let path = directory.get_node_path(index);
             if is_in_use(&path).await {
-                report!("{} is already running and is left alone.", path.display());
+                running_indexes.push(index);
+                if !self.runtime.upgrade {
+                    report!("{} is already running and is left alone.", path.display());
+                }
             } else {
                 // Requests must not reach another cluster that occupies this port.
                 bind_listener(&layout.get_address(index)?.to_string(), None).await?;
@@ -207,6 +216,20 @@ impl UpCommand {
             retry_timeout: Duration::MAX,
             ..ClientConfig::new(&urls)
         })?;
+        let build = (self.runtime.upgrade).then(|| JobBuild::identify(application));
+        let upgrade = build.transpose()?.map(|build| Upgrade {
+            client: &client,
+            directory,
+            layout,
+            options: &self.runtime,
+            build,
+            is_confirmed: self.yes,
+        });
+        if let Some(upgrade) = upgrade.as_ref().filter(|_| !running_indexes.is_empty()) {
+            upgrade
+                .upgrade_running_cluster(&running_indexes, processes)
+                .await?;
+        }
         let mut startup = pin!(async {
             if is_new {
                 self.load_initial_epoch(&urls).await?;
@@ -220,14 +243,8 @@ impl UpCommand {
                     urls[0]
                 );
             }
-            if self.runtime.upgrade {
-                upgrade::deploy_own_build(
-                    &client,
-                    application,
-                    self.runtime.job.as_deref(),
-                    self.yes,
-                )
-                .await?;
+            if let Some(upgrade) = upgrade.as_ref().filter(|_| running_indexes.is_empty()) {
+                upgrade.upgrade_restarted_cluster().await?;
             }
             let description = describe_latest_epoch(&client, application).await?;
             // Every partition answers this, and only if its log is whole.
