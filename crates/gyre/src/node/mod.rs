@@ -18,7 +18,7 @@ use gyre_cluster::{DataDirectory, Node, NodeHandle};
 use gyre_job::Application;
 use gyre_server::{NodeCertificates, ServerConfig, create_router, create_tls_acceptor, serve};
 use gyre_service::Settings;
-use gyre_service::control::find_binary;
+use gyre_service::control::{FirstJob, find_binary};
 
 pub use self::directory::{
     ServerFile, complete_import, create_data_directory, format_directory_name, is_in_use,
@@ -147,8 +147,15 @@ impl NodeCommand {
             || self.runtime.accept_build.as_deref() == Some(build.name())
             || server.job_build.as_deref() == Some(build.name())
             || find_binary(&stored_view.deployments.binaries, build.0.as_deref()).is_some();
-        let (job, first_job) =
+        let (job, mut first_job) =
             configure_node_job(application, cluster, directory.job_file(), may_differ)?;
+        // Release 0.1.0 stored neither checksums nor builds, so an equal identity does not show that an
+        // upgrade is its job. The files stay as they are until the cluster has recorded that.
+        let is_unrecorded_upgrade =
+            self.runtime.upgrade && !directory.has_checksums() && stored_view.settings.is_none();
+        if is_unrecorded_upgrade && first_job == FirstJob::Own && build.0.is_some() {
+            first_job = FirstJob::Missing;
+        }
         let node_job = NodeJob {
             job: &job,
             first_job,
@@ -163,7 +170,9 @@ impl NodeCommand {
             &self.runtime,
             token_path,
         )?;
-        directory::add_checksums(&directory, &server);
+        if !is_unrecorded_upgrade {
+            directory::add_checksums(&directory, &server);
+        }
         let growth_record = match &self.bundle {
             Some(path) => GrowthRecord::open(path, directory.config())?,
             None => None,

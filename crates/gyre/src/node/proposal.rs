@@ -37,20 +37,6 @@ impl NodeJob<'_> {
         (self.build.0.as_deref()).map_or(builds.is_empty(), |build| builds.contains(build))
     }
 
-    /// Release 0.1.0 stored no builds, so an equal identity does not make an upgrade its first job.
-    fn describe_first_job(&self, options: &RuntimeOptions) -> FirstJob {
-        let has_run_without_builds =
-            self.stored_view.version > 0 && self.stored_view.settings.is_none();
-        match self.first_job {
-            FirstJob::Own
-                if options.upgrade && self.build.0.is_some() && has_run_without_builds =>
-            {
-                FirstJob::Missing
-            }
-            first_job => first_job,
-        }
-    }
-
     /// Returns the index of the active binary, if `options` declare a new build equivalent to it.
     fn find_equivalent_binary(&self, options: &RuntimeOptions) -> Result<Option<usize>> {
         let (view, build) = (self.stored_view, self.build.0.as_deref());
@@ -126,7 +112,7 @@ pub fn build_proposal(
         option_values,
         equivalent_binary: node_job.find_equivalent_binary(options)?,
         is_upgrade: options.upgrade,
-        first_job: node_job.describe_first_job(options),
+        first_job: node_job.first_job,
         job_build: node_job.build.0,
     })
 }
