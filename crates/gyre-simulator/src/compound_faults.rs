@@ -70,12 +70,7 @@ pub async fn run_long_outage(handle: &WorldHandle, shutdown: Shutdown) -> Result
 
 /// Stops all instances of one worker at once.
 pub async fn run_worker_outage(handle: &WorldHandle, shutdown: Shutdown) {
-    let view = handle
-        .world()
-        .checker
-        .view
-        .clone()
-        .expect("the cluster is healthy");
+    let view = handle.expect_view();
     let worker = handle.draw_number(0..view.workers.len() as u64) as usize;
     let machines = shuffle_machines(handle, &Vec::from_iter(view.workers[worker].instances()));
     for &machine in &machines {
@@ -129,12 +124,7 @@ fn draw_group(
     handle: &WorldHandle,
     list_groups: fn(&ClusterView) -> Vec<&[NodeId]>,
 ) -> Vec<MachineIndex> {
-    let view = handle
-        .world()
-        .checker
-        .view
-        .clone()
-        .expect("the cluster is healthy");
+    let view = handle.expect_view();
     let nodes = choose(&mut handle.random(), &list_groups(&view));
     shuffle_machines(handle, nodes)
 }

@@ -114,8 +114,7 @@ async fn measure_failover(
 async fn find_node(handle: &WorldHandle, role: FailedRole) -> Result<NodeId, Violation> {
     let get_leader = async || Ok((get_status(handle).await).and_then(|it| it.metadata_leader));
     let leader = wait_until(handle, "a metadata leader", get_leader).await?;
-    let view = handle.world().checker.view.clone();
-    let view = view.expect("the cluster is healthy");
+    let view = handle.expect_view();
     let timer_node = view.partitions[0].preferred_leader;
     let find_other = |nodes: &[NodeId], node| nodes.iter().copied().find(|&other| other != node);
     let node = match role {

@@ -41,6 +41,12 @@ impl WorldHandle {
         self.0.borrow_mut()
     }
 
+    /// Returns the newest view of a cluster that has been healthy.
+    pub fn expect_view(&self) -> Arc<ClusterView> {
+        let view = self.world().checker.view.clone();
+        view.expect("a healthy cluster has published a view")
+    }
+
     /// Borrows the run's random generator.
     pub fn random(&self) -> RefMut<'_, SmallRng> {
         RefMut::map(self.world(), |world| &mut world.scheduler.random)

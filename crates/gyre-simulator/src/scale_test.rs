@@ -136,12 +136,7 @@ async fn run_phases(
         handle.sleep(STEADY_DURATION).await;
         finish_phase("steady epochs")?;
 
-        let view = handle
-            .world()
-            .checker
-            .view
-            .clone()
-            .expect("the cluster is healthy");
+        let view = handle.expect_view();
         cut_power(handle, view.workers[view.workers.len() / 2].primary).await?;
         finish_phase("loss of a worker's node")?;
         cut_power(handle, view.partitions[0].preferred_leader).await?;

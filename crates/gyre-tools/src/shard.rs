@@ -35,7 +35,9 @@ impl FromStr for Shard {
                 })
             })
             .filter(|shard| shard.index < shard.count && shard.count <= 10_000)
-            .ok_or("expected INDEX/COUNT with 0 <= INDEX < COUNT <= 10000, such as 0/4")
+            .ok_or(
+                "expected INDEX/COUNT with INDEX below COUNT and COUNT at most 10000, such as 0/4",
+            )
     }
 }
 

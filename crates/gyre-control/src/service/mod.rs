@@ -6,6 +6,7 @@ mod history_guard;
 mod leadership;
 mod max_age;
 mod memory_monitor;
+mod peer_messages;
 mod preconnect;
 mod publisher;
 mod requests;
@@ -19,8 +20,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_service::control::{
-    ClusterView, ControlMessage, ControlPeerMessage, ControlRequest, InitialPlacement, LeaderPath,
-    NodeReport, WaitCause, WorkerReport, build_initial_view, send_to_peer,
+    ClusterView, ControlMessage, ControlPeerMessage, InitialPlacement, LeaderPath, NodeReport,
+    WaitCause, WorkerReport, build_initial_view, send_to_peer,
 };
 use gyre_service::metrics::Metric;
 use gyre_service::{
@@ -34,10 +35,10 @@ use self::leadership::Leadership;
 use self::memory_monitor::MemoryMonitor;
 use self::preconnect::PreconnectQueue;
 use self::publisher::NoticePublisher;
-use self::requests::{Origin, Reader, Requests};
+use self::requests::{Reader, Requests};
 use self::settings::SettingsAdoption;
 use self::speed_monitor::SpeedMonitor;
-use super::cluster_clock::{ClusterClock, answer_clock_request};
+use super::cluster_clock::ClusterClock;
 use super::feed::MetadataFeed;
 use super::metadata::MetadataReplica;
 use super::node_report::Reporter;
@@ -168,134 +169,6 @@ impl ControlService {
             stale_view_version,
             history_id: self.history_guard.history_id(),
         }
-    }
-
-    fn handle_peer_message(
-        &mut self,
-        now: Instant,
-        peer: NodeId,
-        message: ControlPeerMessage,
-        outbox: &mut Outbox,
-    ) -> Result<(), Fatal> {
-        if !self.monitor.is_connected(peer) {
-            self.monitor.record_connect(now, peer);
-        }
-        if !self.check_peer_history(now, peer, &message)? {
-            return Ok(());
-        }
-        match message {
-            ControlPeerMessage::Ping {
-                stale_view_version, ..
-            } => {
-                let view = self.feed.view();
-                let is_needed = stale_view_version.is_some_and(|version| version < view.version);
-                let pong = ControlPeerMessage::Pong {
-                    root: self.get_root(now),
-                    view: is_needed.then(|| Arc::clone(view)),
-                    history_id: self.history_guard.history_id(),
-                };
-                send_to_peer(outbox, peer, pong);
-            }
-            ControlPeerMessage::Pong { root, view, .. } => {
-                self.monitor.record_pong(now, peer);
-                self.settings_adoption.has_reached_peer = true;
-                self.uplink.record_root(now, peer, root);
-                if let Some(view) = view {
-                    self.feed.record_view(&view);
-                }
-            }
-            ControlPeerMessage::NewLeader(root) => {
-                if self.history_guard.history_id() == Some(root.history_id) {
-                    self.uplink.record_root(now, peer, Some(root));
-                }
-            }
-            ControlPeerMessage::Heartbeat { position, reports } => {
-                self.children.record_heartbeat(now, peer, position);
-                for report in reports {
-                    self.relay_report(now, report);
-                }
-            }
-            ControlPeerMessage::Update(update) => {
-                if self.uplink.parent() == Some(peer) {
-                    self.uplink.record_root(now, peer, update.root);
-                }
-                self.feed.record_update(update);
-            }
-            ControlPeerMessage::Offer(summaries) => {
-                for summary in summaries {
-                    self.offers.add_summary(now, &self.feed, summary)?;
-                }
-            }
-            ControlPeerMessage::Read {
-                read_id,
-                voter_term: Some(term),
-            } if self.replica.is_read_confirmed_by(peer, term) => {
-                let position = self.feed.position();
-                send_to_peer(
-                    outbox,
-                    peer,
-                    ControlPeerMessage::ReadReply { read_id, position },
-                );
-            }
-            ControlPeerMessage::Read { read_id, .. } => self.reads.add_reader(
-                now,
-                Reader::Child {
-                    node: peer,
-                    read_id,
-                },
-            ),
-            ControlPeerMessage::ReadReply { read_id, position } => {
-                self.reads.record_reply(read_id, position);
-                (self.read_relay).record_reply(now, peer, self.reads.has_unanswered_read());
-            }
-            ControlPeerMessage::Request {
-                forward_id,
-                request,
-                next_epoch,
-            } => {
-                // The request must not overtake the first report of a node that has restarted.
-                if matches!(request, ControlRequest::GetStatus) && !self.pending_reports.is_empty()
-                {
-                    self.next_heartbeat_at = now;
-                }
-                self.queue_request(
-                    now,
-                    Origin::Child {
-                        node: peer,
-                        forward_id,
-                    },
-                    request,
-                    next_epoch,
-                );
-            }
-            ControlPeerMessage::Response { forward_id, result } => {
-                self.requests.complete_request(forward_id, result, outbox)
-            }
-            ControlPeerMessage::ProposeSettings(node, proposal) => {
-                self.relay_proposal(now, node, proposal, outbox)
-            }
-            ControlPeerMessage::DeclareLost(node) => {
-                if self.monitor.is_unreachable(now, node) {
-                    self.replica.declare_lost(node);
-                }
-            }
-            ControlPeerMessage::ReadClock(request) => {
-                let reply = answer_clock_request(now, &self.context, request);
-                send_to_peer(outbox, peer, reply);
-            }
-            ControlPeerMessage::ClockReading {
-                request,
-                unix_time_micros,
-            } => (self.cluster_clock).record_reading(
-                now,
-                &self.context,
-                peer,
-                request,
-                unix_time_micros,
-            ),
-            ControlPeerMessage::Raft(message) => self.replica.handle_message(peer, message),
-        }
-        Ok(())
     }
 
     fn handle_worker_report(&mut self, now: Instant, report: WorkerReport) {

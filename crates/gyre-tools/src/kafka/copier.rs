@@ -19,10 +19,10 @@ use super::merge_state::{begin_merge, finish_merge, wait_for_merge};
 use super::messages::{print_message, print_warning};
 use super::partition::{Destination, PartitionWriter};
 use super::scheduler::{PartitionScheduler, SCHEDULER_INTERVAL};
-use super::shard::TopicShard;
 use super::topic::{TopicReader, get_offset};
 use super::writers::Writers;
 use super::{KafkaArgs, StartPosition};
+use crate::shard::Shard;
 
 /// The time between two checks for new partitions.
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
@@ -76,8 +76,8 @@ impl<'a> Copier<'a> {
         let mut cursors = initialize_cursors(&mut writers, consumer, args.start).await?;
         let next_offsets: Vec<_> = cursors.values().map(|cursor| cursor.next_offset).collect();
 
-        let shard = merge.map_or(args.shard, |_| TopicShard::WHOLE_TOPIC);
-        let is_copied = |index| shard.contains_partition(index);
+        let shard = merge.map_or(args.shard, |_| Shard::WHOLE);
+        let is_copied = |index: i32| shard.owns(index as u64);
         cursors.retain(|&index, _| is_copied(index));
         destination.progress.retain_cursors(is_copied);
         let writers = (0..).zip(writers).filter(|&(index, _)| is_copied(index));
@@ -232,7 +232,7 @@ impl<'a> Copier<'a> {
             return Ok(ControlFlow::Continue(()));
         }
         // The other shards resume at once, and must not overtake the merged records.
-        let is_sharded = self.args.shard != TopicShard::WHOLE_TOPIC;
+        let is_sharded = self.args.shard != Shard::WHOLE;
         if is_sharded && !self.writers.pass_barrier().await? {
             return Ok(ControlFlow::Break(()));
         }

@@ -72,7 +72,7 @@ pub(super) async fn finish_merge(destination: &Destination, partition_count: i32
 pub(super) async fn wait_for_merge(
     destination: &Destination,
     partition_count: i32,
-    shard_count: u16,
+    shard_count: u64,
 ) -> Result<()> {
     for poll_count in 0.. {
         let (_, state) = load_state(destination).await?;

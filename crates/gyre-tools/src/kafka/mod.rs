@@ -19,7 +19,6 @@ mod partition;
 mod progress;
 mod properties;
 mod scheduler;
-mod shard;
 pub(crate) mod sink;
 mod topic;
 mod writers;
@@ -39,9 +38,9 @@ use self::dead_letters::DeadLetterFile;
 use self::monitor::TopicMonitor;
 use self::partition::Destination;
 use self::progress::Progress;
-use self::shard::TopicShard;
 use crate::connection::ConnectionArgs;
 use crate::output::print_report;
+use crate::shard::Shard;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -71,7 +70,7 @@ pub struct KafkaArgs {
     start: StartPosition,
     /// Copy only the partitions whose number modulo COUNT is INDEX. Run one bridge for each INDEX
     #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
-    shard: TopicShard,
+    shard: Shard,
     /// Append invalid records to this file and continue [default: stop at the first one]
     #[arg(long, value_name = "FILE")]
     dead_letter: Option<PathBuf>,
