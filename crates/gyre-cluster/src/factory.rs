@@ -5,7 +5,7 @@ use std::sync::Arc;
 use gyre_checkpoint::StoreService;
 use gyre_control::ControlService;
 use gyre_dataflow::Job;
-use gyre_execution::{WorkerService, remove_spill_files};
+use gyre_execution::{RebuildService, WorkerService, remove_spill_files};
 use gyre_input::LogService;
 use gyre_service::{Fatal, Service, ServiceContext, ServiceId};
 
@@ -31,6 +31,9 @@ pub fn create_service(
             Box::new(ControlService::new(context)?)
         }
         ServiceId::Store => Box::new(StoreService::new(context)?),
+        ServiceId::Worker(id) if id.is_rebuild() => {
+            Box::new(RebuildService::new(context, id, Arc::clone(job)))
+        }
         ServiceId::Worker(id) => Box::new(WorkerService::new(context, id, Arc::clone(job))?),
         ServiceId::Gateway => panic!("the gateway is not a service"),
     })

@@ -11,5 +11,4 @@ mod runtime;
 
 pub use directory::{DataDirectory, DirectoryError, NodeConfig};
 pub use factory::{PERMANENT_SERVICES, create_service};
-pub use priority::lower_thread_priority;
 pub use runtime::{IncomingCall, JoinRequest, Node, NodeHandle, StartError, Workers};

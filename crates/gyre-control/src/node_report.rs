@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gyre_service::control::{
-    ClusterView, InstanceReport, LogReport, MemoryUsage, NodeReport, StoreReport,
+    ClusterView, InstanceReport, LogReport, MemoryUsage, NodeReport, RebuildReport, StoreReport,
     StoredCheckpoints, WaitCause, WorkerLoad, WorkerReport, count_epochs,
 };
 use gyre_service::{Epoch, Instant, NodeId, ServiceContext, WorkerId};
@@ -39,6 +39,8 @@ pub(super) struct Reporter {
     job_build: Option<String>,
     next_sequence: u64,
     instances: BTreeMap<WorkerId, Instance>,
+    rebuilds: BTreeMap<u64, RebuildReport>,
+    max_rebuild_bytes: u64,
     stuck_workers: Vec<usize>,
     is_disk_full: bool,
     checkpoints: Option<Vec<StoredCheckpoints>>,
@@ -57,6 +59,8 @@ impl Reporter {
             job_build: context.settings.get_job_build().map(str::to_owned),
             next_sequence: 0,
             instances: BTreeMap::new(),
+            rebuilds: BTreeMap::new(),
+            max_rebuild_bytes: context.settings.max_rebuild_bytes,
             stuck_workers: Vec::new(),
             is_disk_full: false,
             checkpoints: None,
@@ -144,6 +148,12 @@ impl Reporter {
         };
     }
 
+    pub fn record_rebuild(&mut self, generation: u64, report: RebuildReport) {
+        let kind = std::mem::discriminant(&report);
+        let previous = self.rebuilds.insert(generation, report).unwrap_or_default();
+        self.has_significant_change |= std::mem::discriminant(&previous) != kind;
+    }
+
     pub fn record_stuck_workers(&mut self, workers: Vec<usize>) {
         self.has_significant_change |= workers != self.stuck_workers;
         self.stuck_workers = workers;
@@ -185,6 +195,7 @@ impl Reporter {
     ) -> NodeReport {
         let workers = view.list_worker_services(self.node);
         self.instances.retain(|id, _| workers.contains(id));
+        (self.rebuilds).retain(|&it, _| view.find_rebuild_attempt(it).is_some());
         self.has_significant_change = false;
         self.next_sequence += 1;
         self.describe_node(view, complete_epoch, unreachable_nodes)
@@ -218,6 +229,8 @@ impl Reporter {
                 .collect(),
             pending_event_count: self.log.pending_event_count,
             disk: self.log.disk,
+            rebuilds: self.rebuilds.clone(),
+            max_rebuild_bytes: self.max_rebuild_bytes,
             stuck_workers: self.stuck_workers.clone(),
             is_disk_full: self.is_disk_full,
             memory: self.memory,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Dataflow, DecodeError, Epoch, LayoutRequest, Partitioner, WorkerLayout};
+use crate::{Dataflow, DecodeError, Epoch, LayoutRequest, Partitioner, SnapshotRule, WorkerLayout};
 
 /// A program that every worker of a cluster runs.
 pub trait Job: Send + Sync + 'static {
@@ -28,10 +28,15 @@ pub trait Job: Send + Sync + 'static {
         Vec::new()
     }
 
+    /// Returns how a snapshot can replace old input, unless the job needs it from epoch 0.
+    fn get_snapshot_rule(&self) -> Option<SnapshotRule> {
+        None
+    }
+
     /// Returns the variant of this job that continues from a snapshot of the input.
     ///
-    /// Its first epoch is the last one that the snapshot covers, and has the snapshot's batches as
-    /// input, with `event_count` 0. The later epochs have their original input. From `epoch` on,
+    /// The last epoch that the snapshot covers has its batches as input, with `event_count` 0, and
+    /// any earlier epoch has none. The later epochs have their original input. From `epoch` on,
     /// whose output was `stored_output`, its outputs and checkpoints must be valid for this job.
     ///
     /// # Errors

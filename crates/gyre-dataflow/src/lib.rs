@@ -37,6 +37,7 @@
 mod batch;
 mod buffer;
 pub mod codec;
+mod compaction;
 mod consolidation;
 mod digest;
 mod graph;
@@ -57,6 +58,9 @@ mod worker;
 pub use batch::Batch;
 pub use buffer::clear_buffer;
 pub use codec::DecodeError;
+pub use compaction::{
+    COMPACTED_BATCH_BYTES, CompactedJob, InputCompactor, InputFolding, SnapshotRule,
+};
 pub use consolidation::consolidate_by;
 pub use digest::BatchDigest;
 pub use graph::{

@@ -1,9 +1,10 @@
 //! An instance's subscription to its partitions of the input log.
 
 use std::collections::VecDeque;
+use std::ops::{Range, RangeInclusive};
 
 use gyre_dataflow::{Epoch, EpochInput, InputBatch};
-use gyre_service::control::ClusterView;
+use gyre_service::control::InputSnapshot;
 use gyre_service::input::{InputDelivery, LogMessage};
 use gyre_service::{Address, Outbox, ServiceContext};
 
@@ -19,23 +20,24 @@ pub struct InputFeed {
     max_epochs_in_flight: Epoch,
     /// The last epoch that the Log service may deliver.
     through_epoch: Epoch,
+    /// The limit of `through_epoch`.
+    pub last_epoch: Epoch,
 }
 
 impl InputFeed {
-    /// Subscribes `worker` to the epochs from `from_epoch` on. If `view` starts the workers from its
-    /// snapshot, that is the input of `from_epoch`.
+    /// Subscribes to `epochs` of `partitions`. A `snapshot` is the input of the first epoch.
     pub fn subscribe(
         context: &ServiceContext,
-        worker: usize,
+        partitions: Range<usize>,
         subscription_id: u64,
-        from_epoch: Epoch,
-        view: &ClusterView,
+        epochs: RangeInclusive<Epoch>,
+        snapshot: Option<InputSnapshot>,
         outbox: &mut Outbox,
     ) -> Self {
+        let (from_epoch, last_epoch) = epochs.into_inner();
         let log = Address::log(context.node_id);
         let max_epochs_in_flight = context.settings.max_epochs_in_flight as Epoch;
-        let through_epoch = from_epoch + max_epochs_in_flight;
-        let partitions = view.get_partition_assignment().get_partitions(worker);
+        let through_epoch = last_epoch.min(from_epoch + max_epochs_in_flight);
         outbox.send(
             log,
             LogMessage::Subscribe {
@@ -43,7 +45,7 @@ impl InputFeed {
                 subscription_id,
                 from_epoch,
                 through_epoch,
-                snapshot: view.get_snapshot_start().map(|start| start.snapshot),
+                snapshot,
             },
         );
         Self {
@@ -55,6 +57,7 @@ impl InputFeed {
             from_epoch,
             max_epochs_in_flight,
             through_epoch,
+            last_epoch,
         }
     }
 
@@ -99,8 +102,14 @@ impl InputFeed {
     ///
     /// Credit is granted for twice as many at a time, so that few epochs wake the Log service.
     pub fn grant_credit(&mut self, oldest_epoch: Epoch, outbox: &mut Outbox) {
-        if self.through_epoch < oldest_epoch + self.max_epochs_in_flight {
-            self.through_epoch = oldest_epoch + 2 * self.max_epochs_in_flight;
+        if self.through_epoch
+            < self
+                .last_epoch
+                .min(oldest_epoch + self.max_epochs_in_flight)
+        {
+            self.through_epoch = self
+                .last_epoch
+                .min(oldest_epoch + 2 * self.max_epochs_in_flight);
             outbox.send(
                 self.log,
                 LogMessage::Credit {

@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use gyre_checkpoint::StoreClient;
 use gyre_dataflow::prefetch::prefetch;
-use gyre_dataflow::{Batch, Epoch, QueryClass, Worker, WorkerError, WorkerEvent, WorkerStatistics};
+use gyre_dataflow::{
+    Batch, Epoch, EpochInput, QueryClass, Worker, WorkerError, WorkerEvent, WorkerStatistics,
+};
 use gyre_service::control::{ClusterView, WorkerReport, WorkerWait};
 use gyre_service::execution::{ExchangeMessage, RoundPosition, WorkerMessage, WorkerReply};
 use gyre_service::input::InputDelivery;
 use gyre_service::memory::MemoryLimit;
-use gyre_service::{Address, Fatal, Instant, NodeId, Outbox, ServiceContext, WorkerId};
+use gyre_service::{Address, Fatal, Instant, Notice, Outbox, ServiceContext, WorkerId};
 
 use super::activity::Activity;
 use super::batch_log::BatchLog;
@@ -20,7 +23,6 @@ use super::metrics::WorkerMetrics;
 use super::progress::ProgressMonitor;
 use super::publisher::{BatchPublisher, InstanceId};
 use super::queries::QueryTarget;
-use super::recomputation::Recomputation;
 use super::replay_check::{ExpectedDigests, ReceivedDigests};
 use super::retention::Retention;
 use super::spill::SpillFiles;
@@ -51,7 +53,9 @@ pub struct Instance {
     end_epoch: Epoch,
     store: StoreClient,
     worker: Worker,
-    /// `None` outside the base group.
+    /// Whether the instance is never restored, and so keeps neither checkpoints nor consumed batches.
+    is_rebuild: bool,
+    /// `None` outside the base group, and in a rebuild.
     feed: Option<InputFeed>,
     publisher: BatchPublisher,
     subscriber: Subscriber,
@@ -120,23 +124,39 @@ impl Instance {
             index,
         };
         let spill_files = SpillFiles::open(context.file_system.clone(), reserved_bytes, id)?;
-        let max_resident_bytes = MemoryLimit::new(context, view)
-            .limit_buffer_bytes(context.settings.max_resident_batch_bytes);
-        let log = BatchLog::new(spill_files, max_resident_bytes);
+        let retention = if id.is_rebuild() {
+            Retention::new_transient(BatchLog::new(spill_files, u64::MAX))
+        } else {
+            let max_resident_bytes = MemoryLimit::new(context, view)
+                .limit_buffer_bytes(context.settings.max_resident_batch_bytes);
+            let log = BatchLog::new(spill_files, max_resident_bytes);
+            Retention::new(log, context.settings.min_discarded_batch_bytes)
+        };
         Ok(Self {
             context: context.clone(),
             index,
             senders: worker.list_senders(),
             end_epoch: Epoch::MAX,
             store,
-            feed: (worker.group().is_base()).then(|| {
-                InputFeed::subscribe(context, index, store.session(), first_epoch, view, outbox)
+            is_rebuild: id.is_rebuild(),
+            feed: (worker.group().is_base() && !id.is_rebuild()).then(|| {
+                let partitions = view.get_partition_assignment().get_partitions(index);
+                let snapshot = view.get_snapshot_start().map(|start| start.snapshot);
+                let epochs = first_epoch..=Epoch::MAX;
+                InputFeed::subscribe(
+                    context,
+                    partitions,
+                    store.session(),
+                    epochs,
+                    snapshot,
+                    outbox,
+                )
             }),
             publisher: BatchPublisher::new(
                 (index, context.node_id),
                 view.generation,
                 worker.group().workers(),
-                Retention::new(log, context.settings.min_discarded_batch_bytes),
+                retention,
                 &context.settings,
             ),
             worker,
@@ -205,6 +225,11 @@ impl Instance {
         }
     }
 
+    /// Passes the next epoch of a rebuild to the dataflow.
+    pub fn push_input(&mut self, input: EpochInput) {
+        self.worker.push_input(input);
+    }
+
     /// Records that the oldest unsaved checkpoint is durable on this node.
     pub fn handle_saved_checkpoint(&mut self) {
         self.unsaved_checkpoint_count -= 1;
@@ -265,9 +290,11 @@ impl Instance {
                     {
                         self.subscriber.record_large_batch(from);
                     }
-                    self.received_digests
-                        .add_batch(from.0, position, &payload)
-                        .map_err(Fatal::new)?;
+                    if !self.is_rebuild {
+                        self.received_digests
+                            .add_batch(from.0, position, &payload)
+                            .map_err(Fatal::new)?;
+                    }
                     let RoundPosition { epoch, round } = position;
                     let (sender, receiver) = (from.0, self.index);
                     let batch = Batch {
@@ -287,23 +314,26 @@ impl Instance {
         Ok(true)
     }
 
-    /// Subscribes again to the instances on `node`, which forget subscribers when disconnected.
-    pub fn handle_connection(&mut self, node: NodeId) {
-        self.subscriber
-            .renew_subscriptions(|(_, source)| source == node);
-    }
-
-    /// Forgets the subscribers for which `has_lost_messages` returns `true`.
-    pub fn handle_message_loss(&mut self, has_lost_messages: impl Fn(InstanceId) -> bool) {
-        self.publisher
-            .retain_subscribers(|subscriber| !has_lost_messages(subscriber));
+    /// Repeats or forgets the subscriptions in `generation` that `notice` may have affected.
+    pub fn handle_notice(&mut self, notice: Notice, generation: u64) {
+        match notice {
+            // The instances on `node` forget subscribers when disconnected.
+            Notice::PeerConnected(node) => (self.subscriber).renew_subscriptions(|it| it.1 == node),
+            Notice::PeerDisconnected(node) => self.publisher.retain_subscribers(|it| it.1 != node),
+            Notice::Undeliverable(address) => {
+                self.publisher.retain_subscribers(|(worker, node)| {
+                    Address::worker(node, generation, worker) != address
+                })
+            }
+            _ => {}
+        }
     }
 
     /// Runs the dataflow for a bounded time and sends what is due. Returns whether work remains.
     pub fn run(
         &mut self,
         view: &ClusterView,
-        recomputation: &mut Recomputation,
+        mut handle_output: impl FnMut(Epoch, Bytes, &mut Outbox) -> Result<(), JobFailure>,
         outbox: &mut Outbox,
     ) -> Result<bool, Fatal> {
         // The base group stops at its input instead, and no other group can get ahead of it.
@@ -335,9 +365,7 @@ impl Instance {
         }
         for event in deferred_events {
             if let WorkerEvent::Output { epoch, payload } = event {
-                if let Err(failure) =
-                    recomputation.handle_output(epoch, payload.into(), view, outbox)
-                {
+                if let Err(failure) = handle_output(epoch, payload.into(), outbox) {
                     self.failure = Some(failure);
                     return Ok(false);
                 }
@@ -478,11 +506,12 @@ impl Instance {
                 self.publisher
                     .publish(receiver, position, hop as u8, payload);
             }
-            WorkerEvent::Output { .. } => unreachable!("an output goes to the recomputation"),
+            WorkerEvent::Output { .. } => unreachable!("an output goes to handle_output"),
             WorkerEvent::Retired(epoch) => {
                 self.progress.retire_epoch(epoch);
                 self.metrics.retired_epochs.add(1);
             }
+            WorkerEvent::Checkpoint(_) if self.is_rebuild => {}
             WorkerEvent::Checkpoint(delta) => {
                 self.unsaved_checkpoint_count += 1;
                 self.store.save_delta(delta, outbox);

@@ -16,12 +16,15 @@ mod metrics;
 mod progress;
 mod publisher;
 mod queries;
+mod rebuild;
 mod recomputation;
 mod replay_check;
 mod retention;
 mod service;
 mod spill;
 mod subscriber;
+mod summaries;
 
+pub use rebuild::RebuildService;
 pub use service::WorkerService;
 pub use spill::remove_spill_files;

@@ -5,32 +5,27 @@
 //! the stored summary, before any checkpoint of that epoch can be committed. It offers the later
 //! ones, unless it belongs to a candidate: those wait for their summary or for the takeover.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use gyre_dataflow::{Epoch, Job, Worker, WorkerConfig};
 use gyre_service::control::{
-    ClusterView, ControlMessage, ControlReply, ControlRequest, ControlResult, DeploymentRole,
-    SnapshotStart, SummaryOffer,
+    ClusterView, ControlMessage, ControlResult, DeploymentRole, SnapshotStart, SummaryOffer,
 };
 use gyre_service::input::InputDelivery;
 use gyre_service::{Address, NodeId, Outbox, RequestId, WorkerId};
 
 use super::failure::JobFailure;
-
-/// The number of summaries in one request to the Control service.
-const SUMMARIES_PER_REQUEST: Epoch = 32;
+use super::summaries::{SUMMARIES_PER_REQUEST, StoredSummaries};
 
 /// The stored summaries that one instance has fetched, and the input that waits for them.
 pub struct Recomputation {
     job: Arc<dyn Job>,
     control: Address,
-    request_id: RequestId,
-    is_request_pending: bool,
+    summaries: StoredSummaries,
     /// Whether later input may still belong to an epoch with a stored summary.
     is_verifying: bool,
-    stored_outputs: BTreeMap<Epoch, Bytes>,
     deliveries: VecDeque<InputDelivery>,
     /// The outputs that have been neither compared nor offered.
     unsettled_outputs: VecDeque<(Epoch, Bytes)>,
@@ -44,11 +39,9 @@ impl Recomputation {
         Self {
             job: Arc::clone(job),
             control: Address::control(node),
-            request_id: RequestId(session),
-            is_request_pending: false,
+            summaries: StoredSummaries::new(node, session),
             // In generation 0, the Control service compares replayed epochs with its cached summaries.
             is_verifying: worker.index == 0 && worker.generation > 0,
-            stored_outputs: BTreeMap::new(),
             deliveries: VecDeque::new(),
             unsettled_outputs: VecDeque::new(),
             first_exact_epoch: None,
@@ -57,40 +50,17 @@ impl Recomputation {
 
     /// Returns whether the stored summary of `epoch` is here, and requests it otherwise.
     pub fn fetch_summary(&mut self, epoch: Epoch, outbox: &mut Outbox) -> bool {
-        let is_present = self.stored_outputs.contains_key(&epoch);
-        if !is_present && !std::mem::replace(&mut self.is_request_pending, true) {
-            let count = if self.is_verifying || !self.unsettled_outputs.is_empty() {
-                SUMMARIES_PER_REQUEST
-            } else {
-                1
-            };
-            let request = ControlRequest::GetSummaries {
-                from: epoch,
-                to: epoch + count - 1,
-                step: 1,
-            };
-            let request_id = self.request_id;
-            outbox.send(
-                self.control,
-                ControlMessage::Request {
-                    request_id,
-                    request,
-                },
-            );
-        }
-        is_present
+        let count = match self.is_verifying || !self.unsettled_outputs.is_empty() {
+            true => SUMMARIES_PER_REQUEST,
+            false => 1,
+        };
+        self.summaries.fetch_summary(epoch, count, outbox)
     }
 
     /// Records the answer of the Control service. After an error the request is repeated.
     pub fn handle_reply(&mut self, request_id: RequestId, result: ControlResult) {
-        if request_id != self.request_id {
-            return;
-        }
-        self.is_request_pending = false;
-        if let Ok(ControlReply::Summaries(summaries)) = result {
-            self.is_verifying &= !summaries.is_empty();
-            let outputs = summaries.into_iter().map(|it| (it.epoch, it.payload));
-            self.stored_outputs.extend(outputs);
+        if let Some(Ok(0)) = self.summaries.handle_reply(request_id, result) {
+            self.is_verifying = false;
         }
     }
 
@@ -107,7 +77,7 @@ impl Recomputation {
         let epoch = *self.first_exact_epoch.insert(start.first_exact_epoch);
         let job = (self
             .job
-            .resume_from_snapshot(epoch, &self.stored_outputs[&epoch]))
+            .resume_from_snapshot(epoch, &self.summaries.outputs[&epoch]))
         .map_err(|error| {
             JobFailure::from_divergence(
                 epoch,
@@ -168,7 +138,7 @@ impl Recomputation {
     ) -> Result<(), JobFailure> {
         while let Some((epoch, payload)) = self.unsettled_outputs.pop_front() {
             let is_own_epoch = view.get_job_epochs().contains(&epoch);
-            if let Some(stored_output) = self.stored_outputs.remove(&epoch) {
+            if let Some(stored_output) = self.summaries.outputs.remove(&epoch) {
                 let is_expected = match is_own_epoch {
                     true => self.job.is_output_expected(&stored_output, &payload),
                     false => self.job.is_from_same_input(&stored_output, &payload),

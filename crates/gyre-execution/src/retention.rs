@@ -46,6 +46,18 @@ impl Retention {
         }
     }
 
+    /// Keeps batches in `log` only until they are consumed, for workers that are never restored.
+    pub fn new_transient(log: BatchLog) -> Self {
+        let discard = Discard {
+            last_epoch: Epoch::MAX - 1,
+            ..Discard::default()
+        };
+        Self {
+            discard: Some(discard),
+            ..Self::new(log, u64::MAX)
+        }
+    }
+
     /// Returns whether every batch after the committed checkpoint is retained.
     pub fn is_complete(&self) -> bool {
         self.discard.is_none()

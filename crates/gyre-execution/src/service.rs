@@ -362,7 +362,12 @@ impl Service for WorkerService {
                     (self.queries).push(now, query, self.instance.as_deref_mut(), outbox);
                 }
             }
-            (WorkerMessage::Exchange(_) | WorkerMessage::Input(_), ..) => {}
+            (
+                WorkerMessage::Exchange(_)
+                | WorkerMessage::Input(_)
+                | WorkerMessage::InputFailed(_),
+                ..,
+            ) => {}
         }
         Ok(())
     }
@@ -375,15 +380,7 @@ impl Service for WorkerService {
     ) -> Result<(), Fatal> {
         match (notice, &mut self.instance) {
             (Notice::View(view), _) => self.adopt_view(view, outbox)?,
-            (Notice::PeerConnected(node), Some(instance)) => instance.handle_connection(node),
-            (Notice::PeerDisconnected(node), Some(instance)) => {
-                instance.handle_message_loss(|(_, subscriber_node)| subscriber_node == node);
-            }
-            (Notice::Undeliverable(address), Some(instance)) => {
-                instance.handle_message_loss(|(worker, node)| {
-                    Address::worker(node, self.generation, worker) == address
-                });
-            }
+            (notice, Some(instance)) => instance.handle_notice(notice, self.generation),
             _ => {}
         }
         Ok(())
@@ -412,7 +409,10 @@ impl Service for WorkerService {
             run_time = if self.memory_guard.must_pause(self.memory_limit) {
                 Some(now + memory::RETRY_INTERVAL)
             } else {
-                let run = || instance.run(&self.view, &mut self.recomputation, outbox);
+                let handle_output = |epoch, output, outbox: &mut Outbox| {
+                    (self.recomputation).handle_output(epoch, output, &self.view, outbox)
+                };
+                let run = || instance.run(&self.view, handle_output, outbox);
                 self.memory_guard
                     .run(self.memory_limit, run)?
                     .then_some(now)

@@ -262,9 +262,14 @@ impl LogService {
                     PartitionResponse::Records(page) => feed.consume_page(page),
                     _ => Ok(Vec::new()),
                 });
+                let address = Address::new(self.context.node_id, key.worker);
+                if let (Err(error), ServiceId::Worker(id)) = (&deliveries, key.worker)
+                    && id.is_rebuild()
+                {
+                    outbox.send(address, WorkerMessage::InputFailed(error.clone()));
+                }
                 match deliveries {
                     Ok(deliveries) => {
-                        let address = Address::new(self.context.node_id, key.worker);
                         for delivery in deliveries {
                             outbox.send(address, WorkerMessage::Input(delivery));
                         }

@@ -2,15 +2,16 @@
 
 use std::any::Any;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use gyre_collections::Data;
-use gyre_dataflow::{Dataflow, Stream, WorkerLayout};
+use gyre_dataflow::{Dataflow, Epoch, InputFolding, Stream, WorkerLayout};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
+use crate::ConfigurationError;
 use crate::results::PublishedResult;
-use crate::{ConfigurationError, SnapshotRule};
 
 const MAX_NAME_BYTES: usize = 64;
 
@@ -25,7 +26,9 @@ pub struct JobBuilder<'a> {
     pub(crate) base_streams: Option<Box<dyn Any>>,
     /// The first invalid declaration.
     pub(crate) error: Option<ConfigurationError>,
-    pub(crate) snapshot_rule: Option<SnapshotRule>,
+    /// Set if the job enables snapshots.
+    pub(crate) window_epochs: Option<Epoch>,
+    pub(crate) folding: Option<Arc<dyn InputFolding>>,
 }
 
 impl<'a> JobBuilder<'a> {
@@ -37,7 +40,8 @@ impl<'a> JobBuilder<'a> {
             results: Vec::new(),
             base_streams: None,
             error: None,
-            snapshot_rule: None,
+            window_epochs: None,
+            folding: None,
         }
     }
 

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use gyre_dataflow::{
-    Dataflow, DecodeError, Epoch, GraphError, Grid, Job, LayoutRequest, QueryHandler, Worker,
-    WorkerLayout,
+    Dataflow, DecodeError, Epoch, GraphError, Grid, Job, LayoutRequest, QueryHandler, SnapshotRule,
+    Worker, WorkerLayout,
 };
 use gyre_model::JobSettings;
 use gyre_model::api::ResultTotals;
 
 use crate::results::{self, ResultHandler};
-use crate::{Application, BaseJob, JobBuilder, ResultReader, SnapshotRule};
+use crate::{Application, BaseJob, JobBuilder, ResultReader};
 
 /// The version of the checkpoint tables and exchanged records of this crate and of
 /// `gyre-collections`, and of the summary payload.
@@ -132,14 +132,21 @@ impl Application {
             let graph_hash = format!("{:016x}", dataflow.hash_graph());
             identity.push(("operator_graph".to_owned(), graph_hash));
         }
-        let snapshot_rule = match base {
-            None => builder.snapshot_rule,
-            Some(_) => (builder.snapshot_rule.map(|it| it.window_epochs))
-                .or(self.is_built_in().then_some(1))
-                .map(|window_epochs| SnapshotRule {
-                    window_epochs: window_epochs.max(settings.trending.window_epochs),
-                    classify_event: None,
-                }),
+        let base_rule = (base.as_ref()).and_then(|base| base.as_job().get_snapshot_rule());
+        let snapshot_rule = match base_rule {
+            Some(rule) if self.is_built_in() => Some(rule),
+            Some(rule) => builder.window_epochs.map(|window_epochs| SnapshotRule {
+                window_epochs: window_epochs.max(rule.window_epochs),
+                select_expiring_events: None,
+                ..rule
+            }),
+            None => (builder.window_epochs.zip(builder.folding)).map(|(window_epochs, folding)| {
+                SnapshotRule {
+                    window_epochs,
+                    folding,
+                    select_expiring_events: None,
+                }
+            }),
         };
         let job = ConfiguredJob {
             snapshot_rule,
@@ -243,6 +250,10 @@ impl Job for ConfiguredJob {
 
     fn list_layouts(&self, request: &LayoutRequest) -> Vec<WorkerLayout> {
         (self.base.as_ref()).map_or_else(Vec::new, |base| base.as_job().list_layouts(request))
+    }
+
+    fn get_snapshot_rule(&self) -> Option<SnapshotRule> {
+        self.snapshot_rule.clone()
     }
 
     fn resume_from_snapshot(

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use gyre_dataflow::{Epoch, Stream, codec};
+use gyre_dataflow::{Epoch, Stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::JobBuilder;
+use crate::folding::KeyedFolding;
 
 /// What an event contributes to the results once it has left the job's window.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -17,17 +18,6 @@ pub enum EventEffect<K> {
     Remove(K),
     /// Nothing.
     Transient,
-}
-
-type ClassifyFunction = dyn Fn(&[u8]) -> serde_json::Result<EventEffect<Vec<u8>>> + Send + Sync;
-
-/// A job's declaration of the input that its results depend on.
-#[derive(Clone)]
-pub struct SnapshotRule {
-    /// The number of epochs up to a result whose events all count. It is at least 1.
-    pub window_epochs: Epoch,
-    /// Returns the effect of a line of JSON, with its key encoded. `None` for a base job's events.
-    pub classify_event: Option<Arc<ClassifyFunction>>,
 }
 
 impl JobBuilder<'_> {
@@ -57,25 +47,13 @@ impl JobBuilder<'_> {
         classify_event: fn(E) -> EventEffect<K>,
     ) {
         _ = events;
-        let classify_line = move |line: &[u8]| {
-            Ok(match classify_event(serde_json::from_slice(line)?) {
-                EventEffect::Assign(key) => EventEffect::Assign(codec::encode(&key)),
-                EventEffect::Remove(key) => EventEffect::Remove(codec::encode(&key)),
-                EventEffect::Transient => EventEffect::Transient,
-            })
-        };
-        self.snapshot_rule = Some(SnapshotRule {
-            window_epochs: window_epochs.max(1),
-            classify_event: Some(Arc::new(classify_line)),
-        });
+        self.window_epochs = Some(window_epochs.max(1));
+        self.folding = Some(Arc::new(KeyedFolding(classify_event)));
     }
 
     /// Like [`Self::enable_snapshots`], for a job whose base job compacts the events.
     #[doc(hidden)]
     pub fn enable_base_snapshots(&mut self, window_epochs: Epoch) {
-        self.snapshot_rule = Some(SnapshotRule {
-            window_epochs,
-            classify_event: None,
-        });
+        self.window_epochs = Some(window_epochs);
     }
 }

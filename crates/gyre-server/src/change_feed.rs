@@ -6,6 +6,7 @@ use std::sync::Arc;
 use futures::future::{BoxFuture, Shared};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use gyre_cluster::Workers;
 use gyre_dataflow::QueryError;
 use gyre_job::{ResultReader, list_result_names};
 use gyre_model::api::{Change, ChangeSelection, ErrorCode};
@@ -18,7 +19,7 @@ use utoipa::IntoParams;
 
 use crate::download::format_json_lines;
 use crate::social::decode_summary;
-use crate::{ApiError, EpochSource, JobContext};
+use crate::{ApiError, JobContext};
 
 /// The most bytes of changes in one `complete` event.
 const MAX_EVENT_BYTES: usize = 4 << 20;
@@ -212,7 +213,7 @@ impl ChangeFeed {
 
 fn stream_result<'a>(
     result: &'a ResultReader,
-    source: &'a EpochSource,
+    source: &'a Workers,
     epoch: Epoch,
     is_initial: bool,
 ) -> BoxStream<'a, Result<Vec<u8>, QueryError>> {

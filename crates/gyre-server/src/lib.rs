@@ -32,9 +32,7 @@ pub use connection::{ReplyBudget, TlsError, create_tls_acceptor, serve};
 pub use epoch_request::CompleteEpoch;
 pub use epochs::EpochTracker;
 pub use error::ApiError;
-pub use history::{
-    EpochFolding, EpochSource, History, InputCompactor, InputFolding, RebuildMethod, Replica,
-};
+use history::History;
 use job::{EncodedBatch, JobContext};
 pub use job_catalog::check_new_job;
 use results::{JobApi, Subscription};

@@ -30,18 +30,10 @@ pub(crate) struct LogScan {
     next_batches: BinaryHeap<Reverse<(Epoch, usize)>>,
 }
 
-/// The batches that a scan yields.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum BatchKind {
-    Events,
-    SnapshotParts,
-}
-
 struct PartitionScan {
     partition: usize,
     batches: std::vec::IntoIter<SavedBatch>,
     next_request: Option<ReadRequest>,
-    kind: BatchKind,
 }
 
 impl PartitionScan {
@@ -54,9 +46,7 @@ impl PartitionScan {
                 .read_epochs(request)
                 .await
                 .map_err(ApiError::from_log_read)?;
-            page.batches.retain(|batch| {
-                batch.is_snapshot_part() == (self.kind == BatchKind::SnapshotParts)
-            });
+            page.batches.retain(|batch| !batch.is_snapshot_part());
             self.batches = page.batches.into_iter();
             self.next_request = page.next_cursor.map(|cursor| ReadRequest {
                 cursor: Some(cursor),
@@ -73,7 +63,6 @@ impl LogScan {
         node: NodeHandle,
         partitions: Vec<usize>,
         epochs: RangeInclusive<Epoch>,
-        kind: BatchKind,
     ) -> Result<Self, ApiError> {
         let (from_epoch, to_epoch) = epochs.into_inner();
         let open_partition = |(index, partition)| {
@@ -89,7 +78,6 @@ impl LogScan {
                     partition,
                     batches: Default::default(),
                     next_request: Some(request),
-                    kind,
                 };
                 let epoch = scan.peek_epoch(&node).await?;
                 Ok::<_, ApiError>((scan, epoch.map(|epoch| Reverse((epoch, index)))))
@@ -106,11 +94,6 @@ impl LogScan {
             partitions,
             next_batches: next_batches.into_iter().flatten().collect(),
         })
-    }
-
-    /// Returns the epoch of the next batch, or `None` after the last.
-    pub fn peek_epoch(&self) -> Option<Epoch> {
-        self.next_batches.peek().map(|&Reverse((epoch, _))| epoch)
     }
 
     /// Returns the next batch and its partition, or `None` after the last.

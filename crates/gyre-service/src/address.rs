@@ -27,6 +27,13 @@ pub struct WorkerId {
     pub index: usize,
 }
 
+impl WorkerId {
+    /// Returns whether the worker belongs to a [rebuild](crate::control::Rebuild).
+    pub const fn is_rebuild(self) -> bool {
+        self.generation & crate::control::REBUILD_GENERATION_FLAG != 0
+    }
+}
+
 /// Identifies a service within a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum ServiceId {
@@ -56,6 +63,7 @@ impl fmt::Display for ServiceId {
             Self::Control => formatter.write_str("control"),
             Self::Store => formatter.write_str("store"),
             Self::Gateway => formatter.write_str("gateway"),
+            Self::Worker(id) if id.is_rebuild() => write!(formatter, "rebuild-{}", id.index),
             Self::Worker(id) => write!(formatter, "worker-{}", id.index),
         }
     }

@@ -1,7 +1,6 @@
 //! An operator who keeps replacing the layout and the job's settings.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 
 use gyre_dataflow::Job;
 use gyre_dataflow::testing::draw_layout;
@@ -12,12 +11,8 @@ use gyre_social::SocialJob;
 use crate::Violation;
 use crate::handle::WorldHandle;
 use crate::operator::{administer, wait_for_health, wait_until};
+use crate::rebuilds::get_view;
 use crate::scenario::choose;
-use crate::snapshots::write_parts;
-
-fn get_view(handle: &WorldHandle) -> Arc<ClusterView> {
-    handle.world().checker.view.clone().unwrap_or_default()
-}
 
 fn count_deployments(view: &ClusterView) -> u64 {
     view.deployments
@@ -29,7 +24,7 @@ fn count_deployments(view: &ClusterView) -> u64 {
 /// Starts one deployment after another, and cancels some of them.
 pub async fn run_deployer(handle: &WorldHandle) -> Result<Infallible, Violation> {
     loop {
-        let is_pending = advance_deployment(handle).await?;
+        let is_pending = check_deployment(handle)?;
         if is_pending && handle.draw_bool(0.01) {
             let number = count_deployments(&get_view(handle));
             _ = administer(handle, AdminCommand::CancelDeployment(number)).await;
@@ -62,7 +57,7 @@ async fn start_deployment(handle: &WorldHandle) -> Result<(), Violation> {
 }
 
 async fn wait_for_outcome(handle: &WorldHandle) -> Result<(), Violation> {
-    let has_ended = async || Ok((!advance_deployment(handle).await?).then_some(()));
+    let has_ended = async || Ok((!check_deployment(handle)?).then_some(()));
     wait_until(handle, "the end of a deployment", has_ended).await
 }
 
@@ -79,21 +74,15 @@ async fn expect_takeover(handle: &WorldHandle) -> Result<(), Violation> {
     }
 }
 
-/// Writes the snapshot that a deployment waits for, and returns whether one is pending.
-async fn advance_deployment(handle: &WorldHandle) -> Result<bool, Violation> {
+/// Returns whether a deployment is pending, and fails if its job has failed.
+fn check_deployment(handle: &WorldHandle) -> Result<bool, Violation> {
     let view = get_view(handle);
-    let number = count_deployments(&view);
-    match view.deployments.rollout.as_ref().map(|it| &it.phase) {
-        Some(&RolloutPhase::Snapshotting { next_epoch }) => {
-            let snapshot = Some(write_parts(handle, next_epoch).await);
-            _ = administer(handle, AdminCommand::StartCandidate { number, snapshot }).await;
-        }
-        Some(RolloutPhase::Aborted(reason)) if reason.starts_with("its worker") => {
-            return Err(Violation::WrongResult(format!(
-                "deployment {number}: {reason}"
-            )));
-        }
-        _ => {}
+    if let Some(RolloutPhase::Aborted(reason)) =
+        view.deployments.rollout.as_ref().map(|it| &it.phase)
+        && reason.starts_with("its worker")
+    {
+        let message = format!("deployment {}: {reason}", count_deployments(&view));
+        return Err(Violation::WrongResult(message));
     }
     Ok(view.get_pending_rollout().is_some())
 }
@@ -128,7 +117,7 @@ fn draw_request(handle: &WorldHandle) -> DeploymentRequest {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::time::Duration;
 
     use super::*;
@@ -146,7 +135,7 @@ mod tests {
     }
 
     /// Runs `script` on a healthy cluster of 3 workers and 3 spares under load.
-    fn run_script(
+    pub fn run_script(
         seed: u64,
         job_build: Option<&'static str>,
         script: impl AsyncFnOnce(&WorldHandle) -> Result<(), Violation> + 'static,
@@ -199,7 +188,7 @@ mod tests {
             run_script(seed as u64, None, async move |handle| {
                 start_deployment(handle).await?;
                 while !phases[seed / 6](&get_view(handle)) {
-                    advance_deployment(handle).await?;
+                    check_deployment(handle)?;
                     handle.sleep_millis(1..5).await;
                 }
                 handle.world().stop_process(seed % 6, Shutdown::PowerLoss);
@@ -243,7 +232,7 @@ mod tests {
                 }
                 start_upgrade(handle).await?;
                 while !phases[seed / 6](&get_view(handle)) {
-                    advance_deployment(handle).await?;
+                    check_deployment(handle)?;
                     handle.sleep_millis(1..5).await;
                 }
                 let lost_machine = seed % 6;

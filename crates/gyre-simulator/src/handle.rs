@@ -127,18 +127,23 @@ impl WorldHandle {
     }
 
     /// Runs `read` with a reader of `epoch` whose queries go through `machine`.
+    /// It reads from the rebuild with the generation `rebuild`, or else from the live workers.
     pub async fn read_results<T>(
         &self,
         machine: MachineIndex,
+        rebuild: Option<u64>,
         epoch: Option<Epoch>,
         read: impl AsyncFnOnce(Reader<QuerySender>) -> T,
     ) -> T {
         let (sender, receiver) = mpsc::unbounded::<Query>();
         let cluster = self.world().cluster.clone();
-        let view = self.get_view(machine).and_then(|view| match epoch {
-            Some(epoch) => view.project_for_query(epoch),
-            None => Some(view),
-        });
+        let view = self
+            .get_view(machine)
+            .and_then(|view| match (rebuild, epoch) {
+                (Some(generation), _) => view.project(generation),
+                (None, Some(epoch)) => view.project_for_query(epoch),
+                (None, None) => Some(view),
+            });
         // A server queries an epoch only once it has the view that names the epoch's job version.
         let expected_version = epoch.map(|epoch| self.world().checker.find_job_version(epoch));
         let view = view
@@ -176,7 +181,8 @@ impl WorldHandle {
             .clone()
     }
 
-    async fn query_worker(
+    /// Sends `request` from `machine` to `worker` of `generation`.
+    pub async fn query_worker(
         &self,
         machine: MachineIndex,
         generation: Option<u64>,

@@ -21,11 +21,11 @@ mod full_disks;
 mod handle;
 mod operator;
 mod readers;
+mod rebuilds;
 mod scale_test;
 mod scenario;
 mod schedule;
 mod settings;
-mod snapshots;
 mod workload;
 mod world;
 mod writers;
@@ -224,7 +224,8 @@ async fn run_clients(handle: WorldHandle) -> Result<(), Violation> {
             writers::run_producer(handle, "second").boxed_local(),
             writers::run_anonymous_producer(handle).boxed_local(),
             writers::run_sealer(handle).boxed_local(),
-            snapshots::run_snapshot_writer(handle).boxed_local(),
+            rebuilds::run_snapshot_writer(handle).boxed_local(),
+            rebuilds::run_history_reader(handle).boxed_local(),
             readers::run_latest_reader(handle).boxed_local(),
             readers::run_result_reader(handle).boxed_local(),
         ];
@@ -303,5 +304,5 @@ async fn audit_history(handle: &WorldHandle) -> Result<(), Violation> {
         };
         wait_until(handle, "an answer to a query", is_answered).await?;
     }
-    Ok(())
+    rebuilds::audit_old_epoch(handle).await
 }

@@ -87,9 +87,19 @@ pub async fn read_account(
     machine: MachineIndex,
     epoch: Epoch,
 ) -> Result<bool, Violation> {
+    read_account_of(handle, machine, None, epoch).await
+}
+
+/// Like [`read_account`], from the rebuild with the generation `rebuild` if that is given.
+pub async fn read_account_of(
+    handle: &WorldHandle,
+    machine: MachineIndex,
+    rebuild: Option<u64>,
+    epoch: Epoch,
+) -> Result<bool, Violation> {
     let account_count = handle.world().scenario.account_count;
     let account = get_account_id(handle.draw_number(0..account_count + 1));
-    let result = handle.read_results(machine, Some(epoch), async |reader| {
+    let result = handle.read_results(machine, rebuild, Some(epoch), async |reader| {
         let rows = reader.get_accounts(epoch, &[account], 1).await?;
         Ok((rows, reader.get_community(epoch, account).await?))
     });
@@ -107,7 +117,7 @@ pub async fn read_account(
         }
         Err(QueryError::Unavailable(_) | QueryError::Overloaded) => Ok(false),
         Err(QueryError::EpochNotRetained { .. })
-            if checker.announced_epoch >= Some(epoch + 300) =>
+            if rebuild.is_none() && checker.announced_epoch >= Some(epoch + 300) =>
         {
             Ok(false)
         }
@@ -166,7 +176,9 @@ async fn read_provisional_results(
     machine: MachineIndex,
 ) -> Result<(), Violation> {
     let reply = match handle
-        .read_results(machine, None, async |reader| reader.get_provisional().await)
+        .read_results(machine, None, None, async |reader| {
+            reader.get_provisional().await
+        })
         .await
     {
         Ok(reply) => reply,

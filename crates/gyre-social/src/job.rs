@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use gyre_dataflow::{
     Dataflow, DecodeError, Epoch, Job, LayoutRequest, Partitioner, QueryClass, QueryError,
-    QueryHandler, QueryTransport, Stream, WorkerLayout,
+    QueryHandler, QueryTransport, SnapshotRule, Stream, WorkerLayout,
 };
 use gyre_model::{JobSettings, SummaryContent};
 
@@ -149,6 +149,11 @@ impl Job for SocialJob {
         let operators = self.build_operators(dataflow);
         dataflow.output(&operators.summaries);
         operators.handler
+    }
+
+    fn get_snapshot_rule(&self) -> Option<SnapshotRule> {
+        let window_epochs = self.settings.trending.window_epochs;
+        Some(crate::folding::create_snapshot_rule(window_epochs))
     }
 
     fn resume_from_snapshot(

@@ -12,6 +12,7 @@
 mod accounts;
 mod changes;
 pub mod communities;
+mod folding;
 pub mod graph;
 mod job;
 mod layouts;

@@ -8,7 +8,7 @@ use gyre_dataflow::Epoch;
 use gyre_log::partition::{CapturedState, RecordPage};
 use gyre_service::control::{
     AdminCommand, ClusterStatus, ClusterView, ControlError, ControlMessage, ControlReply,
-    ControlRequest, ControlResult, MemoryUsage, Summary,
+    ControlRequest, ControlResult, MemoryUsage, RebuildReport, Summary,
 };
 use gyre_service::input::{
     AppendRequest, LogError, LogMessage, LogReply, LogRequest, LogResponse, ProducerRange,
@@ -235,6 +235,20 @@ impl NodeHandle {
         match self.request_control(ControlRequest::GetStatus).await? {
             ControlReply::Status(status) => Ok(*status),
             reply => unreachable!("a status request was answered with {reply:?}"),
+        }
+    }
+
+    /// Returns the merged reports of the workers of the rebuild with `generation`, if there are any.
+    pub async fn get_rebuild_report(
+        &self,
+        generation: u64,
+    ) -> Result<Option<RebuildReport>, ControlError> {
+        match self
+            .request_control(ControlRequest::GetRebuildReport(generation))
+            .await?
+        {
+            ControlReply::Rebuild(report) => Ok(report),
+            reply => unreachable!("a request for a rebuild's report was answered with {reply:?}"),
         }
     }
 

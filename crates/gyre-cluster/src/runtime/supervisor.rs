@@ -17,6 +17,7 @@ use super::mailbox::{Closure, Mailbox};
 use super::router::{Dispatcher, ServiceRouter};
 use super::watchdog::Watchdog;
 use crate::create_service;
+use crate::priority::lower_thread_priority;
 
 /// The time for which a real-time worker leaves the only core to the network stack, per socket write,
 /// before it continues with work that no receiver waits for. See `journal/worker-groups.md`.
@@ -67,7 +68,12 @@ impl Supervisor {
             }
             supervisor.restart_if_blocked_after_removal(service, Arc::clone(&mailbox));
             let run = || Fatal::catch_panic(|| supervisor.run_at_priority(service, &mailbox));
-            if let Err(error) = supervisor.watchdog.monitor_service(service, &mailbox, run) {
+            let result = match service {
+                // Its node stays healthy whatever happens to a rebuild.
+                ServiceId::Worker(id) if id.is_rebuild() => run(),
+                _ => supervisor.watchdog.monitor_service(service, &mailbox, run),
+            };
+            if let Err(error) = result {
                 tracing::error!(%service, %error, "stopping the node");
                 supervisor
                     .router
@@ -147,7 +153,8 @@ impl Supervisor {
             ..
         } = &self.context;
         match id {
-            ServiceId::Store => crate::lower_thread_priority(),
+            ServiceId::Store => lower_thread_priority(),
+            ServiceId::Worker(worker) if worker.is_rebuild() => lower_thread_priority(),
             #[cfg(target_os = "linux")]
             ServiceId::Worker(worker)
                 if settings.realtime_workers && !cluster.is_on_one_machine() =>
@@ -184,7 +191,8 @@ impl Supervisor {
         let mut service = create_service(id, context, &self.job)?;
         let mut dispatcher = Dispatcher::new(Arc::clone(&self.router));
         let mut outbox = Outbox::default();
-        let is_worker = matches!(id, ServiceId::Worker(_));
+        // A rebuild has a low priority, so it must not take over the writes of the live workers.
+        let is_worker = matches!(id, ServiceId::Worker(worker) if !worker.is_rebuild());
         let mut deliveries = Vec::new();
         let mut timeout = Some(Duration::ZERO);
         loop {

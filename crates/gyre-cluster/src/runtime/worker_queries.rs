@@ -6,7 +6,7 @@ use std::time::Duration;
 use gyre_dataflow::{Epoch, Partitioner, QueryError, QueryTransport};
 use gyre_service::control::{ClusterView, QueryRoute, QueryRoutes, WorkerPlacement};
 use gyre_service::execution::{WorkerMessage, WorkerReply};
-use gyre_service::{Address, Lane, Message, Reply};
+use gyre_service::{Address, Lane, Message, Reply, WorkerId};
 use tokio::time::{sleep, timeout};
 
 use super::NodeHandle;
@@ -30,6 +30,11 @@ impl Workers {
     /// Returns the workers' [`generation`](ClusterView::generation).
     pub fn generation(&self) -> u64 {
         self.view.generation
+    }
+
+    /// Returns whether the workers belong to a rebuild, and not to the live job.
+    pub fn is_rebuild(&self) -> bool {
+        self.generation() & gyre_service::control::REBUILD_GENERATION_FLAG != 0
     }
 }
 
@@ -60,6 +65,14 @@ impl NodeHandle {
         let workers = self.get_workers().await?;
         let view = workers.view.project_for_query(epoch);
         Ok(view.map(|view| Workers { view, ..workers }))
+    }
+
+    /// Returns the workers of `generation`, if this node's view has them.
+    pub fn find_generation(&self, generation: u64) -> Option<Workers> {
+        Some(Workers {
+            node: self.clone(),
+            view: self.get_view()?.project(generation)?,
+        })
     }
 
     /// Asks `worker` of the generation that `view` describes.
@@ -121,8 +134,11 @@ impl NodeHandle {
         loop {
             let get_route = move |view: &Option<Arc<ClusterView>>| {
                 let view = view.as_ref()?;
-                let (_, workers) = view.iterate_generations().find(|it| it.0 == generation)?;
-                let route = self.find_route(view, &workers[worker], is_hedge)?;
+                let placement = view.find_placement(WorkerId {
+                    generation,
+                    index: worker,
+                })?;
+                let route = self.find_route(view, &placement, is_hedge)?;
                 let target = Address::worker(route.target, generation, worker);
                 let relay = route.relay.filter(|_| failed_target != Some(target));
                 Some((target, relay.map(Address::gateway)))

@@ -79,8 +79,8 @@ impl Controller {
                 view.start_rollout(request, state.complete_epoch)?;
                 None
             }
-            AdminCommand::StartCandidate { number, snapshot } => {
-                view.start_candidate(number, snapshot);
+            AdminCommand::Rebuild { goal, after_number } => {
+                view.request_rebuild(goal, after_number, state.complete_epoch)?;
                 None
             }
             AdminCommand::CancelDeployment(number) => {

@@ -16,6 +16,7 @@
 //! | [`replicas`] | the members and leaders of the Raft groups |
 //! | [`memory`] | whether input must stop for lack of memory |
 //! | [`memory_rebalancer`] | which workers leave a node that has run out of memory |
+//! | [`rebuilds`] | which old epoch is rebuilt next, on which [`rebuild_hosts`], and which replicas stay |
 //! | [`rollouts`] | where a new deployment runs, and whether it takes over |
 
 mod admin;
@@ -29,6 +30,8 @@ mod liveness;
 mod memory;
 mod memory_rebalancer;
 mod observations;
+mod rebuild_hosts;
+mod rebuilds;
 mod replicas;
 mod rollouts;
 mod scores;
@@ -48,6 +51,7 @@ use self::draft::Draft;
 use self::liveness::LivenessPlanner;
 use self::memory_rebalancer::MemoryRebalancer;
 use self::observations::Observations;
+use self::rebuilds::RebuildPlanner;
 use self::rollouts::RolloutPlanner;
 use self::settling::SettlingTracker;
 pub(super) use self::status::build_local_status;
@@ -96,6 +100,7 @@ pub(super) struct Controller {
     workers: WorkerPlanner,
     memory_rebalancer: MemoryRebalancer,
     checkpoints: CheckpointPlanner,
+    rebuilds: RebuildPlanner,
     rollouts: RolloutPlanner,
     /// See [`memory::plan_input_limits`].
     shared_at: BTreeMap<NodeId, Instant>,
@@ -125,6 +130,7 @@ impl Controller {
             workers: WorkerPlanner::new(now),
             memory_rebalancer: MemoryRebalancer::default(),
             checkpoints: CheckpointPlanner::default(),
+            rebuilds: RebuildPlanner::default(),
             rollouts: RolloutPlanner::new(now, 0),
             shared_at: BTreeMap::new(),
             is_handover_requested: false,
@@ -176,6 +182,7 @@ impl Controller {
         replicas::place_groups(&mut draft, &self.liveness);
         memory::plan_input_limits(&mut draft, &mut self.shared_at);
         if self.liveness.has_started() {
+            self.rebuilds.plan_rebuilds(&mut draft);
             self.rollouts.plan_rollout(&mut draft, &self.liveness);
         }
         if draft.view.deployments.current != state.view.deployments.current {

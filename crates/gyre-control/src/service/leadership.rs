@@ -157,6 +157,13 @@ impl ControlService {
         Some((leadership.controller).build_status(&self.describe_leader(now, leadership)?))
     }
 
+    /// Returns the state of the rebuild with `generation` if this node leads.
+    pub(super) fn describe_rebuild(&self, now: Instant, generation: u64) -> Option<ControlReply> {
+        let controller = &self.leadership.as_ref()?.controller;
+        let report = controller.describe_rebuild(now, self.feed.view(), generation);
+        Some(ControlReply::Rebuild(report))
+    }
+
     fn describe_leader(&self, now: Instant, leadership: &Leadership) -> Option<LeaderState<'_>> {
         Some(LeaderState {
             now,

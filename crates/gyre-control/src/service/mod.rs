@@ -372,6 +372,9 @@ impl Service for ControlService {
                 since_origin,
             } => (self.seal_times).record_seal(epoch, Instant::from_origin(since_origin)),
             ControlMessage::WorkerReport(report) => self.handle_worker_report(now, report),
+            ControlMessage::RebuildReport(generation, report) => {
+                self.reporter.record_rebuild(generation, report)
+            }
             ControlMessage::StuckWorkers(workers) => self.reporter.record_stuck_workers(workers),
             ControlMessage::StoreReport(report) => self.reporter.record_store(report),
             ControlMessage::LogReport(report) => self.reporter.record_log(report),

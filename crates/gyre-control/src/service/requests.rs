@@ -277,6 +277,9 @@ impl ControlService {
                 }
             }
             ControlRequest::GetSettings => self.try_describe_settings(now).map(Ok),
+            ControlRequest::GetRebuildReport(generation) => {
+                self.describe_rebuild(now, generation).map(Ok)
+            }
             ControlRequest::GetStatus => self.try_build_status(now, pending).map(Ok),
             ControlRequest::Administer(ref command) if self.get_root(now).is_none() => {
                 // The group may be waiting for this very member, as it does after a restart.

@@ -196,6 +196,12 @@ impl Dataflow {
         self.input.clone()
     }
 
+    /// Returns the same graph, for a job that reads `input` instead of the log.
+    pub(crate) fn with_input(&self, input: Stream<InputBatch>) -> Self {
+        let root = self.root();
+        Self { root, input }
+    }
+
     /// Makes worker 0's last record of `summaries` in each epoch that epoch's output.
     ///
     /// The output of an epoch without a record is empty.

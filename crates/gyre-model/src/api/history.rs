@@ -31,17 +31,6 @@ impl RebuildProgress {
             replayed_bytes: 0,
         }
     }
-
-    /// Combines the progress of two nodes that share one rebuild.
-    #[must_use]
-    pub fn merge(self, other: Self) -> Self {
-        Self {
-            phase: self.phase.min(other.phase),
-            replayed_epoch: self.replayed_epoch.min(other.replayed_epoch),
-            replayed_bytes: self.replayed_bytes + other.replayed_bytes,
-            ..self
-        }
-    }
 }
 
 /// The `status` of a [`RebuildProgress`].

@@ -1,15 +1,23 @@
 //! The source for a reader that goes through consecutive epochs.
 
-use std::sync::Arc;
-use std::time::Instant;
+use std::cmp::Reverse;
+use std::time::Duration;
 
+use gyre_cluster::Workers;
+use gyre_dataflow::QueryTransport;
+use gyre_dataflow::codec::{decode, encode};
 use gyre_model::Epoch;
+use gyre_model::api::{RebuildPhase, RebuildProgress};
+use gyre_service::control::{AdvanceRequest, RECENT_EPOCH_COUNT, RebuildGoal, RebuildStage};
+use tokio::time::{Instant, sleep};
 
-use super::protocol::{RebuildId, RebuildPlan, Request};
-use super::{EpochSource, History, RECENT_EPOCH_COUNT, Replica};
+use super::History;
 use crate::ApiError;
-use crate::calls::call_node;
 use crate::settings::wait_for_view;
+
+/// How long a reader waits for an epoch of a replay before it gets a 202 reply.
+const ADVANCE_TIMEOUT: Duration = Duration::from_secs(1);
+const ADVANCE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 impl History {
     /// Returns the epoch before the complete `epoch`, unless another version of the job computed it.
@@ -17,7 +25,7 @@ impl History {
         &self,
         epoch: Epoch,
     ) -> Result<Option<Epoch>, ApiError> {
-        let epochs = &self.coordinator.environment.epochs;
+        let epochs = &self.epochs;
         // A node knows the job version of an epoch once it has announced that epoch.
         if epochs
             .get_last_announced()
@@ -36,8 +44,8 @@ impl History {
     /// # Errors
     ///
     /// Returns a 202 reply until the replay has reached `epoch`, and its error if it has failed.
-    pub async fn select_sequential_source(&self, epoch: Epoch) -> Result<EpochSource, ApiError> {
-        let epochs = &self.coordinator.environment.epochs;
+    pub async fn select_sequential_source(&self, epoch: Epoch) -> Result<Workers, ApiError> {
+        let epochs = &self.epochs;
         let first_epoch = (self.find_previous_epoch(epoch).await?)
             .filter(|&it| epochs.check_retained(it).is_ok())
             .unwrap_or(epoch);
@@ -47,42 +55,51 @@ impl History {
             && let Some(first_workers) = self.node.find_workers(first_epoch).await?
             && first_workers.generation() == workers.generation()
         {
-            return Ok(EpochSource::Workers(workers));
+            return Ok(workers);
         }
 
-        self.coordinator.environment.jobs.check_available(epoch)?;
-        let (view, mut rejected) = (wait_for_view(&self.node, 0).await?, Vec::new());
-        loop {
-            let plan = self.locate_replay(first_epoch, &rejected).await?;
-            let request = Request::Advance(plan.id, first_epoch..=epoch);
-            if view.find_job_version(plan.task.summary.epoch) == view.find_job_version(epoch)
-                && call_node(&self.node, plan.hosts[0], &request).await?
+        let view = wait_for_view(&self.node, 0).await?;
+        let mut replays = Vec::from_iter(view.rebuilds.iter().filter_map(|(&number, rebuild)| {
+            let attempt = rebuild.attempt.as_ref()?;
+            (matches!(rebuild.goal, RebuildGoal::Replay(start) if start <= first_epoch)
+                && rebuild.stage == RebuildStage::Ready
+                && attempt.job_version == view.find_job_version(epoch))
+            .then_some((Reverse(attempt.first_epoch), number, attempt.generation))
+        }));
+        replays.sort_unstable();
+        for &(.., generation) in &replays {
+            if let Some(workers) = self.node.find_generation(generation)
+                && advance_replay(&workers, (first_epoch, epoch)).await?
             {
-                return Ok(EpochSource::Replica(Replica::new(self.node.clone(), plan)));
+                return Ok(workers);
             }
-            rejected.push(plan.id);
+        }
+        let after_number = replays.iter().map(|it| it.1).max().unwrap_or(0);
+        let goal = RebuildGoal::Replay(first_epoch);
+        let workers = self.open_rebuild(goal, after_number, first_epoch).await?;
+        match advance_replay(&workers, (first_epoch, epoch)).await? {
+            true => Ok(workers),
+            false => Err(ApiError::from_progress(RebuildProgress::new(first_epoch))),
         }
     }
+}
 
-    async fn locate_replay(
-        &self,
-        epoch: Epoch,
-        rejected: &[RebuildId],
-    ) -> Result<Arc<RebuildPlan>, ApiError> {
-        if let Some(plan) = self.find_location(|it| it.replays(epoch) && !rejected.contains(&it.id))
-        {
-            return Ok(plan);
+/// Waits until the replay of `workers` answers `epochs`. Returns `false` if it has left them behind
+/// or is far from them, and a 202 reply if it needs more time.
+async fn advance_replay(workers: &Workers, epochs: AdvanceRequest) -> Result<bool, ApiError> {
+    let deadline = Instant::now() + ADVANCE_TIMEOUT;
+    loop {
+        match decode::<Option<Epoch>>(&workers.query(0, None, encode(&epochs)).await?)? {
+            None => return Ok(false),
+            Some(verified_epoch) if verified_epoch >= epochs.1 => return Ok(true),
+            replayed_epoch if Instant::now() >= deadline => {
+                return Err(ApiError::from_progress(RebuildProgress {
+                    phase: RebuildPhase::Computing,
+                    replayed_epoch,
+                    ..RebuildProgress::new(epochs.1)
+                }));
+            }
+            Some(_) => sleep(ADVANCE_POLL_INTERVAL).await,
         }
-        let summary = self
-            .coordinator
-            .environment
-            .epochs
-            .get_summary(epoch)
-            .await?;
-        let request = Request::LocateReplay(summary, rejected.to_vec());
-        let plan: Arc<RebuildPlan> =
-            call_node(&self.node, self.locate_coordinator()?, &request).await?;
-        (self.locations.lock()).push((Instant::now(), Arc::clone(&plan)));
-        Ok(plan)
     }
 }

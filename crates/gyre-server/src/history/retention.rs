@@ -1,23 +1,29 @@
-//! Replacing the input of pruned epochs with a snapshot, which the coordinator does.
+//! Replacing the input of pruned epochs with a snapshot, which the first live metadata replica does.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use gyre_cluster::NodeHandle;
+use gyre_dataflow::codec::encode;
 use gyre_model::Epoch;
-use gyre_model::api::{PruneProgress, SnapshotState};
-use gyre_service::control::{AdminCommand, ClusterView, InputSnapshot};
+use gyre_model::api::{ErrorCode, PruneProgress, SnapshotState};
+use gyre_service::NodeId;
+use gyre_service::control::{
+    AdminCommand, ClusterView, InputSnapshot, RebuildGoal, RebuildReport, RebuildStage,
+};
 use gyre_service::input::ReadRequest;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::MAINTENANCE_INTERVAL;
-use super::coordinator::{Coordinator, is_retryable};
-use super::protocol::{RebuildKind, Request};
+use super::History;
 use crate::ApiError;
-use crate::calls::call_node;
+use crate::calls::{Call, CallRouter, Endpoint, call_node};
 use crate::log_scan::find_reader;
+
+const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
+const REBUILD_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The pause after a snapshot has failed for a reason that a retry is unlikely to remove.
 const FAILED_SNAPSHOT_DELAY: Duration = Duration::from_secs(600);
@@ -25,53 +31,118 @@ const FAILED_SNAPSHOT_DELAY: Duration = Duration::from_secs(600);
 /// The state of the snapshot, and the reason for which it frees no more input.
 type Outcome = (SnapshotState, Option<String>);
 
-/// Commits a new snapshot whenever enough input has been pruned, which lets the log delete it.
-pub(super) struct InputPruner {
-    coordinator: Arc<Coordinator>,
-    /// The outcome of the last attempt, and the first stored epoch at its start.
-    last_attempt: Mutex<Option<(Epoch, Outcome)>>,
+#[derive(Serialize, Deserialize)]
+enum Request {
+    /// Returns the payload bytes of one page of the log, and the cursor of the next page.
+    CountInput(ReadRequest),
+    /// Returns the progress in freeing the input before this epoch. It goes to the pruner.
+    GetPruneProgress(Epoch),
 }
 
-impl InputPruner {
-    /// Spawns the task that writes snapshots while this node coordinates.
-    pub fn start(coordinator: Arc<Coordinator>) -> Arc<Self> {
-        let last_attempt = Mutex::default();
-        let pruner = Arc::new(Self {
-            coordinator,
-            last_attempt,
+impl Call for Request {
+    const ENDPOINT: Endpoint = Endpoint::History;
+}
+
+/// What the pruner knows about its attempts.
+#[derive(Default)]
+pub(super) struct PruneState {
+    /// The outcome of the last attempt, and the first stored epoch at its start.
+    last_attempt: Mutex<Option<(Epoch, Outcome)>>,
+    /// Why the log refuses the snapshot that is being written.
+    stall_cause: Mutex<Option<String>>,
+}
+
+/// Returns the node that commits snapshots. Two nodes that disagree about it share their rebuilds.
+fn find_pruner(view: &ClusterView) -> Option<NodeId> {
+    (view.metadata_replicas.iter().copied()).find(|&node| view.is_live(node))
+}
+
+impl History {
+    /// Spawns the task that commits a new snapshot whenever enough input has been pruned, which lets
+    /// the log delete it.
+    pub(super) fn start_pruner(self: &Arc<Self>, calls: &CallRouter) {
+        tokio::spawn(Arc::clone(self).replace_pruned_input());
+        let history = Arc::clone(self);
+        calls.add_handler(move |request| {
+            let history = Arc::clone(&history);
+            async move {
+                match request {
+                    Request::CountInput(read) => encode(&count_page(&history.node, read).await),
+                    Request::GetPruneProgress(epoch) => encode(&history.describe_attempts(epoch)),
+                }
+            }
         });
-        tokio::spawn(Arc::clone(&pruner).replace_pruned_input());
-        pruner
+    }
+
+    /// Returns how far the cluster has got in freeing the input of the epochs that this node knows
+    /// to be pruned.
+    pub async fn get_prune_progress(&self) -> Result<PruneProgress, ApiError> {
+        let view = self.node.get_view().unwrap_or_default();
+        let pruner = find_pruner(&view).ok_or_else(|| {
+            ApiError::new(ErrorCode::Unavailable, "no metadata replica is reachable")
+        })?;
+        let request = Request::GetPruneProgress(view.get_first_stored_epoch());
+        call_node(&self.node, pruner, &request).await
+    }
+
+    /// Returns the current view, or a 503 error if another node prunes according to it.
+    fn get_pruner_view(&self) -> Result<Arc<ClusterView>, ApiError> {
+        let node_id = self.node.node_id();
+        (self
+            .node
+            .get_view()
+            .filter(|view| find_pruner(view) == Some(node_id)))
+        .ok_or_else(|| {
+            let message = format!("node {node_id} does not commit snapshots");
+            ApiError::new(ErrorCode::Unavailable, message)
+        })
     }
 
     /// Returns the progress in freeing the input that only epochs before `first_stored_epoch` need.
-    pub fn get_progress(&self, first_stored_epoch: Epoch) -> Result<PruneProgress, ApiError> {
-        let attempt = (self.last_attempt.lock().clone()).filter(|it| it.0 >= first_stored_epoch);
-        let stall_cause = self.coordinator.stall_cause.lock().clone();
-        let (snapshot, reason) = match (stall_cause, attempt) {
-            (Some(cause), _) => (SnapshotState::Failed, Some(cause.to_string())),
+    fn describe_attempts(&self, first_stored_epoch: Epoch) -> Result<PruneProgress, ApiError> {
+        let state = &self.prune_state;
+        let attempt = (state.last_attempt.lock().clone()).filter(|it| it.0 >= first_stored_epoch);
+        let (snapshot, reason) = match (state.stall_cause.lock().clone(), attempt) {
+            (Some(cause), _) => (SnapshotState::Failed, Some(cause)),
             (None, Some((_, outcome))) => outcome,
             (None, None) => (SnapshotState::Running, None),
         };
-        let first_log_epoch = self.coordinator.get_view()?.get_first_log_epoch();
         Ok(PruneProgress {
             snapshot,
-            first_log_epoch,
+            first_log_epoch: self.get_pruner_view()?.get_first_log_epoch(),
             reason,
         })
     }
 
+    /// Returns the snapshot that a rebuild for `goal` has written or verified.
+    async fn run_rebuild(&self, goal: RebuildGoal) -> Result<InputSnapshot, ApiError> {
+        loop {
+            self.get_pruner_view()?;
+            let (rebuild, report) = self.request_rebuild(goal, 0).await?;
+            *self.prune_state.stall_cause.lock() = match report {
+                Some(RebuildReport::Stalled(cause)) => Some(cause),
+                _ => None,
+            };
+            match rebuild.stage {
+                RebuildStage::Finished(snapshot) => return Ok(snapshot),
+                RebuildStage::Failed(error) => return Err(error.into()),
+                _ => sleep(REBUILD_POLL_INTERVAL).await,
+            }
+        }
+    }
+
     async fn replace_pruned_input(self: Arc<Self>) {
         let mut snapshotter = Snapshotter {
-            coordinator: &self.coordinator,
+            history: &self,
             expired_epochs: 0..0,
             expired_bytes: 0,
+            requested_epoch: None,
             uncommitted_snapshot: None,
         };
         let (mut outcome, mut attempt_time) = ((SnapshotState::Running, None), Instant::now());
         loop {
-            sleep(MAINTENANCE_INTERVAL).await;
-            let Ok(view) = self.coordinator.get_view() else {
+            sleep(ATTEMPT_INTERVAL).await;
+            let Ok(view) = self.get_pruner_view() else {
                 continue;
             };
             let first_stored_epoch = view.get_first_stored_epoch();
@@ -79,23 +150,26 @@ impl InputPruner {
                 let result = snapshotter.update_snapshot(&view).await;
                 outcome = result.unwrap_or_else(|error| {
                     tracing::warn!(%error, "cannot write a snapshot, so the log keeps the pruned input");
-                    if is_retryable(&error) {
+                    if error.is_transient() || error.code() == ErrorCode::EpochPruned {
                         return (SnapshotState::Running, Some(error.to_string()));
                     }
                     attempt_time = Instant::now() + FAILED_SNAPSHOT_DELAY;
                     (SnapshotState::Failed, Some(error.to_string()))
                 });
             }
-            *self.last_attempt.lock() = Some((first_stored_epoch, outcome.clone()));
+            *self.prune_state.stall_cause.lock() = None;
+            *self.prune_state.last_attempt.lock() = Some((first_stored_epoch, outcome.clone()));
         }
     }
 }
 
 struct Snapshotter<'a> {
-    coordinator: &'a Coordinator,
+    history: &'a History,
     /// The epochs whose input only a snapshot still needs, as far as they have been measured.
     expired_epochs: Range<Epoch>,
     expired_bytes: u64,
+    /// The `next_epoch` of the snapshot that is being written, which outlasts an outage of this task.
+    requested_epoch: Option<Epoch>,
     /// Kept after a failed verification, so that retries do not fill the disks with copies.
     uncommitted_snapshot: Option<InputSnapshot>,
 }
@@ -103,14 +177,14 @@ struct Snapshotter<'a> {
 impl Snapshotter<'_> {
     /// Replaces the input before the windows of all stored epochs with a snapshot, if there is enough.
     async fn update_snapshot(&mut self, view: &ClusterView) -> Result<Outcome, ApiError> {
-        let environment = &self.coordinator.environment;
+        let history = self.history;
         let first_epoch = view.get_first_log_epoch();
         let explain = |state, reason: &str| Ok((state, Some(reason.to_owned())));
         let first_stored_epoch = view.get_first_stored_epoch();
         let version = view.find_job_version(first_stored_epoch);
         let window_epochs = match view.find_job(first_stored_epoch) {
             Some(job) => job.window_epochs,
-            None => match environment.jobs.find_window(view, version).await? {
+            None => match history.jobs.find_window(view, version).await? {
                 Some(window_epochs) => window_epochs,
                 None => {
                     return explain(
@@ -141,7 +215,13 @@ impl Snapshotter<'_> {
         let snapshot = match self.uncommitted_snapshot.filter(is_newer) {
             Some(snapshot) => snapshot,
             None if self.is_snapshot_due(view, next_epoch).await? => {
-                let snapshot = self.coordinator.write_snapshot(next_epoch).await?;
+                self.requested_epoch
+                    .take_if(|it| !(first_epoch + 1..=next_epoch).contains(it));
+                let goal = RebuildGoal::WriteSnapshot {
+                    next_epoch: *self.requested_epoch.get_or_insert(next_epoch),
+                    is_for_rollout: false,
+                };
+                let snapshot = history.run_rebuild(goal).await?;
                 *self.uncommitted_snapshot.insert(snapshot)
             }
             None => {
@@ -151,22 +231,21 @@ impl Snapshotter<'_> {
                 );
             }
         };
-        let complete_epoch = *environment.node.watch_complete().borrow();
+        let complete_epoch = *history.node.watch_complete().borrow();
         if !view.has_seal_timer() && complete_epoch < Some(snapshot.last_part_epoch) {
             return explain(
                 SnapshotState::Waiting,
                 "its snapshot takes effect after the next seal",
             );
         }
-        (environment.epochs)
+        (history.epochs)
             .wait_until_announced(snapshot.last_part_epoch)
             .await;
-        let last_epoch = self.coordinator.get_view()?.get_first_binary_epoch();
-        self.coordinator
-            .run_oldest_task(Some(snapshot), RebuildKind::Replica { last_epoch })
+        history
+            .run_rebuild(RebuildGoal::VerifySnapshot(snapshot))
             .await?;
         let command = AdminCommand::CommitSnapshot(snapshot);
-        environment.node.administer(command).await?;
+        history.node.administer(command).await?;
         let (next_epoch, byte_count) = (snapshot.next_epoch, snapshot.byte_count);
         tracing::info!(next_epoch, byte_count, "committed a snapshot of the input");
         Ok((SnapshotState::Running, None))
@@ -187,7 +266,7 @@ impl Snapshotter<'_> {
         if self.expired_epochs.end < next_epoch {
             let mut byte_count = self.expired_bytes;
             for partition in 0..view.partitions.len() {
-                let node = &self.coordinator.environment.node;
+                let node = &self.history.node;
                 let mut request = Some(ReadRequest {
                     partition,
                     from_epoch: self.expired_epochs.end,
@@ -209,7 +288,7 @@ impl Snapshotter<'_> {
 }
 
 /// Returns the bytes of events in one page of the log, and the cursor of the next page.
-pub(super) async fn count_page(
+async fn count_page(
     node: &NodeHandle,
     request: ReadRequest,
 ) -> Result<(u64, Option<u64>), ApiError> {

@@ -13,7 +13,7 @@ use utoipa::IntoParams;
 use super::JobApi;
 use crate::download::{reserve_download, stream_chunks};
 use crate::extract::Query;
-use crate::log_scan::{BatchKind, LogScan, resolve_epochs};
+use crate::log_scan::{LogScan, resolve_epochs};
 use crate::{ApiError, ReplyBudget};
 
 const CHUNK_BYTES: usize = 256 << 10;
@@ -44,7 +44,7 @@ pub(super) async fn read_events(
     let epochs = resolve_epochs(&results.context, range.from_epoch, range.to_epoch).await?;
     let partitions = Vec::from_iter(0..node.cluster().partition_count());
     let permit = reserve_download(&results.context.download_limit, partitions.len())?;
-    let mut scan = LogScan::open(node.clone(), partitions, epochs, BatchKind::Events).await?;
+    let mut scan = LogScan::open(node.clone(), partitions, epochs).await?;
     let chunks = async_stream::try_stream! {
         let mut chunk = Vec::new();
         while let Some((partition, batch)) = scan.read_batch().await? {

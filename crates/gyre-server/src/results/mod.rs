@@ -2,7 +2,6 @@
 //! it includes that.
 
 mod events;
-mod folding;
 mod queries;
 mod subscription;
 
@@ -11,6 +10,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{FromRef, State};
 use bytes::Bytes;
+use gyre_cluster::Workers;
 use gyre_job::{ResultReader, decode_totals, list_result_names};
 use gyre_model::api::{ErrorCode, JobSummary, ResultStatus};
 use gyre_model::{BATCH_CONTENT_TYPE, Epoch, EventFormat};
@@ -21,13 +21,12 @@ use serde_json::{Value, json};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub(crate) use self::folding::KeyedFolding;
 pub(crate) use self::subscription::Subscription;
 use crate::extract::Query;
 use crate::job::{convert_seal_time, reject_event};
 use crate::settings::{JobParameters, find_job_settings};
 use crate::social::{self, Social};
-use crate::{ApiError, EncodedBatch, EpochSource, EpochTracker, JobContext};
+use crate::{ApiError, EncodedBatch, EpochTracker, JobContext};
 
 /// The part of the HTTP API that depends on the job.
 pub(crate) struct JobApi {
@@ -48,7 +47,7 @@ impl JobApi {
     }
 
     /// Returns what answers the queries of the epoch of `summary`.
-    async fn select_source(&self, summary: &Summary) -> Result<EpochSource, ApiError> {
+    async fn select_source(&self, summary: &Summary) -> Result<Workers, ApiError> {
         self.context.history.select_source(summary).await
     }
 

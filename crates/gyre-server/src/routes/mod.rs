@@ -40,7 +40,6 @@ use crate::calls::CallRouter;
 use crate::change_feed::ChangeFeed;
 use crate::connection::{ReadLimit, limit_reads};
 use crate::download::MAX_CONCURRENT_DOWNLOADS;
-use crate::history::RebuildEnvironment;
 use crate::job_catalog::JobCatalog;
 use crate::metrics::{self, ServerMetrics};
 use crate::request_check::RejectUndeclaredInput;
@@ -57,8 +56,6 @@ pub struct ServerConfig {
     pub stored_view: Arc<ClusterView>,
     /// The public part of the credentials with which the node runs, if it uses TLS.
     pub certificates: Option<NodeCertificates>,
-    /// Returns the allocator's free memory to the operating system. It is called after a rebuild.
-    pub release_memory: fn(),
 }
 
 struct Server {
@@ -95,14 +92,8 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
     let calls = CallRouter::start(node.clone());
     let (job_file, stored_view) = (config.job_file.clone(), Arc::clone(&config.stored_view));
     let jobs = JobCatalog::start(node.clone(), job, job_file, stored_view, &calls);
-    let environment = RebuildEnvironment {
-        node: node.clone(),
-        epochs: epochs.clone(),
-        jobs: Arc::clone(&jobs),
-        release_memory: config.release_memory,
-    };
     let context = JobContext {
-        history: History::start(environment, &calls),
+        history: History::start(node.clone(), epochs.clone(), Arc::clone(&jobs), &calls),
         calls,
         jobs: Arc::clone(&jobs),
         node: node.clone(),

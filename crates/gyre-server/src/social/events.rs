@@ -16,7 +16,7 @@ use super::account_events::search_log;
 use super::{Social, decode_batch};
 use crate::download::{format_json_lines, reserve_download, stream_chunks};
 use crate::extract::Query;
-use crate::log_scan::{BatchKind, LogScan, resolve_epochs};
+use crate::log_scan::{LogScan, resolve_epochs};
 use crate::{ApiError, ReplyBudget};
 
 /// The number of saved events that are converted to JSON in one step.
@@ -93,7 +93,7 @@ pub(super) async fn read_events(
     let partition_count = node.cluster().partition_count();
     let permit = reserve_download(&social.context.download_limit, partition_count)?;
     let partitions = (0..partition_count).collect();
-    let scan = LogScan::open(node.clone(), partitions, epochs, BatchKind::Events).await?;
+    let scan = LogScan::open(node.clone(), partitions, epochs).await?;
     let batches = stream::try_unfold(scan, |mut scan| async {
         Ok::<_, ApiError>(scan.read_batch().await?.map(|batch| (batch, scan)))
     });

@@ -17,7 +17,7 @@ use super::{Social, decode_summary};
 use crate::download::{format_json_lines, reserve_download, stream_chunks};
 use crate::epoch_request::{EpochPath, WaitParameters};
 use crate::extract::{Path, Query};
-use crate::{ApiError, CompleteEpoch, EpochSource, ReplyBudget};
+use crate::{ApiError, CompleteEpoch, ReplyBudget};
 
 // The time that an export is assumed to take per line, over twice what was measured under load.
 const NANOSECONDS_PER_ACCOUNT: u64 = 2000;
@@ -88,8 +88,8 @@ pub(super) async fn export_epoch(
         source => source?,
     };
     let permit = reserve_download(&social.context.download_limit, 0)?;
-    let lease = match (&source, social.context.history.get_retention_time(&summary)) {
-        (EpochSource::Workers(..), Some(retention_time)) => {
+    let lease = match social.context.history.get_retention_time(&summary) {
+        Some(retention_time) if !source.is_rebuild() => {
             Some(ExportLease::acquire(&social.context.node, duration, retention_time).await?)
         }
         _ => None,

@@ -4,7 +4,6 @@ mod account_events;
 mod events;
 mod export;
 mod export_leases;
-mod folding;
 mod provisional;
 mod queries;
 mod subscription;
@@ -14,6 +13,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{FromRef, State};
 use bytes::Bytes;
+use gyre_cluster::Workers;
 use gyre_model::api::ErrorCode;
 use gyre_model::{
     BATCH_CONTENT_TYPE, EventBatch, GraphEvent, JobSettings, Summary, SummaryContent,
@@ -24,13 +24,12 @@ use gyre_social::Reader;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub(crate) use self::folding::SocialFolding;
 use self::provisional::ProvisionalFeed;
 pub(crate) use self::subscription::SocialSubscription;
 use crate::extract::Query;
 use crate::job::{convert_seal_time, reject_event};
 use crate::settings::{JobParameters, find_job_settings};
-use crate::{ApiError, EncodedBatch, EpochSource, EpochTracker, JobContext, Scope};
+use crate::{ApiError, EncodedBatch, EpochTracker, JobContext, Scope};
 
 /// The social job's part of the [`JobApi`](crate::JobApi).
 pub(crate) struct Social {
@@ -49,10 +48,7 @@ impl Social {
     }
 
     /// Returns a reader of the epoch of `summary`, or a 202 reply while it is being rebuilt.
-    async fn get_reader(
-        &self,
-        summary: &control::Summary,
-    ) -> Result<Reader<EpochSource>, ApiError> {
+    async fn get_reader(&self, summary: &control::Summary) -> Result<Reader<Workers>, ApiError> {
         self.context
             .history
             .select_source(summary)

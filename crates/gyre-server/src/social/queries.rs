@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
+use gyre_cluster::Workers;
 use gyre_dataflow::QueryError;
 use gyre_model::api::{
     AccountList, AccountRow, AccountsRequest, CommunityPage, Complete, ErrorCode, FollowerPage,
@@ -20,7 +21,7 @@ use utoipa::IntoParams;
 use super::{Social, decode_summary};
 use crate::epoch_request::{EpochPath, EpochRequest, WaitParameters};
 use crate::extract::{Path, Query};
-use crate::{ApiError, CompleteEpoch, EpochSource, ReplyBudget};
+use crate::{ApiError, CompleteEpoch, ReplyBudget};
 
 /// The most rows in one page or one batch lookup.
 const MAX_ROW_COUNT: usize = 10_000;
@@ -35,11 +36,9 @@ const CURSOR_POSITION_MASK: u64 = u32::MAX as u64;
 const REPLICA_CURSOR_FLAG: u64 = 1 << u32::BITS;
 
 /// Returns the high bits of the cursors of `source`.
-fn get_cursor_tag(source: &EpochSource) -> u64 {
-    match source {
-        EpochSource::Workers(workers) => workers.generation() << (u32::BITS + 1),
-        EpochSource::Replica(replica) => replica.id() << u32::BITS | REPLICA_CURSOR_FLAG,
-    }
+fn get_cursor_tag(source: &Workers) -> u64 {
+    (source.generation() << (u32::BITS + 1))
+        | (u64::from(source.is_rebuild()) * REPLICA_CURSOR_FLAG)
 }
 
 type CompleteReply<T> = Result<Json<Complete<T>>, ApiError>;
@@ -107,7 +106,7 @@ impl Social {
             Some(after) if after & REPLICA_CURSOR_FLAG == 0 => {
                 self.context.history.select_workers(summary).await?
             }
-            Some(_) => EpochSource::Replica(self.context.history.get_replica(summary).await?),
+            Some(_) => self.context.history.get_replica(summary).await?,
         };
         let create_expiry_error = || {
             let message = format!(

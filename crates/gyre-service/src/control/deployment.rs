@@ -1,9 +1,11 @@
 //! Deployments: the layouts and job versions that replace each other in a running cluster.
 //!
-//! At most two run at a time. The view's own fields describe the active one, and its [`Rollout`]
+//! Apart from [rebuilds](super::Rebuild), at most two run at a time.
+//! The view's own fields describe the active one, and its [`Rollout`]
 //! holds the other. A [projection](ClusterView::project) exchanges the two, so workers, stores and
 //! planners each see a view with only their own deployment in it.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::mem::swap;
 use std::ops::Range;
@@ -12,6 +14,7 @@ use std::sync::Arc;
 use gyre_dataflow::WorkerLayout;
 use serde::{Deserialize, Serialize};
 
+use super::rebuild::place_on_host;
 use super::{
     ClusterView, CommittedCheckpoint, Rollout, RolloutPhase, SnapshotStart, WorkerPlacement,
 };
@@ -175,7 +178,7 @@ impl ClusterView {
                 .all(|(_, workers)| workers.iter().any(|it| it.is_hosted_on(node)))
     }
 
-    /// Returns the workers of all generations that `node` runs.
+    /// Returns the workers of all generations, those of rebuilds included, that `node` runs.
     pub fn list_worker_services(&self, node: NodeId) -> Vec<WorkerId> {
         let workers = self
             .iterate_generations()
@@ -184,13 +187,34 @@ impl ClusterView {
                     .filter(move |&index| placements[index].is_hosted_on(node))
                     .map(move |index| WorkerId { generation, index })
             });
-        workers.collect()
+        let rebuild_workers = self.iterate_rebuild_attempts().filter_map(|(_, attempt)| {
+            let index = attempt.hosts.iter().position(|&host| host == node)?;
+            let generation = attempt.generation;
+            Some(WorkerId { generation, index })
+        });
+        workers.chain(rebuild_workers).collect()
+    }
+
+    /// Returns the placement of `worker`, if its generation runs.
+    pub fn find_placement(&self, worker: WorkerId) -> Option<Cow<'_, WorkerPlacement>> {
+        let WorkerId { generation, index } = worker;
+        Some(
+            match self.iterate_generations().find(|it| it.0 == generation) {
+                Some((_, placements)) => Cow::Borrowed(&placements[index]),
+                None => Cow::Owned(place_on_host(
+                    self.find_rebuild_attempt(generation)?.1.hosts[index],
+                )),
+            },
+        )
     }
 
     /// Returns the view that describes `generation`, if that runs.
     pub fn project(self: &Arc<Self>, generation: u64) -> Option<Arc<Self>> {
         if generation == self.generation {
             return Some(Arc::clone(self));
+        }
+        if let Some((_, attempt)) = self.find_rebuild_attempt(generation) {
+            return Some(Arc::new(self.project_rebuild(attempt)));
         }
         (self
             .project_other()

@@ -41,6 +41,23 @@ impl MemoryUsage {
         self.resident_bytes + self.awaited_bytes >= self.threshold_bytes() / 10 * 9
     }
 
+    /// Returns the most resident memory at which the node keeps rebuilds, just short of refusing input.
+    pub fn max_rebuild_resident_bytes(self) -> u64 {
+        self.threshold_bytes() / 20 * 19
+    }
+
+    /// Returns the bytes by which a new rebuild may raise `usage`, given the setting `max_rebuild_bytes`.
+    /// A quarter of the spare memory is left for what a worker allocates between two measurements.
+    pub fn compute_rebuild_budget(usage: Option<Self>, max_rebuild_bytes: u64) -> u64 {
+        let spare_bytes = usage.map_or(u64::MAX, |usage| {
+            (usage.max_rebuild_resident_bytes()).saturating_sub(usage.resident_bytes)
+        });
+        match max_rebuild_bytes {
+            0 => spare_bytes / 4 * 3,
+            max_bytes => max_bytes.min(spare_bytes / 4 * 3),
+        }
+    }
+
     /// Returns whether some worker of the node is paused or blocked for lack of memory.
     pub fn is_exhausted(self) -> bool {
         self.awaited_bytes > 0 || self.is_at_pause_level()

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ClusterStatus, ControlPeerMessage, DeploymentRequest, InputSnapshot, LogReport, StoreReport,
-    WorkerReport,
+    ClusterStatus, ControlPeerMessage, DeploymentRequest, InputSnapshot, LogReport, RebuildGoal,
+    RebuildReport, StoreReport, WorkerReport,
 };
 use crate::{Epoch, NodeId, RequestId, Zone};
 
@@ -55,6 +55,8 @@ pub enum ControlMessage {
     },
     /// The state of a worker instance on this node.
     WorkerReport(WorkerReport),
+    /// The state of this node's worker of the rebuild with this generation.
+    RebuildReport(u64, RebuildReport),
     /// The workers whose threads are stuck, including those that the view has since moved.
     StuckWorkers(Vec<usize>),
     /// The state of this node's checkpoint store.
@@ -121,6 +123,8 @@ pub enum ControlRequest {
     GetStatus,
     /// Returns [`ControlReply::Settings`], with or without a quorum.
     GetSettings,
+    /// Returns [`ControlReply::Rebuild`] for the rebuild with this generation.
+    GetRebuildReport(u64),
     /// Changes the membership or the retained history. Returns
     /// [`ControlReply::Applied`] once the change is committed.
     Administer(AdminCommand),
@@ -168,12 +172,12 @@ pub enum AdminCommand {
     CommitSnapshot(InputSnapshot),
     /// Starts to replace the active deployment.
     Deploy(DeploymentRequest),
-    /// Ends the wait of a rollout for its snapshot.
-    StartCandidate {
-        /// The number of the rollout's request.
-        number: u64,
-        /// The snapshot, or `None` to replay the whole retained log.
-        snapshot: Option<InputSnapshot>,
+    /// Queues a rebuild, unless the view has one that serves `goal`.
+    Rebuild {
+        /// What it computes.
+        goal: RebuildGoal,
+        /// The rebuilds up to this number do not count, such as a replay that has moved on.
+        after_number: u64,
     },
     /// Aborts the rollout of the request with this number.
     CancelDeployment(u64),
@@ -196,6 +200,8 @@ pub enum ControlReply {
         Option<std::sync::Arc<super::ClusterSettings>>,
         super::SettingsSource,
     ),
+    /// The merged reports of a rebuild's workers, if it has any.
+    Rebuild(Option<RebuildReport>),
     /// An [`AdminCommand`] has been committed.
     Applied {
         /// The node that the command concerned; for a join, the assigned id.

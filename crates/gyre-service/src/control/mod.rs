@@ -9,6 +9,7 @@ mod message;
 #[allow(missing_docs, reason = "the other fields are described by their names")]
 mod protocol;
 mod query_routes;
+mod rebuild;
 mod report;
 mod retention;
 mod rollout;
@@ -35,6 +36,11 @@ pub use protocol::{
     ClockRequest, ControlPeerMessage, FeedPosition, LeaderPath, Update, send_to_peer,
 };
 pub use query_routes::{QueryRoute, QueryRoutes};
+pub use rebuild::{
+    AdvanceRequest, MAX_PENDING_REBUILDS, MemoryRemedy, REBUILD_GENERATION_FLAG,
+    RECENT_EPOCH_COUNT, Rebuild, RebuildAttempt, RebuildError, RebuildGoal, RebuildReport,
+    RebuildStage,
+};
 pub use report::{
     InstanceReport, LogReport, NeighborWait, NodeReport, PartitionReport, StoreReport,
     StoredCheckpoints, WaitCause, WorkerLoad, WorkerReport, WorkerWait, count_epochs,

@@ -31,6 +31,22 @@ pub struct InputSnapshot {
 }
 
 impl InputSnapshot {
+    /// Combines two disjoint sets of parts of one snapshot.
+    #[must_use]
+    pub fn merge_parts(self, other: Self) -> Self {
+        match (self.part_count, other.part_count) {
+            (0, _) => other,
+            (_, 0) => self,
+            _ => Self {
+                first_part_epoch: self.first_part_epoch.min(other.first_part_epoch),
+                last_part_epoch: self.last_part_epoch.max(other.last_part_epoch),
+                part_count: self.part_count + other.part_count,
+                byte_count: self.byte_count + other.byte_count,
+                ..self
+            },
+        }
+    }
+
     /// Returns sealed epochs that the log retains, and that hold all parts.
     pub fn get_part_epochs(&self) -> RangeInclusive<Epoch> {
         match self.part_count {

@@ -69,7 +69,7 @@ pub struct Rollout {
 /// The state of a [`Rollout`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RolloutPhase {
-    /// It waits for [`AdminCommand::StartCandidate`](super::AdminCommand::StartCandidate).
+    /// It waits for a [rebuild](super::Rebuild) that writes a snapshot.
     Snapshotting {
         /// The first epoch that the snapshot must not cover.
         next_epoch: Epoch,
@@ -165,7 +165,7 @@ impl ClusterView {
             failed_hosts: BTreeSet::new(),
         });
         if !has_timer || next_epoch < self.get_first_log_epoch() + MIN_SNAPSHOT_EPOCHS {
-            self.start_candidate(request.number, None);
+            self.start_candidate(None);
         }
         Ok(())
     }
@@ -222,11 +222,9 @@ impl ClusterView {
         }
     }
 
-    /// Starts the candidate of rollout `number` from `snapshot`, or else from the start of the log.
-    pub fn start_candidate(&mut self, number: u64, snapshot: Option<InputSnapshot>) {
-        if let Some(rollout) = self
-            .get_pending_rollout()
-            .filter(|it| it.request.number == number)
+    /// Starts the candidate that waits for a snapshot from `snapshot`, or else from the start of the log.
+    pub fn start_candidate(&mut self, snapshot: Option<InputSnapshot>) {
+        if let Some(rollout) = self.get_pending_rollout()
             && let RolloutPhase::Snapshotting { .. } = rollout.phase
         {
             let first_exact_epoch = rollout.first_exact_epoch;
@@ -261,6 +259,11 @@ impl ClusterView {
             .job_versions
             .truncate(version);
         self.remove_unused_binaries();
+        (self.rebuilds).retain(|_, it| {
+            it.attempt
+                .as_ref()
+                .is_none_or(|it| it.job_version <= version)
+        });
         let rollout = self.get_rollout_mut();
         (rollout.phase, rollout.other) = (RolloutPhase::Aborted(reason), None);
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterSettings, Deployments, InputSnapshot};
+use super::{ClusterSettings, Deployments, InputSnapshot, Rebuild};
 use crate::input::PartitionAssignment;
 use crate::{Epoch, NodeId, Zone};
 
@@ -26,6 +26,8 @@ pub struct ClusterView {
     pub generation: u64,
     /// The layout and the job version, if they have changed, and the attempt to replace them.
     pub deployments: Arc<Deployments>,
+    /// The rebuilds of old epochs, by the version of the view that has queued them.
+    pub rebuilds: BTreeMap<u64, Arc<Rebuild>>,
     /// The oldest epoch that has not been pruned.
     pub oldest_epoch: Epoch,
     /// The epochs that stay answerable even if they are before `oldest_epoch`.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ClusterSettings, ClusterView, CommittedCheckpoint, Deployments, HostFailures, InputSnapshot,
-    MemoryShortage, NodeInfo, PartitionPlacement, WorkerPlacement,
+    MemoryShortage, NodeInfo, PartitionPlacement, Rebuild, WorkerPlacement,
 };
 use crate::{Epoch, NodeId};
 
@@ -21,6 +21,8 @@ pub struct ViewDelta {
     pub generation: u64,
     /// `None` if the deployments are unchanged.
     pub deployments: Option<Arc<Deployments>>,
+    /// The rebuilds that have changed, with `None` for those that are removed.
+    pub rebuilds: Vec<(u64, Option<Arc<Rebuild>>)>,
     /// `None` if the number of workers is unchanged.
     pub worker_count: Option<usize>,
     pub oldest_epoch: Epoch,
@@ -65,6 +67,11 @@ impl ViewDelta {
             base_version: base.version,
             generation: next.generation,
             deployments: (next.deployments != base.deployments).then(|| next.deployments.clone()),
+            rebuilds: BTreeSet::from_iter(base.rebuilds.keys().chain(next.rebuilds.keys()))
+                .into_iter()
+                .filter(|number| base.rebuilds.get(number) != next.rebuilds.get(number))
+                .map(|number| (*number, next.rebuilds.get(number).cloned()))
+                .collect(),
             worker_count: Some(next.workers.len()).filter(|&it| it != base.workers.len()),
             oldest_epoch: next.oldest_epoch,
             pins: next.pins.clone(),
@@ -105,6 +112,12 @@ impl ViewDelta {
         view.generation = self.generation;
         if let Some(deployments) = &self.deployments {
             view.deployments = Arc::clone(deployments);
+        }
+        for (number, rebuild) in &self.rebuilds {
+            match rebuild {
+                Some(rebuild) => view.rebuilds.insert(*number, Arc::clone(rebuild)),
+                None => view.rebuilds.remove(number),
+            };
         }
         view.oldest_epoch = self.oldest_epoch;
         view.pins.clone_from(&self.pins);

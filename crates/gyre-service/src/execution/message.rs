@@ -24,6 +24,8 @@ pub enum WorkerMessage {
     },
     /// Sealed epochs of the worker's log partition.
     Input(InputDelivery),
+    /// A read of the input has failed. Only the worker of a rebuild gets this message.
+    InputFailed(crate::input::LogError),
     /// A message from an instance of a grid neighbor.
     Exchange(ExchangeMessage),
     /// A message from the local checkpoint store.

@@ -52,6 +52,11 @@ pub fn set_release_hook(hook: fn()) {
     _ = RELEASE_HOOK.set(hook);
 }
 
+/// Returns the calling thread's free pages to the operating system, if there is a hook for it.
+pub fn release_free_pages() {
+    RELEASE_HOOK.get().into_iter().for_each(|hook| hook());
+}
+
 /// Measures the usage, after releasing this thread's free pages if it is above the threshold.
 fn measure_after_release(limit: MemoryLimit) -> Option<MemoryUsage> {
     let usage = limit.measure_usage()?;

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_dataflow::Epoch;
-use gyre_service::control::{ClusterView, ControlMessage, StoreReport, Summary, WorkerReport};
+use gyre_service::control::{
+    ClusterView, ControlMessage, RebuildError, RebuildStage, StoreReport, Summary, WorkerReport,
+};
 use gyre_service::execution::{ExchangeMessage, Fragment, WorkerMessage};
 use gyre_service::input::LogMessage;
 use gyre_service::{Address, Message, NodeId, ServiceId};
@@ -236,6 +238,14 @@ impl Checker {
         if view.oldest_epoch > self.get_oldest_epoch() {
             self.times.check_pruning(now, view.oldest_epoch)?;
         }
+        for rebuild in view.rebuilds.values() {
+            if let RebuildStage::Failed(RebuildError::Permanent(error)) = &rebuild.stage {
+                return Err(Violation::WrongResult(format!(
+                    "{:?}: {error}",
+                    rebuild.goal
+                )));
+            }
+        }
         self.demoted_nodes
             .extend(view.nodes.keys().filter(|&&node| !view.is_up(node)));
         for job in &view.deployments.job_versions
@@ -368,7 +378,7 @@ pub fn describe_view(view: &ClusterView) -> String {
         .iter()
         .map(|partition| list_ids(&partition.replicas));
     format!(
-        "view {} generation {} checkpoint {:?} nodes {} metadata {:?} workers {} partitions {:?} {:?}",
+        "view {} generation {} checkpoint {:?} nodes {} metadata {:?} workers {} partitions {:?} {:?} {:?}",
         view.version,
         view.generation,
         view.checkpoint_epoch(),
@@ -377,5 +387,6 @@ pub fn describe_view(view: &ClusterView) -> String {
         workers.collect::<Vec<_>>().join(" "),
         partitions.collect::<Vec<_>>(),
         view.deployments.rollout,
+        view.rebuilds,
     )
 }

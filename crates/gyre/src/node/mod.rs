@@ -195,7 +195,6 @@ impl NodeCommand {
                 certificate: it.certificate.clone(),
                 authorities: it.authority_certificate.clone(),
             }),
-            release_memory: || mimalloc::collect(true),
         };
 
         let descriptor = directory.config().node.clone();

@@ -204,7 +204,7 @@ fn client_downloads_the_changes_that_exceed_an_event() {
 #[test]
 fn subscriber_that_is_far_behind_catches_up_from_one_replay() {
     let job = format!("{MANUAL_SEAL_JOB}[trending]\nwindow_epochs = 30");
-    let options = "--job job.toml GYRE_LOG=warn,gyre_server::history=info";
+    let options = "--job job.toml GYRE_LOG=warn,gyre_control=info";
     let cluster = Cluster::start_with_files(3, &[("job.toml", &job)], options);
     let count_rebuilds = || cluster.up.get_output().matches("rebuilt an epoch").count();
     let api = cluster.get_api(2);

@@ -6,6 +6,7 @@ mod incarnations;
 mod membership;
 mod memory;
 mod model;
+mod rebuilds;
 mod roles;
 mod stragglers;
 mod zones;

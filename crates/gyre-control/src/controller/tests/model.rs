@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use gyre_service::control::{
     AdminCommand, ClusterStatus, ClusterView, ControlError, InitialPlacement, InstanceReport,
-    MemoryUsage, NodeReport, PartitionReport, Redundancy, StoredCheckpoints, ViewDelta, WaitCause,
-    WorkerLoad, WorkerWait, build_initial_view,
+    MemoryUsage, NodeReport, PartitionReport, RebuildReport, Redundancy, StoredCheckpoints,
+    ViewDelta, WaitCause, WorkerLoad, WorkerWait, build_initial_view,
 };
 use gyre_service::testing::build_cluster;
 use gyre_service::{ClusterConfig, Epoch, Instant, NodeId, Settings};
@@ -66,6 +66,8 @@ pub struct Model {
     pub awaited_bytes: BTreeMap<NodeId, u64>,
     /// The unprocessed events on each node.
     pub pending_event_count: u64,
+    /// What all workers of a rebuild report, by its generation.
+    pub rebuild_reports: BTreeMap<u64, RebuildReport>,
     pub incarnations: BTreeMap<NodeId, u64>,
     pub reference_times: BTreeMap<NodeId, Duration>,
     /// The fraction of the time that a node's workers compute, if it is not the typical one.
@@ -146,6 +148,7 @@ impl Model {
             refusal_reasons: BTreeMap::new(),
             awaited_bytes: BTreeMap::new(),
             pending_event_count: 0,
+            rebuild_reports: BTreeMap::new(),
             incarnations: BTreeMap::new(),
             reference_times: BTreeMap::new(),
             busy_fractions: BTreeMap::new(),
@@ -506,6 +509,8 @@ impl Model {
                 .hosted_workers(node)
                 .map(|worker| self.describe_instance(node, worker))
                 .collect(),
+            rebuilds: self.rebuild_reports.clone(),
+            max_rebuild_bytes: 0,
             stuck_workers: (self.stuck_threads.iter())
                 .filter_map(|&(host, worker)| (host == node).then_some(worker))
                 .collect(),

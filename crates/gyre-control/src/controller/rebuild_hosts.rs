@@ -1,48 +1,62 @@
-//! Which node coordinates the rebuilds, and which nodes host the shards of one.
+//! Which nodes run the workers of a rebuild.
 
 use std::cmp::Reverse;
 
 use gyre_service::NodeId;
-use gyre_service::control::ClusterView;
+use gyre_service::control::MemoryUsage;
 
-/// Returns the first live metadata replica. Two nodes that disagree about it only repeat work.
-pub(super) fn find_coordinator(view: &ClusterView) -> Option<NodeId> {
-    (view.metadata_replicas.iter().copied()).find(|&node| view.is_live(node))
+use super::draft::Draft;
+
+/// Returns the hosts of `job_version`, or `None` until every possible one has reported its memory.
+/// See [`choose_hosts`] for `avoids_critical`.
+pub(super) fn place_workers(
+    draft: &Draft,
+    job_version: usize,
+    avoids_critical: bool,
+) -> Option<Vec<NodeId>> {
+    let view = &draft.view;
+    let describe_node = |node| {
+        let report = draft.observations.get_last_report(node)?;
+        Some(Candidate {
+            node,
+            budget_bytes: MemoryUsage::compute_rebuild_budget(
+                report.memory,
+                report.max_rebuild_bytes,
+            ),
+            // Every epoch waits for such a node.
+            is_critical: view.metadata_replicas.contains(&node)
+                || draft.get_load(node).instance_count() > 0,
+        })
+    };
+    let nodes = (view.iterate_job_nodes(job_version)).filter(|&node| view.is_up(node));
+    let candidates = nodes.map(describe_node).collect::<Option<_>>()?;
+    Some(choose_hosts(candidates, avoids_critical))
 }
 
-/// Returns whether every epoch waits for `node`, because it has a worker or a metadata replica.
-pub(super) fn is_critical(view: &ClusterView, node: NodeId) -> bool {
-    view.metadata_replicas.contains(&node) || !view.list_worker_services(node).is_empty()
-}
-
-/// A node that could host shards.
+/// A node that could host a worker.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Candidate {
-    pub node: NodeId,
-    pub budget_bytes: u64,
-    pub is_critical: bool,
+struct Candidate {
+    node: NodeId,
+    budget_bytes: u64,
+    is_critical: bool,
 }
 
-/// Returns at most `max_count` of `candidates`, so that equal shares of a rebuild fit best.
+/// Returns those of `candidates` among which equal shares of a rebuild fit best.
 ///
 /// With `avoids_critical`, critical nodes are omitted if that leaves a quarter of the capacity.
-pub(super) fn choose_hosts(
-    mut candidates: Vec<Candidate>,
-    max_count: usize,
-    avoids_critical: bool,
-) -> Vec<NodeId> {
+fn choose_hosts(mut candidates: Vec<Candidate>, avoids_critical: bool) -> Vec<NodeId> {
     candidates.sort_by_key(|candidate| (Reverse(candidate.budget_bytes), candidate.node));
-    let (total_capacity, all_hosts) = select_prefix(&candidates, max_count);
+    let (total_capacity, all_hosts) = select_prefix(&candidates);
     candidates.retain(|candidate| !candidate.is_critical);
-    match select_prefix(&candidates, max_count) {
+    match select_prefix(&candidates) {
         (capacity, hosts) if avoids_critical && 4 * capacity >= total_capacity => hosts,
         _ => all_hosts,
     }
 }
 
 /// Returns the prefix of `candidates` in which equal shares add up to the most, and that sum.
-fn select_prefix(candidates: &[Candidate], max_count: usize) -> (u128, Vec<NodeId>) {
-    let (capacity, count) = (candidates.iter().zip(1..=max_count))
+fn select_prefix(candidates: &[Candidate]) -> (u128, Vec<NodeId>) {
+    let (capacity, count) = (candidates.iter().zip(1_usize..))
         .map(|(candidate, count)| (u128::from(candidate.budget_bytes) * count as u128, count))
         .max()
         .unwrap_or_default();
@@ -63,7 +77,7 @@ mod tests {
             is_critical: id < critical_count,
         };
         let candidates = (0..).zip(budgets).map(create_candidate).collect();
-        let hosts = choose_hosts(candidates, usize::MAX, avoids_critical);
+        let hosts = choose_hosts(candidates, avoids_critical);
         hosts.into_iter().map(|node| node.0).collect()
     }
 

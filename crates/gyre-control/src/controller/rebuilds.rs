@@ -1,0 +1,320 @@
+//! Runs the queued rebuilds one at a time, and decides which replicas are kept.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use gyre_service::Instant;
+use gyre_service::control::{
+    ClusterView, MemoryRemedy, REBUILD_GENERATION_FLAG, Rebuild, RebuildAttempt, RebuildError,
+    RebuildGoal, RebuildReport, RebuildStage, RolloutPhase,
+};
+
+use super::Controller;
+use super::draft::Draft;
+use super::observations::Observations;
+use super::rebuild_hosts::place_workers;
+
+const MAX_UNPINNED_REPLICAS: usize = 16;
+
+/// The interrupted attempts after which a rebuild makes way for the next.
+const MAX_INTERRUPTION_COUNT: u32 = 5;
+
+/// An unpinned replica is dropped after this time without a query.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// The same for a replay, which nobody returns to once its reader has caught up.
+const REPLAY_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How long the outcome of a rebuild is repeated before another can be requested.
+const OUTCOME_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The same for a pin, whose attempts need no query and would otherwise occupy the cluster.
+const PIN_ERROR_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// A replica is evicted for its memory once it has been idle this long, so that two clients cannot
+/// evict each other's epochs between their retries. After the timeout, it is evicted in any case.
+const MIN_EVICTION_IDLE_TIME: Duration = Duration::from_secs(5);
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The time in which hosts free the memory of a stopped attempt, and the cause of an outage is found.
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+
+/// The timers of the rebuilds.
+#[derive(Default)]
+pub(super) struct RebuildPlanner {
+    /// When this leader first saw each rebuild in its current stage.
+    stages: BTreeMap<u64, (RebuildStage, Instant)>,
+    next_start_time: Option<Instant>,
+}
+
+impl RebuildPlanner {
+    pub fn plan_rebuilds(&mut self, draft: &mut Draft) {
+        let (now, rebuilds) = (draft.state.now, &draft.state.view.rebuilds);
+        (self.stages)
+            .retain(|number, (stage, _)| rebuilds.get(number).is_some_and(|it| it.stage == *stage));
+        // The idle time and the number of each ready replica that covers no pin.
+        let (mut unpinned, mut is_stalled) = (Vec::new(), false);
+        for (&number, rebuild) in rebuilds {
+            self.stages
+                .entry(number)
+                .or_insert((rebuild.stage.clone(), now));
+            let report = (rebuild.attempt.as_ref())
+                .and_then(|it| merge_reports(draft.observations, now, &draft.view, rebuild, it));
+            is_stalled |= matches!(report, Some(RebuildReport::Stalled(_)));
+            match (&rebuild.stage, report) {
+                _ if self.has_expired(draft, number, rebuild) => {
+                    draft.view.rebuilds.remove(&number);
+                }
+                (RebuildStage::Running, Some(report)) => self.end_attempt(draft, number, report),
+                (RebuildStage::Ready, Some(RebuildReport::Ready(idle_time))) => {
+                    unpinned
+                        .extend((!is_pinned(&draft.view, rebuild)).then_some((idle_time, number)));
+                }
+                (RebuildStage::Ready, Some(report)) => {
+                    tracing::info!(goal = ?rebuild.goal, ?report, "lost a rebuilt epoch");
+                    draft.view.rebuilds.remove(&number);
+                }
+                _ => {}
+            }
+        }
+        unpinned.sort_unstable();
+        for (rank, &(idle_time, number)) in unpinned.iter().enumerate() {
+            let timeout = match rebuilds[&number].goal {
+                RebuildGoal::Replay(_) => REPLAY_IDLE_TIMEOUT,
+                _ => IDLE_TIMEOUT,
+            };
+            if rank >= MAX_UNPINNED_REPLICAS || idle_time >= timeout {
+                draft.view.rebuilds.remove(&number);
+            }
+        }
+        plan_rollout_snapshot(draft, is_stalled);
+        for &epoch in &draft.state.view.pins {
+            let goal = RebuildGoal::Replica {
+                first_epoch: epoch,
+                last_epoch: epoch,
+            };
+            let view = &mut draft.view;
+            if view.find_rebuild(goal, 0).is_none()
+                && (view.iterate_job_nodes(view.find_job_version(epoch))).any(|it| view.is_up(it))
+            {
+                // A later step repeats a request that is postponed.
+                _ = view.request_rebuild(goal, 0, draft.state.complete_epoch);
+            }
+        }
+        self.start_attempt(draft, &unpinned);
+    }
+
+    /// Returns the time that the rebuild `number` has spent in the stage of the committed view.
+    fn get_stage_time(&self, number: u64, now: Instant) -> Duration {
+        (self.stages.get(&number)).map_or(Duration::ZERO, |&(_, since)| now - since)
+    }
+
+    /// Returns whether nobody needs `rebuild` or its outcome any more.
+    fn has_expired(&self, draft: &Draft, number: u64, rebuild: &Rebuild) -> bool {
+        let view = &draft.view;
+        let timeout = match rebuild.stage {
+            RebuildStage::Failed(RebuildError::Interrupted(_)) => RETRY_DELAY,
+            RebuildStage::Failed(_) if is_pinned(view, rebuild) => PIN_ERROR_TIMEOUT,
+            RebuildStage::Failed(_) | RebuildStage::Finished(_) => OUTCOME_TIMEOUT,
+            RebuildStage::Queued | RebuildStage::Running | RebuildStage::Ready => Duration::MAX,
+        };
+        let is_ready = rebuild.stage == RebuildStage::Ready;
+        let is_needed = match rebuild.goal {
+            RebuildGoal::WriteSnapshot { is_for_rollout, .. } => {
+                !is_for_rollout || get_rollout_goal(view) == Some(rebuild.goal)
+            }
+            RebuildGoal::VerifySnapshot(_) => true,
+            RebuildGoal::Replay(_) if is_ready => true,
+            RebuildGoal::Replica { .. } if is_ready && is_pinned(view, rebuild) => true,
+            RebuildGoal::Replica { first_epoch, .. } | RebuildGoal::Replay(first_epoch) => {
+                view.check_retained(first_epoch).is_ok()
+            }
+        };
+        !is_needed || self.get_stage_time(number, draft.state.now) >= timeout
+    }
+
+    /// Moves the running rebuild `number` to its next stage if `report` shows an outcome.
+    fn end_attempt(&mut self, draft: &mut Draft, number: u64, report: RebuildReport) {
+        let now = draft.state.now;
+        let has_evictable = (draft.view.rebuilds.values())
+            .any(|it| it.stage == RebuildStage::Ready && !is_pinned(&draft.view, it));
+        let mut rebuild = Rebuild::clone(&draft.view.rebuilds[&number]);
+        rebuild.stage = match (report, rebuild.goal) {
+            (RebuildReport::Running { .. } | RebuildReport::Stalled(_), _) => return,
+            (RebuildReport::Written(snapshot), _)
+            | (RebuildReport::Ready(_), RebuildGoal::VerifySnapshot(snapshot)) => {
+                RebuildStage::Finished(snapshot)
+            }
+            (RebuildReport::Ready(_), goal) => {
+                let (epoch, duration) = (goal.get_first_epoch(), self.get_stage_time(number, now));
+                tracing::info!(epoch, ?duration, "rebuilt an epoch");
+                RebuildStage::Ready
+            }
+            (RebuildReport::Failed(error), goal) => {
+                self.next_start_time = Some(now + RETRY_DELAY);
+                if prepare_retry(&mut rebuild, &error, has_evictable) {
+                    tracing::info!(?goal, %error, "a rebuild starts again");
+                    RebuildStage::Queued
+                } else {
+                    tracing::warn!(?goal, %error, "a rebuild has failed");
+                    RebuildStage::Failed(error)
+                }
+            }
+        };
+        rebuild
+            .attempt
+            .take_if(|_| rebuild.stage != RebuildStage::Ready);
+        draft.view.rebuilds.insert(number, Arc::new(rebuild));
+    }
+
+    /// Places the oldest pending rebuild if it is queued, after evicting `unpinned` if it needs that.
+    fn start_attempt(&mut self, draft: &mut Draft, unpinned: &[(Duration, u64)]) {
+        let (now, view) = (draft.state.now, &mut draft.view);
+        let Some((&number, rebuild)) = (view.rebuilds.iter().find(|(_, it)| it.is_pending()))
+            .filter(|(_, it)| it.stage == RebuildStage::Queued)
+            .filter(|_| self.next_start_time.is_none_or(|time| now >= time))
+        else {
+            return;
+        };
+        let mut rebuild = Rebuild::clone(rebuild);
+        if rebuild.memory_remedy == Some(MemoryRemedy::EvictReplicas) && !unpinned.is_empty() {
+            let is_overdue = self.get_stage_time(number, now) >= EVICTION_TIMEOUT;
+            for (idle_time, number) in unpinned {
+                if is_overdue || *idle_time >= MIN_EVICTION_IDLE_TIME {
+                    view.rebuilds.remove(number);
+                    self.next_start_time = Some(now + RETRY_DELAY);
+                }
+            }
+            return;
+        }
+        let first_epoch = (rebuild.goal.get_first_epoch()).unwrap_or(view.get_first_binary_epoch());
+        // A snapshot is written by the binary that is to read it.
+        let job_version = match rebuild.goal {
+            RebuildGoal::WriteSnapshot { is_for_rollout, .. } => match is_for_rollout {
+                true => view.deployments.job_versions.len(),
+                false => view.get_current_job_version(),
+            },
+            _ => view.find_job_version(first_epoch),
+        };
+        let base = match rebuild.goal {
+            RebuildGoal::VerifySnapshot(snapshot) => Some(snapshot),
+            _ => view.input_snapshot,
+        };
+        let generation = (view.version + 1) | REBUILD_GENERATION_FLAG;
+        let avoids_critical = rebuild.memory_remedy != Some(MemoryRemedy::UseAllNodes);
+        match place_workers(draft, job_version, avoids_critical) {
+            None => return,
+            Some(hosts) if hosts.is_empty() => {
+                let message = "no node that is up runs that binary of the job".to_owned();
+                rebuild.stage = RebuildStage::Failed(RebuildError::Interrupted(message));
+            }
+            Some(hosts) => {
+                rebuild.stage = RebuildStage::Running;
+                rebuild.attempt = Some(RebuildAttempt {
+                    generation,
+                    hosts,
+                    base,
+                    first_epoch,
+                    job_version,
+                });
+            }
+        }
+        draft.view.rebuilds.insert(number, Arc::new(rebuild));
+    }
+}
+
+impl Controller {
+    /// Returns the merged reports of the rebuild with `generation`, if there are any.
+    pub fn describe_rebuild(
+        &self,
+        now: Instant,
+        view: &ClusterView,
+        generation: u64,
+    ) -> Option<RebuildReport> {
+        let (rebuild, attempt) = view.find_rebuild_attempt(generation)?;
+        merge_reports(&self.observations, now, view, rebuild, attempt)
+    }
+}
+
+/// Returns the state of all workers of `attempt`, or `None` while a host has yet to report.
+fn merge_reports(
+    observations: &Observations,
+    now: Instant,
+    view: &ClusterView,
+    rebuild: &Rebuild,
+    attempt: &RebuildAttempt,
+) -> Option<RebuildReport> {
+    if let Some(host) = attempt.hosts.iter().find(|&&host| !view.is_live(host)) {
+        let error = RebuildError::Interrupted(format!("node {host} is down"));
+        return Some(RebuildReport::Failed(error));
+    }
+    let get_report = |&host| match observations.get_report(now, host) {
+        Some(report) => Some(
+            report
+                .rebuilds
+                .get(&attempt.generation)
+                .cloned()
+                .unwrap_or_default(),
+        ),
+        None => (rebuild.stage == RebuildStage::Running).then(RebuildReport::default),
+    };
+    let reports: Vec<_> = attempt
+        .hosts
+        .iter()
+        .map(get_report)
+        .collect::<Option<_>>()?;
+    reports.into_iter().reduce(RebuildReport::merge)
+}
+
+fn is_pinned(view: &ClusterView, rebuild: &Rebuild) -> bool {
+    view.pins.iter().any(|&pin| rebuild.goal.covers(pin))
+}
+
+/// Records `error` in `rebuild`, and returns whether another attempt may succeed.
+fn prepare_retry(rebuild: &mut Rebuild, error: &RebuildError, has_evictable: bool) -> bool {
+    match error {
+        RebuildError::Permanent(_) => false,
+        RebuildError::InsufficientMemory(_) => {
+            let remedy = match has_evictable {
+                true => MemoryRemedy::EvictReplicas,
+                false => MemoryRemedy::UseAllNodes,
+            };
+            rebuild.memory_remedy.replace(remedy) != Some(MemoryRemedy::UseAllNodes)
+        }
+        RebuildError::Interrupted(_) => {
+            rebuild.interruption_count += 1;
+            rebuild.interruption_count < MAX_INTERRUPTION_COUNT
+        }
+    }
+}
+
+/// Returns the snapshot that a rollout waits for.
+fn get_rollout_goal(view: &ClusterView) -> Option<RebuildGoal> {
+    match view.get_pending_rollout()?.phase {
+        RolloutPhase::Snapshotting { next_epoch } => Some(RebuildGoal::WriteSnapshot {
+            next_epoch,
+            is_for_rollout: true,
+        }),
+        _ => None,
+    }
+}
+
+/// Requests the snapshot that a rollout waits for, and then starts its candidate.
+///
+/// The candidate replays the log instead if no snapshot can be written. A snapshot only saves time,
+/// and the deployment may be the remedy for that very failure.
+fn plan_rollout_snapshot(draft: &mut Draft, is_stalled: bool) {
+    let view = &mut draft.view;
+    let Some(goal) = get_rollout_goal(view) else {
+        return;
+    };
+    // A later step repeats a request that is postponed.
+    _ = view.request_rebuild(goal, 0, draft.state.complete_epoch);
+    match view.find_rebuild(goal, 0).map(|it| &it.stage) {
+        Some(&RebuildStage::Finished(snapshot)) => view.start_candidate(Some(snapshot)),
+        Some(RebuildStage::Failed(_)) => view.start_candidate(None),
+        _ if is_stalled => view.start_candidate(None),
+        _ => {}
+    }
+}

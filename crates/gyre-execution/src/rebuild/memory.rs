@@ -1,0 +1,74 @@
+//! The memory that a rebuild may use. It is measured, because only a job could estimate it.
+
+use std::time::Duration;
+
+use gyre_service::control::{ClusterView, MemoryUsage, RebuildError};
+use gyre_service::memory::MemoryLimit;
+use gyre_service::{Instant, ServiceContext};
+
+use super::Failure;
+
+/// A measurement reads several files.
+const CHECK_INTERVAL: Duration = Duration::from_millis(20);
+const READY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Stops a worker before the node refuses input, or once it has grown by more than its budget.
+pub(super) struct MemoryBudget {
+    limit: MemoryLimit,
+    initial_bytes: u64,
+    budget_bytes: u64,
+    next_check_at: Instant,
+}
+
+impl MemoryBudget {
+    pub fn new(context: &ServiceContext, view: &ClusterView) -> Self {
+        let limit = MemoryLimit::new(context, view);
+        let usage = limit.measure_usage();
+        Self {
+            limit,
+            initial_bytes: usage.map_or(0, |usage| usage.resident_bytes),
+            budget_bytes: MemoryUsage::compute_rebuild_budget(
+                usage,
+                context.settings.max_rebuild_bytes,
+            ),
+            next_check_at: Instant::ZERO,
+        }
+    }
+
+    /// Returns when to measure again even without other work, because the Log service buffers input.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        (self.initial_bytes > 0).then_some(self.next_check_at)
+    }
+
+    /// Fails if a measurement is due and too high. The budget ends once the worker `is_ready`, because
+    /// later growth may be that of another rebuild.
+    pub fn check_usage(
+        &mut self,
+        now: Instant,
+        is_ready: bool,
+        context: &ServiceContext,
+    ) -> Result<(), Failure> {
+        if now < self.next_check_at {
+            return Ok(());
+        }
+        self.next_check_at = now
+            + if is_ready {
+                READY_CHECK_INTERVAL
+            } else {
+                CHECK_INTERVAL
+            };
+        let is_exceeded = |usage: MemoryUsage| {
+            usage.resident_bytes > usage.max_rebuild_resident_bytes()
+                || !is_ready
+                    && usage.resident_bytes.saturating_sub(self.initial_bytes) > self.budget_bytes
+        };
+        if !self.limit.measure_usage().is_some_and(is_exceeded) {
+            return Ok(());
+        }
+        Err(Failure(RebuildError::InsufficientMemory(format!(
+            "the rebuild needs more than the {} bytes that node {} has for it, where \
+             max_rebuild_bytes is {}; delete pins, raise the memory limits, or add spare nodes",
+            self.budget_bytes, context.node_id, context.settings.max_rebuild_bytes,
+        ))))
+    }
+}

@@ -1,0 +1,466 @@
+//! One worker of a rebuild, from its first view until it fails or is dropped.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use gyre_checkpoint::StoreClient;
+use gyre_dataflow::codec::{decode, encode};
+use gyre_dataflow::{CompactedJob, Epoch, Job, QueryError, Worker, WorkerConfig};
+use gyre_service::control::{
+    AdvanceRequest, ClusterView, ControlError, RECENT_EPOCH_COUNT, RebuildAttempt, RebuildGoal,
+    RebuildReport, RebuildStage, WaitCause, count_epochs,
+};
+use gyre_service::execution::{WorkerMessage, WorkerReply};
+use gyre_service::input::LogError;
+use gyre_service::memory::release_free_pages;
+use gyre_service::{
+    Address, Instant, Message, NodeId, Notice, Outbox, Reply, ServiceContext, ServiceId, WorkerId,
+};
+
+use super::Failure;
+use super::input::{RebuildInput, Schedule};
+use super::memory::MemoryBudget;
+use super::part_writer::PartWriter;
+use crate::failure::JobFailure;
+use crate::instance::Instance;
+use crate::queries::{Query, QueryTarget};
+use crate::summaries::{SUMMARIES_PER_REQUEST, StoredSummaries};
+
+/// How far a replay runs beyond the last requested epoch.
+const LOOKAHEAD_EPOCHS: Epoch = 48;
+
+/// The wait for a neighbor after which the loss of the connection to it ends the attempt.
+const NEIGHBOR_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) struct RebuildWorker {
+    context: ServiceContext,
+    id: WorkerId,
+    goal: RebuildGoal,
+    attempt: RebuildAttempt,
+    /// The projection for `id`, as of the start. The placement never changes.
+    view: Arc<ClusterView>,
+    /// The attempt's version of the job.
+    job: Arc<dyn Job>,
+    /// The first epoch of the next version.
+    job_end_epoch: Epoch,
+    schedule: Schedule,
+    /// The epoch with which the worker is ready.
+    target_epoch: Epoch,
+    /// The last epoch that a reader of a replay has asked for.
+    requested_epoch: Epoch,
+    summaries: StoredSummaries,
+    /// Cleared by a reply without summaries, until the next report.
+    may_fetch: bool,
+    /// `None` until the summary from which the job resumes has arrived.
+    computation: Option<(Instance, RebuildInput)>,
+    part_writer: Option<PartWriter>,
+    memory: MemoryBudget,
+    queries: Vec<Query>,
+    queried_at: Instant,
+    is_ready: bool,
+    /// The hosts that the oldest epoch has waited for longer than [`NEIGHBOR_TIMEOUT`].
+    overdue_hosts: Vec<NodeId>,
+}
+
+impl RebuildWorker {
+    pub fn new(
+        context: ServiceContext,
+        id: WorkerId,
+        job: &Arc<dyn Job>,
+        view: &Arc<ClusterView>,
+        now: Instant,
+    ) -> Result<Self, Failure> {
+        let node = context.node_id;
+        let ((rebuild, attempt), projection) = (view.find_rebuild_attempt(id.generation))
+            .filter(|(rebuild, attempt)| {
+                rebuild.stage == RebuildStage::Running
+                    && view.can_build_run_job(context.settings.get_job_build(), attempt.job_version)
+            })
+            .zip(view.project(id.generation))
+            .ok_or_else(|| Failure::interrupted(format!("node {node} has restarted")))?;
+        let job = match projection.get_current_job() {
+            Some(version) => job
+                .reconfigure(&version.identity, &version.job_file)
+                .map_err(Failure::permanent)?,
+            None => Arc::clone(job),
+        };
+        let (schedule, target_epoch) = plan_schedule(&*job, rebuild.goal, attempt)?;
+        let sharing_count = attempt.hosts.len().div_ceil(view.partitions.len());
+        Ok(Self {
+            id,
+            goal: rebuild.goal,
+            attempt: attempt.clone(),
+            job,
+            job_end_epoch: projection.get_job_epochs().end,
+            view: projection,
+            schedule,
+            target_epoch,
+            requested_epoch: target_epoch,
+            summaries: StoredSummaries::new(node, context.random_seed),
+            may_fetch: true,
+            computation: None,
+            part_writer: matches!(rebuild.goal, RebuildGoal::WriteSnapshot { .. })
+                .then(|| PartWriter::new(id, target_epoch + 1, sharing_count, context.random_seed)),
+            memory: MemoryBudget::new(&context, view),
+            queries: Vec::new(),
+            queried_at: now,
+            is_ready: false,
+            overdue_hosts: Vec::new(),
+            context,
+        })
+    }
+
+    /// Drops the worker, and returns the queries that it has not answered.
+    pub fn into_queries(self) -> Vec<Query> {
+        self.queries
+    }
+
+    pub fn handle_message(
+        &mut self,
+        now: Instant,
+        from: Address,
+        message: Message,
+        outbox: &mut Outbox,
+    ) -> Result<(), Failure> {
+        let message = match message {
+            Message::Worker(message) => message,
+            Message::Reply { request_id, reply } => {
+                match (reply, &mut self.part_writer) {
+                    (Reply::Log(reply), Some(writer)) => writer.handle_reply(now, reply)?,
+                    (Reply::Control(result), _) => {
+                        match self.summaries.handle_reply(request_id, result) {
+                            Some(Err(error @ ControlError::Pruned { .. })) => {
+                                return Err(Failure::interrupted(error));
+                            }
+                            Some(Ok(0) | Err(_)) => self.may_fetch = false,
+                            _ => {}
+                        }
+                    }
+                    _ => {}
+                }
+                return Ok(());
+            }
+            _ => return Ok(()),
+        };
+        match (message, &mut self.computation, from.service) {
+            (
+                WorkerMessage::Exchange(message),
+                Some((instance, _)),
+                ServiceId::Worker(neighbor),
+            ) => {
+                let can_continue =
+                    instance.handle_exchange((neighbor.index, from.node), message)?;
+                if !can_continue {
+                    let message = format!("{from} needs batches that have been discarded");
+                    return Err(Failure::interrupted(message));
+                }
+            }
+            (WorkerMessage::Input(delivery), Some((_, input)), _) => {
+                input.handle_delivery(delivery)
+            }
+            (WorkerMessage::InputFailed(error), ..) => match error {
+                LogError::Lost(_) | LogError::Invalid(_) => return Err(Failure::permanent(error)),
+                // A replay's read times out while it waits for the next seal.
+                _ if self.is_ready && !matches!(error, LogError::Pruned { .. }) => {}
+                _ => return Err(Failure::interrupted(error)),
+            },
+            (
+                WorkerMessage::Query {
+                    request_id,
+                    epoch,
+                    request,
+                },
+                ..,
+            ) => {
+                self.queried_at = now;
+                match self.answer_without_state(epoch, &request) {
+                    Some(reply) => outbox.reply(from, request_id, reply),
+                    None => self.queries.push(Query {
+                        from,
+                        request_id,
+                        epoch,
+                        request,
+                    }),
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn handle_notice(&mut self, notice: Notice) -> Result<(), Failure> {
+        match (notice, &mut self.computation) {
+            (Notice::View(view), _) => {
+                let next_job =
+                    (view.deployments.job_versions).get(self.view.get_current_job_version());
+                self.job_end_epoch = next_job.map_or(Epoch::MAX, |it| it.first_epoch);
+            }
+            (Notice::PeerDisconnected(node), _) if self.overdue_hosts.contains(&node) => {
+                let message = format!("node {} cannot reach node {node}", self.context.node_id);
+                return Err(Failure::interrupted(message));
+            }
+            (notice, Some((instance, _))) => instance.handle_notice(notice, self.id.generation),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Does a bounded amount of work. Returns the report to send, if any, and the next deadline.
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        is_report_due: bool,
+        outbox: &mut Outbox,
+    ) -> Result<(Option<RebuildReport>, Option<Instant>), Failure> {
+        self.may_fetch |= is_report_due;
+        self.memory.check_usage(now, self.is_ready, &self.context)?;
+        if self.computation.is_none()
+            && (self.part_writer.is_some() || self.fetch_summary(self.attempt.first_epoch, outbox))
+        {
+            self.start_computation(outbox)?;
+        }
+        let was_ready = self.is_ready;
+        let mut deadline = self.run_epochs(now, is_report_due, outbox)?.then_some(now);
+        if let Some((instance, _)) = self.computation.as_mut().filter(|_| self.is_ready) {
+            let retired_epoch = instance.get_retired_epoch();
+            for query in self.queries.extract_if(.., |it| it.epoch <= retired_epoch) {
+                let (reply, _) = instance.answer_query(query.epoch, &query.request);
+                outbox.reply(query.from, query.request_id, reply);
+            }
+            if let Some(writer) = &mut self.part_writer {
+                let take_payload = || {
+                    instance
+                        .answer_query(None, &[])
+                        .0
+                        .map_err(Failure::permanent)
+                };
+                deadline =
+                    deadline.or(writer.poll(now, self.context.node_id, take_payload, outbox)?);
+            }
+        }
+        let has_become_ready = self.is_ready && !was_ready;
+        if has_become_ready {
+            self.queried_at = now;
+            release_free_pages();
+        }
+        let report = (is_report_due || has_become_ready).then(|| self.build_report(now));
+        let deadline = deadline.into_iter().chain(self.memory.get_deadline()).min();
+        Ok((report, deadline))
+    }
+
+    /// Returns the reply to a query that does not read the dataflow's state.
+    fn answer_without_state(
+        &mut self,
+        epoch: Option<Epoch>,
+        request: &[u8],
+    ) -> Option<WorkerReply> {
+        match (epoch, self.goal) {
+            (None, RebuildGoal::Replay(_)) => Some(match decode(request) {
+                Ok(request) => Ok(encode(&self.advance_replay(request))),
+                Err(error) => Err(error.into()),
+            }),
+            (Some(epoch), RebuildGoal::Replay(first_epoch)) if epoch >= first_epoch => None,
+            (Some(epoch), goal) if goal.covers(epoch) => None,
+            (_, goal) => {
+                let message = format!("the rebuild for {goal:?} does not have epoch {epoch:?}");
+                Some(Err(QueryError::Invalid(message)))
+            }
+        }
+    }
+
+    fn advance_replay(&mut self, (first_epoch, last_epoch): AdvanceRequest) -> Option<Epoch> {
+        let verified_epoch = self.computation.as_ref()?.0.get_retired_epoch()?;
+        if first_epoch + RECENT_EPOCH_COUNT < self.requested_epoch + LOOKAHEAD_EPOCHS
+            || last_epoch > verified_epoch + RECENT_EPOCH_COUNT / 2
+        {
+            return None;
+        }
+        self.requested_epoch = self.requested_epoch.max(last_epoch);
+        Some(verified_epoch)
+    }
+
+    fn fetch_summary(&mut self, epoch: Epoch, outbox: &mut Outbox) -> bool {
+        let count = match self.goal {
+            _ if self.id.index > 0 => 1,
+            RebuildGoal::Replay(_) => SUMMARIES_PER_REQUEST,
+            _ => SUMMARIES_PER_REQUEST.min(self.target_epoch + 1 - epoch),
+        };
+        self.summaries.outputs.contains_key(&epoch)
+            || self.may_fetch && self.summaries.fetch_summary(epoch, count, outbox)
+    }
+
+    fn start_computation(&mut self, outbox: &mut Outbox) -> Result<(), Failure> {
+        let (context, view, schedule) = (&self.context, &*self.view, self.schedule);
+        let mut job = Arc::clone(&self.job);
+        if let Some((compacted_epoch, rule)) = schedule.compacted_epoch.zip(job.get_snapshot_rule())
+        {
+            let epoch = self.attempt.first_epoch;
+            let resumed_job = (self.summaries.outputs.get(&epoch))
+                .map(|output| job.resume_from_snapshot(epoch, output));
+            job = Arc::new(CompactedJob {
+                job: resumed_job.transpose().map_err(Failure::permanent)?,
+                rule,
+                window_start: schedule.window_start,
+                compacted_epoch,
+            });
+        }
+        let (index, base) = (self.id.index, self.attempt.base);
+        let partitions = view.get_partition_assignment().get_partitions(index);
+        let log_epochs = base.map_or(0, |it| it.next_epoch - 1)..=self.target_epoch;
+        let input =
+            RebuildInput::subscribe(context, schedule, partitions, log_epochs, base, outbox);
+        let config = WorkerConfig {
+            index,
+            layout: view.get_worker_layout(&context.cluster),
+            seed: context.cluster.seed,
+            max_epochs_in_flight: context.settings.max_epochs_in_flight,
+        };
+        let mut worker = Worker::new(config, &*job);
+        worker.skip_to_epoch(input.next_epoch);
+        let store = StoreClient::new(
+            context.node_id,
+            index,
+            self.id.generation,
+            context.random_seed,
+        );
+        let mut instance = Instance::start(context, store, worker, 0, view, outbox)?;
+        instance.adopt_view(view)?;
+        self.computation = Some((instance, input));
+        Ok(())
+    }
+
+    /// Returns the last epoch to run. Worker 0 sets the pace of a replay, since every epoch needs it.
+    fn get_last_epoch(&self) -> Epoch {
+        match self.goal {
+            RebuildGoal::Replay(_) if self.is_ready => match self.id.index {
+                0 => (self.requested_epoch + LOOKAHEAD_EPOCHS).min(self.job_end_epoch - 1),
+                _ => self.job_end_epoch - 1,
+            },
+            _ => self.target_epoch,
+        }
+    }
+
+    /// Runs the dataflow for a bounded time, and returns whether work remains. Worker 0 starts an
+    /// exact epoch only once it has the summary to compare it with.
+    fn run_epochs(
+        &mut self,
+        now: Instant,
+        is_report_due: bool,
+        outbox: &mut Outbox,
+    ) -> Result<bool, Failure> {
+        let Some((mut instance, mut input)) = self.computation.take() else {
+            return Ok(false);
+        };
+        let (last_epoch, first_epoch) = (self.get_last_epoch(), self.attempt.first_epoch);
+        let is_verifying = self.id.index == 0 && self.part_writer.is_none();
+        let retired_epoch = instance.get_retired_epoch();
+        let max_epoch =
+            count_epochs(retired_epoch) + self.context.settings.max_epochs_in_flight as Epoch;
+        while let epoch = input.next_epoch
+            && epoch <= last_epoch.min(max_epoch)
+            && (!is_verifying || epoch < first_epoch || self.fetch_summary(epoch, outbox))
+            && let Some(epoch_input) = input.pop_input(epoch != self.target_epoch)
+        {
+            instance.push_input(epoch_input);
+        }
+        input.grant_credit(count_epochs(retired_epoch), last_epoch, outbox);
+        if is_report_due {
+            instance.renew_stalled_subscriptions(now);
+            instance.check_convergence();
+        }
+        let compare_output =
+            |epoch, output: Bytes, _: &mut Outbox| match self.summaries.outputs.remove(&epoch) {
+                Some(stored_output) if !self.job.is_output_expected(&stored_output, &output) => {
+                    let message =
+                        format!("the rebuild of epoch {epoch} differs from its stored summary");
+                    Err(JobFailure::from_divergence(epoch, message))
+                }
+                _ => Ok(()),
+            };
+        let has_work = instance.run(&self.view, compare_output, outbox)?;
+        if let Some(failure) = instance.take_failure() {
+            return Err(Failure::permanent(failure.message));
+        }
+        let has_retired = instance.get_retired_epoch() != retired_epoch;
+        self.is_ready |= has_retired && instance.get_retired_epoch() >= Some(self.target_epoch);
+        self.computation = Some((instance, input));
+        Ok(has_work || has_retired)
+    }
+
+    fn build_report(&mut self, now: Instant) -> RebuildReport {
+        let Some((instance, input)) = &mut self.computation else {
+            return RebuildReport::default();
+        };
+        let report = instance.build_report(now, self.id.generation);
+        self.overdue_hosts = match report
+            .wait
+            .filter(|it| it.duration >= NEIGHBOR_TIMEOUT)
+            .map(|it| it.cause)
+        {
+            // The other workers of a replay wait for worker 0 whenever it has no reader.
+            Some(WaitCause::Neighbors(workers)) if !self.is_ready || self.id.index == 0 => workers
+                .into_iter()
+                .map(|it| self.attempt.hosts[it])
+                .collect(),
+            _ => Vec::new(),
+        };
+        let outcome = match &self.part_writer {
+            Some(writer) => writer.describe_state(),
+            None => self
+                .is_ready
+                .then(|| RebuildReport::Ready(now - self.queried_at)),
+        };
+        outcome.unwrap_or(RebuildReport::Running {
+            is_computing: count_epochs(report.retired_epoch) >= self.schedule.window_start,
+            replayed_epoch: (report.retired_epoch)
+                .and_then(|it| self.schedule.get_last_log_epoch(it)),
+            replayed_bytes: input.byte_count,
+        })
+    }
+}
+
+/// Returns how `attempt` compacts the input of `job`, and the epoch with which it has reached `goal`.
+fn plan_schedule(
+    job: &dyn Job,
+    goal: RebuildGoal,
+    attempt: &RebuildAttempt,
+) -> Result<(Schedule, Epoch), Failure> {
+    let first_epoch = attempt.first_epoch;
+    let (schedule, target_epoch) = match (job.get_snapshot_rule(), goal) {
+        (None, RebuildGoal::WriteSnapshot { .. }) => {
+            return Err(Failure::permanent("the job does not enable snapshots"));
+        }
+        (Some(_), RebuildGoal::WriteSnapshot { next_epoch, .. }) => {
+            let schedule = Schedule {
+                window_start: next_epoch,
+                compacted_epoch: Some(next_epoch - 1),
+            };
+            (schedule, next_epoch - 1)
+        }
+        (rule, _) => {
+            let schedule = rule.map_or_else(Schedule::default, |rule| {
+                let window_start = (first_epoch + 1).saturating_sub(rule.window_epochs);
+                let compacted_epoch = match rule.select_expiring_events {
+                    Some(_) => Some(first_epoch),
+                    None => window_start.checked_sub(1),
+                };
+                Schedule {
+                    window_start,
+                    compacted_epoch,
+                }
+            });
+            match goal {
+                RebuildGoal::Replica { last_epoch, .. } => (schedule, last_epoch),
+                _ => (schedule, first_epoch),
+            }
+        }
+    };
+    match attempt.base {
+        Some(base) if base.next_epoch > schedule.window_start => Err(Failure::permanent(format!(
+            "the rebuild needs the input from epoch {} on, but a snapshot covers it before epoch {}",
+            schedule.window_start, base.next_epoch
+        ))),
+        _ => Ok((schedule, target_epoch)),
+    }
+}

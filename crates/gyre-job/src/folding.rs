@@ -1,0 +1,70 @@
+//! Compacts a job's own events to the last assignment of each key.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use gyre_dataflow::codec::{decode, encode};
+use gyre_dataflow::{COMPACTED_BATCH_BYTES, InputCompactor, InputFolding};
+use gyre_model::split_typed_lines;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::EventEffect;
+
+/// A key, and the line that assigns it unless it is removed.
+type Change<'a> = (&'a [u8], Option<&'a [u8]>);
+
+/// The [`InputFolding`] of a job that classifies its events with this function.
+pub(crate) struct KeyedFolding<E, K>(pub fn(E) -> EventEffect<K>);
+
+impl<E: DeserializeOwned, K: Serialize> InputFolding for KeyedFolding<E, K> {
+    fn split_batch(&self, payload: &[u8], emit: &mut dyn FnMut(u64, &[u8])) {
+        for (line, _) in split_typed_lines(payload) {
+            let event = serde_json::from_slice(line)
+                .unwrap_or_else(|error| panic!("the event type rejects a saved event: {error}"));
+            let (key, line) = match self.0(event) {
+                EventEffect::Assign(key) => (encode(&key), Some(serde_bytes::Bytes::new(line))),
+                EventEffect::Remove(key) => (encode(&key), None),
+                EventEffect::Transient => continue,
+            };
+            emit(
+                xxh3_64(&key),
+                &encode(&(serde_bytes::Bytes::new(&key), line)),
+            );
+        }
+    }
+
+    fn create_compactor(&self) -> Box<dyn InputCompactor> {
+        Box::new(Compactor::default())
+    }
+}
+
+#[derive(Default)]
+struct Compactor {
+    lines: BTreeMap<Vec<u8>, Vec<u8>>,
+}
+
+impl InputCompactor for Compactor {
+    fn push_event(&mut self, event: &[u8]) {
+        match decode::<Change>(event).expect("split_batch has encoded the event") {
+            (key, Some(line)) => self.lines.insert(key.to_vec(), line.to_vec()),
+            (key, None) => self.lines.remove(key),
+        };
+    }
+
+    fn finish(self: Box<Self>) -> Vec<Bytes> {
+        let (mut payloads, mut lines) = (Vec::new(), self.lines.into_values());
+        while lines.len() > 0 {
+            let mut payload = Vec::new();
+            while payload.len() < COMPACTED_BATCH_BYTES
+                && let Some(line) = lines.next()
+            {
+                payload.extend(line);
+                payload.push(b'\n');
+            }
+            payloads.push(payload.into());
+        }
+        payloads
+    }
+}

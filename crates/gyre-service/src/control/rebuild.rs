@@ -1,0 +1,309 @@
+//! Rebuilds: deployments that compute an old epoch again, or a snapshot of the input.
+//!
+//! A rebuild has one group with one worker per host, no copies and no checkpoints. It never takes
+//! over, and it starts again in a new generation if it loses a worker.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gyre_dataflow::{Grid, HISTORY_EPOCHS, MAX_EPOCHS_IN_FLIGHT};
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterView, ControlError, Deployment, Deployments, InputSnapshot, WorkerPlacement};
+use crate::{Epoch, NodeId};
+
+/// The number of epochs before the last complete one that workers always answer.
+pub const RECENT_EPOCH_COUNT: Epoch = HISTORY_EPOCHS - MAX_EPOCHS_IN_FLIGHT as Epoch;
+
+/// The most rebuilds that wait or run at once.
+pub const MAX_PENDING_REBUILDS: usize = 16;
+
+/// The bit that is set in the generations of rebuilds, and in no other.
+pub const REBUILD_GENERATION_FLAG: u64 = 1 << 63;
+
+/// What a rebuild computes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RebuildGoal {
+    /// Answers the queries of a range of epochs with one job version.
+    Replica {
+        /// The first of them.
+        first_epoch: Epoch,
+        /// The last, at most [`RECENT_EPOCH_COUNT`] later.
+        last_epoch: Epoch,
+    },
+    /// Answers the queries of this epoch, and moves forward as its readers [ask](AdvanceRequest).
+    Replay(Epoch),
+    /// Appends a snapshot to the log.
+    WriteSnapshot {
+        /// The first epoch that it does not cover.
+        next_epoch: Epoch,
+        /// Whether a candidate waits for it.
+        is_for_rollout: bool,
+    },
+    /// Compares the active binary's first stored summary with the one that this snapshot gives.
+    VerifySnapshot(InputSnapshot),
+}
+
+/// One entry of [`ClusterView::rebuilds`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rebuild {
+    /// What it computes.
+    pub goal: RebuildGoal,
+    /// How far it has got.
+    pub stage: RebuildStage,
+    /// The current attempt, while `stage` is `Running` or `Ready`.
+    pub attempt: Option<RebuildAttempt>,
+    /// The number of attempts that have been interrupted.
+    pub interruption_count: u32,
+    /// What the next attempt does about the memory that an earlier one has lacked.
+    pub memory_remedy: Option<MemoryRemedy>,
+}
+
+/// The state of a [`Rebuild`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RebuildStage {
+    /// It waits for the earlier ones.
+    Queued,
+    /// Its workers compute.
+    Running,
+    /// Its workers answer queries.
+    Ready,
+    /// It has written or verified this snapshot.
+    Finished(InputSnapshot),
+    /// It is not tried again while this entry lasts.
+    Failed(RebuildError),
+}
+
+/// A way to make a rebuild fit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MemoryRemedy {
+    /// Waits until the unpinned replicas have been dropped.
+    EvictReplicas,
+    /// Also uses the nodes that every epoch waits for.
+    UseAllNodes,
+}
+
+/// One generation of the workers of a [`Rebuild`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RebuildAttempt {
+    /// The version of the view that has started it, with [`REBUILD_GENERATION_FLAG`].
+    pub generation: u64,
+    /// The node of each worker.
+    pub hosts: Vec<NodeId>,
+    /// The snapshot that replaces the start of the log.
+    pub base: Option<InputSnapshot>,
+    /// The first epoch whose results must be exact, unless a snapshot is written.
+    pub first_epoch: Epoch,
+    /// The version of the job that the workers run.
+    pub job_version: usize,
+}
+
+/// Why a rebuild has stopped. The later variants can be effects of the earlier ones.
+#[derive(
+    Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
+)]
+pub enum RebuildError {
+    /// Another attempt would fail in the same way.
+    #[error("{0}")]
+    Permanent(String),
+    /// A host lacks the memory.
+    #[error("{0}")]
+    InsufficientMemory(String),
+    /// A worker, a batch or the input is no longer available.
+    #[error("{0}")]
+    Interrupted(String),
+}
+
+/// The state of one worker of a rebuild, or of all of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RebuildReport {
+    /// It reads or computes.
+    Running {
+        /// Whether the input has been compacted.
+        is_computing: bool,
+        /// The last epoch of the log that has been processed.
+        replayed_epoch: Option<Epoch>,
+        /// The bytes of input so far.
+        replayed_bytes: u64,
+    },
+    /// The log keeps refusing a part of a snapshot, for this reason.
+    Stalled(String),
+    /// It has retired the last epoch, and has had no query for this long.
+    Ready(Duration),
+    /// It has appended these parts of a snapshot.
+    Written(InputSnapshot),
+    /// It has stopped.
+    Failed(RebuildError),
+}
+
+/// The query without an epoch by which a reader asks worker 0 of a replay for a range of epochs.
+///
+/// The reply is the last epoch that the replay has verified, or `None` if it has left the range
+/// behind or is far from it.
+pub type AdvanceRequest = (Epoch, Epoch);
+
+impl RebuildReport {
+    /// Combines the reports of two workers.
+    #[must_use]
+    pub fn merge(self, other: Self) -> Self {
+        use RebuildReport::{Failed, Ready, Running, Stalled, Written};
+        match (self, other) {
+            (Failed(left), Failed(right)) => Failed(left.min(right)),
+            (report @ Failed(_), _) | (_, report @ Failed(_)) => report,
+            (report @ Stalled(_), _) | (_, report @ Stalled(_)) => report,
+            (
+                Running {
+                    is_computing,
+                    replayed_epoch,
+                    replayed_bytes,
+                },
+                Running {
+                    is_computing: is_other_computing,
+                    replayed_epoch: other_epoch,
+                    replayed_bytes: other_bytes,
+                },
+            ) => Running {
+                is_computing: is_computing && is_other_computing,
+                replayed_epoch: replayed_epoch.min(other_epoch),
+                replayed_bytes: replayed_bytes + other_bytes,
+            },
+            (report @ Running { .. }, _) | (_, report @ Running { .. }) => report,
+            (Ready(left), Ready(right)) => Ready(left.min(right)),
+            (Written(left), Written(right)) => Written(left.merge_parts(right)),
+            (report, _) => report,
+        }
+    }
+}
+
+impl Default for RebuildReport {
+    fn default() -> Self {
+        Self::Running {
+            is_computing: false,
+            replayed_epoch: None,
+            replayed_bytes: 0,
+        }
+    }
+}
+
+impl RebuildGoal {
+    /// Returns the first epoch that it answers, unless it concerns a snapshot.
+    pub fn get_first_epoch(self) -> Option<Epoch> {
+        match self {
+            Self::Replica { first_epoch, .. } | Self::Replay(first_epoch) => Some(first_epoch),
+            Self::WriteSnapshot { .. } | Self::VerifySnapshot(_) => None,
+        }
+    }
+
+    /// Returns whether it is a replica that answers `epoch`.
+    pub fn covers(self, epoch: Epoch) -> bool {
+        matches!(self, Self::Replica { first_epoch, last_epoch } if (first_epoch..=last_epoch).contains(&epoch))
+    }
+
+    /// Returns whether a rebuild with this goal serves a request for `other`.
+    pub fn satisfies(self, other: Self) -> bool {
+        match other {
+            Self::Replica { first_epoch, .. } => self.covers(first_epoch),
+            _ => self == other,
+        }
+    }
+}
+
+impl Rebuild {
+    /// Returns whether it waits or runs.
+    pub fn is_pending(&self) -> bool {
+        matches!(self.stage, RebuildStage::Queued | RebuildStage::Running)
+    }
+}
+
+impl ClusterView {
+    /// Returns a rebuild numbered above `after_number` that serves `goal`, preferably a ready one.
+    pub fn find_rebuild(&self, goal: RebuildGoal, after_number: u64) -> Option<&Rebuild> {
+        (self.rebuilds.range(after_number + 1..))
+            .map(|(_, rebuild)| &**rebuild)
+            .filter(|rebuild| rebuild.goal.satisfies(goal))
+            .min_by_key(|rebuild| rebuild.stage != RebuildStage::Ready)
+    }
+
+    /// Returns whether [`MAX_PENDING_REBUILDS`] wait or run.
+    pub fn is_rebuild_queue_full(&self) -> bool {
+        self.rebuilds.values().filter(|it| it.is_pending()).count() >= MAX_PENDING_REBUILDS
+    }
+
+    /// Queues a rebuild for `goal` under the next view's version, unless [`Self::find_rebuild`]
+    /// finds one.
+    pub fn request_rebuild(
+        &mut self,
+        goal: RebuildGoal,
+        after_number: u64,
+        complete_epoch: Option<Epoch>,
+    ) -> Result<(), ControlError> {
+        if self.find_rebuild(goal, after_number).is_some() {
+            return Ok(());
+        }
+        goal.get_first_epoch()
+            .map_or(Ok(()), |epoch| self.check_retained(epoch))?;
+        let last_epoch = match goal {
+            RebuildGoal::Replica { last_epoch, .. } => last_epoch,
+            _ => goal.get_first_epoch().unwrap_or(0),
+        };
+        if complete_epoch < Some(last_epoch) {
+            let message = format!("epoch {last_epoch} is not complete");
+            return Err(ControlError::Postponed(message));
+        }
+        if self.is_rebuild_queue_full() || self.rebuilds.contains_key(&(self.version + 1)) {
+            let message = "too many epochs wait for a rebuild";
+            return Err(ControlError::Postponed(message.to_owned()));
+        }
+        let rebuild = Rebuild {
+            goal,
+            stage: RebuildStage::Queued,
+            attempt: None,
+            interruption_count: 0,
+            memory_remedy: None,
+        };
+        self.rebuilds.insert(self.version + 1, Arc::new(rebuild));
+        Ok(())
+    }
+
+    /// Iterates over the rebuilds that have workers.
+    pub fn iterate_rebuild_attempts(&self) -> impl Iterator<Item = (&Rebuild, &RebuildAttempt)> {
+        (self.rebuilds.values()).filter_map(|it| Some((&**it, it.attempt.as_ref()?)))
+    }
+
+    /// Returns the rebuild whose workers have `generation`.
+    pub fn find_rebuild_attempt(&self, generation: u64) -> Option<(&Rebuild, &RebuildAttempt)> {
+        (self.iterate_rebuild_attempts()).find(|(_, attempt)| attempt.generation == generation)
+    }
+
+    /// Returns the view that describes the workers of `attempt`.
+    pub(super) fn project_rebuild(&self, attempt: &RebuildAttempt) -> Self {
+        let deployment = Deployment {
+            layout: Grid::for_worker_count(attempt.hosts.len()).into(),
+            copy_count: 1,
+            job_version: attempt.job_version,
+            home_nodes: attempt.hosts.clone(),
+            start: None,
+            first_exact_epoch: attempt.first_epoch,
+        };
+        Self {
+            generation: attempt.generation,
+            deployments: Arc::new(Deployments {
+                current: Some(deployment),
+                rollout: None,
+                ..Deployments::clone(&self.deployments)
+            }),
+            workers: attempt.hosts.iter().copied().map(place_on_host).collect(),
+            committed_checkpoint: None,
+            replay_epoch: None,
+            ..self.clone()
+        }
+    }
+}
+
+pub(super) fn place_on_host(primary: NodeId) -> WorkerPlacement {
+    WorkerPlacement {
+        primary,
+        copy: None,
+        checkpoint_holders: Vec::new(),
+    }
+}

@@ -1,0 +1,178 @@
+//! Clients of the rebuilds: a reader of old epochs, and the server's pruner.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use gyre_dataflow::Epoch;
+use gyre_dataflow::codec::{decode, encode};
+use gyre_service::control::{AdminCommand, ClusterView, Rebuild, RebuildGoal, RebuildStage};
+
+use crate::Violation;
+use crate::handle::WorldHandle;
+use crate::operator::{administer, wait_until};
+use crate::readers::read_account_of;
+
+/// Returns the newest view that any node has adopted.
+pub fn get_view(handle: &WorldHandle) -> Arc<ClusterView> {
+    handle.world().checker.view.clone().unwrap_or_default()
+}
+
+/// Requests a rebuild for `goal`, and returns it once it is no longer pending, unless it is dropped.
+async fn run_rebuild(handle: &WorldHandle, goal: RebuildGoal) -> Option<Rebuild> {
+    let after_number = get_view(handle).version;
+    _ = administer(handle, AdminCommand::Rebuild { goal, after_number }).await;
+    loop {
+        handle.sleep_millis(100..300).await;
+        let view = get_view(handle);
+        let rebuild = view.find_rebuild(goal, after_number)?;
+        if !rebuild.is_pending() {
+            return Some(rebuild.clone());
+        }
+    }
+}
+
+/// Commits a new snapshot whenever a pruned epoch has left the window of all retained ones.
+pub async fn run_snapshot_writer(handle: &WorldHandle) -> Result<Infallible, Violation> {
+    let window_epochs = handle.world().scenario.job.trending.window_epochs;
+    loop {
+        handle.sleep_millis(0..3000).await;
+        let view = get_view(handle);
+        let next_epoch = (view.get_first_stored_epoch() + 1).saturating_sub(window_epochs);
+        let next_epoch = next_epoch.min(view.get_first_window_epoch());
+        let goal = RebuildGoal::WriteSnapshot {
+            next_epoch,
+            is_for_rollout: false,
+        };
+        if next_epoch > view.get_first_log_epoch()
+            && let Some(RebuildStage::Finished(snapshot)) =
+                run_rebuild(handle, goal).await.map(|it| it.stage)
+        {
+            while handle.world().checker.announced_epoch < Some(snapshot.last_part_epoch) {
+                handle.sleep_millis(0..500).await;
+            }
+            let rebuild = run_rebuild(handle, RebuildGoal::VerifySnapshot(snapshot)).await;
+            if rebuild.is_some_and(|it| it.stage == RebuildStage::Finished(snapshot)) {
+                _ = administer(handle, AdminCommand::CommitSnapshot(snapshot)).await;
+            }
+        }
+    }
+}
+
+/// Keeps reading random old epochs from replicas and replays.
+pub async fn run_history_reader(handle: &WorldHandle) -> Result<Infallible, Violation> {
+    loop {
+        handle.sleep_millis(2000..20_000).await;
+        read_old_epoch(handle).await?;
+    }
+}
+
+/// Expects a healthy cluster to answer for a random old epoch.
+pub async fn audit_old_epoch(handle: &WorldHandle) -> Result<(), Violation> {
+    let is_answered = async || Ok(read_old_epoch(handle).await?.then_some(()));
+    wait_until(handle, "an answer from a rebuild", is_answered).await
+}
+
+/// Rebuilds a few random epochs, checks an account in the first and the last, and returns whether
+/// both were answered.
+async fn read_old_epoch(handle: &WorldHandle) -> Result<bool, Violation> {
+    let (view, announced_epoch) = (get_view(handle), handle.world().checker.announced_epoch);
+    let Some(announced_epoch) = announced_epoch.filter(|&it| it >= view.oldest_epoch) else {
+        return Ok(false);
+    };
+    let first_epoch = handle.draw_number(view.oldest_epoch..announced_epoch + 1);
+    let last_epoch = (first_epoch..=announced_epoch.min(first_epoch + handle.draw_number(0..70)))
+        .rfind(|&epoch| view.find_job_version(epoch) == view.find_job_version(first_epoch))
+        .unwrap_or(first_epoch);
+    let goal = match handle.draw_bool(0.5) {
+        true => RebuildGoal::Replay(first_epoch),
+        false => RebuildGoal::Replica {
+            first_epoch,
+            last_epoch,
+        },
+    };
+    let Some(attempt) = run_rebuild(handle, goal).await.and_then(|it| it.attempt) else {
+        return Ok(false);
+    };
+    let (machine, generation) = (handle.draw_machine(), Some(attempt.generation));
+    handle.sleep_millis(200..400).await;
+    while goal == RebuildGoal::Replay(first_epoch) {
+        let request = encode(&(first_epoch, last_epoch));
+        let reply = handle
+            .query_worker(machine, generation, 0, None, request)
+            .await;
+        match reply
+            .ok()
+            .and_then(|it| decode::<Option<Epoch>>(&it).expect("the reply is valid"))
+        {
+            Some(verified_epoch) if verified_epoch >= last_epoch => break,
+            Some(_) => handle.sleep_millis(5..50).await,
+            None => return Ok(false),
+        }
+    }
+    Ok(
+        read_account_of(handle, machine, generation, first_epoch).await?
+            && read_account_of(handle, machine, generation, last_epoch).await?,
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::deployments::tests::run_script;
+    use crate::faults::record_fault;
+    use crate::world::Shutdown;
+
+    #[test]
+    fn rebuilds_leave_no_gap_in_completions() {
+        let report = run_script(0, None, async |handle| {
+            handle.sleep(Duration::from_secs(20)).await;
+            record_fault(handle, "Rebuilds".to_owned(), 0);
+            for _ in 0..8 {
+                assert!(read_old_epoch(handle).await?, "a rebuild did not answer");
+            }
+            Ok(())
+        });
+        let gap = report.faults[0].longest_gap;
+        println!("the longest gap is {gap:?} of virtual time");
+        assert!(gap < Duration::from_millis(200), "{gap:?}");
+    }
+
+    #[test]
+    fn pin_is_rebuilt_after_the_loss_of_any_machine_in_any_stage() {
+        let stages = [
+            RebuildStage::Queued,
+            RebuildStage::Running,
+            RebuildStage::Ready,
+        ];
+        for seed in 0..18 {
+            let stage = stages[seed / 6].clone();
+            run_script(seed as u64, None, async move |handle| {
+                let epoch = handle.world().checker.announced_epoch.unwrap();
+                let goal = RebuildGoal::Replica {
+                    first_epoch: epoch,
+                    last_epoch: epoch,
+                };
+                let find_rebuild = || get_view(handle).find_rebuild(goal, 0).cloned();
+                administer(handle, AdminCommand::Pin(epoch)).await.unwrap();
+                while stage != RebuildStage::Queued
+                    && find_rebuild().is_none_or(|it| it.stage != stage)
+                {
+                    handle.sleep_millis(0..1).await;
+                }
+                handle.world().stop_process(seed % 6, Shutdown::PowerLoss);
+                handle.sleep(Duration::from_secs(3)).await;
+                wait_until(handle, "an answer from the pin", async || {
+                    let Some(attempt) = find_rebuild().and_then(|it| it.attempt) else {
+                        return Ok(None);
+                    };
+                    let read =
+                        read_account_of(handle, (seed + 1) % 6, Some(attempt.generation), epoch);
+                    Ok(read.await?.then_some(()))
+                })
+                .await
+            });
+        }
+    }
+}
