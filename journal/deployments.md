@@ -87,5 +87,4 @@ pass with `--deploy`, under 2,151 faults.
 ## Not built
 
 - **Another binary** came later, as [upgrades](upgrades.md).
-- **Rebuilds as deployments.** A view has room for one other deployment, and there can be 32 replicas. Snapshots also come
-  from the rebuilds' folding, so `gyre-server/src/history` stays, and the simulator uses a stand-in for it.
+- **Rebuilds** became [deployments](rebuilds-as-deployments.md) later too.

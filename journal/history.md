@@ -1,7 +1,7 @@
 # Old epochs, pins and pruning
 
 The first half describes the rebuild on one node, whose last commit is `4a9175d`.
-[The distributed rebuild](#the-distributed-rebuild) replaced it.
+[The distributed rebuild](#the-distributed-rebuild) replaced it, and now [runs as a deployment](rebuilds-as-deployments.md).
 
 ## Problem
 

@@ -39,7 +39,7 @@ fn old_epochs_are_replayed_after_a_prune_and_a_failure() {
     ]);
     assert_eq!(event.data["changes"], expected_changes);
     assert_eq!(event.data["keys"][0]["values"], json!([4]));
-    // Node 0 coordinates the rebuilds.
+    // Node 0 has a metadata replica, and may host the rebuilds.
     cluster.kill_node(0);
     assert_eq!(get_values(second), create_rows(4));
     assert_eq!(get_values(first), create_rows(1));

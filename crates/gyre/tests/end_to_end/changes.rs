@@ -233,7 +233,7 @@ fn subscriber_that_is_far_behind_catches_up_from_one_replay() {
     }
     assert_eq!(count_rebuilds(), 1);
 
-    // That replay has moved on. The next one loses a shard and the coordinator.
+    // That replay has moved on. The next one loses a worker and a metadata replica.
     let assert_changes = |epoch: usize| {
         let rows = get_changes(&api, epoch as u64, "min_rank_change=1");
         assert_eq!(Value::from(rows), expected[epoch]["changes"]);

@@ -109,7 +109,7 @@ fn every_epoch_has_the_results_of_its_own_job_version() {
 }
 
 #[test]
-fn long_log_is_replaced_by_a_snapshot_although_its_coordinator_fails() {
+fn long_log_is_replaced_by_a_snapshot_although_a_node_fails() {
     let job = "epochs.interval_ms = 10\nrank.iterations = 2\ntrending.window_epochs = 20";
     let cluster = Cluster::start_with_files(4, &[("job.toml", job)], "--job job.toml");
     let api = cluster.get_api(3);

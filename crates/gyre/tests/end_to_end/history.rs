@@ -198,7 +198,7 @@ fn graph_that_fits_no_single_node_is_rebuilt_pruned_and_survives_a_failure() {
     spares[5].stop(libc::SIGKILL);
     assert_eq!(hash_exports(&api, 6), expected);
 
-    // The replica loses a shard, so the next one comes from the snapshot.
+    // The replica loses a worker, so the next one comes from the snapshot.
     cluster.run_client(1, "prune --before-epoch 6");
     wait_for_snapshot(&api, 4);
     spares[1].stop(libc::SIGKILL);
