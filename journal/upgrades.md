@@ -40,6 +40,25 @@ stored epoch. With weekly upgrades and a week of retention that epoch's binary i
 now verifies at the first stored epoch of the active binary. Input that a former snapshot dropped cannot be known, so the
 confirmation says so.
 
+## What the tests found
+
+- The status showed a restarted node's pid before its build was committed, and a prompt `deploy` was refused. The request now waits for it.
+- A cluster of 0.1.0 has no stored build, so `--upgrade` with an equal identity was taken for the first job, and restored its
+  checkpoints. The first guard relied on the stored view, which did not identify that release. It now uses the missing checksums.
+
+## Measurements
+
+One run on a busy 32-core machine (load average 113 to 130), in a development build: three nodes, 200,000 edges, about 35 batches a
+second, and `up --upgrade` from the built-in job to an extension while the old `up` ran.
+
+| Measure | Value |
+|---|---|
+| Command to the last restart | 15 s |
+| Longest gap in completions | 0.69 s, at the first restart; otherwise at most 0.24 s |
+| Refused batches | 0 of 932. Two attempts met a restarting node, and succeeded on another. |
+
+The workers were still on the first new node 8 s later, because rebalancing waits for the former ones to retire.
+
 ## Not built
 
 - A node's build is not compared with its type of events. Only the job's name is.
