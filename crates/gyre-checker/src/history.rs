@@ -13,7 +13,7 @@ use gyre_model::{AccountId, CommunityRow, Epoch, Event, JobSettings, Summary};
 use serde::{Deserialize, Serialize};
 
 /// The version of the history format.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 
 /// The name of the history in a run's directory.
 pub const HISTORY_FILE: &str = "history.jsonl";
@@ -33,11 +33,11 @@ pub const SECOND: Time = 1_000_000;
 /// The first line of a history.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Header {
-    /// The recorder's [`FORMAT_VERSION`]. Version 2 only has fewer kinds of records.
+    /// The recorder's [`FORMAT_VERSION`]. Earlier ones only have fewer kinds of records.
     pub format_version: u32,
     /// The wall clock at time 0. It also starts the names of this run's batches and producers.
     pub started_at_unix_ms: u64,
-    /// The job's settings.
+    /// The job's settings, unless the history has an [`Operation::JobVersion`].
     pub settings: JobSettings,
 }
 
@@ -121,6 +121,11 @@ pub enum Operation {
         first_incomplete_epoch: Epoch,
         label: Label,
     },
+    /// The job has `settings` from `first_epoch` on.
+    JobVersion {
+        first_epoch: Epoch,
+        settings: Box<JobSettings>,
+    },
     /// A sample of `/v1/status`.
     Status(Status),
     /// A sample of one node's counters of restored bytes, by worker.
@@ -175,6 +180,7 @@ pub enum Query {
     Following(AccountId),
     Seeds,
     Export,
+    Changes,
 }
 
 /// The reply to a [`Query`].
@@ -195,7 +201,7 @@ pub enum Rows {
     Community(CommunityRow),
     /// The ids of all pages, sorted. Of the seeds, only the recorder's.
     Accounts(Vec<AccountId>),
-    /// The digests of an export's accounts.
+    /// The digests of an export's accounts, or of an earlier export with all changes applied.
     Digests { communities: u64, rank: u64 },
 }
 
@@ -326,6 +332,21 @@ impl History {
             .filter_map(Record::get_complete_epoch)
             .max()
             .unwrap_or(0)
+    }
+
+    /// Returns the settings of each job version by its first epoch, including epoch 0.
+    pub fn list_job_versions(&self) -> BTreeMap<Epoch, &JobSettings> {
+        let mut versions = BTreeMap::from([(0, &self.header.settings)]);
+        for record in &self.records {
+            if let Operation::JobVersion {
+                first_epoch,
+                settings,
+            } = &record.operation
+            {
+                versions.insert(*first_epoch, settings);
+            }
+        }
+        versions
     }
 
     /// Returns each fault with the times from it until the next one.

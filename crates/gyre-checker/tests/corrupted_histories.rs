@@ -330,6 +330,22 @@ define_test!(detects_rebuild_of_recent_epoch, FailureIsDocumented, "account", Op
 define_test!(detects_wrong_topic_count, QueryIsExact, "community", Operation::Query { reply: Ok(Answer { rows: Rows::Community(row), .. }), .. } => row.trending[0].count = 2);
 define_test!(detects_missing_member, QueryIsExact, "members", Operation::Query { reply: Ok(Answer { rows: Rows::Accounts(members), .. }), .. } => members.pop());
 define_test!(detects_wrong_export, QueryIsExact, "export", Operation::Query { reply: Ok(Answer { rows: Rows::Digests { rank, .. }, .. }), .. } => *rank ^= 1);
+define_test!(detects_wrong_changes, QueryIsExact, "export", Operation::Query { query, reply: Ok(Answer { rows: Rows::Digests { communities, .. }, .. }), .. } => (*query, *communities) = (Query::Changes, 0));
+define_test!(
+    detects_result_of_a_former_job_version,
+    SummaryIsExact,
+    |run| {
+        let mut settings = Box::<JobSettings>::default();
+        settings.rank.damping_percent = 50;
+        run.push(
+            "job version",
+            Operation::JobVersion {
+                first_epoch: 1,
+                settings,
+            },
+        )
+    }
+);
 define_test!(detects_append_to_complete_epoch, CompleteEpochIsClosed, "first", Operation::Append { reply: Ok(receipt), .. } => receipt.epoch = 0);
 define_test!(detects_permanent_stall, AcknowledgedCompletes, "second anonymous", Operation::Append { reply: Ok(receipt), .. } => receipt.epoch = 3);
 define_test!(detects_offset_gap, LogIsContiguous, |run| run.log.remove(2));

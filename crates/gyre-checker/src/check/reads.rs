@@ -47,6 +47,7 @@ impl Completions {
 
 pub(super) fn check_reads(history: &History, report: &mut Report) {
     let completions = Completions::new(history);
+    let last_job_epoch = history.list_job_versions().into_keys().max().unwrap_or(0);
     for record in &history.records {
         let describe = || describe_record(record);
         let known_epoch = completions.get_epoch_before(record.invoked_at);
@@ -57,7 +58,8 @@ pub(super) fn check_reads(history: &History, report: &mut Report) {
                 failure.status != Some(200),
                 describe,
             );
-            let is_documented = is_documented_failure(record, failure, &completions);
+            let is_documented =
+                is_documented_failure(record, failure, &completions, last_job_epoch);
             report.require(Rule::FailureIsDocumented, is_documented, describe);
         }
         match &record.operation {
@@ -120,14 +122,21 @@ pub(super) fn check_reads(history: &History, report: &mut Report) {
     check_summaries(history, report);
 }
 
-fn is_documented_failure(record: &Record, failure: &Failure, completions: &Completions) -> bool {
+fn is_documented_failure(
+    record: &Record,
+    failure: &Failure,
+    completions: &Completions,
+    last_job_epoch: Epoch,
+) -> bool {
     let Some(status) = failure.status else {
         return true;
     };
     match (status, failure.code.as_str(), &record.operation) {
         (202, _, Operation::Account { epoch, .. } | Operation::Query { epoch, .. }) => {
             let complete_epoch = completions.get_epoch_before(record.completed_at);
-            epoch.is_some_and(|epoch| Some(epoch + RECENT_EPOCH_COUNT) <= complete_epoch)
+            epoch.is_some_and(|epoch| {
+                epoch < last_job_epoch || Some(epoch + RECENT_EPOCH_COUNT) <= complete_epoch
+            })
         }
         (400, "invalid_event", Operation::Append { .. })
         | (409, "sequence_gap" | "sequence_conflict", Operation::Append { .. })

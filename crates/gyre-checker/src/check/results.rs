@@ -1,6 +1,6 @@
 //! Replays the log, and compares the recorded results with it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use gyre_model::{AccountId, CommunityRow, Epoch, JobSettings, Summary, TopicCount};
 use gyre_reference::Reference;
@@ -10,13 +10,19 @@ use super::{Report, Rule};
 use crate::history::{AccountRow, History, Operation, Query, Rows};
 use crate::saved_log::SavedBatch;
 
+struct JobVersion<'a> {
+    first_epoch: Epoch,
+    settings: &'a JobSettings,
+    reference: Reference,
+}
+
 pub(super) struct ResultChecker<'a> {
     summaries: HashMap<Epoch, Vec<&'a Summary>>,
     account_rows: HashMap<Epoch, Vec<(AccountId, &'a AccountRow)>>,
     answers: HashMap<Epoch, Vec<(Query, &'a Rows)>>,
-    settings: &'a JobSettings,
+    /// The job versions of the open epoch and the later ones. Each applies all input.
+    versions: VecDeque<JobVersion<'a>>,
     sampled_epochs: BTreeSet<Epoch>,
-    reference: Reference,
     open_event_count: u64,
     own_graph: OwnGraph,
 }
@@ -63,14 +69,19 @@ impl<'a> ResultChecker<'a> {
             summaries,
             account_rows,
             answers,
-            settings: &history.header.settings,
+            versions: (history.list_job_versions().into_iter())
+                .map(|(first_epoch, settings)| JobVersion {
+                    first_epoch,
+                    settings,
+                    reference: Reference::new(settings),
+                })
+                .collect(),
             sampled_epochs: epochs
                 .into_iter()
                 .rev()
                 .step_by(step)
                 .take(sample_count as usize)
                 .collect(),
-            reference: Reference::new(&history.header.settings),
             open_event_count: 0,
             own_graph: OwnGraph::default(),
         }
@@ -80,19 +91,22 @@ impl<'a> ResultChecker<'a> {
         self.finish_epochs_before(batch.epoch, report);
         self.open_event_count += batch.events.len() as u64;
         for event in &batch.events {
-            self.reference.apply_event(event);
+            (self.versions.iter_mut()).for_each(|it| it.reference.apply_event(event));
             self.own_graph.apply_event(batch.epoch, event);
         }
     }
 
     pub fn finish_epochs_before(&mut self, end_epoch: Epoch, report: &mut Report) {
-        while self.reference.open_epoch() < end_epoch {
-            let epoch = self.reference.finish_epoch();
+        for epoch in self.versions[0].reference.open_epoch()..end_epoch {
+            if (self.versions.get(1)).is_some_and(|it| it.first_epoch == epoch) {
+                self.versions.pop_front();
+            }
+            (self.versions.iter_mut()).for_each(|it| _ = it.reference.finish_epoch());
             let event_count = std::mem::take(&mut self.open_event_count);
             let results = self
                 .sampled_epochs
                 .contains(&epoch)
-                .then(|| self.reference.compute_results());
+                .then(|| self.versions[0].reference.compute_results());
             let summaries = self.summaries.remove(&epoch).unwrap_or_default();
             if let Some(summary) = summaries.first() {
                 self.check_accounts(summary, report);
@@ -132,8 +146,9 @@ impl<'a> ResultChecker<'a> {
             return;
         };
         let graph = &self.own_graph;
-        let ranks = (!graph.seeds.is_empty())
-            .then(|| graph.compute_ranks(self.settings, summary.content.units_per_seed));
+        let ranks = (!graph.seeds.is_empty()).then(|| {
+            graph.compute_ranks(self.versions[0].settings, summary.content.units_per_seed)
+        });
         for (account, row) in rows {
             let members = graph.list_members(account);
             let expected = AccountRow {
@@ -161,7 +176,11 @@ impl<'a> ResultChecker<'a> {
             let expected = match query {
                 Query::Community(member) => {
                     let members = graph.list_members(member);
-                    let counts = graph.compute_trending(&members, epoch, &self.settings.trending);
+                    let counts = graph.compute_trending(
+                        &members,
+                        epoch,
+                        &self.versions[0].settings.trending,
+                    );
                     Rows::Community(CommunityRow {
                         community: *members.first().unwrap_or(&member),
                         size: members.len() as u64,
@@ -177,7 +196,7 @@ impl<'a> ResultChecker<'a> {
                 Query::Followers(account) => list_accounts(graph.list_followers(account)),
                 Query::Following(account) => list_accounts(graph.list_following(account)),
                 Query::Seeds => list_accounts(graph.seeds.clone()),
-                Query::Export => Rows::Digests {
+                Query::Export | Query::Changes => Rows::Digests {
                     communities: summary.content.digests.communities,
                     rank: summary.content.digests.rank,
                 },

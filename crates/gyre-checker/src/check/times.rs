@@ -7,7 +7,7 @@ use gyre_model::Epoch;
 use super::input::group_attempts;
 use super::reads::{describe_record, get_failure};
 use super::{Report, Rule};
-use crate::history::{History, Operation, Record, SECOND, Time};
+use crate::history::{History, Operation, Query, Record, SECOND, Time};
 
 /// The allowance for the skew of healthy clocks, and for a seal on its way to a partition.
 const TOLERANCE: Time = 10 * SECOND;
@@ -93,6 +93,12 @@ fn get_min_oldest_epoch(record: &Record) -> Option<Epoch> {
     match &record.operation {
         Operation::Status(status) => Some(status.oldest_epoch),
         _ if !is_pruned => None,
+        // The changes of an epoch need the one before.
+        Operation::Query {
+            epoch,
+            query: Query::Changes,
+            ..
+        } => *epoch,
         Operation::Summary { epoch, .. }
         | Operation::Account { epoch, .. }
         | Operation::Query { epoch, .. } => Some(epoch.unwrap_or(0) + 1),

@@ -1,5 +1,6 @@
 //! Runs concurrent clients against all nodes and writes down what they see.
 
+mod changes;
 mod producers;
 mod queries;
 mod readers;
@@ -16,6 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
+use gyre_model::api::Deployments;
 use gyre_model::{Epoch, JobSettings, Summary, fnv1a_64};
 use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder, Response};
@@ -32,6 +34,7 @@ use crate::history::{
 };
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// The time that the last batches have to complete, and again the time for rereading the summaries.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
@@ -45,7 +48,8 @@ pub struct RecordOptions {
     /// The length of the run. SIGTERM ends it early.
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     duration: Duration,
-    /// Also changes seeds, seals on request, exports and queries old epochs. This needs the
+    /// Also changes seeds, seals on request, exports, follows the changes and queries old epochs.
+    /// This needs the
     /// admin token and a graph that is exported within 2 s, and it distorts the timings.
     #[arg(long)]
     extended: bool,
@@ -144,6 +148,7 @@ pub async fn record_history(
     if recorder.options.extended {
         observers.spawn(producers::seal_at_random(recorder.clone()));
         observers.spawn(readers::query_old_epochs(recorder.clone()));
+        observers.spawn(changes::follow_changes(recorder.clone()));
     }
     observers.spawn(readers::sample_status(recorder.clone()));
     observers.spawn(subscribers::follow_random_nodes(recorder.clone()));
@@ -154,6 +159,8 @@ pub async fn record_history(
     }
     drain_cluster(&recorder, producers).await;
     observers.shutdown().await;
+    // A cluster that has stopped cannot tell, and its history is still worth checking.
+    _ = timeout(DRAIN_TIMEOUT, record_job_versions(&recorder)).await;
     drop(recorder);
     writer.await?
 }
@@ -179,6 +186,19 @@ async fn drain_cluster(recorder: &Recorder, producers: JoinSet<()>) {
         .is_err()
     {
         recorder.add_record(0, invoked_at, Operation::RereadTimeout);
+    }
+}
+
+/// Records the settings of every job version.
+async fn record_job_versions(recorder: &Recorder) {
+    let deployments: Deployments = recorder.get_with_retries("/v1/deployments").await;
+    for first_epoch in deployments.job_epochs {
+        let path = format!("/v1/job?epoch={first_epoch}");
+        let operation = Operation::JobVersion {
+            first_epoch,
+            settings: recorder.get_with_retries(&path).await,
+        };
+        recorder.add_record(0, recorder.get_time(), operation);
     }
 }
 
@@ -229,6 +249,15 @@ impl Recorder {
 
     async fn get_json<T: DeserializeOwned>(&self, node: usize, path: &str) -> Reply<T> {
         parse_json(&send_request(self.cluster.build_request(Method::GET, node, path)).await?)
+    }
+
+    async fn get_with_retries<T: DeserializeOwned>(&self, path: &str) -> T {
+        loop {
+            match self.get_json(self.cluster.choose_node(), path).await {
+                Ok(value) => return value,
+                Err(_) => sleep(RETRY_DELAY).await,
+            }
+        }
     }
 
     /// Asks the first node for something without which the run cannot start.

@@ -1,13 +1,10 @@
 //! Queries whose replies are lists: communities, members, neighbors, seeds and exports.
 
-use std::collections::HashMap;
-use std::num::Wrapping;
-
-use gyre_model::{AccountId, Epoch, mix, weight};
-use reqwest::Method;
+use gyre_model::{AccountId, Epoch};
 use serde::Deserialize;
 
-use super::{Recorder, parse_json, send_request};
+use super::Recorder;
+use super::changes::Mirror;
 use crate::history::{Answer, OWN_ACCOUNTS, Operation, Query, Reply, Rows};
 
 /// Small enough that the lists of the recorder's accounts have several pages.
@@ -29,17 +26,6 @@ struct CommunityReply {
     epoch: Epoch,
     #[serde(flatten)]
     row: gyre_model::CommunityRow,
-}
-
-#[derive(Deserialize)]
-#[serde(untagged)]
-enum ExportLine {
-    Account {
-        account: Id,
-        community: Id,
-        rank_units: u64,
-    },
-    Other {},
 }
 
 /// Records the answer of `node` to `query` at `epoch`, or at `latest`.
@@ -65,8 +51,11 @@ pub(super) async fn run_query(
         Query::Following(id) => list_accounts(format!("accounts/{id}/following")).await,
         Query::Seeds => list_accounts("seeds".into()).await,
         Query::Export => {
-            read_export(recorder, node, epoch.expect("an export needs an epoch")).await
+            let epoch = epoch.expect("an export needs an epoch");
+            let mirror = Mirror::read_export(recorder, node, epoch).await;
+            mirror.map(|mirror| mirror.compute_digests(epoch))
         }
+        Query::Changes => unreachable!("only `follow_changes` has the previous epoch's rows"),
     };
     let outcome = reply.as_ref().map(drop).map_err(Clone::clone);
     let operation = Operation::Query {
@@ -112,36 +101,4 @@ async fn read_pages(
         epoch: page.epoch,
         rows: Rows::Accounts(accounts),
     })
-}
-
-/// Reduces the export of `epoch` to the digests that its summary must have.
-async fn read_export(recorder: &Recorder, node: usize, epoch: Epoch) -> Reply<Answer> {
-    let path = format!("/v1/epochs/{epoch}/export");
-    let body = send_request(recorder.cluster.build_request(Method::GET, node, &path)).await?;
-    let mut members_by_community: HashMap<_, Vec<_>> = HashMap::new();
-    let (mut communities, mut rank) = (Wrapping(0), Wrapping(0));
-    for line in body.lines() {
-        if let ExportLine::Account {
-            account: Id(account),
-            community: Id(community),
-            rank_units,
-        } = parse_json(line)?
-        {
-            rank += mix(account).wrapping_mul(rank_units);
-            let members = members_by_community.entry(community).or_default();
-            members.push(account);
-        }
-    }
-    // The only member of a community has no edges, so the digest omits it.
-    members_by_community.retain(|_, members| members.len() > 1);
-    for (community, members) in members_by_community {
-        for member in members {
-            communities += mix(member).wrapping_mul(weight(community));
-        }
-    }
-    let rows = Rows::Digests {
-        communities: communities.0,
-        rank: rank.0,
-    };
-    Ok(Answer { epoch, rows })
 }
