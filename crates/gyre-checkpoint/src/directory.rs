@@ -9,7 +9,7 @@ use gyre_service::{ServiceContext, Settings};
 use gyre_storage::FileSystem;
 
 use super::generations::build_generation_path;
-use super::run::{PendingFile, RunError, RunReader};
+use super::run::{PendingFile, RunError, RunOwner, RunReader};
 
 /// The directory with the runs of one worker in one generation.
 #[derive(Clone)]
@@ -18,27 +18,42 @@ pub struct RunDirectory {
     /// The free disk space that no write may use.
     reserved_bytes: u64,
     path: PathBuf,
+    owner: RunOwner,
 }
 
 impl RunDirectory {
     /// Refers to the runs of `worker` in `generation`, without accessing the disk.
     pub fn for_worker(context: &ServiceContext, generation: u64, worker: usize) -> Self {
         let path = build_generation_path(context, generation).join(worker.to_string());
-        Self::new(context.file_system.clone(), &context.settings, path)
+        let owner = RunOwner {
+            cluster_id: context.cluster.cluster_id.0,
+            generation,
+            worker,
+        };
+        Self {
+            owner,
+            ..Self::new(context.file_system.clone(), &context.settings, path)
+        }
     }
 
-    /// Refers to the runs in `path`, without accessing the disk.
+    /// Refers to the runs in `path`, with the default owner and without accessing the disk.
     pub fn new(file_system: Arc<dyn FileSystem>, settings: &Settings, path: PathBuf) -> Self {
         Self {
             file_system,
             reserved_bytes: settings.get_reserved_disk_bytes(),
             path,
+            owner: RunOwner::default(),
         }
     }
 
     /// Returns the directory's path.
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// Returns the owner of the runs.
+    pub fn owner(&self) -> RunOwner {
+        self.owner
     }
 
     /// Creates the directory if necessary, removes temporary files, and returns the runs.
@@ -73,13 +88,14 @@ impl RunDirectory {
             self.file_system.clone(),
             self.reserved_bytes,
             self.path.clone(),
+            self.owner,
             name,
         )
     }
 
     /// Opens the run `id`.
     pub fn open_run(&self, id: RunId) -> Result<Arc<RunReader>, RunError> {
-        RunReader::open(&*self.file_system, &self.path, id)
+        RunReader::open(&*self.file_system, &self.path, self.owner, id)
     }
 
     /// Opens all of `runs`.

@@ -152,7 +152,7 @@ impl Download {
             Some(verifier) => verifier,
             None => {
                 let path = run.id.build_path(directory.path());
-                let reader = RunReader::new(file.file().clone(), path, run.id)?;
+                let reader = RunReader::new(file.file().clone(), path, directory.owner(), run.id)?;
                 self.verifier.insert(RunVerifier::new(reader))
             }
         };

@@ -7,6 +7,7 @@
 //! | `tls/` | `authority.pem`, `certificate.pem` and `private-key.pem`, if the cluster uses TLS |
 //! | `tls/next.json` | Credentials that replace those at the next start |
 //! | `archive-marker` | Random text by which the archive recognizes copies of the directory |
+//! | `log/owner`, `metadata/owner` | The cluster and the node whose Raft logs those directories hold |
 //! | `lock` | Locked while a process uses the directory |
 //!
 //! Each service adds its own subdirectory.
@@ -20,7 +21,7 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use gyre_archive::DirectoryMarker;
-use gyre_control::{load_view, save_view};
+use gyre_control::{METADATA_DIRECTORY, load_view, save_view};
 use gyre_service::control::ClusterView;
 use gyre_service::{ClusterConfig, NodeDescriptor, NodeId};
 use gyre_storage::OsFileSystem;
@@ -35,6 +36,7 @@ use crate::config_file::{
 const CONFIG_FILE: &str = "node.json";
 const JOB_FILE: &str = "job.toml";
 const MARKER_FILE: &str = "archive-marker";
+const OWNER_FILE: &str = "owner";
 const TLS_DIRECTORY: &str = "tls";
 const AUTHORITY_FILE: &str = "authority.pem";
 const CERTIFICATE_FILE: &str = "certificate.pem";
@@ -186,6 +188,9 @@ impl DataDirectory {
             cluster,
             join_view: None,
         };
+        for name in [gyre_service::input::DIRECTORY, METADATA_DIRECTORY] {
+            claim_log_directory(&path.join(name), &config)?;
+        }
         if let Some(credentials) = &next_credentials {
             write_credentials(path, credentials)?;
             write_config_file(path, &config, true)?;
@@ -262,6 +267,28 @@ impl DataDirectory {
     pub fn write_checksums(&self) -> Result<(), DirectoryError> {
         write_config_file(&self.path, &self.config, self.credentials.is_some())
     }
+}
+
+/// Assigns `directory` to the node of `config`, and fails if it belongs to another.
+///
+/// Raft takes entries with an equal term and index for equal, which holds only within one cluster.
+fn claim_log_directory(directory: &Path, config: &NodeConfig) -> Result<(), DirectoryError> {
+    let (cluster_id, node_id) = (config.cluster.cluster_id.0, config.node.id);
+    let owner = format!("node {node_id} of cluster {cluster_id:016x}");
+    let path = directory.join(OWNER_FILE);
+    if !path.exists() {
+        return write_file(directory, OWNER_FILE, &owner);
+    }
+    let stored_owner = read_file(&path)?;
+    if stored_owner == owner {
+        return Ok(());
+    }
+    Err(DirectoryError::Invalid {
+        path: directory.to_owned(),
+        reason: format!(
+            "it belongs to {stored_owner:?}, but this is {owner}; restore this node's own, or move its contents away"
+        ),
+    })
 }
 
 fn read_credentials(path: &Path) -> Result<Option<Credentials>, DirectoryError> {
@@ -392,6 +419,28 @@ mod tests {
                 encode_json(directory.credentials().unwrap()),
                 encode_json(&new)
             );
+        }
+    }
+
+    #[test]
+    fn raft_logs_of_another_cluster_or_node_are_refused() {
+        let config = create_config();
+        let mut other_node = config.clone();
+        other_node.node.id = NodeId(1);
+        for (name, other_config) in [("log", create_config()), ("metadata", other_node)] {
+            let parent = tempfile::tempdir().unwrap();
+            let [path, other_path] = ["own", "other"].map(|it| parent.path().join(it));
+            DataDirectory::create(&path, &config, "", None).unwrap();
+            DataDirectory::create(&other_path, &other_config, "", None).unwrap();
+            DataDirectory::open(&other_path).unwrap();
+            fs::rename(other_path.join(name), path.join(name)).unwrap();
+            let error = DataDirectory::open(&path).err().unwrap().to_string();
+            assert!(
+                error.contains(&format!("{name} is invalid: it belongs to")),
+                "{error}"
+            );
+            fs::remove_dir_all(path.join(name)).unwrap();
+            DataDirectory::open(&path).unwrap();
         }
     }
 

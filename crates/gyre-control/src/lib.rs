@@ -30,6 +30,7 @@ mod settings_vote;
 mod tree;
 mod view_file;
 
+pub use metadata::DIRECTORY as METADATA_DIRECTORY;
 pub use metadata::import::{NodeImporter, RetainedHistory, SummaryImporter};
 pub use service::ControlService;
 pub use view_file::{load_view, save_view};

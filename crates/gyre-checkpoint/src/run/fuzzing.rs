@@ -41,7 +41,7 @@ fn visit_records(bytes: &[u8], id: RunId) -> Result<(), RunError> {
     let path = PathBuf::from("run");
     let file = SimulatedFileSystem::new(0).create_file(&path)?;
     file.write_all_at(bytes, 0)?;
-    let run = RunReader::new(file.into(), path, id)?;
+    let run = RunReader::new(file.into(), path, Default::default(), id)?;
     RunVerifier::new(run.clone()).verify_slice(usize::MAX)?;
     let runs = [run.clone(), run];
     for table in list_tables(&runs) {

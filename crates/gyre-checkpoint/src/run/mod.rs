@@ -2,7 +2,7 @@
 //!
 //! A file is a sequence of [checksummed frames](gyre_storage::frame), then 8 bytes:
 //!
-//! 1. a header with the magic and format version;
+//! 1. a header with the magic, the format version and, from version 2 on, the [`RunOwner`];
 //! 2. for each table in order of id, blocks of [records](record) in order of key;
 //! 3. the [`Directory`], encoded with `postcard`;
 //! 4. the offset of the directory's frame, little-endian.
@@ -26,11 +26,19 @@ pub(super) use writer::{PendingFile, RunWriter};
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYRE_RUN",
-    version: 1,
+    version: 2,
 };
 
 /// The length of the directory offset at the end of a file.
 const TRAILER_LENGTH: u64 = 8;
+
+/// The cluster, generation and worker whose state a run holds. A run of another owner is corrupt.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunOwner {
+    pub cluster_id: u64,
+    pub generation: u64,
+    pub worker: usize,
+}
 
 /// The identity and table of contents of a run.
 #[derive(Debug, Serialize, Deserialize)]

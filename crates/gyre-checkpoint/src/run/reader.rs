@@ -11,7 +11,7 @@ use gyre_storage::frame::{HEADER_LENGTH, read_frame};
 use gyre_storage::{File, FileSystem, corruption_error, is_corruption};
 
 use super::record::{BLOCK_PADDING, RecordLocation};
-use super::{Directory, Extent, FORMAT, RunRecord, TRAILER_LENGTH};
+use super::{Directory, Extent, FORMAT, RunOwner, RunRecord, TRAILER_LENGTH};
 
 /// The failure of an operation on runs.
 #[derive(Debug, thiserror::Error)]
@@ -47,19 +47,25 @@ impl RunReader {
     pub fn open(
         file_system: &dyn FileSystem,
         directory: &Path,
+        owner: RunOwner,
         id: RunId,
     ) -> Result<Arc<Self>, RunError> {
         let path = id.build_path(directory);
         let file = file_system
             .open_file(&path)
             .map_err(|error| RunError::new(id, error))?;
-        Self::new(file.into(), path, id)
+        Self::new(file.into(), path, owner, id)
     }
 
-    /// Reads the directory of `file`, which must hold the run `id`. `path` only labels errors.
-    pub fn new(file: Arc<dyn File>, path: PathBuf, id: RunId) -> Result<Arc<Self>, RunError> {
+    /// Reads the directory of `file`, which must hold the run `id` of `owner`. `path` only labels errors.
+    pub fn new(
+        file: Arc<dyn File>,
+        path: PathBuf,
+        owner: RunOwner,
+        id: RunId,
+    ) -> Result<Arc<Self>, RunError> {
         let directory =
-            read_directory(&*file, &path, id).map_err(|error| RunError::new(id, error))?;
+            read_directory(&*file, &path, owner, id).map_err(|error| RunError::new(id, error))?;
         Ok(Arc::new(Self {
             file,
             path,
@@ -93,9 +99,21 @@ impl RunReader {
     }
 }
 
-fn read_directory(file: &dyn File, path: &Path, id: RunId) -> io::Result<Directory> {
+fn read_directory(
+    file: &dyn File,
+    path: &Path,
+    owner: RunOwner,
+    id: RunId,
+) -> io::Result<Directory> {
     let trailer_offset = file.get_length()?.saturating_sub(TRAILER_LENGTH);
-    FORMAT.strip_header(path, &read_frame(file, path, 0, trailer_offset)?)?;
+    let header = read_frame(file, path, 0, trailer_offset)?;
+    let stored_owner = FORMAT.strip_compatible_header(1, path, &header)?;
+    if !stored_owner.is_empty() && stored_owner != codec::encode(&owner) {
+        return Err(corruption_error(
+            path,
+            "it belongs to another cluster, generation or worker",
+        ));
+    }
     let mut trailer = [0; TRAILER_LENGTH as usize];
     file.read_exact_at(&mut trailer, trailer_offset)?;
     let directory_offset = u64::from_le_bytes(trailer).min(trailer_offset);

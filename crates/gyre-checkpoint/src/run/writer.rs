@@ -11,7 +11,7 @@ use gyre_storage::frame::{append_frame, append_frame_with};
 use gyre_storage::{File, FileSystem};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{Directory, Extent, FORMAT, RunRecord};
+use super::{Directory, Extent, FORMAT, RunOwner, RunRecord};
 
 /// The length at which a block ends. A merge holds one block per run in memory.
 const BLOCK_LENGTH: usize = 64 << 10;
@@ -25,6 +25,7 @@ pub struct PendingFile {
     file_system: Arc<dyn FileSystem>,
     reserved_bytes: u64,
     directory: PathBuf,
+    owner: RunOwner,
     /// `None` after the commit.
     path: Option<PathBuf>,
     file: Arc<dyn File>,
@@ -39,6 +40,7 @@ impl PendingFile {
         file_system: Arc<dyn FileSystem>,
         reserved_bytes: u64,
         directory: PathBuf,
+        owner: RunOwner,
         name: &str,
     ) -> io::Result<Self> {
         let path = directory.join(name).with_extension("tmp");
@@ -47,6 +49,7 @@ impl PendingFile {
             file_system,
             reserved_bytes,
             directory,
+            owner,
             path: Some(path),
             file,
             length: 0,
@@ -127,7 +130,10 @@ impl RunWriter {
     /// Starts a run in `file`. Deletions are omitted unless the run `has_parent`.
     pub fn new(file: PendingFile, has_parent: bool) -> Self {
         let mut frames = Vec::new();
-        append_frame_with(&mut frames, |buffer| FORMAT.append_header(buffer));
+        append_frame_with(&mut frames, |buffer| {
+            FORMAT.append_header(buffer);
+            buffer.extend(encode(&file.owner));
+        });
         Self {
             file,
             drops_deletions: !has_parent,

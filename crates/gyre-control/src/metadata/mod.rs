@@ -22,7 +22,8 @@ use super::feed::MetadataFeed;
 
 /// The metadata group is the only group in its directory.
 const GROUP: GroupId = 0;
-const DIRECTORY: &str = "metadata";
+/// The subdirectory of a node that holds its metadata replica.
+pub const DIRECTORY: &str = "metadata";
 
 /// This node's replica of the metadata group. It is empty and silent on most nodes.
 pub(super) struct MetadataReplica {

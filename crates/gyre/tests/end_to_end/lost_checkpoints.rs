@@ -88,3 +88,30 @@ fn pruned_cluster_recomputes_its_state_after_the_loss_of_all_checkpoints() {
         assert_eq!(reply.status, if is_lost { 409 } else { 200 });
     }
 }
+
+#[test]
+fn checkpoint_of_another_worker_is_replaced_by_the_second_copy() {
+    let mut cluster = Cluster::start(MANUAL_SEAL_JOB);
+    let api = cluster.get_api(0);
+    api.send_epoch((0..200).map(generate_event));
+    api.wait_until_healthy(3);
+    wait_until("a checkpoint with the first events", || {
+        api.complete_epochs(1);
+        api.get_with_retries("/v1/status").expect_json()["checkpoint_epoch"].as_u64() > Some(0)
+    });
+    cluster.stop();
+
+    let checkpoints = cluster.path().join("data/node-0/checkpoints");
+    let generation = std::fs::read_dir(checkpoints).unwrap().next().unwrap();
+    let workers = std::fs::read_dir(generation.unwrap().path()).unwrap();
+    let workers = Vec::from_iter(workers.map(|entry| entry.unwrap().path()));
+    let temporary_path = cluster.path().join("swapped");
+    std::fs::rename(&workers[0], &temporary_path).unwrap();
+    std::fs::rename(&workers[1], &workers[0]).unwrap();
+    std::fs::rename(&temporary_path, &workers[1]).unwrap();
+
+    cluster.restart();
+    let epoch = api.send_epoch((200..400).map(generate_event));
+    api.wait_for_summary(epoch);
+    cluster.run_client(0, &format!("verify --epoch {epoch}"));
+}
