@@ -82,9 +82,11 @@ pub(crate) async fn find_job_settings(
     JobContext { node, jobs, .. }: &JobContext,
     parameters: JobParameters,
 ) -> Result<JobSettings, ApiError> {
+    // A node learns of a takeover before the first epoch of that job version is complete on it.
+    let may_miss_takeover = parameters.epoch > *node.watch_complete().borrow();
     let settings = match node.get_cluster_settings() {
-        Some(settings) => settings,
-        None => node.read_cluster_settings().await?,
+        Some(settings) if !may_miss_takeover => settings,
+        _ => node.read_cluster_settings().await?,
     };
     let (view, epoch) = (
         wait_for_view(node, 0).await?,

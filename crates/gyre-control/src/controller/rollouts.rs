@@ -39,6 +39,8 @@ pub(super) struct RolloutPlanner {
     target_epochs: Option<(Option<Epoch>, Option<Epoch>)>,
     short_of_memory_since: BTreeMap<NodeId, Instant>,
     superseded_since: Option<Instant>,
+    /// Since when a base worker of the replaced deployment has been unable to answer queries.
+    unavailable_since: Option<Instant>,
 }
 
 impl RolloutPlanner {
@@ -50,6 +52,7 @@ impl RolloutPlanner {
             target_epochs: None,
             short_of_memory_since: BTreeMap::new(),
             superseded_since: None,
+            unavailable_since: None,
         }
     }
 
@@ -172,7 +175,11 @@ impl RolloutPlanner {
             end => (count_epochs(draft.state.complete_epoch) > end).then_some(JOB_RETIREMENT_DELAY),
         };
         let now = draft.state.now;
+        // No planner repairs it, so a worker whose node has lost its checkpoint would never return.
+        self.unavailable_since =
+            (!can_answer_queries(draft, &retired)).then(|| self.unavailable_since.unwrap_or(now));
         if delay.is_some_and(|delay| now - *self.superseded_since.get_or_insert(now) >= delay)
+            || (self.unavailable_since).is_some_and(|since| now - since >= RETIREMENT_DELAY)
             || retired.committed_checkpoint.is_none()
             || retired
                 .workers
@@ -200,6 +207,18 @@ impl Controller {
         });
         epochs.min()?
     }
+}
+
+/// Returns whether every base worker of `retired` has an instance that has finished its complete epochs.
+fn can_answer_queries(draft: &Draft, retired: &ClusterView) -> bool {
+    let epoch_count = count_epochs(draft.state.complete_epoch).min(retired.get_job_epochs().end);
+    (0..retired.count_base_workers()).all(|worker| {
+        (retired.workers[worker].instances())
+            .filter_map(|node| {
+                (draft.observations).get_instance(draft.state.now, retired, node, worker)
+            })
+            .any(|it| !it.is_restoring && count_epochs(it.retired_epoch) >= epoch_count)
+    })
 }
 
 /// Gives consecutive workers to the nodes that the active deployment needs least.

@@ -109,6 +109,53 @@ fn every_epoch_has_the_results_of_its_own_job_version() {
 }
 
 #[test]
+fn epoch_of_the_replaced_job_is_rebuilt_if_its_checkpoints_are_lost() {
+    let mut cluster = Cluster::start("epochs.interval_ms = 0");
+    let api = cluster.get_api(0);
+    api.send_epoch((0..200).map(generate_event));
+    api.wait_for_summary(1);
+    wait_until("a committed checkpoint", || {
+        !api.get_with_retries("/v1/status").expect_json()["checkpoint_epoch"].is_null()
+    });
+    let get_account = || {
+        api.get_after_rebuild("/v1/epochs/1/accounts/1")
+            .expect_json()
+    };
+    let expected_account = get_account();
+
+    std::fs::write(cluster.path().join("new.toml"), "rank.iterations = 2").unwrap();
+    cluster.run_client(0, "deploy --job new.toml");
+    cluster.stop();
+    let files = gyre_testing::list_files(cluster.path());
+    let runs = files
+        .iter()
+        .filter(|path| path.extension().is_some_and(|it| it == "run"));
+    assert_ne!(runs.clone().count(), 0, "no checkpoint among {files:?}");
+    runs.for_each(|path| std::fs::remove_file(cluster.path().join(path)).unwrap());
+    cluster.restart();
+    assert_eq!(get_account(), expected_account);
+}
+
+#[test]
+fn node_that_has_missed_a_takeover_reports_no_former_job_for_its_epochs() {
+    let cluster = Cluster::start_with_files(4, &[("job.toml", MANUAL_SEAL_JOB)], "--job job.toml");
+    let (api, stale_api, pid) = (cluster.get_api(0), cluster.get_api(3), cluster.get_pid(3));
+    api.wait_until_healthy(4);
+    stale_api.get_with_retries("/v1/job").expect_json();
+    gyre_testing::pause_process(pid);
+    std::fs::write(cluster.path().join("new.toml"), "rank.iterations = 2").unwrap();
+    cluster.run_client(0, "deploy --job new.toml");
+    let path = format!("/v1/job?epoch={}", api.complete_epochs(1));
+    std::thread::scope(|scope| {
+        let request = scope.spawn(|| stale_api.get_with_retries(&path).expect_json());
+        // The request should precede the messages from which the node learns of the takeover.
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        gyre_testing::send_signal(pid, libc::SIGCONT);
+        assert_eq!(request.join().unwrap()["rank"]["iterations"], 2);
+    });
+}
+
+#[test]
 fn long_log_is_replaced_by_a_snapshot_although_a_node_fails() {
     let job = "epochs.interval_ms = 10\nrank.iterations = 2\ntrending.window_epochs = 20";
     let cluster = Cluster::start_with_files(4, &[("job.toml", job)], "--job job.toml");
