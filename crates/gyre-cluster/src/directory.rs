@@ -119,7 +119,8 @@ fn read_json<T: DeserializeOwned>(path: PathBuf) -> Result<T, DirectoryError> {
 impl DataDirectory {
     /// Returns the deployments that the node in the directory at `path` has last stored.
     pub fn read_view(path: &Path) -> std::io::Result<ClusterView> {
-        let view = load_view(&OsFileSystem::new(path)?)?;
+        let cluster = Self::read_cluster_config(path).map_err(io::Error::other)?;
+        let view = load_view(&OsFileSystem::new(path)?, cluster.cluster_id)?;
         Ok(view.unwrap_or_default())
     }
 
@@ -146,7 +147,7 @@ impl DataDirectory {
             write_credentials(path, credentials)?;
         }
         if let Some(view) = &config.join_view {
-            save_view(&file_system, view).map_err(attach_path(path))?;
+            save_view(&file_system, config.cluster.cluster_id, view).map_err(attach_path(path))?;
         }
         write_file(path, JOB_FILE, job_file)?;
         write_config_file(path, config, credentials.is_some())

@@ -139,8 +139,8 @@ pub async fn replace_node(handle: &WorldHandle, machine: MachineIndex) -> Result
     .await?;
     tracing::info!(time = ?handle.now(), "machine {machine} joins as node {node_id}");
     let disk = SimulatedFileSystem::new(handle.draw_number(0..u64::MAX));
-    save_view(&disk, &view).expect("an empty disk is writable");
     let mut world = handle.world();
+    save_view(&disk, world.cluster.cluster_id, &view).expect("an empty disk is writable");
     world.machines[machine].node_id = node_id;
     world.machines[machine].initial_image = disk.capture_image();
     world.machines[machine].disk = disk;

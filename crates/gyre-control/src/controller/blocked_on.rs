@@ -181,8 +181,9 @@ pub(super) fn list_blocking_workers(
         let is_suspect = is_suspect(node) && !is_computing;
         let lacks_binary =
             !view.can_run_workers(node) && observations.get_report(now, node).is_some();
+        let own_partitions = &partitions[view.get_partition_assignment().get_partitions(worker)];
         let reason = match (instance, own_wait.map(|wait| &wait.cause)) {
-            _ if partitions[view.get_partition_assignment().get_partitions(worker)]
+            _ if own_partitions
                 .iter()
                 .flatten()
                 .any(|report| report.has_lost_records) =>
@@ -199,6 +200,12 @@ pub(super) fn list_blocking_workers(
             (None, _) if !is_awaited && observations.get_report(now, node).is_none() => continue,
             (None, _) => BlockReason::Restoring,
             (Some(instance), _) if instance.is_restoring => BlockReason::Restoring,
+            // A replay cannot continue while a partition has no leader.
+            (Some(instance), Some(WaitCause::Input))
+                if !instance.is_caught_up && own_partitions.iter().any(Option::is_none) =>
+            {
+                BlockReason::WaitingForInput
+            }
             (Some(instance), _) if !instance.is_caught_up => BlockReason::Replaying,
             (_, Some(WaitCause::Computation)) => BlockReason::Computing,
             (_, Some(WaitCause::Loop)) => BlockReason::Iterating,

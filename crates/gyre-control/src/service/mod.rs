@@ -104,7 +104,7 @@ impl ControlService {
     pub fn new(context: ServiceContext) -> Result<Self, Fatal> {
         let (node, settings) = (context.node_id, &context.settings);
         let initial_view = Arc::new(build_initial_view(&context.cluster));
-        let stored_view = load_view(&*context.file_system)?;
+        let stored_view = load_view(&*context.file_system, context.cluster.cluster_id)?;
         let view = stored_view.map_or_else(|| Arc::clone(&initial_view), Arc::new);
         let request_timeout = settings.failure_timeout * REQUEST_TIMEOUT_IN_TIMEOUTS;
         let retry_interval = settings.failure_timeout / 2;

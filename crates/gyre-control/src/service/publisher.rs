@@ -109,7 +109,7 @@ impl NoticePublisher {
 
     fn store_view(&mut self, context: &ServiceContext, view: &Arc<ClusterView>) -> io::Result<()> {
         self.stored_view = Arc::clone(view);
-        match save_view(&*context.file_system, view) {
+        match save_view(&*context.file_system, context.cluster.cluster_id, view) {
             // The older file still leads to the cluster as long as one of its members remains.
             Err(error) if error.kind() == io::ErrorKind::StorageFull => {
                 tracing::warn!(%error, "cannot store the view");

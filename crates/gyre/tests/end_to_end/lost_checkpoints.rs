@@ -103,8 +103,8 @@ fn checkpoint_of_another_worker_is_replaced_by_the_second_copy() {
 
     let checkpoints = cluster.path().join("data/node-0/checkpoints");
     let generation = std::fs::read_dir(checkpoints).unwrap().next().unwrap();
-    let workers = std::fs::read_dir(generation.unwrap().path()).unwrap();
-    let workers = Vec::from_iter(workers.map(|entry| entry.unwrap().path()));
+    let generation = generation.unwrap().path();
+    let workers = ["0", "1"].map(|worker| generation.join(worker));
     let temporary_path = cluster.path().join("swapped");
     std::fs::rename(&workers[0], &temporary_path).unwrap();
     std::fs::rename(&workers[1], &workers[0]).unwrap();

@@ -257,3 +257,25 @@ fn worker_that_is_stuck_on_every_node_is_replaced_once() {
         .collect();
     assert_eq!(workers, [3]);
 }
+
+#[test]
+fn replay_without_a_partition_leader_is_reported_as_waiting_for_input() {
+    let mut model = Model::start(5, 0, 5);
+    // This makes the worker of node 3 wait for input.
+    model.full_disk_nodes.insert(NodeId(3));
+    for (has_leaders, expected_reason) in [
+        (true, BlockReason::Replaying),
+        (false, BlockReason::WaitingForInput),
+    ] {
+        for node in (0..5).map(NodeId) {
+            let mut report = model.build_report(node);
+            report.led_partitions.retain(|_| has_leaders);
+            (report.instances.iter_mut()).for_each(|it| it.is_caught_up = node != NodeId(3));
+            model.deliver_report(report);
+        }
+        assert_eq!(
+            list_blocking_reasons(&model),
+            [(NodeId(3), expected_reason)]
+        );
+    }
+}

@@ -147,7 +147,7 @@ impl Network {
             panic!("the join must succeed, got {result:?}");
         };
         let disk = SimulatedFileSystem::new(0);
-        save_view(&disk, &view).unwrap();
+        save_view(&disk, self.cluster.cluster_id, &view).unwrap();
         self.disks.insert(node, disk);
         self.start_node(node);
         node
