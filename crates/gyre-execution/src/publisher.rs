@@ -215,10 +215,13 @@ impl BatchPublisher {
             round: position.round.saturating_sub(1),
             ..position
         };
+        let is_transient = self.retention.is_transient();
         let get_first_needed = |receiver| {
             let subscriptions = self.subscriptions.range(list_instances(receiver));
             let subscriptions = subscriptions.map(|(_, subscription)| subscription);
-            if self.own_group.contains(&receiver) {
+            if is_transient && subscriptions.clone().next().is_none() {
+                RoundPosition::start_of(0)
+            } else if self.own_group.contains(&receiver) {
                 (subscriptions.filter_map(Subscription::get_first_unsent))
                     .fold(previous_round, RoundPosition::min)
             } else {
@@ -476,6 +479,23 @@ mod tests {
             .reclaim_space(RoundPosition::start_of(1), true)
             .unwrap();
         assert!(!publisher.subscribe(SUBSCRIBER, 0, RoundPosition::start_of(0), false));
+    }
+
+    #[test]
+    fn transient_batches_are_kept_until_their_receiver_has_subscribed() {
+        let mut publisher = create_publisher();
+        publisher.retention = Retention::new_transient(publisher.retention.log);
+        publisher.retain_subscribers(|_| false);
+        publish(&mut publisher, 0, 0, 8);
+        let [start, end] = [0, 1].map(RoundPosition::start_of);
+        publisher.reclaim_space(end, false).unwrap();
+        assert!(publisher.subscribe(SUBSCRIBER, 0, start, false));
+        assert_eq!(
+            send_batches(&mut publisher, FlushPolicy::Always).0,
+            [(0, 0)]
+        );
+        publisher.reclaim_space(end, false).unwrap();
+        assert_eq!(publisher.retention.log.resident_byte_count(), 0);
     }
 
     #[test]

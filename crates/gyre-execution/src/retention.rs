@@ -14,6 +14,9 @@ use gyre_service::execution::RoundPosition;
 
 use super::batch_log::BatchLog;
 
+/// The `last_epoch` of a discard that never ends.
+const TRANSIENT_LAST_EPOCH: Epoch = Epoch::MAX - 1;
+
 /// The part of the batches after the committed checkpoint that is not retained.
 #[derive(Default)]
 struct Discard {
@@ -49,13 +52,18 @@ impl Retention {
     /// Keeps batches in `log` only until they are consumed, for workers that are never restored.
     pub fn new_transient(log: BatchLog) -> Self {
         let discard = Discard {
-            last_epoch: Epoch::MAX - 1,
+            last_epoch: TRANSIENT_LAST_EPOCH,
             ..Discard::default()
         };
         Self {
             discard: Some(discard),
             ..Self::new(log, u64::MAX)
         }
+    }
+
+    /// Returns whether no restart can regenerate a discarded batch.
+    pub fn is_transient(&self) -> bool {
+        (self.discard.as_ref()).is_some_and(|it| it.last_epoch == TRANSIENT_LAST_EPOCH)
     }
 
     /// Returns whether every batch after the committed checkpoint is retained.

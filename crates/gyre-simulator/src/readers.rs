@@ -107,7 +107,7 @@ pub async fn read_account_of(
     let checker = &handle.world().checker;
     match result {
         // The server replies 410, and workers that started from a snapshot have no such epoch.
-        _ if epoch < checker.get_oldest_epoch() => Ok(false),
+        _ if rebuild.is_none() && epoch < checker.get_oldest_epoch() => Ok(false),
         Ok((rows, community)) => {
             checker.results.check_account(epoch, &rows[0])?;
             checker

@@ -66,10 +66,45 @@ pub async fn run_history_reader(handle: &WorldHandle) -> Result<Infallible, Viol
     }
 }
 
-/// Expects a healthy cluster to answer for a random old epoch.
+/// Expects a healthy cluster to answer for a random old epoch. It is pinned, because `max_age` can be
+/// shorter than a rebuild.
 pub async fn audit_old_epoch(handle: &WorldHandle) -> Result<(), Violation> {
-    let is_answered = async || Ok(read_old_epoch(handle).await?.then_some(()));
-    wait_until(handle, "an answer from a rebuild", is_answered).await
+    let epoch = wait_until(handle, "a pin", async || {
+        let last_epoch = handle.world().checker.announced_epoch.unwrap_or(0);
+        let epoch =
+            handle.draw_number(get_view(handle).oldest_epoch.min(last_epoch)..last_epoch + 1);
+        Ok(administer(handle, AdminCommand::Pin(epoch))
+            .await
+            .is_ok()
+            .then_some(epoch))
+    });
+    wait_for_pin(handle, epoch.await?).await
+}
+
+fn find_replica(handle: &WorldHandle, epoch: Epoch) -> Option<Rebuild> {
+    let goal = RebuildGoal::Replica {
+        first_epoch: epoch,
+        last_epoch: epoch,
+    };
+    get_view(handle).find_rebuild(goal, 0).cloned()
+}
+
+/// Waits until the replica of the pinned `epoch` has given a correct answer.
+async fn wait_for_pin(handle: &WorldHandle, epoch: Epoch) -> Result<(), Violation> {
+    wait_until(handle, "an answer from a pin", async || {
+        let replica = find_replica(handle, epoch).filter(|it| it.stage == RebuildStage::Ready);
+        let Some(attempt) = replica.and_then(|it| it.attempt) else {
+            return Ok(None);
+        };
+        let read = read_account_of(
+            handle,
+            handle.draw_machine(),
+            Some(attempt.generation),
+            epoch,
+        );
+        Ok(read.await?.then_some(()))
+    })
+    .await
 }
 
 /// Rebuilds a few random epochs, checks an account in the first and the last, and returns whether
@@ -132,6 +167,11 @@ mod tests {
             for _ in 0..8 {
                 assert!(read_old_epoch(handle).await?, "a rebuild did not answer");
             }
+            let view = get_view(handle);
+            assert!(
+                view.rebuilds.values().all(|it| it.interruption_count == 0),
+                "{view:?}"
+            );
             Ok(())
         });
         let gap = report.faults[0].longest_gap;
@@ -150,28 +190,15 @@ mod tests {
             let stage = stages[seed / 6].clone();
             run_script(seed as u64, None, async move |handle| {
                 let epoch = handle.world().checker.announced_epoch.unwrap();
-                let goal = RebuildGoal::Replica {
-                    first_epoch: epoch,
-                    last_epoch: epoch,
-                };
-                let find_rebuild = || get_view(handle).find_rebuild(goal, 0).cloned();
                 administer(handle, AdminCommand::Pin(epoch)).await.unwrap();
                 while stage != RebuildStage::Queued
-                    && find_rebuild().is_none_or(|it| it.stage != stage)
+                    && find_replica(handle, epoch).is_none_or(|it| it.stage != stage)
                 {
                     handle.sleep_millis(0..1).await;
                 }
                 handle.world().stop_process(seed % 6, Shutdown::PowerLoss);
                 handle.sleep(Duration::from_secs(3)).await;
-                wait_until(handle, "an answer from the pin", async || {
-                    let Some(attempt) = find_rebuild().and_then(|it| it.attempt) else {
-                        return Ok(None);
-                    };
-                    let read =
-                        read_account_of(handle, (seed + 1) % 6, Some(attempt.generation), epoch);
-                    Ok(read.await?.then_some(()))
-                })
-                .await
+                wait_for_pin(handle, epoch).await
             });
         }
     }

@@ -200,6 +200,8 @@ impl RebuildWorker {
                 let message = format!("node {} cannot reach node {node}", self.context.node_id);
                 return Err(Failure::interrupted(message));
             }
+            // It concerns a message from before the neighbor subscribed, which it does only once.
+            (Notice::Undeliverable(_), _) => {}
             (notice, Some((instance, _))) => instance.handle_notice(notice, self.id.generation),
             _ => {}
         }
