@@ -64,3 +64,14 @@ Release builds before and after, run **at the same time** on one 32-core machine
 Rebuilds took 10 to 38% longer. The likely cause is the window's 300 epochs, whose rounds each wait for a thread at
 niceness 10 on an overloaded machine; I did not isolate it. The two later snapshots took the same time in both builds, so they
 probably waited for a checkpoint. Nothing was measured on an idle machine, on several machines, or above 10 million edges.
+
+## What the simulator found
+
+Every run now reads old epochs from replicas and replays, writes and verifies real snapshots, and ends with the answer of a pin.
+
+- Attempts restarted without any fault. A worker discarded the batches of an epoch's last round although the neighbor had no
+  subscription, either not yet or because a late `Undeliverable` notice had removed it. After the fix, 40 calm seeds rebuilt 96 epochs without a restart.
+- My first audit asked for an unpinned epoch, which a `max_age` of 2 s pruned sooner than it could be rebuilt. It now pins the epoch.
+
+Seeds 100 to 259 pass under 1,724 faults. With `--deploy`, 79 of the seeds 300 to 379 pass. In seed 317 the candidate computes
+43 epochs a second of the 50 that arrive, and never takes over. It does not either if no rebuild starts after it has.
