@@ -179,3 +179,35 @@ fn deployments_between_failures_keep_every_promise() {
         }
     });
 }
+
+#[test]
+fn job_versions_and_their_changes_survive_the_loss_of_all_checkpoints() {
+    let layout = Layout {
+        job: SHORT_WINDOW_JOB,
+        init_options: &[
+            "--group=base=2",
+            "--group=rank=2x1",
+            "--group=communities=1",
+            "--copies=2",
+        ],
+        ..Layout::default()
+    };
+    let extend_recording = |cluster: &mut LocalCluster| {
+        cluster.recorder_options = vec!["--extended".into(), "--retained-epochs=100".into()];
+    };
+    assert_no_violation(layout, extend_recording, |cluster| {
+        for (iterations, window_epochs) in [(4, 20), (6, 3)] {
+            let job =
+                format!("rank.iterations = {iterations}\ntrending.window_epochs = {window_epochs}");
+            std::fs::write(cluster.get_path("next.toml"), job).unwrap();
+            cluster.run_client(&["deploy", "--job=next.toml"]);
+            cluster.kill_nodes(&[0, 1, 2]);
+            for node in 0..3 {
+                let path = cluster.get_path(&format!("node-{node}/checkpoints"));
+                std::fs::remove_dir_all(path).unwrap();
+                cluster.start_node(node);
+            }
+            cluster.wait_for_redundancy();
+        }
+    });
+}
