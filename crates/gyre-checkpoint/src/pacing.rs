@@ -33,9 +33,13 @@ const MIN_READ_INTERVAL: Duration = Duration::from_millis(4);
 /// That limit doubles after each such period, so that a state of gigabytes gets its second copy too.
 const RATE_DOUBLING_PERIOD: Duration = Duration::from_secs(8);
 
-/// The same two values for [`TransferMode::Repair`], which runs at 61 MB/s.
+/// The same two values for [`TransferMode::Repair`], which runs at up to 61 MB/s.
 const REPAIR_READ_INTERVAL: Duration = Duration::from_micros(800);
-const REPAIR_RATE_DOUBLING_PERIOD: Duration = Duration::from_secs(25);
+const REPAIR_RATE_DOUBLING_PERIOD: Duration = Duration::from_secs(90);
+
+/// The outstanding bytes of a repair, which double with its rate. The batches of the twin that it
+/// reads from queue behind them, and a busy twin lowers the rate by answering later.
+const REPAIR_WINDOW: u64 = 2 * CHUNK_LENGTH;
 
 /// The greatest result of [`select_save_delay`]. Senders retain their batches for that much longer.
 const MAX_SAVE_DELAY: Duration = Duration::from_secs(2);
@@ -137,15 +141,12 @@ impl TransferPacer {
     }
 
     fn get_window(&self, now: Instant) -> u64 {
-        match self.mode {
-            TransferMode::Background => {
-                CHUNK_LENGTH
-                    << self
-                        .count_periods(now, self.duration)
-                        .min(MAX_WINDOW_DOUBLINGS)
-            }
-            TransferMode::Repair | TransferMode::Urgent => RESTORE_WINDOW,
-        }
+        let (initial_window, period) = match self.mode {
+            TransferMode::Background => (CHUNK_LENGTH, self.duration),
+            TransferMode::Repair => (REPAIR_WINDOW, REPAIR_RATE_DOUBLING_PERIOD),
+            TransferMode::Urgent => return RESTORE_WINDOW,
+        };
+        initial_window << self.count_periods(now, period).min(MAX_WINDOW_DOUBLINGS)
     }
 
     /// Returns how many whole `period`s have passed since the start.
@@ -237,6 +238,13 @@ mod tests {
                 "{duration:?}"
             );
         }
+    }
+
+    #[test]
+    fn repair_slows_down_instead_of_queueing_on_a_busy_source() {
+        let round_trip = Duration::from_millis(5);
+        let (duration, window) = simulate_transfer(500_000_000, round_trip, TransferMode::Repair);
+        assert_eq!((duration.as_secs(), window), (25, REPAIR_WINDOW));
     }
 
     #[test]

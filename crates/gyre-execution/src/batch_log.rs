@@ -261,6 +261,20 @@ mod tests {
     }
 
     #[test]
+    fn spilling_leaves_space_for_a_checkpoint() {
+        let disk = SimulatedFileSystem::new(0);
+        disk.set_capacity(100 << 20);
+        let spill_files = SpillFiles::open(Arc::new(disk), 0, Default::default()).unwrap();
+        let mut log = BatchLog::new(spill_files.with_checkpoint_reserve(|| 70 << 20), 0);
+        for epoch in 0..200 {
+            log.insert(1, RoundPosition::start_of(epoch), 0, create_payload(epoch));
+            log.spill_excess().unwrap();
+        }
+        assert_eq!(log.count_spilled_bytes() >> 20, 32);
+        assert_retains(&log, 0..200);
+    }
+
+    #[test]
     fn full_disk_keeps_batches_in_memory() {
         let disk = SimulatedFileSystem::new(0);
         disk.set_capacity(3 << 20);

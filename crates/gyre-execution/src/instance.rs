@@ -123,7 +123,10 @@ impl Instance {
             generation: view.generation,
             index,
         };
-        let spill_files = SpillFiles::open(context.file_system.clone(), reserved_bytes, id)?;
+        // A node holds its own checkpoints and as many backups, each about half of its memory.
+        let measure_memory = context.measure_memory;
+        let spill_files = SpillFiles::open(context.file_system.clone(), reserved_bytes, id)?
+            .with_checkpoint_reserve(move || measure_memory().map_or(0, |it| it.resident_bytes));
         let retention = if id.is_rebuild() {
             Retention::new_transient(BatchLog::new(spill_files, u64::MAX))
         } else {

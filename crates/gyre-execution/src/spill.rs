@@ -52,6 +52,8 @@ struct Segment {
 pub struct SpillFiles {
     file_system: Arc<dyn FileSystem>,
     reserved_bytes: u64,
+    /// Returns the further bytes that the node's next checkpoints may need.
+    estimate_checkpoint_bytes: Box<dyn Fn() -> u64 + Send>,
     directory: PathBuf,
     segments: BTreeMap<u32, Segment>,
     next_segment: u32,
@@ -74,11 +76,22 @@ impl SpillFiles {
         Ok(Self {
             file_system,
             reserved_bytes,
+            estimate_checkpoint_bytes: Box::new(|| 0),
             directory,
             segments: BTreeMap::new(),
             next_segment: 0,
             removed_files: Vec::new(),
         })
+    }
+
+    /// Starts no segment unless `estimate_bytes` more stay free. Batches that fill the disk would keep
+    /// the checkpoint that releases them from being saved.
+    pub fn with_checkpoint_reserve(
+        mut self,
+        estimate_bytes: impl Fn() -> u64 + Send + 'static,
+    ) -> Self {
+        self.estimate_checkpoint_bytes = Box::new(estimate_bytes);
+        self
     }
 
     /// Returns the length of all segments.
@@ -99,6 +112,8 @@ impl SpillFiles {
             .next_back()
             .is_none_or(|last| last.length >= SEGMENT_LENGTH)
         {
+            let required_bytes = self.reserved_bytes + (self.estimate_checkpoint_bytes)();
+            self.file_system.check_free_space(required_bytes)?;
             self.file_system.create_directory(&self.directory)?;
             let file = self
                 .file_system

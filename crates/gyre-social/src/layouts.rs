@@ -13,6 +13,9 @@ const BASE_BYTES_PER_EDGE: [u64; 2] = [120, 90];
 /// The same for a rank worker, which holds about 60% of it.
 const RANK_BYTES_PER_EDGE: u64 = 15;
 
+/// The same for a single rank group, which holds the masses of all iterations.
+const SINGLE_RANK_GROUP_BYTES_PER_EDGE: u64 = 19;
+
 /// The event rate at which a worker computes for about a quarter of the time.
 const BASE_EVENTS_PER_SECOND: u64 = 50_000;
 const RANK_EVENTS_PER_SECOND: u64 = 200_000;
@@ -31,7 +34,12 @@ const HOP_COST: usize = 3;
 pub fn list_layouts(request: &LayoutRequest) -> Vec<WorkerLayout> {
     let width = count_workers(request, RANK_BYTES_PER_EDGE, RANK_EVENTS_PER_SECOND);
     let bases = BASE_BYTES_PER_EDGE.map(|it| select_base_grid(request, it, width).into());
-    if width == request.workers_per_node && width > 1 {
+    let single_width = count_workers(
+        request,
+        SINGLE_RANK_GROUP_BYTES_PER_EDGE,
+        RANK_EVENTS_PER_SECOND,
+    );
+    if single_width == request.workers_per_node && width > 1 {
         // A group within one machine sends no packet between its iterations.
         let add_group = |base: WorkerLayout| base.with_region(rank::REGION_NAME, 1, width);
         return bases.map(add_group).into();

@@ -209,7 +209,11 @@ mod tests {
             plan_shape(200, 1, full_size),
             Some((vec![4, 4, 4], [8, 8], 1))
         );
-        assert_eq!(plan_shape(12, 8, full_size), Some((vec![8, 7], [1, 8], 1)));
+        assert_eq!(plan_shape(12, 8, full_size), Some((vec![8, 6], [6, 8], 1)));
+        assert_eq!(
+            plan_shape(12, 8, Some(1_000_000_000)),
+            Some((vec![8, 4], [1, 8], 2))
+        );
         assert_eq!(plan_shape(32, 1, full_size), None);
         assert_eq!(plan_shape(3, 8, None), None);
     }

@@ -111,6 +111,10 @@ impl StragglerPlanner {
             return;
         }
         self.quarantine_lagging_holder(draft);
+        // Saving the load distorts the timings, and a moved worker would have to repeat the load.
+        if draft.view.committed_checkpoint.is_none() {
+            return;
+        }
 
         let scores = list_bad_scores(draft);
         let weigh_time = |score: NodeScore| match score.is_straggler() {
