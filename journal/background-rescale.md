@@ -7,7 +7,7 @@ That took 24 s at 400 million edges, and narrow groups run it one group at a tim
 
 ## Design
 
-A *shadow* set of masses is built for the next value and maintained beside the live one ([manual](../docs/graph-and-rank.md#rescales)).
+A *shadow* set of masses is built for the next value and maintained beside the live one ([manual](../docs/internals/graph-and-rank.md#rescales)).
 It travels in the live set's batches, so it adds no packet. Without a shadow, an epoch carries a plan of a few bytes.
 
 | Question | Chosen | Rejected, by reasoning only |

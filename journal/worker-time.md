@@ -93,7 +93,7 @@ Some of these may have been preempted in both runs. None was profiled or changed
 
 **A pause of 23 s after loading a sparse graph** (`gyre load --initial --generate 5B --shard 0/1000`) was not computation. The workers
 were idle at their limit of two unsaved checkpoints, while the store's thread wrote the contraction's state. In one reproduction that
-thread had written 1.1 GB in 12 s on a core, and had waited 81 s for one. [communities.md](../docs/communities.md#limits) states the limit.
+thread had written 1.1 GB in 12 s on a core, and had waited 81 s for one. [communities.md](../docs/internals/communities.md#limits) states the limit.
 
 ## The load
 
