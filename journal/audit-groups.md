@@ -46,7 +46,7 @@ Most ran on 12 nodes with `base=2`, `rank=2x2`, `communities=1` and two copies, 
 
 In the last round, on the code with rebuilds as deployments, 11 histories had no violation. They held 23,188 acknowledged
 batches, 6,156 epochs, 18,944 checked answers, 27,222 checks of `latest` and 429 summaries compared with the reference.
-The clock-speed and the second full-disk case ran only before the last two commits of that code.
+After the change to the pace of repairs, the cases with both copies, clock speeds and full disks ran once more, with only finding 8.
 
 ## Sequences of operations
 
@@ -66,7 +66,7 @@ script drew an invalid layout.
 | 5 | A node that had missed a takeover answered `/v1/job?epoch=N` with the former settings. | It asks the metadata group unless it knows that N is complete. |
 | 6 | A replay whose partition had no leader showed only `replaying`. | It shows `waiting_for_input`. |
 | 7 | A leader that resumes from a pause can send one stale status with `has_quorum` true: once in six pauses, with `degraded`. | Documented, not changed. |
-| 8 | With full disks, one healthy worker per run restored its checkpoint after another node's crash. | Not changed. The manual has this exception to promise 6, for discarded batches; that they were the cause was not confirmed. |
+| 8 | With full disks, `HealthyWorkerRestoresNothing` failed 4 times in 4 runs. The logs of two were examined. In one, a healthy worker restarted to regenerate discarded batches. In the other, the candidate's worker moved to the node of the active worker with the same index. | Not changed. The manual has the first as an exception to promise 6. The second is a false alarm, because the metric does not name the deployment. |
 
 Findings 1 to 3 are one kind: a file with a valid checksum in the wrong directory, as after mounting the wrong volume. Files that
 release 0.1.0 wrote have no owner, and are trusted. Single files moved between two `log` directories are still not detected, and neither
