@@ -23,6 +23,7 @@ pub(crate) enum Endpoint {
     AccountEvents,
     ExportLeases,
     Job,
+    Changes,
 }
 
 /// A request to another node. Its reply is the encoding of a `Result` with an [`ApiError`].

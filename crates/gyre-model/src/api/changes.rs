@@ -102,7 +102,7 @@ pub struct ChangedRow {
 }
 
 /// The changes that a client asks for. The default has all but those of single ranks.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChangeSelection {
     /// [`Self::SOCIAL_RESULTS`] or named results. An empty list selects all.
     pub results: Vec<String>,

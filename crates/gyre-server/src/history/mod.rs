@@ -12,6 +12,7 @@ use gyre_dataflow::HISTORY_EPOCHS;
 use gyre_model::Epoch;
 use gyre_service::control::{RECENT_EPOCH_COUNT, RebuildGoal, Summary};
 
+pub(crate) use self::replay::ReplayPolicy;
 use self::retention::PruneState;
 use crate::calls::CallRouter;
 use crate::job_catalog::JobCatalog;

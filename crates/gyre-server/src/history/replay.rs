@@ -19,6 +19,13 @@ use crate::settings::wait_for_view;
 const ADVANCE_TIMEOUT: Duration = Duration::from_secs(1);
 const ADVANCE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
+/// What a reader does if no replay is near its epoch.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum ReplayPolicy {
+    Start,
+    UseExisting,
+}
+
 impl History {
     /// Returns the epoch before the complete `epoch`, unless another version of the job computed it.
     pub(crate) async fn find_previous_epoch(
@@ -44,7 +51,11 @@ impl History {
     /// # Errors
     ///
     /// Returns a 202 reply until the replay has reached `epoch`, and its error if it has failed.
-    pub async fn select_sequential_source(&self, epoch: Epoch) -> Result<Workers, ApiError> {
+    pub async fn select_sequential_source(
+        &self,
+        epoch: Epoch,
+        policy: ReplayPolicy,
+    ) -> Result<Workers, ApiError> {
         let epochs = &self.epochs;
         let first_epoch = (self.find_previous_epoch(epoch).await?)
             .filter(|&it| epochs.check_retained(it).is_ok())
@@ -73,6 +84,9 @@ impl History {
             {
                 return Ok(workers);
             }
+        }
+        if policy == ReplayPolicy::UseExisting {
+            return Err(ApiError::from_progress(RebuildProgress::new(first_epoch)));
         }
         let after_number = replays.iter().map(|it| it.1).max().unwrap_or(0);
         let goal = RebuildGoal::Replay(first_epoch);

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use super::queries::{DEFAULT_LIMIT, KeyPath};
 use super::{JobApi, append_field, format_json};
+use crate::history::ReplayPolicy;
 use crate::job::{pause_after_sample, sample_rows};
 use crate::social::SocialSubscription;
 use crate::{ApiError, ReplyBudget};
@@ -66,7 +67,9 @@ impl Subscription {
             return Ok(json);
         }
         let (epoch, history) = (summary.epoch, &self.results.context.history);
-        let source = history.select_sequential_source(epoch).await?;
+        let source = history
+            .select_sequential_source(epoch, ReplayPolicy::Start)
+            .await?;
         let page = PageRequest {
             after: None,
             limit: DEFAULT_LIMIT,

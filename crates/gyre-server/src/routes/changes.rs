@@ -1,19 +1,25 @@
 //! The changes of one epoch.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::response::IntoResponse;
 use futures::{StreamExt, stream};
 use gyre_model::JSON_LINES_CONTENT_TYPE;
 use gyre_model::api::{Change, END_OF_CHANGES};
+use tokio::time::timeout;
 
 use super::Server;
 use crate::change_feed::SelectionParameters;
 use crate::download::{reserve_download, stream_chunks};
 use crate::epoch_request::{EpochPath, WaitParameters};
 use crate::extract::Query;
+use crate::history::ReplayPolicy;
 use crate::{ApiError, CompleteEpoch, ReplyBudget};
+
+/// The time after which the changes are streamed instead, so that a long search delays no header.
+const SHARING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// List the changes of an epoch.
 ///
@@ -34,9 +40,17 @@ pub(super) async fn list_changes(
     budget: ReplyBudget,
 ) -> Result<impl IntoResponse, ApiError> {
     let feed = &server.change_feed;
-    let lines = (feed.open_lines(&summary, feed.parse_selection(parameters)?)).await?;
-    let lines = lines.chain(stream::iter([Ok(format!("{END_OF_CHANGES}\n").into())]));
+    let selection = feed.parse_selection(parameters)?;
     let permit = reserve_download(&feed.download_limit, 0)?;
+    let shared_lines = feed.get_shared_lines(summary.epoch, &selection);
+    let lines = match timeout(SHARING_TIMEOUT, shared_lines)
+        .await
+        .unwrap_or(Ok(None))?
+    {
+        Some(lines) => stream::iter([Ok(lines.into())]).boxed(),
+        None => (feed.open_lines(&summary, selection, ReplayPolicy::Start)).await?,
+    };
+    let lines = lines.chain(stream::iter([Ok(format!("{END_OF_CHANGES}\n").into())]));
     let body = stream_chunks(JSON_LINES_CONTENT_TYPE, lines.boxed(), permit, budget).await?;
     Ok(([("gyre-epoch", summary.epoch.to_string())], body))
 }

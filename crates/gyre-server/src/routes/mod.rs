@@ -102,7 +102,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
         download_limit: Arc::new(Semaphore::new(MAX_CONCURRENT_DOWNLOADS)),
     };
     let history = Arc::clone(&context.history);
-    let change_feed = Arc::new(ChangeFeed::new(context.clone()));
+    let change_feed = ChangeFeed::start(context.clone());
     let job = Arc::new(JobApi::new(context));
     let job_routes = job.create_routes();
     let server = Arc::new(Server {

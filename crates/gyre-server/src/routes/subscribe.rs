@@ -230,7 +230,7 @@ impl Subscriber {
         let _permit = self.budget.reserve_bytes(estimated_bytes).await?;
         let mut data = self.subscription.render_complete(summary).await?;
         if let Some((feed, selection)) = &self.changes {
-            let field = feed.get_event_field(summary, selection).await?;
+            let field = feed.get_event_field(epoch, selection).await?;
             assert_eq!(data.pop(), Some('}'), "data must be a JSON object");
             data.extend([",", &field, "}"]);
         }

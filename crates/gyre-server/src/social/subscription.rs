@@ -13,6 +13,7 @@ use gyre_model::{AccountId, Epoch};
 use gyre_service::control::Summary;
 
 use super::{Social, decode_summary};
+use crate::history::ReplayPolicy;
 use crate::job::sample_rows;
 use crate::{ApiError, ReplyBudget};
 
@@ -49,7 +50,11 @@ impl SocialSubscription {
         };
         if !self.accounts.is_empty() || !self.communities.is_empty() {
             let (epoch, history) = (summary.epoch, &self.social.context.history);
-            let reader = gyre_social::Reader::new(history.select_sequential_source(epoch).await?);
+            let reader = gyre_social::Reader::new(
+                history
+                    .select_sequential_source(epoch, ReplayPolicy::Start)
+                    .await?,
+            );
             let total_rank_units = event.summary.content.total_rank_units;
             let get_community = |&member| reader.get_community(epoch, member);
             (event.accounts, event.communities) = try_join(

@@ -56,6 +56,8 @@ pub(super) struct ChangePage {
     pub moves: Vec<AccountMove>,
     /// Only the first page has them.
     pub renamed_clusters: Vec<(Transition, u64)>,
+    /// Some local communities whose size changed. Only the first page has them.
+    pub previous_sizes: Vec<(AccountId, u64)>,
     /// Accounts with their previous and their new rank.
     ranks: Vec<(AccountId, u64, u64)>,
     topics: Vec<(AccountId, Vec<TopicCount>)>,
@@ -96,6 +98,7 @@ impl ChangeHandler {
         };
         if cursor.moves == Some(0) {
             page.renamed_clusters = self.communities.list_renamed_clusters(epoch);
+            page.previous_sizes = self.communities.list_previous_sizes(epoch);
         }
         if let Some(start) = cursor.moves {
             (page.moves, page.next.moves) = self.communities.list_moves(epoch, start);

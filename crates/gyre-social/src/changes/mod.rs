@@ -5,7 +5,7 @@ mod handler;
 mod initial;
 mod renames;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -23,7 +23,7 @@ use crate::job::{Part, PartTransport};
 use crate::remote::{query_keys, query_worker};
 
 /// The number of workers whose further pages are read at a time.
-const PAGE_CONCURRENCY: usize = 16;
+const PAGE_CONCURRENCY: usize = 64;
 
 /// The number of moves in one chunk of rows.
 const MOVES_PER_CHUNK: usize = 4096;
@@ -31,7 +31,7 @@ const MOVES_PER_CHUNK: usize = 4096;
 /// Streams the rows that turn the `selection` of the epoch before `epoch` into that of `epoch`, apart
 /// from [`Change::Rescale`]. A chunk may be empty.
 ///
-/// A typical epoch takes up to three requests per worker. The accounts that change their community
+/// A typical epoch takes one request per worker, and a second if a community splits. The accounts that change their community
 /// individually are held in memory, because they determine the renames, which come first.
 pub fn stream_changes<'a, T: QueryTransport>(
     transport: &'a T,
@@ -77,7 +77,9 @@ impl<'a, T: QueryTransport> Feed<'a, T> {
             .flat_map(|page| std::mem::take(&mut page.moves))
             .collect();
         let counts = renames::count_transitions(&moves, &pages[0].renamed_clusters);
-        let sizes = self.get_previous_sizes(&counts.list_communities()).await?;
+        let known_sizes = pages.iter().flat_map(|page| &page.previous_sizes).copied();
+        let sizes =
+            (self.get_previous_sizes(&counts.list_communities(), known_sizes.collect())).await?;
         let renames = Renames::new(counts, &sizes);
 
         let rename_rows = renames.list_rows();
@@ -92,7 +94,7 @@ impl<'a, T: QueryTransport> Feed<'a, T> {
                 Box::pin(self.continue_pages(worker, page))
             });
         let rows = stream::iter([Ok(rename_rows)]).chain(move_rows);
-        Ok(rows.chain(searches).chain(other_rows))
+        Ok(rows.chain(stream::select(searches, other_rows)))
     }
 
     async fn read_page(self, worker: usize, cursor: Cursor) -> Result<ChangePage, QueryError> {
@@ -115,11 +117,21 @@ impl<'a, T: QueryTransport> Feed<'a, T> {
         Ok(page)
     }
 
-    async fn get_previous_sizes(self, names: &[AccountId]) -> Result<Vec<u64>, QueryError> {
+    /// Returns the previous size of each of `names`, and requests those that `sizes` lacks.
+    async fn get_previous_sizes(
+        self,
+        names: &[AccountId],
+        mut sizes: BTreeMap<AccountId, u64>,
+    ) -> Result<Vec<u64>, QueryError> {
+        let missing_names =
+            Vec::from_iter(names.iter().copied().filter(|it| !sizes.contains_key(it)));
         let (transport, request) = (self.route(), Request::GetPreviousSizes);
         let partitioner = transport.partitioner();
         let get_worker = |name| partitioner.worker_for(name);
-        query_keys(&transport, self.epoch, names, get_worker, request).await
+        let missing_sizes: Vec<u64> =
+            query_keys(&transport, self.epoch, &missing_names, get_worker, request).await?;
+        sizes.extend(missing_names.into_iter().zip(missing_sizes));
+        Ok(names.iter().map(|name| sizes[name]).collect())
     }
 
     /// Streams the ranks and topics of `first_page`, and of the pages of `worker` that follow it.

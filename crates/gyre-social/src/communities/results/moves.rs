@@ -113,6 +113,19 @@ impl CommunityIndex {
         changes.filter_map(describe_cluster).collect()
     }
 
+    /// Returns the previous size of up to a page of the local communities that `epoch` changed.
+    pub(crate) fn list_previous_sizes(&self, epoch: Epoch) -> Vec<(AccountId, u64)> {
+        let state = self.state.borrow();
+        let changes = state
+            .communities
+            .get_changes(epoch)
+            .iter()
+            .take(PAGE_LENGTH);
+        (changes.filter(|(name, _)| state.is_local(*name)))
+            .filter_map(|&(name, members)| Some((name, members?.size)))
+            .collect()
+    }
+
     /// Returns the size before `epoch` of the community that the local account `name` named.
     pub(crate) fn get_previous_size(&self, name: AccountId, epoch: Epoch) -> Option<u64> {
         self.state.borrow().get_size(name, epoch - 1)

@@ -72,7 +72,7 @@ pub(in crate::communities) struct ResultState {
     /// The number of accounts in each cluster.
     pub(super) cluster_sizes: VersionedMap<ClusterId, u64>,
     /// The communities that have a cluster or are named by a local account.
-    communities: VersionedMap<AccountId, Aggregate>,
+    pub(super) communities: VersionedMap<AccountId, Aggregate>,
     /// The totals of the communities that are named by a local account.
     totals: CommunityTotals,
     /// The newest epoch that has been applied.
@@ -154,7 +154,7 @@ impl ResultState {
         self.totals.summarize(top_k)
     }
 
-    fn is_local(&self, account: AccountId) -> bool {
+    pub(super) fn is_local(&self, account: AccountId) -> bool {
         self.partitioner.worker_for(account) == self.worker
     }
 

@@ -1,15 +1,16 @@
 //! The changes of an epoch as JSON Lines, for the built-in and the named results.
 
-use std::collections::{BTreeSet, VecDeque};
+mod sharing;
+
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::future::{BoxFuture, Shared};
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 use gyre_cluster::Workers;
 use gyre_dataflow::QueryError;
 use gyre_job::{ResultReader, list_result_names};
-use gyre_model::api::{Change, ChangeSelection, ErrorCode};
+use gyre_model::api::{Change, ChangeSelection};
 use gyre_model::{Epoch, EventFormat};
 use gyre_service::control::Summary;
 use parking_lot::Mutex;
@@ -17,18 +18,14 @@ use serde::Deserialize;
 use tokio::sync::Semaphore;
 use utoipa::IntoParams;
 
+use self::sharing::ChangeCache;
 use crate::download::format_json_lines;
+use crate::history::ReplayPolicy;
 use crate::social::decode_summary;
 use crate::{ApiError, JobContext};
 
-/// The most bytes of changes in one `complete` event.
-const MAX_EVENT_BYTES: usize = 4 << 20;
-
-/// The number of recent events whose changes other subscribers of this node reuse.
-const SHARED_EVENT_COUNT: usize = 8;
-
 /// Bounds the memory of the events that are being collected.
-const MAX_COLLECTED_EVENT_COUNT: usize = 8;
+const MAX_COLLECTED_EVENT_COUNT: usize = 16;
 
 /// Bounds the memory of the changes that are being streamed.
 const MAX_DOWNLOAD_COUNT: usize = 32;
@@ -38,7 +35,6 @@ const MIN_CHUNK_BYTES: usize = 64 << 10;
 
 /// Chunks of whole lines.
 type Lines = BoxStream<'static, Result<Vec<u8>, ApiError>>;
-type SharedField = Shared<BoxFuture<'static, Result<Arc<str>, ApiError>>>;
 
 /// The query parameters that select changes.
 #[derive(Deserialize, IntoParams)]
@@ -54,19 +50,22 @@ pub(crate) struct SelectionParameters {
 /// One node's access to the changes of all retained epochs.
 pub(crate) struct ChangeFeed {
     context: JobContext,
-    recent_fields: Mutex<VecDeque<(Epoch, ChangeSelection, SharedField)>>,
+    cache: Mutex<ChangeCache>,
     collection_limit: Semaphore,
     pub download_limit: Arc<Semaphore>,
 }
 
 impl ChangeFeed {
-    pub fn new(context: JobContext) -> Self {
-        Self {
+    /// Starts to serve the calls of other nodes.
+    pub fn start(context: JobContext) -> Arc<Self> {
+        let feed = Arc::new(Self {
             context,
-            recent_fields: Mutex::default(),
+            cache: Mutex::default(),
             collection_limit: Semaphore::new(MAX_COLLECTED_EVENT_COUNT),
             download_limit: Arc::new(Semaphore::new(MAX_DOWNLOAD_COUNT)),
-        }
+        });
+        feed.serve_requests();
+        feed
     }
 
     fn is_social(&self) -> bool {
@@ -115,13 +114,18 @@ impl ChangeFeed {
         &self,
         summary: &Summary,
         selection: ChangeSelection,
+        policy: ReplayPolicy,
     ) -> Result<Lines, ApiError> {
         let (epoch, is_social) = (summary.epoch, self.is_social());
         let previous_summary = match self.context.history.find_previous_epoch(epoch).await? {
             Some(previous_epoch) => Some(self.context.epochs.get_summary(previous_epoch).await?),
             None => None,
         };
-        let source = self.context.history.select_sequential_source(epoch).await?;
+        let source = self
+            .context
+            .history
+            .select_sequential_source(epoch, policy)
+            .await?;
         let results = self.context.jobs.list_results(epoch)?;
         let is_initial = previous_summary.is_none();
         let reset = (is_initial && epoch > 0).then_some(Change::Reset);
@@ -158,56 +162,17 @@ impl ChangeFeed {
         Ok(lines.boxed())
     }
 
-    /// Returns the JSON member that adds the changes of `summary` to its `complete` event. The
-    /// subscribers with an equal `selection` share the requests to the workers.
+    /// Returns the JSON member that adds the changes of `epoch` to its `complete` event.
     pub async fn get_event_field(
         self: &Arc<Self>,
-        summary: &Summary,
+        epoch: Epoch,
         selection: &ChangeSelection,
-    ) -> Result<Arc<str>, ApiError> {
-        let field = self.find_or_collect_field(summary, selection);
-        let result = field.clone().await;
-        if result.is_err() {
-            (self.recent_fields.lock()).retain(|(_, _, other)| !other.ptr_eq(&field));
-        }
-        result
-    }
-
-    fn find_or_collect_field(
-        self: &Arc<Self>,
-        summary: &Summary,
-        selection: &ChangeSelection,
-    ) -> SharedField {
-        let mut fields = self.recent_fields.lock();
-        if let Some(entry) = (fields.iter()).find(|it| (it.0, &it.1) == (summary.epoch, selection))
-        {
-            return entry.2.clone();
-        }
-        // A subscriber's stream is not polled while its client does not read.
-        let task = tokio::spawn(Arc::clone(self).collect_field(summary.clone(), selection.clone()));
-        let field = task.map(|it| it.map_err(|error| ApiError::new(ErrorCode::Internal, error))?);
-        let field = field.boxed().shared();
-        fields.push_front((summary.epoch, selection.clone(), field.clone()));
-        fields.truncate(SHARED_EVENT_COUNT);
-        field
-    }
-
-    async fn collect_field(
-        self: Arc<Self>,
-        summary: Summary,
-        selection: ChangeSelection,
-    ) -> Result<Arc<str>, ApiError> {
-        let mut chunks = self.open_lines(&summary, selection).await?;
-        let _permit = self.collection_limit.acquire().await;
-        let mut lines = Vec::new();
-        while let Some(chunk) = chunks.try_next().await? {
-            lines.extend(chunk);
-            if lines.len() > MAX_EVENT_BYTES {
-                return Ok(r#""changes_omitted":true"#.into());
-            }
-        }
+    ) -> Result<String, ApiError> {
+        let Some(lines) = self.get_shared_lines(epoch, selection).await? else {
+            return Ok(r#""changes_omitted":true"#.to_owned());
+        };
         let rows = str::from_utf8(&lines).expect("JSON is UTF-8").trim_end();
-        Ok(format!(r#""changes":[{}]"#, rows.replace('\n', ",")).into())
+        Ok(format!(r#""changes":[{}]"#, rows.replace('\n', ",")))
     }
 }
 
