@@ -181,6 +181,10 @@ pub enum QueryError {
     /// The request is malformed.
     #[error("{0}")]
     Invalid(String),
+    /// The handler has done a part of the work, and continues when it gets the request again. A
+    /// cluster's worker repeats the request itself, within the share of its [`QueryClass`].
+    #[error("the query is unfinished")]
+    Unfinished,
 }
 
 impl From<crate::DecodeError> for QueryError {

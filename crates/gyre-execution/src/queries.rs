@@ -176,10 +176,14 @@ impl ClassQueue {
         self.deferred_since = None;
         while self.get_budget_delay(now).is_zero() {
             let query = self.backlog.pop()?;
-            let (reply, cost) = target.answer_query(query.epoch, &query.request);
-            query.send_reply(reply, outbox);
-            self.refill_time =
-                self.refill_time.max(now) + (cost + self.fixed_cost) * self.policy.share_divisor;
+            let (reply, mut cost) = target.answer_query(query.epoch, &query.request);
+            if reply == Err(QueryError::Unfinished) {
+                self.backlog.push(now, query);
+            } else {
+                query.send_reply(reply, outbox);
+                cost += self.fixed_cost;
+            }
+            self.refill_time = self.refill_time.max(now) + cost * self.policy.share_divisor;
         }
         while self.policy.is_sheddable
             && let Some(query) = self.backlog.pop_expired(now)

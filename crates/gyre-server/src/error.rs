@@ -155,9 +155,9 @@ impl From<DecodeError> for ApiError {
 impl From<QueryError> for ApiError {
     fn from(error: QueryError) -> Self {
         let code = match error {
-            QueryError::EpochNotRetained { .. } | QueryError::Unavailable(_) => {
-                ErrorCode::Unavailable
-            }
+            QueryError::EpochNotRetained { .. }
+            | QueryError::Unavailable(_)
+            | QueryError::Unfinished => ErrorCode::Unavailable,
             QueryError::Overloaded => ErrorCode::Overloaded,
             QueryError::Invalid(_) => ErrorCode::InvalidRequest,
         };

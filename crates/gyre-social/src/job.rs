@@ -11,6 +11,7 @@ use gyre_model::{JobSettings, SummaryContent};
 
 use crate::accounts::AccountHandler;
 use crate::changes::ChangeHandler;
+use crate::export_copy::CopyHandler;
 use crate::{ResultStreams, communities, graph, rank, summary, trending};
 
 /// The version of the operators' checkpoint tables and exchanged records, and of the thresholds
@@ -110,15 +111,22 @@ impl SocialJob {
             communities: communities.index.clone(),
             trending: trending.handler.clone(),
         };
+        let accounts = AccountHandler {
+            graph: graph.graph,
+            ranks: rank.results,
+            communities: communities.index.clone(),
+        };
+        let copies = CopyHandler {
+            copies: accounts.graph.borrow().export_copies.clone(),
+            accounts: accounts.clone(),
+            trending: trending.handler.clone(),
+        };
         let handler = Dispatcher([
-            Box::new(AccountHandler {
-                graph: graph.graph,
-                ranks: rank.results,
-                communities: communities.index.clone(),
-            }),
+            Box::new(accounts),
             Box::new(communities.index),
             Box::new(trending.handler),
             Box::new(changes),
+            Box::new(copies),
         ]);
         SocialOperators {
             summaries,
@@ -193,10 +201,11 @@ pub(crate) enum Part {
     Communities,
     Trending,
     Changes,
+    ExportCopy,
 }
 
 /// The handlers, indexed by [`Part`].
-struct Dispatcher([Box<dyn QueryHandler>; 4]);
+struct Dispatcher([Box<dyn QueryHandler>; 5]);
 
 impl QueryHandler for Dispatcher {
     fn classify_request(&self, epoch: Epoch, mut request: &[u8]) -> QueryClass {

@@ -12,6 +12,7 @@
 mod accounts;
 mod changes;
 pub mod communities;
+mod export_copy;
 mod folding;
 pub mod graph;
 mod job;
@@ -26,6 +27,7 @@ pub mod trending;
 
 pub use accounts::Page;
 pub use changes::{stream_changes, stream_initial_changes};
+pub use export_copy::{COPY_LIFETIME_EPOCHS, CopyContent, ExportCopy};
 pub use graph::Direction;
 pub use job::{SocialJob, SocialOperators};
 pub use reader::Reader;

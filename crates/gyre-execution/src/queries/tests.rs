@@ -4,8 +4,9 @@ use super::*;
 
 const QUERY_COST: Duration = Duration::from_micros(200);
 
-/// A worker that has retired an epoch, and echoes requests that consist of their class.
-struct EchoTarget(Epoch);
+/// A worker that has retired an epoch, and echoes requests that consist of their class. The second
+/// field is the number of further answers that are unfinished.
+struct EchoTarget(Epoch, usize);
 
 impl QueryTarget for EchoTarget {
     fn get_readable_epoch(&self) -> Option<Epoch> {
@@ -22,6 +23,10 @@ impl QueryTarget for EchoTarget {
 
     fn answer_query(&mut self, epoch: Option<Epoch>, request: &[u8]) -> (WorkerReply, Duration) {
         assert!(epoch <= Some(self.0), "epoch {epoch:?} is not retired");
+        if self.1 > 0 {
+            self.1 -= 1;
+            return (Err(QueryError::Unfinished), QUERY_COST);
+        }
         (Ok(request.to_vec()), QUERY_COST)
     }
 }
@@ -36,7 +41,7 @@ impl Fixture {
     fn new() -> Self {
         Self {
             queue: QueryQueue::new(true),
-            target: Some(EchoTarget(5)),
+            target: Some(EchoTarget(5, 0)),
             now: Instant::ZERO,
         }
     }
@@ -130,4 +135,15 @@ fn queued_page_waits_for_its_epoch_again_after_a_restore() {
         fixture.target = retired_epoch.map(EchoTarget);
         assert_eq!(fixture.run_for(10, false).len(), expected_count);
     }
+}
+
+#[test]
+fn unfinished_query_continues_within_its_share_and_has_one_reply() {
+    let mut fixture = Fixture::new();
+    fixture.target = Some(EchoTarget(5, 1000));
+    assert_eq!(fixture.send_queries(QueryClass::Export, 1), []);
+    // 200 ms of work at a share of 1/6.
+    assert_eq!(fixture.run_for(1150, false), []);
+    let expected = [Ok(vec![QueryClass::Export as u8])];
+    assert_eq!(fixture.run_for(100, false), expected);
 }

@@ -5,13 +5,16 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::response::{IntoResponse, Redirect, Response};
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
+use gyre_dataflow::QueryTransport;
 use gyre_model::api::ExportLine;
-use gyre_model::{AccountId, JSON_LINES_CONTENT_TYPE};
-use gyre_social::Reader;
+use gyre_model::{AccountId, Epoch, JSON_LINES_CONTENT_TYPE};
+use gyre_social::{CopyContent, Reader};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
+use super::export_copies::start_copy;
 use super::export_leases::ExportLease;
 use super::{Social, decode_summary};
 use crate::download::{format_json_lines, reserve_download, stream_chunks};
@@ -22,6 +25,12 @@ use crate::{ApiError, CompleteEpoch, ReplyBudget};
 // The time that an export is assumed to take per line, over twice what was measured under load.
 const NANOSECONDS_PER_ACCOUNT: u64 = 2000;
 const NANOSECONDS_PER_EDGE: u64 = 1000;
+
+/// A worker is assumed to copy its part of an export this many times as fast.
+const COPY_SPEEDUP: u32 = 2;
+
+/// The time that a copy is assumed to take besides its lines.
+const COPY_START_TIME: Duration = Duration::from_secs(1);
 
 fn format_edges(edges: Vec<(AccountId, AccountId)>) -> Vec<u8> {
     let mut chunk = Vec::new();
@@ -69,17 +78,34 @@ pub(super) async fn export_epoch(
     budget: ReplyBudget,
 ) -> Result<Response, ApiError> {
     let content = decode_summary(&summary)?.content;
-    let (nanoseconds, query) = match parameters.format {
-        ExportFormat::Results => (content.account_count * NANOSECONDS_PER_ACCOUNT, ""),
-        ExportFormat::Edges => (content.edge_count * NANOSECONDS_PER_EDGE, "?format=edges"),
+    let (nanoseconds, copy_content, query, content_type) = match parameters.format {
+        ExportFormat::Results => (
+            content.account_count * NANOSECONDS_PER_ACCOUNT,
+            CopyContent::Results,
+            "",
+            JSON_LINES_CONTENT_TYPE,
+        ),
+        ExportFormat::Edges => (
+            content.edge_count * NANOSECONDS_PER_EDGE,
+            CopyContent::Edges,
+            "?format=edges",
+            "text/plain; charset=utf-8",
+        ),
     };
-    let duration = Duration::from_nanos(nanoseconds);
-    let source = match social
-        .context
-        .history
-        .select_lasting_source(&summary, duration)
-        .await
-    {
+    let (context, epoch) = (&social.context, summary.epoch);
+    let retention_time = context.history.get_retention_time(&summary);
+    let mut duration = Duration::from_nanos(nanoseconds);
+    let needs_copy = retention_time.is_some_and(|time| duration >= time);
+    if needs_copy {
+        let worker_count = context
+            .node
+            .get_workers()
+            .await?
+            .partitioner()
+            .worker_count();
+        duration = COPY_START_TIME + duration / (COPY_SPEEDUP * worker_count as u32);
+    }
+    let source = match (context.history.select_lasting_source(&summary, duration)).await {
         // Each retry of `latest` would start the rebuild of another epoch.
         Err(error) if error.is_rebuilding() && path.is_latest() => {
             let location = format!("/v1/epochs/{}/export{query}", summary.epoch);
@@ -87,35 +113,38 @@ pub(super) async fn export_epoch(
         }
         source => source?,
     };
-    let permit = reserve_download(&social.context.download_limit, 0)?;
-    let lease = match social.context.history.get_retention_time(&summary) {
-        Some(retention_time) if !source.is_rebuild() => {
-            Some(ExportLease::acquire(&social.context.node, duration, retention_time).await?)
+    let permit = reserve_download(&context.download_limit, 0)?;
+    let response = match retention_time.filter(|_| !source.is_rebuild()) {
+        Some(time) if needs_copy => {
+            let (copy, guard) =
+                start_copy(context, source, epoch, copy_content, (duration, time)).await?;
+            let chunks = format_export(copy, epoch, parameters.format);
+            stream_chunks(content_type, chunks, (permit, guard), budget).await?
         }
-        _ => None,
+        time => {
+            let lease = match time {
+                Some(time) => Some(ExportLease::acquire(&context.node, duration, time).await?),
+                None => None,
+            };
+            let chunks = format_export(source, epoch, parameters.format);
+            stream_chunks(content_type, chunks, (permit, lease), budget).await?
+        }
     };
-    let reader = Reader::new(source);
-    let (content_type, chunks) = match parameters.format {
+    Ok(([("gyre-epoch", epoch.to_string())], response).into_response())
+}
+
+fn format_export(
+    transport: impl QueryTransport + Clone + Send + Sync + 'static,
+    epoch: Epoch,
+    format: ExportFormat,
+) -> BoxStream<'static, Result<Vec<u8>, ApiError>> {
+    let reader = Reader::new(transport);
+    match format {
         ExportFormat::Results => {
             let end = stream::iter([Ok(vec![ExportLine::End { end: true }])]);
-            let lines = reader.export_results(summary.epoch).chain(end);
-            (
-                JSON_LINES_CONTENT_TYPE,
-                lines.map_ok(format_json_lines).err_into().boxed(),
-            )
+            let lines = reader.export_results(epoch).chain(end);
+            lines.map_ok(format_json_lines).err_into().boxed()
         }
-        ExportFormat::Edges => {
-            let edges = reader.export_edges(summary.epoch);
-            (
-                "text/plain; charset=utf-8",
-                edges.map_ok(format_edges).err_into().boxed(),
-            )
-        }
-    };
-    let epoch_header = [("gyre-epoch", summary.epoch.to_string())];
-    Ok((
-        epoch_header,
-        stream_chunks(content_type, chunks, (permit, lease), budget).await?,
-    )
-        .into_response())
+        ExportFormat::Edges => (reader.export_edges(epoch).map_ok(format_edges).err_into()).boxed(),
+    }
 }

@@ -3,6 +3,7 @@
 mod account_events;
 mod events;
 mod export;
+mod export_copies;
 mod export_leases;
 mod provisional;
 mod queries;

@@ -19,6 +19,7 @@ const EXPORT_INDEX_COUNT: usize = 4096;
 const EXPORT_EDGE_COUNT: usize = 1 << 16;
 
 /// Answers queries from one worker's graph store, ranks and communities.
+#[derive(Clone)]
 pub struct AccountHandler {
     pub graph: SharedGraph,
     pub ranks: Rc<RefCell<RankResults>>,
@@ -144,7 +145,7 @@ fn get_export_end(graph: &Graph, start_index: u32) -> (u32, bool) {
     (end_index as u32, end_index < graph.index_count())
 }
 
-fn export_accounts(
+pub(super) fn export_accounts(
     graph: &Graph,
     ranks: &RankResults,
     communities: &CommunityIndex,
@@ -168,7 +169,7 @@ fn export_accounts(
     (rows.collect(), has_more.then_some(end_index))
 }
 
-fn export_edges(
+pub(super) fn export_edges(
     graph: &Graph,
     epoch: Epoch,
     cursor: EdgeCursor,

@@ -1,12 +1,14 @@
 //! Queries about the edges, seeds and ranks of accounts.
 
 mod client;
+mod copy;
 mod handler;
 
 use gyre_model::AccountId;
 use serde::{Deserialize, Serialize};
 
 pub use client::*;
+pub(crate) use copy::AccountCopy;
 pub use handler::AccountHandler;
 
 use crate::communities::LocalCommunity;
@@ -30,7 +32,7 @@ pub struct ExportedAccount {
 }
 
 /// The position of an edge among one worker's out-neighbor lists.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct EdgeCursor {
     index: u32,
     target: Vertex,

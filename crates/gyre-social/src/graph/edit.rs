@@ -223,6 +223,8 @@ impl Operator for Edit {
     }
 
     fn retire_epoch(&mut self, epoch: Epoch) {
-        self.graph.borrow_mut().history.expire_history(epoch);
+        let mut graph = self.graph.borrow_mut();
+        graph.history.expire_history(epoch);
+        graph.export_copies.expire_copies(epoch);
     }
 }

@@ -9,6 +9,7 @@ use gyre_dataflow::{Epoch, EpochMap, StateMap};
 use super::accounts::AccountDirectory;
 use super::adjacency::Adjacency;
 use super::{Direction, GraphChanges, ListChange, Vertex, VertexSpace};
+use crate::export_copy::CopyTable;
 use crate::state::append_toggled;
 
 /// The accounts of one worker, with their neighbors in both directions, and its seeds.
@@ -33,6 +34,8 @@ pub struct Graph {
     pub(super) idle_accounts: VecDeque<(Epoch, u32)>,
     /// The newest epoch whose events have been applied.
     pub(super) newest_epoch: Epoch,
+    /// They expire together with `history`.
+    pub(crate) export_copies: CopyTable,
 }
 
 impl Graph {
@@ -46,6 +49,7 @@ impl Graph {
             history: EpochMap::default(),
             idle_accounts: VecDeque::new(),
             newest_epoch: 0,
+            export_copies: CopyTable::default(),
         }
     }
 

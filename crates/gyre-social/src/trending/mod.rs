@@ -26,6 +26,7 @@ mod window;
 
 use gyre_dataflow::{Dataflow, Stream};
 use gyre_model::TrendingSettings;
+pub(crate) use query::TopicCopy;
 pub use query::{TrendingHandler, export_page, get_topics};
 pub use summary::TrendingSummary;
 

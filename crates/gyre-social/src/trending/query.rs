@@ -1,6 +1,7 @@
 //! Queries about trending topics: each worker's answers and the readers that ask for them.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::rc::Rc;
 
@@ -54,6 +55,42 @@ impl QueryHandler for TrendingHandler {
             }
             Request::Export { after } => codec::encode(&list_page(&store, epoch, after)),
         })
+    }
+}
+
+/// One worker's topics in an [export copy](crate::export_copy).
+#[derive(Debug, Default)]
+pub(crate) struct TopicCopy {
+    /// The encoded replies by their `after`.
+    pages: BTreeMap<Option<AccountId>, Box<[u8]>>,
+    next_after: Option<AccountId>,
+}
+
+impl TopicCopy {
+    /// Copies the next page of the readable `epoch`. Returns `false` if none was left.
+    pub fn copy_page(&mut self, source: &TrendingHandler, epoch: Epoch) -> bool {
+        if self.pages.contains_key(&self.next_after) {
+            return false;
+        }
+        let store = source.0.borrow();
+        let page = list_page(&store, epoch, self.next_after);
+        (self.pages).insert(self.next_after, codec::encode(&page).into());
+        self.next_after = page.1;
+        true
+    }
+
+    /// Answers a request of the export. All pages must have been copied.
+    pub fn answer_request(&self, request: &[u8]) -> Result<Vec<u8>, QueryError> {
+        let Request::Export { after } = codec::decode(request)? else {
+            return Err(QueryError::Invalid(
+                "a copy answers only exports".to_owned(),
+            ));
+        };
+        // Where a page ends depends on later epochs, so `after` may lie within one.
+        let (_, page) = (self.pages.range(..=after).next_back()).expect("a page starts at None");
+        let mut page: Chunk<TopicList, AccountId> = codec::decode(page)?;
+        page.0.retain(|list| Some(list.community) > after);
+        Ok(codec::encode(&page))
     }
 }
 

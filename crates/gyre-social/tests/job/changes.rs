@@ -1,8 +1,10 @@
 //! The change feed, against the differences between the reference's epochs.
 
+use std::cell::Cell;
+
 use futures::TryStreamExt;
 use futures::executor::block_on;
-use gyre_dataflow::{Epoch, HISTORY_EPOCHS};
+use gyre_dataflow::{Epoch, HISTORY_EPOCHS, Partitioner, QueryError, QueryTransport};
 use gyre_model::api::{Change, ChangeSelection};
 use gyre_model::{Event, JobSettings};
 use gyre_reference::Reference;
@@ -71,6 +73,61 @@ fn large_merge_is_one_row_and_a_split_lists_the_smaller_side() {
     assert_eq!(fixture.assert_changes(1, 1), [rename(20_000, 10_000)]);
     let rows = fixture.assert_changes(2, 1);
     assert_eq!((&rows[0], rows.len()), (&rename(10_000, 20_000), 1202));
+}
+
+struct CountingTransport<T>(T, Cell<usize>);
+
+impl<T: QueryTransport> QueryTransport for CountingTransport<T> {
+    fn partitioner(&self) -> Partitioner {
+        self.0.partitioner()
+    }
+
+    fn query(
+        &self,
+        worker: usize,
+        epoch: Option<Epoch>,
+        request: Vec<u8>,
+    ) -> impl Future<Output = Result<Vec<u8>, QueryError>> + Send {
+        self.1.set(self.1.get() + 1);
+        self.0.query(worker, epoch, request)
+    }
+}
+
+#[test]
+fn epoch_takes_one_request_per_worker_and_a_second_for_splits() {
+    let mut fixture = Fixture::new(&JobSettings::default(), &[4], 0);
+    let hubs = (0..100).map(|index| 10 * index);
+    fixture.push_epoch(&Vec::from_iter(
+        hubs.clone().flat_map(|hub| build_star(hub, 3)),
+    ));
+    let join_pair = |create_event: fn(u64, u64) -> Event| {
+        Vec::from_iter(
+            hubs.clone()
+                .step_by(2)
+                .map(|hub| create_event(hub, hub + 10)),
+        )
+    };
+    fixture.push_epoch(
+        &[
+            join_pair(follow),
+            Vec::from_iter(
+                hubs.clone()
+                    .skip(1)
+                    .step_by(2)
+                    .map(|hub| follow(hub, hub + 4)),
+            ),
+        ]
+        .concat(),
+    );
+    fixture.push_epoch(&join_pair(unfollow));
+    fixture.complete_and_assert_summaries();
+    for (epoch, expected) in [(1, 4), (2, 8)] {
+        fixture.assert_changes(epoch, 1);
+        let transport = CountingTransport(&fixture.cluster, Cell::new(0));
+        block_on(stream_changes(&transport, epoch, &ChangeSelection::default()).try_concat())
+            .unwrap();
+        assert_eq!(transport.1.get(), expected, "epoch {epoch}");
+    }
 }
 
 #[test]

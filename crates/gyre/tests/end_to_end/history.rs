@@ -273,7 +273,7 @@ fn pruning_keeps_pinned_and_later_epochs_answerable() {
 }
 
 #[test]
-fn export_that_would_outlast_the_workers_comes_from_a_rebuild() {
+fn export_that_the_workers_cannot_copy_in_time_comes_from_a_rebuild() {
     // The workers keep an epoch for about 0.35 s, and the export is assumed to take 0.4 s.
     let job = "[epochs]\ninterval_ms = 1\n";
     let edges: String = (0..400_000)

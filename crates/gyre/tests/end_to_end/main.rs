@@ -9,6 +9,7 @@ mod closed_output;
 mod command_line;
 mod deploy;
 mod environment;
+mod exports;
 mod formats;
 mod groups;
 mod history;

@@ -1,0 +1,86 @@
+//! Exports that outlast their epochs.
+
+use gyre_model::mix;
+use reqwest::Method;
+use serde_json::json;
+
+use crate::support::*;
+
+const ACCOUNT_COUNT: u64 = 1_800_000;
+
+fn hash_lines<Line: AsRef<str>>(lines: impl Iterator<Item = Line>) -> u64 {
+    let hash_line =
+        |line: Line| (line.as_ref().bytes()).fold(0, |hash, byte| mix(hash ^ u64::from(byte)));
+    lines.map(hash_line).fold(0, u64::wrapping_add)
+}
+
+#[test]
+fn large_export_starts_at_once_and_outlasts_its_epoch_without_a_rebuild() {
+    // The workers keep an epoch for about 3.5 s, and each export is assumed to take 3.6 s.
+    let job = "[epochs]\ninterval_ms = 10\n[trending]\nwindow_epochs = 100000\n";
+    // Each ring of 10 accounts has both edges between neighbors.
+    let get_next = |account: u64| account / 10 * 10 + (account + 1) % 10;
+    let list_edges = |it| [(it, get_next(it)), (get_next(it), it)];
+    let edges: String = ((0..ACCOUNT_COUNT).flat_map(list_edges))
+        .map(|(source, target)| format!("{source} {target}\n"))
+        .collect();
+    let options = "--job job.toml --edges edges GYRE_LOG=warn,gyre_control=info";
+    let cluster = Cluster::start_with_files(3, &[("job.toml", job), ("edges", &edges)], options);
+    let api = cluster.get_api(0);
+    api.wait_until_healthy(3);
+    let communities = (0..ACCOUNT_COUNT).step_by(200);
+    let post_topic = |topic| {
+        let messages = communities.clone().map(|it| {
+            json!({"type": "message", "source": it.to_string(), "topics": [topic]}).to_string()
+                + "\n"
+        });
+        api.post("/v1/events", &messages.collect::<String>())
+            .expect_json();
+    };
+    post_topic("before");
+    api.complete_epochs(1);
+
+    let edge_path = "/v1/epochs/latest/export?format=edges";
+    let [result_reply, edge_reply] = ["/v1/epochs/latest/export", edge_path].map(|path| {
+        let reply = api.create_request(Method::GET, path).send().unwrap();
+        assert_eq!(reply.status(), 200, "{path}");
+        reply
+    });
+    api.get(edge_path).expect_error(429, "overloaded");
+
+    // The last rings lose their edges, and new accounts take the indexes of theirs.
+    let send_edits = |kind: &str, accounts: std::ops::Range<u64>| {
+        let edits = accounts.flat_map(list_edges).map(|(source, target)| {
+            json!({"type": kind, "source": source.to_string(), "target": target.to_string()})
+                .to_string()
+                + "\n"
+        });
+        api.post("/v1/events", &edits.collect::<String>())
+            .expect_json();
+    };
+    send_edits("unfollow", ACCOUNT_COUNT - 5000..ACCOUNT_COUNT);
+    post_topic("after");
+    let last_epoch = api.complete_epochs(1) + 900;
+    api.get(&format!("/v1/epochs/{last_epoch}?wait_ms=60000"))
+        .expect_json();
+    send_edits("follow", ACCOUNT_COUNT..ACCOUNT_COUNT + 20_000);
+    api.complete_epochs(1);
+
+    let accounts = (0..ACCOUNT_COUNT).map(|it| {
+        format!(
+            r#"{{"account":"{it}","community":"{}","rank_units":0}}"#,
+            it / 10 * 10
+        )
+    });
+    let topics = communities
+        .map(|it| format!(r#"{{"community":"{it}","trending":[{{"topic":"before","count":1}}]}}"#));
+    let expected = hash_lines(accounts.chain(topics).chain([r#"{"end":true}"#.to_owned()]));
+    assert_eq!(hash_lines(result_reply.text().unwrap().lines()), expected);
+    assert_eq!(
+        hash_lines(edge_reply.text().unwrap().lines()),
+        hash_lines(edges.lines())
+    );
+    assert!(!cluster.up.get_output().contains("rebuilt an epoch"));
+    // The finished export has deleted its copy.
+    assert_eq!(api.get_with_retries(edge_path).status, 200);
+}
