@@ -5,6 +5,14 @@ use gyre_service::Epoch;
 use gyre_service::control::InputSnapshot;
 use gyre_service::input::{InputDelivery, LogError, SavedBatch, SnapshotPartDecoder};
 
+pub(super) fn count_payload_bytes(page: &RecordPage) -> usize {
+    let get_length = |record: &SavedRecord| match record {
+        SavedRecord::Batch(batch) => batch.payload.len(),
+        SavedRecord::Seal(_) => 0,
+    };
+    page.records.iter().map(get_length).sum()
+}
+
 /// One worker's subscription to one partition.
 ///
 /// It keeps one blocking read outstanding at the partition's leader, which answers as soon as the

@@ -18,12 +18,13 @@ use gyre_service::input::{
     REQUEST_TIMEOUT,
 };
 use gyre_service::{
-    Address, Fatal, Instant, Message, NodeId, Notice, Outbox, Service, ServiceContext, ServiceId,
+    Address, Fatal, Instant, Message, NodeId, Notice, Outbox, RateLimiter, Service, ServiceContext,
+    ServiceId,
 };
 
 use super::archive::{ArchiveReader, ArchiveWriter};
 use super::clients::{Action, Clients};
-use super::feed::PartitionFeed;
+use super::feed::{PartitionFeed, count_payload_bytes};
 use super::health::Health;
 use super::reservations::{Reservations, create_rejection};
 use super::router::{PartitionResult, PartitionRouter};
@@ -45,6 +46,12 @@ struct FeedKey {
     partition: usize,
 }
 
+impl FeedKey {
+    fn is_rebuild(self) -> bool {
+        matches!(self.worker, ServiceId::Worker(id) if id.is_rebuild())
+    }
+}
+
 /// A node's replicas of the input log, and its entry point to all partitions.
 pub struct LogService {
     context: ServiceContext,
@@ -57,6 +64,8 @@ pub struct LogService {
     clients: Clients,
     reservations: Reservations,
     feeds: BTreeMap<FeedKey, PartitionFeed>,
+    /// Spaces the reads of rebuilds, which share this thread with acknowledgements.
+    rebuild_limiter: RateLimiter,
     next_read_id: u64,
     sealer: Sealer,
     archive_reader: ArchiveReader<Owner>,
@@ -97,6 +106,7 @@ impl LogService {
             reservations: Reservations::default(),
             view: Arc::new(view),
             feeds: BTreeMap::new(),
+            rebuild_limiter: RateLimiter::new(context.settings.rebuild_bytes_per_second),
             next_read_id: 0,
             sealer: Sealer::new(node, settings),
             archive_reader: ArchiveReader::new(&context),
@@ -259,12 +269,18 @@ impl LogService {
                     return;
                 }
                 let deliveries = result.and_then(|response| match response {
-                    PartitionResponse::Records(page) => feed.consume_page(page),
+                    PartitionResponse::Records(page) => {
+                        if key.is_rebuild() {
+                            self.rebuild_limiter
+                                .charge_bytes(now, count_payload_bytes(&page));
+                        }
+                        feed.consume_page(page)
+                    }
                     _ => Ok(Vec::new()),
                 });
                 let address = Address::new(self.context.node_id, key.worker);
-                if let (Err(error), ServiceId::Worker(id)) = (&deliveries, key.worker)
-                    && id.is_rebuild()
+                if let Err(error) = &deliveries
+                    && key.is_rebuild()
                 {
                     outbox.send(address, WorkerMessage::InputFailed(error.clone()));
                 }
@@ -315,7 +331,11 @@ impl LogService {
     }
 
     fn start_feed_reads(&mut self, now: Instant) {
+        let may_rebuild_read = self.rebuild_limiter.get_deadline(now).is_none();
         for (&key, feed) in &mut self.feeds {
+            if key.is_rebuild() && !may_rebuild_read {
+                continue;
+            }
             let read_id = self.next_read_id;
             if let Some(range) = feed.start_read(read_id) {
                 self.next_read_id += 1;
@@ -528,6 +548,7 @@ impl Service for LogService {
             self.router.get_deadline(),
             self.archive_reader.get_deadline(now),
             archive_deadline,
+            self.rebuild_limiter.get_deadline(now),
             self.sealer.get_deadline(now),
         ];
         Ok(Some(

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::extract::{FromRef, FromRequestParts};
 use axum::http::request::Parts;
-use futures::future::{Either, ready, select};
+use futures::FutureExt;
 use gyre_model::Epoch;
 use gyre_model::api::ErrorCode;
 use gyre_service::control::Summary;
@@ -79,7 +79,16 @@ impl EpochRequest {
             .predict_latest()
             .filter(|_| self.path.is_latest())
         {
-            Some(predicted) => read_speculatively(predicted, self.resolve_summary(), read).await,
+            Some(predicted) => {
+                let next_epoch = predicted.epoch + 1;
+                let announced = async {
+                    self.epochs.wait_until_announced(next_epoch).await;
+                    self.epochs
+                        .get_last_announced()
+                        .expect("next_epoch is announced")
+                };
+                read_speculatively(predicted, announced, self.resolve_summary(), read).await
+            }
             None => read(self.resolve_summary().await?).await,
         }
     }
@@ -130,24 +139,35 @@ impl EpochRequest {
     }
 }
 
-/// Returns the result of `read` for the `confirmed` summary, having started it for `predicted`.
+/// Returns the result of `read` for the `confirmed` summary, having started it for `predicted`, and
+/// again for a later epoch that is `announced` meanwhile.
 async fn read_speculatively<T, Reply>(
     predicted: Summary,
+    announced: impl Future<Output = Summary>,
     confirmed: impl Future<Output = Result<Summary, ApiError>>,
     read: impl Fn(Summary) -> Reply,
 ) -> Result<T, ApiError>
 where
     Reply: Future<Output = Result<T, ApiError>>,
 {
-    let predicted_epoch = predicted.epoch;
-    let (confirmed, reply) = (pin!(confirmed), pin!(read(predicted)));
-    let (summary, reply) = match select(confirmed, reply).await {
-        Either::Left((summary, reply)) => (summary?, Either::Left(reply)),
-        Either::Right((reply, confirmed)) => (confirmed.await?, Either::Right(ready(reply))),
+    let mut predicted_epoch = predicted.epoch;
+    let (mut announced, mut confirmed) = (pin!(announced.fuse()), pin!(confirmed));
+    let (mut running_read, mut reply) = (pin!(read(predicted).fuse()), None);
+    let summary = loop {
+        tokio::select! {
+            biased;
+            summary = &mut confirmed => break summary?,
+            summary = &mut announced => {
+                (predicted_epoch, reply) = (summary.epoch, None);
+                running_read.set(read(summary).fuse());
+            }
+            result = &mut running_read => reply = Some(result),
+        }
     };
-    match summary.epoch == predicted_epoch {
-        true => reply.await,
-        false => read(summary).await,
+    match (summary.epoch == predicted_epoch, reply) {
+        (true, Some(reply)) => reply,
+        (true, None) => running_read.await,
+        (false, _) => read(summary).await,
     }
 }
 
@@ -171,22 +191,32 @@ where
 mod tests {
     use super::*;
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn speculative_reply_is_used_only_for_the_confirmed_epoch() {
         let create_summary = |epoch| Summary {
             epoch,
             sealed_at: 0,
             payload: Default::default(),
         };
-        for confirmed_epoch in [Some(5), Some(6), None] {
-            let confirmed = async {
-                tokio::task::yield_now().await;
-                let error = ApiError::new(ErrorCode::Unavailable, "no quorum");
-                confirmed_epoch.map(create_summary).ok_or(error)
-            };
-            let read = |summary: Summary| ready(Ok(summary.epoch));
-            let reply = read_speculatively(create_summary(5), confirmed, read).await;
-            assert_eq!(reply.ok(), confirmed_epoch);
+        let sleep = |milliseconds| tokio::time::sleep(Duration::from_millis(milliseconds));
+        // The confirmation takes 12 ms, and a read 10 ms.
+        for (announcement_ms, confirmed_epoch, expected_ms) in [
+            (99, Some(5), 12),
+            (99, Some(6), 22),
+            (1, Some(6), 12),
+            (11, Some(6), 21),
+            (1, Some(5), 22),
+            (1, Some(7), 22),
+            (1, None, 12),
+        ] {
+            let start_time = tokio::time::Instant::now();
+            let error = ApiError::new(ErrorCode::Unavailable, "no quorum");
+            let confirmed = sleep(12).map(|()| confirmed_epoch.map(create_summary).ok_or(error));
+            let announced = sleep(announcement_ms).map(|()| create_summary(6));
+            let read = |summary: Summary| sleep(10).map(move |()| Ok(summary.epoch));
+            let reply = read_speculatively(create_summary(5), announced, confirmed, read).await;
+            let milliseconds = start_time.elapsed().as_millis();
+            assert_eq!((reply.ok(), milliseconds), (confirmed_epoch, expected_ms));
         }
     }
 }

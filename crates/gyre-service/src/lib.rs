@@ -13,6 +13,7 @@ pub mod input;
 pub mod memory;
 mod message;
 pub mod metrics;
+mod rate_limiter;
 mod service;
 mod settings;
 #[cfg(any(test, feature = "testing"))]
@@ -27,6 +28,7 @@ pub use config::{
 pub use disk_forecast::{DiskForecast, DiskForecaster};
 pub use memory::{GuardedAllocator, MemoryReading, set_release_hook};
 pub use message::{Message, Notice, Reply, RequestId};
+pub use rate_limiter::RateLimiter;
 pub use service::{Delivery, Envelope, Fatal, Lane, Outbox, Output, Service, ServiceContext};
 pub use settings::Settings;
 pub use time::{Clock, Instant, ThreadTimes};

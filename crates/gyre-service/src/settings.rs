@@ -65,6 +65,10 @@ pub struct Settings {
     /// quarters of the memory left before input is refused is a limit too, and the only one if this
     /// is 0.
     pub max_rebuild_bytes: u64,
+    /// The rate at which the node reads the log for rebuilds, and at which a rebuild's worker sends.
+    /// If it is 0, a node of a cluster of several machines derives it from its cores at its start,
+    /// and otherwise there is no limit.
+    pub rebuild_bytes_per_second: u64,
     /// The pause between background verifications of the stored checkpoints.
     pub checkpoint_scrub_interval: Duration,
     /// Whether a node without credentials may listen on an address other than loopback.
@@ -133,6 +137,7 @@ impl Default for Settings {
             batch_window_bytes: 4 << 20,
             min_large_batch_bytes: 64 << 10,
             max_rebuild_bytes: 0,
+            rebuild_bytes_per_second: 0,
             checkpoint_scrub_interval: Duration::from_secs(600),
             allow_plaintext_peers: false,
             is_new_cluster: false,

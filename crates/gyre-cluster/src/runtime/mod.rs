@@ -37,6 +37,9 @@ use gyre_transport::{CredentialsError, PeerTls, Transport, TransportConfig, reso
 
 use crate::{DataDirectory, PERMANENT_SERVICES};
 
+/// The default `rebuild_bytes_per_second` per core: about 50 full messages. See `journal/readers-at-scale.md`.
+const REBUILD_RATE_PER_CORE: u64 = 12 << 20;
+
 /// Why a node could not be started.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -78,7 +81,7 @@ impl Node {
     pub fn start(
         directory: DataDirectory,
         job: Arc<dyn Job>,
-        settings: Settings,
+        mut settings: Settings,
     ) -> Result<Self, StartError> {
         let address = directory.config().node.peer_address.clone();
         let listener = (resolve_address(&address).and_then(TcpListener::bind))
@@ -90,7 +93,7 @@ impl Node {
     pub fn start_with_listener(
         directory: DataDirectory,
         job: Arc<dyn Job>,
-        settings: Settings,
+        mut settings: Settings,
         listener: TcpListener,
     ) -> Result<Self, StartError> {
         let config = directory.config();
@@ -104,6 +107,10 @@ impl Node {
             return Err(StartError::MissingCredentials(
                 config.node.peer_address.clone(),
             ));
+        }
+        if settings.rebuild_bytes_per_second == 0 && !config.cluster.is_on_one_machine() {
+            let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+            settings.rebuild_bytes_per_second = REBUILD_RATE_PER_CORE * core_count as u64;
         }
         let context = ServiceContext {
             node_id: config.node.id,

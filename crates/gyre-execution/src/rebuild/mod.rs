@@ -5,6 +5,7 @@
 
 mod input;
 mod memory;
+mod pacer;
 mod part_writer;
 mod worker;
 
@@ -20,6 +21,7 @@ use gyre_service::{
     Address, Fatal, Instant, Message, Notice, Outbox, Output, Service, ServiceContext, WorkerId,
 };
 
+use self::pacer::BatchPacer;
 use self::worker::RebuildWorker;
 
 /// The time between reports to the Control service, and between retries.
@@ -37,6 +39,7 @@ pub struct RebuildService {
     context: ServiceContext,
     id: WorkerId,
     state: State,
+    pacer: BatchPacer,
     report_time: Instant,
 }
 
@@ -65,6 +68,7 @@ impl RebuildService {
     /// Creates the service for the worker `id` of a rebuild of `job`.
     pub fn new(context: ServiceContext, id: WorkerId, job: Arc<dyn Job>) -> Self {
         Self {
+            pacer: BatchPacer::new(context.settings.rebuild_bytes_per_second),
             // The node's metrics describe the live job.
             context: ServiceContext {
                 metrics: Arc::default(),
@@ -88,7 +92,9 @@ impl RebuildService {
             if let Output::Send(envelope) = output {
                 match envelope.message {
                     // The batches yield to those of the live job.
-                    message @ Message::Worker(_) => outbox.send_bulk(envelope.to, message),
+                    Message::Worker(message) => {
+                        self.pacer.push_message(envelope.to, message, outbox)
+                    }
                     message => outbox.send(envelope.to, message),
                 }
             }
@@ -136,6 +142,9 @@ impl Service for RebuildService {
         notice: Notice,
         outbox: &mut Outbox,
     ) -> Result<(), Fatal> {
+        if let Notice::PeerDisconnected(node) = notice {
+            self.pacer.discard_messages(node);
+        }
         let (context, id) = (self.context.clone(), self.id);
         self.run_action(outbox, |state, _| match (&mut *state, notice) {
             (State::Starting(job), Notice::View(view)) => {
@@ -166,9 +175,10 @@ impl Service for RebuildService {
         if now >= self.report_time {
             self.report_time = now + REPORT_INTERVAL;
         }
-        Ok(Some(
-            deadline.map_or(self.report_time, |it| it.min(self.report_time)),
-        ))
+        let deadlines = deadline
+            .into_iter()
+            .chain(self.pacer.send_messages(now, outbox));
+        Ok(Some(deadlines.fold(self.report_time, Instant::min)))
     }
 
     fn stop(&mut self, _: Instant, outbox: &mut Outbox) -> Result<(), Fatal> {

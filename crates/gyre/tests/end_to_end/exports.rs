@@ -1,4 +1,4 @@
-//! Exports that outlast their epochs.
+//! Exports that outlast their epochs, and of old epochs.
 
 use gyre_model::mix;
 use reqwest::Method;
@@ -83,4 +83,23 @@ fn large_export_starts_at_once_and_outlasts_its_epoch_without_a_rebuild() {
     assert!(!cluster.up.get_output().contains("rebuilt an epoch"));
     // The finished export has deleted its copy.
     assert_eq!(api.get_with_retries(edge_path).status, 200);
+}
+
+#[test]
+fn rebuild_that_waits_for_its_rate_limit_is_exact() {
+    let edges: String = (0..100_000)
+        .map(|index| format!("{} {}\n", mix(index / 16), mix(mix(index) % 6250)))
+        .collect();
+    let files = [("job.toml", MANUAL_SEAL_JOB), ("edges", &edges)];
+    let options = "--job job.toml --edges edges --set rebuild_bytes_per_second=500000";
+    let cluster = Cluster::start_with_files(3, &files, options);
+    let api = cluster.get_api(0);
+    let path = "/v1/epochs/0/export?format=edges";
+    let expected = hash_lines(api.get_with_retries(path).expect_text().lines());
+    api.complete_epochs(EXPIRY_EPOCH_COUNT);
+    assert_eq!(api.get_with_retries(path).status, 202);
+    assert_eq!(
+        hash_lines(api.get_after_rebuild(path).expect_text().lines()),
+        expected
+    );
 }
