@@ -68,7 +68,7 @@ replays at that priority, the job's own p99 over the ten minutes was 1.3 s. It w
 
 ## Not built
 
-- A reader that is behind requests one epoch at a time, in up to four round trips. Requesting several at once is the next gain.
+- A reader that was behind requested one epoch at a time. [That failed on 400 machines](readers-at-scale.md), and was changed.
 - `gyre deploy` cannot change the binary, so it can tune or enable a rule, but not add one to a cluster of the built-in job.
 - `bot-ring` does not read `social.communities()`. A join with it would hold a second copy of every membership.
 - The sink has not run against Apache Kafka, which was not available. Its crash test uses a fake broker with transactions and fencing.

@@ -147,6 +147,10 @@ struct ClassQueue {
     refill_time: Instant,
     /// Since when the class has had budget but has yielded to the dataflow.
     deferred_since: Option<Instant>,
+    /// Whether a query has been unfinished since the last check of the memory.
+    had_unfinished_query: bool,
+    /// Whether that check has found too little memory for unfinished queries to continue.
+    is_memory_short: bool,
 }
 
 impl ClassQueue {
@@ -177,7 +181,11 @@ impl ClassQueue {
         while self.get_budget_delay(now).is_zero() {
             let query = self.backlog.pop()?;
             let (reply, mut cost) = target.answer_query(query.epoch, &query.request);
-            if reply == Err(QueryError::Unfinished) {
+            let is_unfinished = reply == Err(QueryError::Unfinished);
+            self.had_unfinished_query |= is_unfinished;
+            if is_unfinished && self.is_memory_short {
+                query.send_reply(Err(QueryError::Overloaded), outbox);
+            } else if is_unfinished {
                 self.backlog.push(now, query);
             } else {
                 query.send_reply(reply, outbox);
@@ -213,6 +221,8 @@ impl QueryQueue {
             backlog: Backlog::default(),
             refill_time: Instant::ZERO,
             deferred_since: None,
+            had_unfinished_query: false,
+            is_memory_short: false,
         };
         Self {
             early_queries: Backlog::default(),
@@ -304,6 +314,15 @@ impl QueryQueue {
             while let Some(query) = class.backlog.pop() {
                 self.early_queries.push(now, query);
             }
+        }
+    }
+
+    /// Makes unfinished queries fail until the next call if `is_memory_short`, because their partial
+    /// results take memory. It is called only if there have been any.
+    pub fn check_memory(&mut self, is_memory_short: impl Fn() -> bool) {
+        for class in &mut self.classes {
+            class.is_memory_short =
+                std::mem::take(&mut class.had_unfinished_query) && is_memory_short();
         }
     }
 

@@ -6,7 +6,9 @@ use std::time::Duration;
 use gyre_checkpoint::StoreClient;
 use gyre_dataflow::{Epoch, Job, QueryError, Worker, WorkerConfig};
 use gyre_service::checkpoint::{RunInfo, StoreEvent};
-use gyre_service::control::{ClusterView, ControlMessage, DeploymentRole, WorkerReport};
+use gyre_service::control::{
+    ClusterView, ControlMessage, DeploymentRole, MemoryUsage, WorkerReport,
+};
 use gyre_service::execution::{WorkerMessage, WorkerReply};
 use gyre_service::input::LogMessage;
 use gyre_service::memory::{MemoryGuard, MemoryLimit};
@@ -430,6 +432,9 @@ impl Service for WorkerService {
             self.store.open_session(outbox);
         }
         if is_report_due {
+            self.queries.check_memory(|| {
+                (self.memory_limit.measure_usage()).is_some_and(MemoryUsage::is_too_full_to_share)
+            });
             self.send_report(now, outbox);
             self.report_time = now + REPORT_INTERVAL;
         }

@@ -132,7 +132,7 @@ fn queued_page_waits_for_its_epoch_again_after_a_restore() {
     let mut fixture = Fixture::new();
     fixture.send_queries(QueryClass::Page, 1);
     for (retired_epoch, expected_count) in [(None, 0), (Some(4), 0), (Some(5), 1)] {
-        fixture.target = retired_epoch.map(EchoTarget);
+        fixture.target = retired_epoch.map(|epoch| EchoTarget(epoch, 0));
         assert_eq!(fixture.run_for(10, false).len(), expected_count);
     }
 }
@@ -146,4 +146,16 @@ fn unfinished_query_continues_within_its_share_and_has_one_reply() {
     assert_eq!(fixture.run_for(1150, false), []);
     let expected = [Ok(vec![QueryClass::Export as u8])];
     assert_eq!(fixture.run_for(100, false), expected);
+}
+
+#[test]
+fn unfinished_query_is_refused_once_memory_is_short() {
+    let mut fixture = Fixture::new();
+    fixture.target = Some(EchoTarget(5, 1000));
+    fixture.send_queries(QueryClass::Export, 1);
+    for (is_short, expected) in [(false, vec![]), (true, vec![Err(QueryError::Overloaded)])] {
+        assert_eq!(fixture.run_for(10, false), []);
+        fixture.queue.check_memory(|| is_short);
+        assert_eq!(fixture.run_for(10, false), expected);
+    }
 }

@@ -1,6 +1,6 @@
 //! Keeps the workers' [`ExportCopy`] for as long as its download runs.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use gyre_cluster::Workers;
 use gyre_dataflow::QueryError;
@@ -50,10 +50,19 @@ pub(super) async fn start_copy(
     let (task_copy, epochs) = (copy.clone(), context.epochs.clone());
     tokio::spawn(async move {
         let fill = async {
-            if let Ok(_lease) = lease_receiver.await
-                && let Err(error) = task_copy.fill_copy().await
-            {
-                tracing::warn!("the workers could not copy epoch {epoch} for an export: {error}");
+            let Ok(_lease) = lease_receiver.await else {
+                return;
+            };
+            let start_time = Instant::now();
+            match task_copy.fill_copy().await {
+                Ok(()) => {
+                    let duration = start_time.elapsed();
+                    tracing::info!(?content, ?duration, "copied epoch {epoch} for an export");
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "the workers could not copy epoch {epoch} for an export");
+                    task_copy.delete_copy().await;
+                }
             }
         };
         let renew = async {
