@@ -81,7 +81,7 @@ impl Node {
     pub fn start(
         directory: DataDirectory,
         job: Arc<dyn Job>,
-        mut settings: Settings,
+        settings: Settings,
     ) -> Result<Self, StartError> {
         let address = directory.config().node.peer_address.clone();
         let listener = (resolve_address(&address).and_then(TcpListener::bind))
