@@ -139,3 +139,13 @@ fault's worker was still moving to a spare. `redundancy` is `full` by then, but 
 so the recovery started from the same checkpoint as the previous one, after a restore of 3.0 and 4.3 s. Letting
 checkpoints commit during a move, or reporting `full` only after it, is the next thing to try. One recovery, after a
 one-way partition, took 15.2 s against the target of 15 s. Two nodes were marked `slow` without an injected slowdown.
+
+## Directed faults on release 0.1.0
+
+| Fault | What it reports on release 0.1.0 |
+|---|---|
+| Both holders of a checkpoint start 170 s late on a pruned cluster; needs `--include-ignored` | `AcknowledgedCompletes` |
+| One bit of `cluster.seed` flips | `AcknowledgedCompletes`, `HealthyNodeKeepsRunning` |
+| A wiped node returns with a former `max_age` and token | `PruningIsRequested`, `RevokedTokenIsRefused` |
+| The only initial member of a grown cluster is wiped | `AcknowledgedIsSaved`, `LatestIsLinearizable` and others |
+| One clock is 30 days behind, then ahead | `SealTimeIsTrue` |

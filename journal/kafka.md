@@ -100,3 +100,8 @@ Four earlier runs at 1.5 million had a p99 of 322, 411, 472 and 1,836 ms. There 
 two other clusters, and Linux divides a busy machine between sessions. The 1.5 million rows, and the runs at a load average above 250,
 gave each program its own. A bridge takes 1.5 to 2.3 µs of CPU time per record at that rate, but a whole core for 15,000 records/s in hundreds of
 partitions, where nearly every record is its own request.
+
+## Memory and merges
+
+Under a gzip backlog on three brokers the bridge peaked near 260 MiB, and during a merge at 500 to 750 MiB. A merge of a backlog copied 0.4 to
+0.7 million records per second.

@@ -1,7 +1,7 @@
 # Python client
 
 **Problem.** A producer that is exactly once without the caller thinking about sequences, and readers that keep 64-bit
-ids and arbitrary topics exact. Timings are in `docs/python-client.md`. The alternatives below were reasoned about,
+ids and arbitrary topics exact. Timings are [below](#speed). The alternatives below were reasoned about,
 not built.
 
 - **One batch in flight, no linger timer.** The log wants a producer's batches in sequence, and the wait for a receipt
@@ -20,3 +20,19 @@ not built.
 - **Exports fill `array("Q")`** and become frames without type inference, which keeps ids above 2^53 exact and costs
   8 bytes per value.
 - **Queries belong to a `Snapshot`.** Paging or a batch look-up against `latest` would mix epochs.
+
+## Speed
+
+`python clients/python/benchmarks/time_client.py EDGE_COUNT` against a new `gyre up` with three nodes. The figures are
+the range of three runs with Python 3.11, on a 32-core AMD EPYC machine that other work kept at a load average near 75.
+
+| Operation | 1,000 edges, 100 accounts | 1,000,000 edges, 100,000 accounts |
+|---|---|---|
+| `send_all` and `flush`, with creating the events | 8–60 ms | 4.4–6.9 s |
+| `wait_for_epoch` after that | 72–227 ms | 0.4–4.0 s |
+| `get_account` | 2–9 ms | 7–9 ms |
+| `get_accounts` for all accounts | 2–9 ms | 0.39–0.83 s |
+| `iter_members` for all accounts | 3–10 ms | 0.18–0.42 s |
+| `export_accounts` | 10–32 ms | 0.23–0.35 s |
+| `export_edges` | 6–13 ms | 0.8–1.8 s |
+| `iter_events` | 10–17 ms | 1.6–3.3 s |

@@ -1,4 +1,4 @@
-//! `gyre backup` and `gyre restore`. `docs/backups.md` describes the format.
+//! `gyre backup` and `gyre restore`. `docs/internals/input-log.md` describes the format.
 
 mod download;
 mod files;
@@ -21,7 +21,7 @@ use crate::init::InitCommand;
 
 The copy holds every batch that was acknowledged before the command started.")]
 pub struct BackupCommand {
-    /// A directory or s3://BUCKET/PREFIX that holds no finished backup
+    /// A directory or s3://BUCKET/PREFIX that holds no backup, not even an unfinished one
     location: String,
     /// Check every file of an existing backup instead. This needs no cluster
     #[arg(long)]
