@@ -14,6 +14,10 @@ pub enum Shape {
     Clustered,
     /// Each edge joins two accounts that have no other edge.
     Pairs,
+    /// One path through all accounts.
+    Chain,
+    /// A square grid.
+    Mesh,
 }
 
 #[derive(Args)]
@@ -67,6 +71,12 @@ impl EdgeSource {
             }
             Shape::Uniform | Shape::Clustered => (mix(source), mix(target)),
             Shape::Pairs => (mix(2 * index), mix(2 * index + 1)),
+            Shape::Chain => (mix(index), mix(index + 1)),
+            Shape::Mesh => {
+                let side = (self.initial_edge_count() / 2).isqrt();
+                let step = if index.is_multiple_of(2) { 1 } else { side };
+                (mix(index / 2), mix(index / 2 + step))
+            }
         }
     }
 

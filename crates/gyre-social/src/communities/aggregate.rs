@@ -16,10 +16,14 @@ pub(super) struct Aggregate {
 impl Aggregate {
     /// Adds (`difference` 1) or removes (-1) `account`. The caller updates `smallest_account`.
     pub fn count_account(&mut self, account: AccountId, difference: i64) {
-        self.size = self.size.strict_add_signed(difference);
-        self.mix_sum = self
-            .mix_sum
-            .wrapping_add(mix(account).wrapping_mul(difference as u64));
+        self.count_accounts(Self::from_iter([account]), difference);
+    }
+
+    /// Like [`Self::count_account`], for a set of `accounts`.
+    pub fn count_accounts(&mut self, accounts: Self, difference: i64) {
+        self.size = (self.size).strict_add_signed(accounts.size as i64 * difference);
+        self.mix_sum =
+            (self.mix_sum).wrapping_add(accounts.mix_sum.wrapping_mul(difference as u64));
     }
 
     /// Returns the aggregate of the union with the disjoint set `other`.

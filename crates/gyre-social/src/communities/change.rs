@@ -3,6 +3,8 @@
 use gyre_dataflow::{Record, Stream, consolidate_by};
 use serde::{Deserialize, Serialize};
 
+use crate::graph::{Vertex, VertexSpace};
+
 /// Adds `difference` copies of `(key, value)` to a multiset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Change<T> {
@@ -21,6 +23,15 @@ impl<T> Change<T> {
             difference,
         }
     }
+
+    pub fn for_vertex(vertex: Vertex, value: T, difference: i64) -> Self {
+        Self::new(vertex.0.into(), value, difference)
+    }
+
+    /// Returns the key of a change that is keyed by vertex.
+    pub fn get_vertex(&self) -> Vertex {
+        Vertex(self.key as u32)
+    }
 }
 
 /// Sorts `changes` by key and value, sums the differences of equal pairs and drops zero sums.
@@ -36,6 +47,14 @@ pub(super) fn consolidate<T: Ord>(changes: &mut Vec<Change<T>>) {
 /// Sends each change to the worker of its key. Changes that cancel or repeat are combined on the way.
 pub(super) fn exchange_changes<T: Record + Ord>(changes: &Stream<Change<T>>) -> Stream<Change<T>> {
     changes.exchange_combined(|change| change.key, consolidate)
+}
+
+/// Like [`exchange_changes`], for changes that are keyed by vertex.
+pub(super) fn send_changes_to_vertex<T: Record + Ord>(
+    changes: &Stream<Change<T>>,
+    space: VertexSpace,
+) -> Stream<Change<T>> {
+    changes.send_to_combined(move |change| space.worker(change.get_vertex()), consolidate)
 }
 
 /// Iterates over `(key, old_value, new_value)`, given consolidated changes to a multiset that

@@ -37,6 +37,10 @@ impl CoreSet {
         self.0 = self.0 & !(1 << core) | u8::from(is_present) << core;
     }
 
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
     pub fn iter(self) -> impl Iterator<Item = u8> {
         (0..MAX_CORE_COUNT).filter(move |core| self.0 >> core & 1 == 1)
     }
@@ -45,7 +49,7 @@ impl CoreSet {
 /// The label of an account, which determines its community.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Group {
-    /// A whole community of fewer than about a thousand accounts, by name. An account without
+    /// A whole community of fewer than about two thousand accounts, by name. An account without
     /// edges is in the group of its own id.
     Small(AccountId),
     /// A part of a large community.

@@ -1,14 +1,14 @@
 //! Weakly connected components, maintained exactly under edge insertions and deletions.
 //!
 //! ```text
-//! graph changes ──► core loop ──► forest ──► result store ──► trending, summary
-//!                       └────────────────────────┘
+//! graph changes ──► core loop ──► (contraction) ──► forest ──► result store ──► trending, summary
+//!                       └──────────────────────────────────────────┘
 //! ```
 //!
 //! The core loop (`cores`) handles the dense part of the largest communities with a few counters
 //! per account and no state per edge. Each of its iterations needs only the same iteration of the
 //! previous epoch, so epochs overlap. A spanning `forest` on one worker handles whatever remains,
-//! of any shape.
+//! of any shape. While that is too large for one worker, a `contraction` shrinks it first.
 //!
 //! An account is not labeled with its community's name but with a [`Group`]. A large community
 //! consists of a few *clusters*, which a table on every worker maps to its name. Merging or
@@ -17,6 +17,7 @@
 
 mod aggregate;
 mod change;
+mod contraction;
 mod cores;
 mod forest;
 mod labels;
@@ -24,6 +25,7 @@ mod pages;
 mod parameters;
 mod query;
 mod reports;
+mod residual;
 mod results;
 #[cfg(test)]
 mod tests;
@@ -59,7 +61,12 @@ pub struct Communities {
 ///
 /// Summaries list the `top_k` largest communities.
 pub fn build(dataflow: &Dataflow, graph: &GraphOutput, top_k: usize) -> Communities {
-    build_with_parameters(dataflow, graph, top_k, Parameters::default())
+    let parameters = Parameters {
+        // This is the default, unless a test lowers `part_bytes` to treat a small graph as large.
+        max_forest_volume: dataflow.root().part_bytes().div_ceil(2) as u64,
+        ..Parameters::default()
+    };
+    build_with_parameters(dataflow, graph, top_k, parameters)
 }
 
 /// Like [`build`], with other thresholds, for tests and experiments.
@@ -71,7 +78,13 @@ pub fn build_with_parameters(
 ) -> Communities {
     let index = CommunityIndex::new(dataflow, graph.graph.clone(), top_k);
     let cores = cores::build(dataflow, graph, &index, parameters);
-    let reports = forest::build(dataflow, &cores.residual, parameters);
+    let space = graph.graph.borrow().space();
+    let contraction = contraction::build(&cores.large_residual, space, parameters);
+    let residual = cores.residual.concat(&contraction.residual);
+    let reports = forest::build(dataflow, &residual, parameters);
+    let mut reports = reports::split_reports(&reports.concat(&contraction.reports));
+    let groups = contraction::expand_groups(&reports.node_groups, &contraction.child_keys, space);
+    reports.groups = reports.groups.concat(&groups);
     results::build(dataflow, &cores.groups, &cores.cores, &reports, index)
 }
 

@@ -25,6 +25,12 @@ pub struct Parameters {
     /// The sum of degrees at which a tree of the forest becomes a cluster. It bounds the number of
     /// accounts that change their group when two communities merge.
     pub min_cluster_volume: u64,
+    /// The sum of degrees at which the graph outside the cores is contracted before it reaches the
+    /// forest, which bounds the memory of that one worker.
+    pub max_forest_volume: u64,
+    /// The contraction also waits for `1 / forest_share_divisor` of a base worker's share of all
+    /// degrees, so that the remainder of a large social graph does not pay for its rounds.
+    pub forest_share_divisor: u64,
 }
 
 impl Default for Parameters {
@@ -38,6 +44,8 @@ impl Default for Parameters {
             core_volume_divisor: 64,
             hub_degree: 1 << 17,
             min_cluster_volume: 2048,
+            max_forest_volume: 1 << 20,
+            forest_share_divisor: 32,
         }
     }
 }

@@ -25,6 +25,9 @@ impl From<Vertex> for u32 {
     }
 }
 
+/// The number of each worker's last indexes that no account gets.
+const RESERVED_INDEX_COUNT: u64 = 16;
+
 /// The division of the 32 bits of a [`Vertex`] between the worker and the local index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct VertexSpace {
@@ -41,7 +44,20 @@ impl VertexSpace {
 
     /// Returns the number of local indexes that one worker can assign.
     pub fn index_capacity(self) -> u64 {
-        1 << (u32::BITS - self.worker_bits)
+        (1 << (u32::BITS - self.worker_bits)) - RESERVED_INDEX_COUNT
+    }
+
+    /// Returns a handle on `worker` that no account has. `number` must be below 16.
+    pub(crate) fn get_reserved_vertex(self, worker: usize, number: u8) -> Vertex {
+        self.vertex(worker, self.index_capacity() as u32 + u32::from(number))
+    }
+
+    /// Returns the `number` for which [`Self::get_reserved_vertex`] returns `vertex`, if any.
+    pub(crate) fn find_reserved_number(self, vertex: Vertex) -> Option<u8> {
+        let number = self
+            .index(vertex)
+            .checked_sub(self.index_capacity() as u32)?;
+        Some(number as u8)
     }
 
     /// Returns the factor by which this cluster raises the limits on one round's records: 1 up to
@@ -90,6 +106,12 @@ mod tests {
                 for index in [0, (space.index_capacity() - 1) as u32] {
                     let vertex = space.vertex(worker, index);
                     assert_eq!((space.worker(vertex), space.index(vertex)), (worker, index));
+                    assert_eq!(space.find_reserved_number(vertex), None);
+                }
+                for number in [0, 15] {
+                    let vertex = space.get_reserved_vertex(worker, number);
+                    assert_eq!(space.worker(vertex), worker);
+                    assert_eq!(space.find_reserved_number(vertex), Some(number));
                 }
             }
         }

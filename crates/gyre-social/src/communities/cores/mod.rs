@@ -40,8 +40,8 @@ use self::totals::{Coverage, StageTotals};
 use self::update::{AccountUpdate, list_updates};
 use super::aggregate::Aggregate;
 use super::change::Change;
-use super::forest::ResidualUpdate;
 use super::parameters::Parameters;
+use super::residual::ResidualUpdate;
 use super::{ClusterId, CommunityIndex, Group};
 use crate::graph::{Graph, GraphChanges, GraphOutput, GraphTotals, SharedGraph, Vertex};
 
@@ -53,6 +53,8 @@ pub(super) struct CoreStreams {
     pub cores: Stream<(ClusterId, Aggregate)>,
     /// Changes to the graph of the remaining accounts and the cores.
     pub residual: Stream<ResidualUpdate>,
+    /// Carries the remaining accounts instead while they are too many for the forest.
+    pub large_residual: Stream<ResidualUpdate>,
 }
 
 /// Builds the core loop over the accounts of `graph`.
@@ -87,6 +89,7 @@ pub(super) fn build(
     let (groups, group_stream) = builder.new_output();
     let (cores, core_stream) = builder.new_output();
     let (residual, residual_stream) = builder.new_output();
+    let (large_residual, large_residual_stream) = builder.new_output();
     builder.build(CoreOperator {
         inputs,
         outputs: Outputs {
@@ -98,6 +101,7 @@ pub(super) fn build(
             groups,
             cores,
             residual,
+            large_residual,
         },
         graph: graph.graph.clone(),
         index: index.clone(),
@@ -117,6 +121,7 @@ pub(super) fn build(
         groups: group_stream.leave(),
         cores: core_stream.leave(),
         residual: residual_stream.leave(),
+        large_residual: large_residual_stream.leave(),
     }
 }
 
@@ -140,6 +145,7 @@ struct Outputs {
     groups: Output<Change<Group>>,
     cores: Output<(ClusterId, Aggregate)>,
     residual: Output<ResidualUpdate>,
+    large_residual: Output<ResidualUpdate>,
 }
 
 struct CoreOperator {
@@ -198,6 +204,9 @@ impl CoreOperator {
         outputs.cores.buffer().extend(output.finished_core);
         if !output.residual.is_empty() {
             outputs.residual.send(output.residual);
+        }
+        if !output.large_residual.is_empty() {
+            outputs.large_residual.send(output.large_residual);
         }
     }
 }

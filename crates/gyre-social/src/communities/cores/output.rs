@@ -8,8 +8,9 @@ use super::totals::{Coverage, StageTotals};
 use super::update::AccountUpdate;
 use crate::communities::aggregate::Aggregate;
 use crate::communities::change::Change;
-use crate::communities::forest::ResidualUpdate;
+use crate::communities::labels::CoreSet;
 use crate::communities::parameters::Parameters;
+use crate::communities::residual::{Node, ResidualUpdate};
 use crate::communities::{ClusterId, Group};
 use crate::graph::{Direction, Graph, GraphChanges, Vertex};
 
@@ -37,6 +38,7 @@ impl StageEnvironment<'_> {
 }
 
 /// The change of one account at one stage in one epoch.
+#[derive(Clone, Copy)]
 pub(super) struct Transition {
     pub update: AccountUpdate,
     pub old_slot: Slot,
@@ -48,6 +50,14 @@ impl Transition {
     pub fn get_role_difference(&self, role: AccountRole) -> Option<i64> {
         let difference = i64::from(self.slot.role == role) - i64::from(self.old_slot.role == role);
         (difference != 0).then_some(difference)
+    }
+
+    /// Iterates over the changes to the contacts of the accounts in `role`.
+    fn iterate_contact_changes(&self, role: AccountRole) -> impl Iterator<Item = (CoreSet, i64)> {
+        let [old, new] =
+            [self.old_slot, self.slot].map(|slot| (slot.role == role).then_some(slot.contacts));
+        let changes = [old.zip(Some(-1)), new.zip(Some(1))];
+        changes.into_iter().flatten().filter(move |_| old != new)
     }
 
     /// Calls `visit(neighbors, difference)` with the changes to the edges of the accounts in `role`.
@@ -91,17 +101,19 @@ pub(super) struct StageOutput {
     pub lost_support: Vec<Vertex>,
     /// Changes to the groups of this worker's accounts, by account id.
     pub groups: Vec<Change<Group>>,
-
     pub residual: ResidualUpdate,
+    pub large_residual: ResidualUpdate,
 }
 
 impl StageOutput {
-    /// Appends the records that follow from `transition` at a stage of `core`.
+    /// Appends the records that follow from `transition` at a stage of `core`. `was_large` and
+    /// `is_large` select [`Self::large_residual`] before and after the epoch.
     pub fn add_transition(
         &mut self,
         transition: &Transition,
         core: u8,
         rule: Rule,
+        [was_large, is_large]: [bool; 2],
         environment: &StageEnvironment<'_>,
     ) {
         let roles = [transition.old_slot.role, transition.slot.role];
@@ -112,16 +124,14 @@ impl StageOutput {
             self.add_member_transition(transition, core, environment);
         }
         if roles.contains(&AccountRole::Residual) {
-            self.add_residual_transition(transition, environment);
-        }
-        let Transition {
-            update,
-            old_slot,
-            slot,
-        } = *transition;
-        if (old_slot.role, old_slot.contacts) != (slot.role, slot.contacts) {
-            self.add_contacts(update.index, old_slot, core, -1, environment);
-            self.add_contacts(update.index, slot, core, 1, environment);
+            if was_large == is_large {
+                self.add_residual_transition(transition, is_large, environment);
+            } else {
+                let (mut removal, mut insertion) = (*transition, *transition);
+                (removal.slot, insertion.old_slot) = (Slot::default(), Slot::default());
+                self.add_residual_transition(&removal, was_large, environment);
+                self.add_residual_transition(&insertion, is_large, environment);
+            }
         }
     }
 
@@ -167,6 +177,10 @@ impl StageOutput {
             self.groups
                 .push(Change::new(account, Group::Large(cluster), difference));
         }
+        for (contacts, difference) in transition.iterate_contact_changes(AccountRole::Member) {
+            let create_change = |other_core| Change::new(core.into(), other_core, difference);
+            (self.residual.core_contacts).extend(contacts.iter().map(create_change));
+        }
     }
 
     /// Reports the `members` of `core`.
@@ -191,44 +205,27 @@ impl StageOutput {
     fn add_residual_transition(
         &mut self,
         transition: &Transition,
+        is_large: bool,
         environment: &StageEnvironment<'_>,
     ) {
-        let vertex = environment.graph.vertex(transition.update.index);
+        let update = if is_large {
+            &mut self.large_residual
+        } else {
+            &mut self.residual
+        };
+        let (graph, index) = (environment.graph, transition.update.index);
+        let vertex = graph.vertex(index);
         transition.visit_edge_changes(
             AccountRole::Residual,
             environment,
             |neighbors, difference| {
-                let edges = if difference > 0 {
-                    &mut self.residual.added_edges
-                } else {
-                    &mut self.residual.removed_edges
-                };
-                edges.extend(neighbors.iter().map(|&neighbor| (vertex, neighbor)));
+                let edges = neighbors.iter().map(|&neighbor| (vertex, neighbor));
+                update.select_edges(difference).extend(edges);
             },
         );
-    }
-
-    /// Tells the forest which earlier cores the account at `index` has an edge to.
-    fn add_contacts(
-        &mut self,
-        index: u32,
-        slot: Slot,
-        core: u8,
-        difference: i64,
-        environment: &StageEnvironment<'_>,
-    ) {
-        match slot.role {
-            AccountRole::Member => {
-                let create_change = |other_core| Change::new(core.into(), other_core, difference);
-                (self.residual.core_contacts).extend(slot.contacts.iter().map(create_change));
-            }
-            AccountRole::Residual => {
-                let graph = environment.graph;
-                let value = (graph.account_id(index), slot.contacts);
-                let change = Change::new(graph.vertex(index).0.into(), value, difference);
-                self.residual.accounts.push(change);
-            }
-            AccountRole::Outside | AccountRole::Ineligible => {}
+        for (contacts, difference) in transition.iterate_contact_changes(AccountRole::Residual) {
+            let node = Node::for_account(graph.account_id(index), contacts);
+            (update.nodes).push(Change::for_vertex(vertex, node, difference));
         }
     }
 }

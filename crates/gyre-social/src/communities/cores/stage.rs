@@ -12,7 +12,7 @@ use super::rule::{
 use super::slots::{AccountRole, Slot, Slots};
 use super::totals::{Coverage, StageTotals, Volume};
 use super::update::{AccountUpdate, get_degree};
-use crate::communities::parameters::Parameters;
+use crate::communities::parameters::{Parameters, reaches_with_hysteresis};
 use crate::communities::reject_table;
 use crate::graph::{Graph, Vertex};
 use crate::state::{Bitmap, Lookahead};
@@ -54,8 +54,23 @@ pub(super) struct Stage {
     candidates: Candidates,
     /// Whether the core that ends before this stage has members.
     is_finished_core_present: bool,
+    /// Whether the residual accounts go to the contraction instead of the forest.
+    is_residual_large: bool,
     /// The accounts that have a [`Visit`] in the current run.
     visited: Bitmap,
+}
+
+/// Returns whether the accounts outside `coverage` are too many for the forest.
+fn exceeds_forest(
+    coverage: &Coverage,
+    was_large: bool,
+    environment: &StageEnvironment<'_>,
+) -> bool {
+    let parameters = &environment.parameters;
+    let worker_volume = coverage.total_volume / environment.partitioner.worker_count() as u64;
+    let max_volume =
+        (parameters.max_forest_volume).max(worker_volume / parameters.forest_share_divisor);
+    reaches_with_hysteresis(coverage.outside_volume, max_volume, was_large)
 }
 
 impl Stage {
@@ -68,6 +83,7 @@ impl Stage {
             outside: Volume::default(),
             candidates: Candidates::default(),
             is_finished_core_present: false,
+            is_residual_large: false,
             visited: Bitmap::default(),
         }
     }
@@ -94,13 +110,16 @@ impl Stage {
             &environment.parameters,
         );
         coverage.has_new_rule |= self.rule != old_rule;
+        let was_large = self.is_residual_large;
+        self.is_residual_large = self.rule == Rule::Election(CoreKind::Disabled)
+            && exceeds_forest(&coverage, was_large, environment);
         self.slots.grow_to(environment.graph.index_count());
 
         let mut visits = Vec::with_capacity(input.updates.len());
         self.apply_updates(input.updates, &mut visits);
         self.apply_support(&input.gained_support, 1, environment, &mut visits);
         self.apply_support(&input.lost_support, -1, environment, &mut visits);
-        for index in self.list_affected_indexes(old_rule, environment.graph) {
+        for index in self.list_affected_indexes(old_rule, was_large, environment.graph) {
             self.add_visit(index, environment, &mut visits);
         }
 
@@ -129,7 +148,8 @@ impl Stage {
                     environment,
                 );
             }
-            output.add_transition(&transition, self.core, self.rule, environment);
+            let is_large = [was_large, self.is_residual_large];
+            output.add_transition(&transition, self.core, self.rule, is_large, environment);
         }
         let graph = environment.graph;
         let all_members =
@@ -214,10 +234,13 @@ impl Stage {
         }
     }
 
-    /// Returns the accounts whose role may have changed with the replacement of `old_rule`.
-    fn list_affected_indexes(&self, old_rule: Rule, graph: &Graph) -> Vec<u32> {
+    /// Returns the accounts whose role may have changed with the replacement of `old_rule`, or whose
+    /// destination has changed from `was_large`.
+    fn list_affected_indexes(&self, old_rule: Rule, was_large: bool, graph: &Graph) -> Vec<u32> {
         match (old_rule, self.rule) {
-            (old_rule, rule) if old_rule == rule => Vec::new(),
+            (old_rule, rule) if old_rule == rule && was_large == self.is_residual_large => {
+                Vec::new()
+            }
             (Rule::Root(old_root), Rule::Root(root)) => (old_root.into_iter().chain(root))
                 .map(|vertex| (vertex, graph.space().index(vertex)))
                 .filter_map(|(vertex, index)| (graph.vertex(index) == vertex).then_some(index))
@@ -276,7 +299,11 @@ impl Stage {
 
     pub fn checkpoint(&mut self, writer: &mut StateWriter<'_>) {
         self.slots.checkpoint(writer.table(SLOT_TABLE));
-        let decisions = (self.rule, self.is_finished_core_present);
+        let decisions = (
+            self.rule,
+            self.is_finished_core_present,
+            self.is_residual_large,
+        );
         writer
             .table(DECISION_TABLE)
             .set_encoded(&(), Some(&decisions));
@@ -297,7 +324,11 @@ impl Stage {
                 self.slots.restore(key, value)
             }
             DECISION_TABLE => {
-                (self.rule, self.is_finished_core_present) = decode(value)?;
+                (
+                    self.rule,
+                    self.is_finished_core_present,
+                    self.is_residual_large,
+                ) = decode(value)?;
                 Ok(())
             }
             CANDIDATE_TABLE => self.candidates.restore(key, value),

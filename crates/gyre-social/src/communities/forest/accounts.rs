@@ -1,20 +1,19 @@
 //! The residual accounts with their neighbors, and the traversal of their trees.
 
 use gyre_dataflow::StateMap;
-use gyre_model::AccountId;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::communities::labels::{ClusterId, CoreSet, Group};
+use crate::communities::labels::{ClusterId, Group};
+use crate::communities::residual::Node;
 use crate::graph::Vertex;
 
 pub(super) type Accounts = StateMap<Vertex, Account>;
 
-/// One residual account.
+/// One residual account or contracted node.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Account {
-    pub id: AccountId,
-    pub contacts: CoreSet,
+    pub node: Node,
     /// `None` for the root of a tree.
     pub parent: Option<Vertex>,
     /// `None` only during an update, while the account is in no tree.
@@ -24,6 +23,11 @@ pub(super) struct Account {
 }
 
 impl Account {
+    /// Returns what the account adds to the volume of its tree.
+    pub fn get_volume(&self) -> u64 {
+        self.neighbors.len() as u64 + self.node.get_size() - 1
+    }
+
     /// Returns the cluster that the account's tree forms, if it forms one.
     pub fn get_tree_cluster(&self) -> Option<ClusterId> {
         match self.group? {

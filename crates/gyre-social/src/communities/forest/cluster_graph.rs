@@ -7,11 +7,14 @@ use gyre_model::AccountId;
 use crate::communities::aggregate::Aggregate;
 use crate::communities::labels::ClusterId;
 use crate::communities::reports::{ClusterFact, Reports};
+use crate::communities::residual::Node;
+use crate::graph::Vertex;
 
 #[derive(Default)]
 struct Cluster {
-    /// The residual accounts whose group is this cluster.
-    members: BTreeSet<AccountId>,
+    /// The smallest account of each node whose group is this cluster. An account can move between
+    /// two nodes in either order, so the vertex tells them apart.
+    members: BTreeSet<(AccountId, Vertex)>,
     aggregate: Aggregate,
     /// The number of reasons for which each other cluster is in the same community. A core with
     /// members has one for itself.
@@ -30,14 +33,16 @@ pub(super) struct ClusterGraph {
 }
 
 impl ClusterGraph {
-    /// Adds (`difference` 1) or removes (-1) `account`.
-    pub fn count_member(&mut self, id: ClusterId, account: AccountId, difference: i64) {
+    /// Adds (`difference` 1) or removes (-1) the `node` at `vertex`.
+    pub fn count_member(&mut self, id: ClusterId, vertex: Vertex, node: Node, difference: i64) {
         let cluster = self.clusters.entry(id).or_default();
-        cluster.aggregate.count_account(account, difference);
+        cluster
+            .aggregate
+            .count_accounts(node.get_accounts(), difference);
         if difference > 0 {
-            cluster.members.insert(account);
+            cluster.members.insert((node.smallest_account, vertex));
         } else {
-            cluster.members.remove(&account);
+            cluster.members.remove(&(node.smallest_account, vertex));
         }
         self.changed_clusters.insert(id);
     }
@@ -89,7 +94,7 @@ impl ClusterGraph {
         reports: &mut Reports,
     ) {
         let cluster = self.clusters.entry(id).or_default();
-        cluster.aggregate.smallest_account = cluster.members.first().copied();
+        cluster.aggregate.smallest_account = cluster.members.first().map(|it| it.0);
         let previous = cluster.reported;
         let representative = representative.or(previous.map(|it| it.0)).unwrap_or(id);
         let exists = !cluster.members.is_empty() || !cluster.edge_counts.is_empty();

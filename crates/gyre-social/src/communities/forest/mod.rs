@@ -3,6 +3,8 @@
 //! One worker keeps a spanning forest of them, so a residual graph of any diameter takes one round
 //! in each direction. A tree is either a whole connected part of the residual graph, or a *cluster*
 //! of a larger part. An edge between clusters or cores only changes a counter.
+//!
+//! A contracted node counts as one account here, whose other accounts add to its degree.
 
 mod accounts;
 mod cluster_graph;
@@ -12,44 +14,11 @@ use gyre_dataflow::{
     Context, Dataflow, DecodeError, Epoch, Input, Iteration, Operator, Output, Route, StateWriter,
     Stream,
 };
-use gyre_model::AccountId;
-use serde::{Deserialize, Serialize};
 
 use self::trees::Forest;
-use super::change::Change;
-use super::labels::CoreSet;
 use super::parameters::Parameters;
 use super::reports::Reports;
-use crate::graph::Vertex;
-
-/// Changes to the residual graph.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct ResidualUpdate {
-    /// The id of each residual account and the cores that it has an edge to, keyed by its vertex.
-    pub accounts: Vec<Change<(AccountId, CoreSet)>>,
-    /// A residual account and a neighbor that it gained, once per edge. The neighbor may be in a core.
-    pub added_edges: Vec<(Vertex, Vertex)>,
-    /// Likewise for lost neighbors. An account that joins a core loses all of them.
-    pub removed_edges: Vec<(Vertex, Vertex)>,
-    /// Keyed by core: each other core that it has an edge to, and itself while it has members.
-    pub core_contacts: Vec<Change<u8>>,
-}
-
-impl ResidualUpdate {
-    pub fn is_empty(&self) -> bool {
-        self.accounts.is_empty()
-            && self.added_edges.is_empty()
-            && self.removed_edges.is_empty()
-            && self.core_contacts.is_empty()
-    }
-
-    fn append(&mut self, other: Self) {
-        self.accounts.extend(other.accounts);
-        self.added_edges.extend(other.added_edges);
-        self.removed_edges.extend(other.removed_edges);
-        self.core_contacts.extend(other.core_contacts);
-    }
-}
+use super::residual::ResidualUpdate;
 
 /// Returns the changes to the result that follow from `updates`, on worker 0.
 pub(super) fn build(

@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 use gyre_dataflow::{DecodeError, StateMap, StateWriter, codec};
 use hashbrown::HashSet;
 
-use super::ResidualUpdate;
 use super::accounts::{Account, Accounts, TreeTraversal};
 use super::cluster_graph::ClusterGraph;
 use crate::communities::aggregate::Aggregate;
@@ -19,6 +18,7 @@ use crate::communities::labels::{ClusterId, Group};
 use crate::communities::parameters::reaches_with_hysteresis;
 use crate::communities::reject_table;
 use crate::communities::reports::Reports;
+use crate::communities::residual::ResidualUpdate;
 use crate::graph::Vertex;
 
 const ACCOUNT_TABLE: u8 = 0;
@@ -75,7 +75,7 @@ impl Forest {
 
     /// Applies the whole `update` of one epoch, and returns the changes to the result.
     pub fn apply_update(&mut self, mut update: ResidualUpdate) -> Reports {
-        consolidate(&mut update.accounts);
+        consolidate(&mut update.nodes);
         consolidate(&mut update.core_contacts);
         update.added_edges.sort_unstable();
         update.removed_edges.sort_unstable();
@@ -122,7 +122,7 @@ impl Forest {
     fn dissolve_affected_trees(&mut self, update: &ResidualUpdate) {
         let edges = update.added_edges.iter().chain(&update.removed_edges);
         let endpoints = edges.flat_map(|&(vertex, neighbor)| [vertex, neighbor]);
-        for vertex in endpoints.chain(update.accounts.iter().map(|it| Vertex(it.key as u32))) {
+        for vertex in endpoints.chain(update.nodes.iter().map(Change::get_vertex)) {
             if let Some(account) = self.accounts.get(&vertex)
                 && account.group.is_some()
                 && account.get_tree_cluster().is_none()
@@ -191,20 +191,22 @@ impl Forest {
     }
 
     fn edit_accounts(&mut self, update: &ResidualUpdate) {
-        for (key, _, new) in iterate_replacements(&update.accounts) {
+        for (key, _, new) in iterate_replacements(&update.nodes) {
             let vertex = Vertex(key as u32);
             let is_in_cluster = self.find_tree_cluster(vertex).is_some();
-            if is_in_cluster {
-                self.count_account(vertex, -1);
-            }
-            let Some(new) = new else {
+            let Some(node) = new else {
+                if is_in_cluster {
+                    self.count_account(vertex, -1);
+                }
                 self.accounts.remove(&vertex);
                 continue;
             };
-            let account = self.accounts.get_or_default(vertex);
-            (account.id, account.contacts) = new;
             if is_in_cluster {
-                self.count_account(vertex, 1);
+                self.count_node(vertex, -1);
+            }
+            self.accounts.get_or_default(vertex).node = node;
+            if is_in_cluster {
+                self.count_node(vertex, 1);
             } else {
                 self.dissolved_vertices.push(vertex);
             }
@@ -265,14 +267,14 @@ impl Forest {
     /// Sets the parents of a breadth-first tree, and returns its accounts and its volume.
     fn grow_tree(&mut self, root: Vertex) -> (Vec<Vertex>, u64) {
         let max_volume = self.min_cluster_volume.saturating_mul(MAX_VOLUME_FACTOR);
-        let mut volume = self.get_account(root).neighbors.len() as u64;
+        let mut volume = self.get_account(root).get_volume();
         let (mut members, mut visited) = (vec![(root, None)], HashSet::<_>::from_iter([root]));
         let mut expanded_count = 0;
         while let Some(&(vertex, _)) = members.get(expanded_count) {
             expanded_count += 1;
             for &neighbor in &self.get_account(vertex).neighbors {
                 if volume < max_volume && self.is_dissolved(neighbor) && visited.insert(neighbor) {
-                    volume += self.get_account(neighbor).neighbors.len() as u64;
+                    volume += self.get_account(neighbor).get_volume();
                     members.push((neighbor, Some(vertex)));
                 }
             }
@@ -301,22 +303,34 @@ impl Forest {
 
     fn find_first_contact(&self, vertices: &[Vertex]) -> Option<u8> {
         let accounts = vertices.iter().map(|&vertex| self.get_account(vertex));
-        accounts.flat_map(|account| account.contacts.iter()).min()
+        accounts
+            .flat_map(|account| account.node.contacts.iter())
+            .min()
     }
 
     fn aggregate_accounts(&self, vertices: &[Vertex]) -> Aggregate {
-        vertices.iter().map(|&it| self.get_account(it).id).collect()
+        let parts = vertices
+            .iter()
+            .map(|&it| self.get_account(it).node.get_accounts());
+        parts.fold(Aggregate::default(), Aggregate::merge)
     }
 
     /// Adds the account at `vertex` to its group (`difference` 1) or removes it (-1).
     fn count_account(&mut self, vertex: Vertex, difference: i64) {
+        self.count_node(vertex, difference);
+        let account = self.accounts.get(&vertex).expect("vertex is in a tree");
+        let graph = &mut self.cluster_graph;
+        count_tree_edges(graph, &self.accounts, account, difference, ClusterId::ne);
+    }
+
+    /// Like [`Self::count_account`], without the edges to other trees.
+    fn count_node(&mut self, vertex: Vertex, difference: i64) {
         let account = self.accounts.get(&vertex).expect("vertex is in a tree");
         let group = account.group.expect("vertex is in a tree");
-        (self.reports.groups).push(Change::new(account.id, group, difference));
-        let graph = &mut self.cluster_graph;
-        count_cluster_member(graph, &self.accounts, account, difference, ClusterId::ne);
+        (self.reports).push_group(vertex, account.node, group, difference);
+        count_cluster_member(&mut self.cluster_graph, vertex, account, difference);
         if let Some(cluster) = account.get_tree_cluster() {
-            self.add_volume(cluster, difference * account.neighbors.len() as i64);
+            self.add_volume(cluster, difference * account.get_volume() as i64);
         }
     }
 
@@ -347,10 +361,11 @@ impl Forest {
     pub fn finish_restore(&mut self) {
         let graph = &mut self.cluster_graph;
         for (&vertex, account) in self.accounts.iter() {
-            count_cluster_member(graph, &self.accounts, account, 1, ClusterId::gt);
+            count_cluster_member(graph, vertex, account, 1);
+            count_tree_edges(graph, &self.accounts, account, 1, ClusterId::gt);
             if let Some(cluster) = account.get_tree_cluster() {
                 let tree = self.cluster_trees.entry(cluster).or_default();
-                tree.volume += account.neighbors.len() as u64;
+                tree.volume += account.get_volume();
                 if account.parent.is_none() {
                     tree.root = vertex;
                 }
@@ -368,9 +383,23 @@ fn count_core_edges(graph: &mut ClusterGraph, cores: (u8, u8), difference: i64) 
     graph.count_edges(first, second, difference);
 }
 
-/// If the group of `account` is a cluster, counts the account `difference` times in `graph`, with
-/// its edges to cores and to each `other` cluster for which `is_counted(other, cluster)` holds.
+/// If the group of `account` is a cluster, counts it and its contacts `difference` times in `graph`.
 fn count_cluster_member(
+    graph: &mut ClusterGraph,
+    vertex: Vertex,
+    account: &Account,
+    difference: i64,
+) {
+    if let Some(Group::Large(cluster)) = account.group {
+        graph.count_member(cluster, vertex, account.node, difference);
+        for core in account.node.contacts.iter() {
+            graph.count_edges(cluster, ClusterId::for_core(core), difference);
+        }
+    }
+}
+
+/// Likewise counts its edges to each `other` cluster for which `is_counted(other, cluster)` holds.
+fn count_tree_edges(
     graph: &mut ClusterGraph,
     accounts: &Accounts,
     account: &Account,
@@ -380,11 +409,10 @@ fn count_cluster_member(
     let Some(Group::Large(cluster)) = account.group else {
         return;
     };
-    graph.count_member(cluster, account.id, difference);
     let trees = (account.neighbors.iter())
         .filter_map(|neighbor| accounts.get(neighbor)?.get_tree_cluster())
         .filter(|other| is_counted(other, &cluster));
-    for other in trees.chain(account.contacts.iter().map(ClusterId::for_core)) {
+    for other in trees {
         graph.count_edges(cluster, other, difference);
     }
 }

@@ -22,7 +22,7 @@ use self::state::ResultState;
 pub use self::summary::CommunitySummary;
 use super::aggregate::Aggregate;
 use super::change::{Change, exchange_changes};
-use super::reports::{ClusterFact, Reports};
+use super::reports::{ClusterFact, ReportStreams, Reports};
 use super::{ClusterChange, ClusterId, Communities, Group, GroupChange};
 use crate::graph::SharedGraph;
 
@@ -89,24 +89,12 @@ pub(super) fn build(
     dataflow: &Dataflow,
     core_groups: &Stream<Change<Group>>,
     cores: &Stream<(ClusterId, Aggregate)>,
-    reports: &Stream<Reports>,
+    reports: &ReportStreams,
     index: CommunityIndex,
 ) -> Communities {
-    let mut builder = dataflow.root().new_operator("split community reports");
-    let input = builder.new_input(reports);
-    let (groups, group_stream) = builder.new_output();
-    let (small_communities, small_community_stream) = builder.new_output();
-    let (cluster_facts, cluster_fact_stream) = builder.new_output();
-    builder.build_stateless(move |context: &mut Context| {
-        for reports in input.take(context) {
-            groups.send_all(reports.groups);
-            small_communities.send_all(reports.small_communities);
-            cluster_facts.send_all(reports.cluster_facts);
-        }
-    });
-    let groups = exchange_changes(&group_stream).concat(core_groups);
-    let small_communities = exchange_changes(&small_community_stream);
-    let cluster_facts = cluster_fact_stream.broadcast();
+    let groups = exchange_changes(&reports.groups).concat(core_groups);
+    let small_communities = exchange_changes(&reports.small_communities);
+    let cluster_facts = reports.cluster_facts.broadcast();
 
     let mut builder = dataflow.root().new_operator("store communities");
     let (group_changes, group_change_stream) = builder.new_output();
@@ -169,6 +157,7 @@ impl Operator for StoreOperator {
             groups: self.groups.take(context),
             small_communities: self.small_communities.take(context),
             cluster_facts: self.cluster_facts.take(context),
+            ..Reports::default()
         };
         let mut state = self.index.state.borrow_mut();
         let (group_changes, cluster_changes) =

@@ -24,6 +24,8 @@ const SMALL_PARAMETERS: Parameters = Parameters {
     core_volume_divisor: 8,
     hub_degree: 6,
     min_cluster_volume: 8,
+    max_forest_volume: 40,
+    forest_share_divisor: 32,
 };
 
 prop_compose! {
@@ -37,6 +39,8 @@ prop_compose! {
         core_volume_divisor in 2..32_u64,
         hub_degree in 2..20_u64,
         min_cluster_volume in 1..24_u64,
+        max_forest_volume in prop_oneof![1..8_u64, 8..200_u64, Just(u64::MAX)],
+        forest_share_divisor in 1..64_u64,
     ) -> Parameters {
         Parameters {
             core_depth,
@@ -47,6 +51,8 @@ prop_compose! {
             core_volume_divisor,
             hub_degree,
             min_cluster_volume,
+            max_forest_volume,
+            forest_share_divisor,
         }
     }
 }

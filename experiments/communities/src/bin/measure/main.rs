@@ -48,6 +48,9 @@ struct Arguments {
     core_depth: u32,
     #[arg(long, default_value_t = Parameters::default().min_cluster_volume)]
     min_cluster_volume: u64,
+    /// A value above the sum of all degrees disables the contraction.
+    #[arg(long, default_value_t = Parameters::default().max_forest_volume)]
+    max_forest_volume: u64,
     /// The seed of the partitioner.
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -62,16 +65,19 @@ fn create_job(arguments: &Arguments) -> Arc<dyn Job> {
         variant,
         core_depth,
         min_cluster_volume,
+        max_forest_volume,
         ..
     } = *arguments;
     let mut parameters = Parameters {
         core_depth,
         min_cluster_volume,
+        max_forest_volume,
         ..Parameters::default()
     };
     if variant == Variant::ForestOnly {
         (parameters.unsampled_score_class, parameters.core_depth) = (u32::MAX, 0);
         (parameters.min_core_volume, parameters.hub_degree) = (u64::MAX, u64::MAX);
+        parameters.max_forest_volume = u64::MAX;
     }
     job_from_fn(move |dataflow| {
         usage::register_worker();
