@@ -23,6 +23,15 @@ const RESUME_PERCENT: u64 = 95;
 /// pairs or one long chain, take 2,400 bytes each.
 const MAX_BYTES_PER_INPUT_BYTE: u64 = 160;
 
+/// One worker may gather a part of all input, as the social job's forest does. It then grows as fast
+/// as a worker in a base group of this size.
+const GATHERING_SHARE_COUNT: u64 = 4;
+
+/// Such a worker stops growing at the greater of `MIN_GATHERED_BYTES` and `1 / GATHERED_DIVISOR` of
+/// the limit.
+const MIN_GATHERED_BYTES: u64 = 320 << 20;
+const GATHERED_DIVISOR: u64 = 5;
+
 /// `shared_at` holds when each node last ran two deployments. The inactive one leaves before the
 /// node's memory is short, so its usage must not stop the input.
 pub(super) fn plan_input_limits(draft: &mut Draft, shared_at: &mut BTreeMap<NodeId, Instant>) {
@@ -47,6 +56,11 @@ pub(super) fn plan_input_limits(draft: &mut Draft, shared_at: &mut BTreeMap<Node
 /// all input, and is sized so that its workers grow about as fast as those of the base group.
 fn count_input_shares(draft: &Draft) -> u64 {
     draft.layout.workers.base_worker_count() as u64
+}
+
+/// Returns whether records of all base workers can meet on `worker`.
+fn is_gathering(draft: &Draft, worker: usize) -> bool {
+    worker == 0 || draft.layout.workers.find_group(worker).grid.worker_count() == 1
 }
 
 /// Returns whether some worker is down, restoring or replaying.
@@ -80,6 +94,7 @@ fn update_job_refusal(draft: &mut Draft) {
 /// apply that limit themselves, so it holds however fast input arrives. It covers removals too,
 /// because their history takes memory for some time.
 fn update_max_pending_bytes(draft: &mut Draft) {
+    // The growth of all workers together at which `node` would be full.
     let count_headroom = |&node| {
         let usage = draft
             .observations
@@ -88,12 +103,18 @@ fn update_max_pending_bytes(draft: &mut Draft) {
         let headroom = usage
             .max_planned_bytes()
             .saturating_sub(usage.resident_bytes);
-        headroom.checked_div(draft.view.hosted_workers(node).count() as u64)
+        let list_workers = || draft.view.hosted_workers(node);
+        let worker_headroom = headroom.checked_div(list_workers().count() as u64)?;
+        let total_headroom = worker_headroom.saturating_mul(count_input_shares(draft));
+        let max_gathered_bytes = MIN_GATHERED_BYTES.max(usage.limit_bytes / GATHERED_DIVISOR);
+        if headroom < max_gathered_bytes && list_workers().any(|it| is_gathering(draft, it)) {
+            return Some(total_headroom.min(headroom * GATHERING_SHARE_COUNT));
+        }
+        Some(total_headroom)
     };
-    let Some(headroom) = draft.view.nodes.keys().filter_map(count_headroom).min() else {
+    let Some(total_headroom) = draft.view.nodes.keys().filter_map(count_headroom).min() else {
         return;
     };
-    let total_headroom = headroom.saturating_mul(count_input_shares(draft));
     let safe_bytes = total_headroom / draft.view.partitions.len() as u64 / MAX_BYTES_PER_INPUT_BYTE;
     let configured_bytes = draft.settings.max_pending_bytes;
     // Each change costs a view, so the limit stays while it is safe and at least half of that.

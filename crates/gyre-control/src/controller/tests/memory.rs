@@ -188,6 +188,21 @@ fn pending_input_of_all_partitions_fits_the_workers() {
 }
 
 #[test]
+fn pending_input_of_all_partitions_fits_a_nearly_full_worker_that_gathers_it() {
+    let cases = [(0, 700), (1, 700), (16, 700), (16, 400)];
+    let total_budgets = cases.map(|(worker, mebibytes)| {
+        let mut cluster = build_cluster(17, 0, 16);
+        cluster.set_worker_layout(&cluster.worker_layout().with_region("communities", 1, 1));
+        let mut model = Model::from_cluster(&cluster, Settings::default());
+        let node = model.view.workers[worker].primary;
+        model.resident_bytes.insert(node, mebibytes << 20);
+        model.run_for_seconds(7);
+        (model.view.max_pending_bytes.unwrap() * 16) >> 10
+    });
+    assert_eq!(total_budgets, [4 * 720, 16 * 720, 4 * 720, 16 * 2160]);
+}
+
+#[test]
 fn exhausted_node_moves_a_large_worker_to_a_node_with_small_ones() {
     let mut model = start_grouped_cluster(4, 0);
     model.resident_bytes = [950, 790, 95, 95]
