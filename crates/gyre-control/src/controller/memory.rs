@@ -29,7 +29,7 @@ const GATHERING_SHARE_COUNT: u64 = 4;
 
 /// Such a worker stops growing at the greater of `MIN_GATHERED_BYTES` and `1 / GATHERED_DIVISOR` of
 /// the limit.
-const MIN_GATHERED_BYTES: u64 = 320 << 20;
+const MIN_GATHERED_BYTES: u64 = 128 << 20;
 const GATHERED_DIVISOR: u64 = 5;
 
 /// `shared_at` holds when each node last ran two deployments. The inactive one leaves before the

@@ -63,7 +63,7 @@ pub struct Communities {
 pub fn build(dataflow: &Dataflow, graph: &GraphOutput, top_k: usize) -> Communities {
     let parameters = Parameters {
         // This is the default, unless a test lowers `part_bytes` to treat a small graph as large.
-        max_forest_volume: dataflow.root().part_bytes().div_ceil(2) as u64,
+        max_forest_volume: dataflow.root().part_bytes().div_ceil(8) as u64,
         ..Parameters::default()
     };
     build_with_parameters(dataflow, graph, top_k, parameters)

@@ -42,9 +42,9 @@ impl Default for Parameters {
             promotion_factor: 4,
             min_core_volume: 1 << 14,
             core_volume_divisor: 64,
-            hub_degree: 1 << 17,
+            hub_degree: 1 << 15,
             min_cluster_volume: 2048,
-            max_forest_volume: 1 << 20,
+            max_forest_volume: 1 << 18,
             forest_share_divisor: 32,
         }
     }

@@ -52,14 +52,6 @@ impl VertexSpace {
         self.vertex(worker, self.index_capacity() as u32 + u32::from(number))
     }
 
-    /// Returns the `number` for which [`Self::get_reserved_vertex`] returns `vertex`, if any.
-    pub(crate) fn find_reserved_number(self, vertex: Vertex) -> Option<u8> {
-        let number = self
-            .index(vertex)
-            .checked_sub(self.index_capacity() as u32)?;
-        Some(number as u8)
-    }
-
     /// Returns the factor by which this cluster raises the limits on one round's records: 1 up to
     /// 16 workers, and 4 from 33.
     ///
@@ -106,12 +98,11 @@ mod tests {
                 for index in [0, (space.index_capacity() - 1) as u32] {
                     let vertex = space.vertex(worker, index);
                     assert_eq!((space.worker(vertex), space.index(vertex)), (worker, index));
-                    assert_eq!(space.find_reserved_number(vertex), None);
                 }
                 for number in [0, 15] {
                     let vertex = space.get_reserved_vertex(worker, number);
                     assert_eq!(space.worker(vertex), worker);
-                    assert_eq!(space.find_reserved_number(vertex), Some(number));
+                    assert!(u64::from(space.index(vertex)) >= space.index_capacity());
                 }
             }
         }

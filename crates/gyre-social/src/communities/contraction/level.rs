@@ -6,9 +6,9 @@ use gyre_model::AccountId;
 use itertools::Itertools;
 
 use super::multimap::Multimap;
-use super::{Child, MAX_LEVEL, find_anchor_contacts};
+use super::{Child, MAX_LEVEL};
 use crate::communities::change::{Change, consolidate};
-use crate::communities::labels::Group;
+use crate::communities::labels::{CoreSet, Group};
 use crate::communities::parameters::{Parameters, reaches_with_hysteresis};
 use crate::communities::reject_table;
 use crate::communities::reports::{Reports, get_group_key};
@@ -18,7 +18,8 @@ use crate::graph::{Vertex, VertexSpace};
 const NODE_TABLE: u8 = 0;
 const CHILD_TABLE: u8 = 1;
 const NEIGHBOR_TABLE: u8 = 2;
-const DECISION_TABLE: u8 = 3;
+const CONTACT_TABLE: u8 = 3;
+const DECISION_TABLE: u8 = 4;
 
 /// What becomes of a node.
 #[derive(Clone, Copy, PartialEq)]
@@ -84,6 +85,8 @@ pub(super) struct Level {
     nodes: StateMap<Vertex, Node>,
     /// The smallest account of each child of each node. Level 0 has none.
     child_accounts: Multimap<AccountId>,
+    /// Likewise each core that a child is connected to.
+    child_contacts: Multimap<u8>,
     /// In order of priority. At level 0, the members of cores have residual neighbors here too.
     neighbors: Multimap<(u32, Vertex)>,
     /// An upper bound on the sum of degrees at this level, on all workers.
@@ -112,6 +115,7 @@ impl Level {
             parameters,
             nodes: StateMap::default(),
             child_accounts: Multimap::default(),
+            child_contacts: Multimap::default(),
             neighbors: Multimap::default(),
             volume: 0,
             is_contracted: level == 0,
@@ -167,11 +171,8 @@ impl Level {
         output
     }
 
-    /// Returns `vertex` after its priority as a parent, where lower is better. Anchors come first.
+    /// Returns `vertex` after its priority as a parent, where lower is better.
     fn prioritize_vertex(&self, vertex: Vertex) -> (u32, Vertex) {
-        if find_anchor_contacts(self.space, vertex).is_some() {
-            return (0, vertex);
-        }
         let key = u64::from(self.level) << u32::BITS | u64::from(vertex.0);
         (self.partitioner.hash(key) as u32, vertex)
     }
@@ -179,17 +180,26 @@ impl Level {
     fn describe_node(&self, vertex: Vertex, is_contracted: bool) -> Option<(Node, NodeRole)> {
         let node = *self.nodes.get(&vertex)?;
         let neighbor = self.neighbors.find_first_item(vertex);
-        let is_isolated = neighbor.is_none() && node.contacts.is_empty();
-        let role = if is_isolated && node.get_size() < self.parameters.min_cluster_volume {
+        let size_factor = (node.get_size() / self.parameters.min_cluster_volume) as usize;
+        let is_small_and_isolated = size_factor == 0 && neighbor.is_none();
+        let has_few_edges = || {
+            self.neighbors
+                .iterate_items(vertex)
+                .nth(size_factor)
+                .is_none()
+        };
+        let role = if is_small_and_isolated && node.contacts.is_empty() {
             NodeRole::Finished
         } else if !is_contracted {
             NodeRole::Forwarded
-        } else if node.contacts.is_empty() {
-            let own = self.prioritize_vertex(vertex);
-            NodeRole::Child(neighbor.map_or(own, |it| it.min(own)).1)
-        } else {
+        } else if is_small_and_isolated {
             let worker = self.space.worker(vertex);
             NodeRole::Child(self.space.get_reserved_vertex(worker, node.contacts.0))
+        } else if size_factor > 0 && has_few_edges() {
+            NodeRole::Child(vertex)
+        } else {
+            let own = self.prioritize_vertex(vertex);
+            NodeRole::Child(neighbor.map_or(own, |it| it.min(own)).1)
         };
         Some((node, role))
     }
@@ -212,11 +222,17 @@ impl Level {
                 let ((child_vertex, child), difference) = (change.value, change.difference);
                 accounts.count_accounts(child.get_accounts(), difference);
                 (self.child_accounts).add_item(vertex, child.smallest_account, difference);
+                for core in child.contacts.iter() {
+                    self.child_contacts.add_item(vertex, core, difference);
+                }
                 let key = (self.level, get_group_key(child_vertex, child));
                 (output.child_keys).push(Change::for_vertex(vertex, key, difference));
             }
             accounts.smallest_account = self.child_accounts.find_first_item(vertex);
-            let contacts = find_anchor_contacts(self.space, vertex).unwrap_or_default();
+            let mut contacts = CoreSet::default();
+            for (core, _) in self.child_contacts.iterate_items(vertex) {
+                contacts.set(core, true);
+            }
             Node::from_accounts(accounts, self.level, contacts)
         };
         match node {
@@ -251,6 +267,7 @@ impl Level {
     pub fn checkpoint(&mut self, writer: &mut StateWriter<'_>) {
         self.nodes.checkpoint(writer.table(NODE_TABLE));
         self.child_accounts.checkpoint(writer.table(CHILD_TABLE));
+        self.child_contacts.checkpoint(writer.table(CONTACT_TABLE));
         self.neighbors.checkpoint(writer.table(NEIGHBOR_TABLE));
         let decision = (self.volume, self.is_contracted);
         (writer.table(DECISION_TABLE)).set_encoded(&(), Some(&decision));
@@ -260,6 +277,7 @@ impl Level {
         match table {
             NODE_TABLE => self.nodes.restore(key, value),
             CHILD_TABLE => self.child_accounts.restore(key, value),
+            CONTACT_TABLE => self.child_contacts.restore(key, value),
             NEIGHBOR_TABLE => self.neighbors.restore(key, value),
             DECISION_TABLE => decode(value).map(|it| (self.volume, self.is_contracted) = it),
             _ => reject_table(table),

@@ -2,11 +2,12 @@
 //!
 //! At each *level*, a node picks the vertex with the least keyed hash among itself and its neighbors
 //! as its *parent*. The nodes with one parent are in one community, and form one node of the next
-//! level, which has about half as many or fewer. A node with an edge to a core picks an *anchor*
-//! instead: a reserved vertex that stands for those cores on its worker.
+//! level, which has about half as many or fewer. One edge changes a node's parent with a probability of
+//! `1 / degree`, so a node with too many accounts for its degree is its own parent.
 //!
-//! A small node without neighbors is a finished community. The first level that is small enough goes
-//! to the forest, and `expansion` passes the groups back down. A level costs three rounds in all.
+//! A small node without neighbors is a finished community or, if it touches cores, picks a reserved
+//! vertex that stands for those cores on its worker. The first level that is small enough goes to the
+//! forest, and `expansion` passes the groups back down. A level costs three rounds in all.
 
 mod expansion;
 mod join;
@@ -21,13 +22,12 @@ pub(super) use self::expansion::expand_groups;
 use self::join::join_by_vertex;
 use self::level::Level;
 use super::change::{Change, send_changes_to_vertex};
-use super::labels::CoreSet;
 use super::parameters::Parameters;
 use super::reports::Reports;
 use super::residual::{Node, ResidualUpdate};
 use crate::graph::{Vertex, VertexSpace};
 
-/// This level always goes to the forest. Halving 2^32 accounts that often leaves 2^18 nodes.
+/// This level always goes to the forest. That many halvings leave 2^18 of 2^32 accounts.
 const MAX_LEVEL: u8 = 14;
 
 /// A node with its vertex, as a part of a node of the next level.
@@ -41,11 +41,6 @@ pub(super) struct ContractionStreams {
     pub reports: Stream<Reports>,
     /// The input of [`expand_groups`].
     pub child_keys: Stream<Change<(u8, u64)>>,
-}
-
-/// Returns the cores that `vertex` stands for, if it is an anchor.
-fn find_anchor_contacts(space: VertexSpace, vertex: Vertex) -> Option<CoreSet> {
-    space.find_reserved_number(vertex).map(CoreSet)
 }
 
 /// Builds the loop that contracts the graph of `updates`, which are on the workers of their nodes.
@@ -83,12 +78,8 @@ pub(super) fn build(
     };
     builder.build(operator);
 
-    let create_edge = move |parent, other, difference| {
-        let [left, right] = [parent, other].map(|it| find_anchor_contacts(space, it));
-        let share_core = left
-            .zip(right)
-            .is_some_and(|(left, right)| left.0 & right.0 != 0);
-        (parent != other && !share_core).then(|| Change::for_vertex(parent, other, difference))
+    let create_edge = |parent, other, difference| {
+        (parent != other).then(|| Change::for_vertex(parent, other, difference))
     };
     let next_edges = join_by_vertex(
         "contract edges",

@@ -8,6 +8,7 @@
 
 mod accounts;
 mod cluster_graph;
+mod parts;
 mod trees;
 
 use gyre_dataflow::{
@@ -15,10 +16,14 @@ use gyre_dataflow::{
     Stream,
 };
 
+use self::parts::{send_in_parts, split_off_tail};
 use self::trees::Forest;
 use super::parameters::Parameters;
 use super::reports::Reports;
 use super::residual::ResidualUpdate;
+
+/// The encoded size of a node or a report, which converts `part_bytes` to a number of them.
+const BYTES_PER_RECORD: usize = 16;
 
 /// Returns the changes to the result that follow from `updates`, on worker 0.
 pub(super) fn build(
@@ -26,6 +31,15 @@ pub(super) fn build(
     updates: &Stream<ResidualUpdate>,
     parameters: Parameters,
 ) -> Stream<Reports> {
+    let max_length = dataflow.root().part_bytes().div_ceil(BYTES_PER_RECORD);
+    let max_node_count = max_length.div_ceil(dataflow.partitioner().worker_count());
+    // Edges are small, and a hub has all of its own on one worker.
+    let updates = send_in_parts(updates, move |update| {
+        (update.nodes.len() > max_node_count).then(|| ResidualUpdate {
+            nodes: split_off_tail(&mut update.nodes, max_node_count),
+            ..ResidualUpdate::default()
+        })
+    });
     // Gathering along the grid spares the forest a packet from every base worker.
     let region = dataflow.new_region(super::REGION_NAME);
     let updates = updates.send_to(|_| 0).link_to(&region, Route::first());
@@ -37,7 +51,15 @@ pub(super) fn build(
         reports,
         forest: Forest::new(parameters.min_cluster_volume),
     });
-    report_stream.link_to(&dataflow.root(), Route::first())
+    let reports = send_in_parts(&report_stream, move |reports| {
+        (reports.groups.len().max(reports.node_groups.len()) > max_length).then(|| Reports {
+            groups: split_off_tail(&mut reports.groups, max_length),
+            node_groups: split_off_tail(&mut reports.node_groups, max_length),
+            small_communities: split_off_tail(&mut reports.small_communities, max_length),
+            cluster_facts: Vec::new(),
+        })
+    });
+    reports.link_to(&dataflow.root(), Route::first())
 }
 
 struct ForestOperator {

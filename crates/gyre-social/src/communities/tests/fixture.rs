@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use futures::executor::block_on;
 use gyre_dataflow::testing::{TestCluster, job_from_fn};
-use gyre_dataflow::{Context, Dataflow, Epoch, Grid, InputBatch, Stream, codec};
+use gyre_dataflow::{Context, Dataflow, Epoch, Grid, InputBatch, Stream, WorkerLayout, codec};
 use gyre_model::{AccountId, BatchWriter, GraphEvent};
 use serde::{Deserialize, Serialize};
 
@@ -36,10 +36,14 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new(parameters: Parameters, dimensions: &[usize], schedule_seed: u64) -> Self {
+        Self::with_layout(parameters, Grid::new(dimensions).into(), schedule_seed)
+    }
+
+    pub fn with_layout(parameters: Parameters, layout: WorkerLayout, schedule_seed: u64) -> Self {
         let job = job_from_fn(move |dataflow| build_job(dataflow, parameters));
         Self {
-            cluster: TestCluster::new(job, Grid::new(dimensions), schedule_seed),
-            worker_count: dimensions.iter().product(),
+            worker_count: layout.worker_count(),
+            cluster: TestCluster::new(job, layout, schedule_seed),
             edges: BTreeSet::new(),
             accounts: BTreeSet::new(),
             expected: Vec::new(),

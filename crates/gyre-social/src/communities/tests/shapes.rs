@@ -1,10 +1,12 @@
 //! Adversarial graphs under the default thresholds. Costs are counted in rounds, bytes and labels.
 
+use gyre_dataflow::{Grid, WorkerLayout};
 use gyre_model::{AccountId, mix};
 use gyre_workload::{Workload, WorkloadConfig};
 
 use super::fixture::{EpochCost, Fixture};
 use super::oracle::Edge;
+use crate::communities::REGION_NAME;
 use crate::communities::parameters::Parameters;
 
 fn start_fixture(edges: &[Edge]) -> (Fixture, EpochCost) {
@@ -286,4 +288,68 @@ fn isolated_hubs_do_not_push_a_social_graph_into_the_forest() {
         relabeled_count < 500,
         "relabeled_count is {relabeled_count}"
     );
+}
+
+/// Loads `edges` with no core but the first, and with a small forest on the last worker.
+fn start_contracted_fixture(edges: &[Edge]) -> (Fixture, EpochCost) {
+    let parameters = Parameters {
+        min_core_volume: u64::MAX,
+        hub_degree: u64::MAX,
+        min_cluster_volume: 256,
+        max_forest_volume: 512,
+        ..Parameters::default()
+    };
+    let layout = WorkerLayout::from(Grid::new(&[4])).with_region(REGION_NAME, 1, 1);
+    let mut fixture = Fixture::with_layout(parameters, layout, 1);
+    let cost = fixture.run_epoch(edges, &[]);
+    (fixture, cost)
+}
+
+#[test]
+fn forest_gets_a_small_part_of_a_large_graph_of_any_shape() {
+    const SIZE: u64 = 1 << 15;
+    let pairs = (0..SIZE / 2).map(|it| (2 * it, 2 * it + 1)).collect();
+    let binary_tree = (2..=SIZE).map(|child| (child, child / 2)).collect();
+    let stars = (8..SIZE).map(|fan| (fan, fan % 8)).collect();
+    // Most of these accounts follow the last stage of the core.
+    let deep_fans = (8..SIZE)
+        .map(|fan| (fan, 0))
+        .chain((0..7).map(|it| (it, it + 1)));
+    let root_fans = (SIZE..3 * SIZE).map(|fan| (fan, 7));
+    for edges in [
+        pairs,
+        generate_chain(SIZE),
+        binary_tree,
+        generate_mesh(SIZE.isqrt(), 0),
+        stars,
+        deep_fans.chain(root_fans).collect(),
+    ] {
+        let (mut fixture, _) = start_contracted_fixture(&edges);
+        // The forest reports over 10 bytes for each of its nodes.
+        let byte_count = fixture.cluster.statistics(4).data_bytes;
+        assert!(byte_count < SIZE / 2, "byte_count is {byte_count}");
+        fixture.run_epoch(&[], &edges[100..]);
+        let cost = fixture.run_epoch(&[], &edges[..1]);
+        assert!(cost.round_count <= 16, "{cost:?}");
+        (0..3).for_each(|epoch| fixture.check_queries(epoch, 5000));
+    }
+}
+
+#[test]
+fn merging_contracted_communities_does_not_cost_their_size() {
+    const FIRST_STAR_ID: AccountId = 1 << 20;
+    let mut edges = generate_social_graph(100_000, 1);
+    let root = find_top_account(&edges);
+    let hubs = [0, 2, 4].map(|it| FIRST_STAR_ID + it);
+    edges.extend((3..6000).map(|fan| (FIRST_STAR_ID + 2 * fan, hubs[fan as usize % 3])));
+    // The chain adds levels at which each star is one node.
+    edges.extend((0..1 << 16).map(|it| (2 * it, 2 * it + 2)));
+    let (mut fixture, load) = start_contracted_fixture(&edges);
+    for bridge in [(hubs[0], hubs[1]), (hubs[2], 1000), (1000, root)] {
+        let relabeled_count = assert_toggling_is_cheap(&mut fixture, &[bridge], &load, 100);
+        assert!(
+            relabeled_count < 1000,
+            "relabeled_count of {bridge:?} is {relabeled_count}"
+        );
+    }
 }
