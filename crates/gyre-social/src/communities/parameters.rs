@@ -20,7 +20,8 @@ pub struct Parameters {
     /// Another core is grown only for at least `1 / core_volume_divisor` of all degrees.
     pub core_volume_divisor: u64,
     /// Another core is also grown if the degrees outside the earlier cores exceed `hub_degree` by
-    /// `hub_degree` in all, because one worker stores all of the forest.
+    /// `hub_degree` in all. That should be well before such a hub reaches `max_forest_volume`, because
+    /// one worker would handle all of its edges in the forest, and at each level of the contraction.
     pub hub_degree: u64,
     /// The sum of degrees at which a tree of the forest becomes a cluster. It bounds the number of
     /// accounts that change their group when two communities merge.
