@@ -103,7 +103,7 @@ impl Resolve {
 
     fn assign_index(&mut self, graph: &mut Graph, account: AccountId) -> u32 {
         let index = graph.accounts.assign_index(account);
-        let index_capacity = graph.space().index_capacity();
+        let index_capacity = graph.space().count_assignable_indexes();
         assert!(
             u64::from(index) < index_capacity,
             "index {index} exceeds the {index_capacity} accounts that one worker can hold",

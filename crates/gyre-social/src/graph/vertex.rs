@@ -42,14 +42,22 @@ impl VertexSpace {
         }
     }
 
-    /// Returns the number of local indexes that one worker can assign.
+    /// Returns the number of local indexes of one worker.
     pub fn index_capacity(self) -> u64 {
-        (1 << (u32::BITS - self.worker_bits)) - RESERVED_INDEX_COUNT
+        1 << (u32::BITS - self.worker_bits)
+    }
+
+    /// Returns the number of local indexes that one worker can assign to accounts.
+    pub(crate) fn count_assignable_indexes(self) -> u64 {
+        self.index_capacity() - RESERVED_INDEX_COUNT
     }
 
     /// Returns a handle on `worker` that no account has. `number` must be below 16.
     pub(crate) fn get_reserved_vertex(self, worker: usize, number: u8) -> Vertex {
-        self.vertex(worker, self.index_capacity() as u32 + u32::from(number))
+        self.vertex(
+            worker,
+            self.count_assignable_indexes() as u32 + u32::from(number),
+        )
     }
 
     /// Returns the factor by which this cluster raises the limits on one round's records: 1 up to
@@ -102,7 +110,7 @@ mod tests {
                 for number in [0, 15] {
                     let vertex = space.get_reserved_vertex(worker, number);
                     assert_eq!(space.worker(vertex), worker);
-                    assert!(u64::from(space.index(vertex)) >= space.index_capacity());
+                    assert!(u64::from(space.index(vertex)) >= space.count_assignable_indexes());
                 }
             }
         }
