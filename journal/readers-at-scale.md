@@ -24,6 +24,10 @@ for the accounts of splits, 16 workers at a time. The next epoch started only af
 Several epochs per request would save more packets, but only by delaying a subscriber that keeps up. The search stays a second
 round trip, because a worker cannot know which communities lost members elsewhere.
 
+Development builds from before and after ran at the same time on one machine, at a load average near 100 or above. Its loopback has no
+latency, so neither fell behind. With 64 workers the delay was p50 6 and 8 ms and p99 80 and 69 ms, one run each. With 32 workers, a reader
+that was behind got 100 epochs in 2.6, 1.5 and 2.0 s before, and in 0.87, 0.82 and 0.77 s after. The changes were not timed separately.
+
 ## Exports
 
 The guess was a request that had outlived its epoch. The cause was the design: an export that was estimated at over 35 s went to a rebuild
@@ -38,6 +42,10 @@ at once, and at this size every export is. Only the last option was built.
 | **Each worker copies its encoded pages for one request** | The handler answers `Unfinished` after each page, and the worker requeues the query within the exports' share |
 
 The copy costs memory, so there are at most three, and one stops at 72% of the node's limit. It is lost with its worker.
+
+Three workers had 30 million edges each, as at the full load, in a development build on a busy machine. Before, the export got 202. After, under
+20,000 events/s, its first byte came in 0.12 s and all 3.6 GB in 49 s. The copy took 12 s of the 35, and 130 to 200 MB per worker.
+Prefetching and borrowing the lists gave 11.7 s, and was dropped: a profile then showed 60% of the time in serializing byte by byte.
 
 ## Rebuilds
 
