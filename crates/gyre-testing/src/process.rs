@@ -2,7 +2,6 @@
 
 use std::ffi::OsStr;
 use std::io::{BufRead, BufReader};
-use std::os::unix::process::{CommandExt, parent_id};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{Arc, Mutex};
@@ -12,20 +11,17 @@ use crate::{wait_for, wait_until};
 
 /// Returns a command whose process is killed when the thread that spawns it ends, so that an
 /// aborted test leaves nothing running.
+///
+/// `setpriv` of util-linux sets that up, because `pre_exec` would replace `posix_spawn` with `fork`.
+/// A fork write-protects the memory of all concurrent tests, and their page faults then wait for the
+/// next fork, which stalls the servers that run inside the test process.
 pub fn create_command(program: impl AsRef<OsStr>) -> Command {
-    let (mut command, test_pid) = (Command::new(program), std::process::id());
-    // SAFETY: `prctl` and `getppid` are async-signal-safe, and the closure does not allocate.
-    unsafe {
-        command.pre_exec(move || {
-            #[cfg(target_os = "linux")]
-            libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL as libc::c_ulong);
-            // The signal is not sent for a parent that has already ended.
-            if parent_id() != test_pid {
-                libc::_exit(1);
-            }
-            Ok(())
-        });
+    if !cfg!(target_os = "linux") {
+        return Command::new(program);
     }
+    // `Command` also forks if it must search a modified `PATH`.
+    let mut command = Command::new("/usr/bin/setpriv");
+    command.args(["--pdeathsig", "KILL", "--"]).arg(program);
     command
 }
 
