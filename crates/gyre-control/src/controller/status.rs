@@ -287,6 +287,7 @@ fn describe_nodes(
                 version: report.map(|report| report.software_version.clone()),
                 job_build: info.job_build.clone(),
                 disk: report.and_then(|report| report.disk),
+                is_disk_full: report.is_some_and(|report| report.is_disk_full),
                 state: info.state,
                 role: match (layout.has_dedicated_roles, hosts.contains(&id)) {
                     (true, true) => NodeRole::Compute,

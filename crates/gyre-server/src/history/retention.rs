@@ -207,7 +207,17 @@ impl Snapshotter<'_> {
         }
         // The workers may be reading the current snapshot.
         if view.committed_checkpoint.is_none() {
-            return explain(SnapshotState::Running, "the workers have no checkpoint yet");
+            let nodes = history.node.get_status().await?.nodes;
+            return match nodes.iter().find(|node| node.is_disk_full) {
+                Some(node) => explain(
+                    SnapshotState::Failed,
+                    &format!(
+                        "the disk of node {} is nearly full; free space on it for a checkpoint",
+                        node.id
+                    ),
+                ),
+                None => explain(SnapshotState::Running, "the workers have no checkpoint yet"),
+            };
         }
         let is_newer = |snapshot: &InputSnapshot| {
             (first_epoch + 1..=next_epoch).contains(&snapshot.next_epoch)

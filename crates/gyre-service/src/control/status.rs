@@ -66,6 +66,8 @@ pub struct NodeStatus {
     pub job_build: Option<String>,
     /// The space on its disk, as last reported.
     pub disk: Option<crate::DiskForecast>,
+    /// Whether it has no disk space for checkpoints.
+    pub is_disk_full: bool,
     /// The controller's classification.
     pub state: NodeState,
     /// What the node is used for.

@@ -343,8 +343,9 @@ fn prune_waits_for_the_timer_to_seal_its_snapshot() {
     assert!(output.contains(&expected), "{output}");
 }
 
-#[test]
-fn prune_frees_input_on_a_nearly_full_disk_or_fails_with_the_cause() {
+/// Expects `gyre prune` to fail with `expected_error` on full disks, and to succeed with 70% of
+/// `min_free_disk_bytes` free.
+fn check_prune_on_full_disks(has_checkpoint: bool, expected_error: &str) {
     let mut cluster = Cluster::start("[trending]\nwindow_epochs = 1\n");
     let api = cluster.get_api(0);
     let follow = r#"{"type":"follow","source":1,"target":2}"#;
@@ -358,8 +359,15 @@ fn prune_frees_input_on_a_nearly_full_disk_or_fails_with_the_cause() {
         "prune --before-epoch {epoch} --url {}",
         cluster.ports.get_address(0)
     );
+    let is_checkpoint_committed =
+        || api.get_with_retries("/v1/status").expect_json()["checkpoint_epoch"].is_u64();
     let mut prune_with_limit = |free_space_percent: u64| {
         cluster.stop();
+        if !has_checkpoint {
+            for path in list_checkpoint_directories(cluster.path()) {
+                std::fs::remove_dir_all(path).unwrap();
+            }
+        }
         let space = OsFileSystem::new(cluster.path()).unwrap().get_disk_space();
         let min_free_bytes = space.unwrap().available_bytes / free_space_percent * 100;
         cluster.up_arguments += &format!(" --set min_free_disk_bytes={min_free_bytes}");
@@ -369,17 +377,29 @@ fn prune_frees_input_on_a_nearly_full_disk_or_fails_with_the_cause() {
                 .text
                 .contains("is nearly full")
         });
+        // Checkpoints are written with 25% of `min_free_disk_bytes` free.
+        if !has_checkpoint && free_space_percent < 25 {
+            wait_until("the loss of the checkpoint", || !is_checkpoint_committed());
+        }
         run_gyre(cluster.path(), &command)
     };
     api.wait_until_healthy(3);
+    wait_until("a checkpoint", is_checkpoint_committed);
     let output = prune_with_limit(10).unwrap_err();
-    assert!(
-        output.contains("free space on it for the snapshot"),
-        "{output}"
-    );
+    assert!(output.contains(expected_error), "{output}");
     let output = prune_with_limit(70).unwrap();
     assert!(
         output.contains(&format!("from epoch {epoch} on")),
         "{output}"
     );
+}
+
+#[test]
+fn prune_frees_input_on_a_nearly_full_disk_or_fails_with_the_cause() {
+    check_prune_on_full_disks(true, "free space on it for the snapshot");
+}
+
+#[test]
+fn prune_without_a_checkpoint_frees_input_on_a_nearly_full_disk_or_fails_with_the_cause() {
+    check_prune_on_full_disks(false, "free space on it for a checkpoint");
 }
