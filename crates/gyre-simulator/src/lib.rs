@@ -294,8 +294,9 @@ async fn audit_history(handle: &WorldHandle) -> Result<(), Violation> {
                 .start
                 .max(view.get_first_exact_epoch());
             // With short epochs, `last_epoch` can leave the workers' history during the audit.
+            // They must retain 300 epochs, of which 20 are left for the duration of the query.
             let announced_epoch = handle.world().checker.announced_epoch.unwrap_or(0);
-            let retained_epoch = announced_epoch.saturating_sub(gyre_dataflow::HISTORY_EPOCHS / 2);
+            let retained_epoch = announced_epoch.saturating_sub(280);
             let epoch = (last_epoch.max(first_epoch).max(retained_epoch))
                 .max(handle.world().checker.get_oldest_epoch());
             Ok(readers::read_account(handle, machine, epoch)

@@ -66,8 +66,8 @@ pub async fn run_history_reader(handle: &WorldHandle) -> Result<Infallible, Viol
     }
 }
 
-/// Expects a healthy cluster to answer for a random old epoch. It is pinned, because `max_age` can be
-/// shorter than a rebuild.
+/// Expects a healthy cluster to answer for a random old epoch from a replica and from a replay. The
+/// epoch is pinned, because `max_age` can be shorter than a rebuild.
 pub async fn audit_old_epoch(handle: &WorldHandle) -> Result<(), Violation> {
     let epoch = wait_until(handle, "a pin", async || {
         let last_epoch = handle.world().checker.announced_epoch.unwrap_or(0);
@@ -78,7 +78,13 @@ pub async fn audit_old_epoch(handle: &WorldHandle) -> Result<(), Violation> {
             .is_ok()
             .then_some(epoch))
     });
-    wait_for_pin(handle, epoch.await?).await
+    let epoch = epoch.await?;
+    wait_for_pin(handle, epoch).await?;
+    wait_until(handle, "an answer from a replay", async || {
+        let read = read_from_rebuild(handle, RebuildGoal::Replay(epoch), epoch, epoch);
+        Ok(read.await?.then_some(()))
+    })
+    .await
 }
 
 fn find_replica(handle: &WorldHandle, epoch: Epoch) -> Option<Rebuild> {
@@ -107,8 +113,7 @@ async fn wait_for_pin(handle: &WorldHandle, epoch: Epoch) -> Result<(), Violatio
     .await
 }
 
-/// Rebuilds a few random epochs, checks an account in the first and the last, and returns whether
-/// both were answered.
+/// Calls [`read_from_rebuild`] for a few random epochs.
 async fn read_old_epoch(handle: &WorldHandle) -> Result<bool, Violation> {
     let (view, announced_epoch) = (get_view(handle), handle.world().checker.announced_epoch);
     let Some(announced_epoch) = announced_epoch.filter(|&it| it >= view.oldest_epoch) else {
@@ -125,6 +130,17 @@ async fn read_old_epoch(handle: &WorldHandle) -> Result<bool, Violation> {
             last_epoch,
         },
     };
+    read_from_rebuild(handle, goal, first_epoch, last_epoch).await
+}
+
+/// Requests a rebuild for `goal`, checks an account in `first_epoch` and in `last_epoch`, and
+/// returns whether both were answered.
+async fn read_from_rebuild(
+    handle: &WorldHandle,
+    goal: RebuildGoal,
+    first_epoch: Epoch,
+    last_epoch: Epoch,
+) -> Result<bool, Violation> {
     let Some(attempt) = run_rebuild(handle, goal).await.and_then(|it| it.attempt) else {
         return Ok(false);
     };

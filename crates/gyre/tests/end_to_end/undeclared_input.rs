@@ -60,8 +60,8 @@ fn rejected_request_has_no_effect() {
     assert_eq!(api.wait_for_summary(0)["edge_count"], 5);
 
     // The built-in job has no named result.
-    api.get("/v1/subscribe?key=a/1")
-        .expect_error(404, "not_found");
+    let message = (api.get("/v1/subscribe?key=a/1")).expect_error(404, "not_found");
+    assert!(message.contains(r#"there is no result "a""#), "{message}");
     let mut events = api.subscribe("accounts=1&accounts=2,3", None);
     let accounts = &events.next().unwrap().data["accounts"];
     assert_eq!(accounts.as_array().unwrap().len(), 3);
