@@ -43,7 +43,7 @@ deleting when the view drops the node as a holder, needs view versions in every 
 
 ## Cost per record
 
-`cargo test --release -p gyre-checkpoint --lib measure_runs -- --ignored --nocapture` uses 12 million
+`cargo run --release -p gyre-checkpoint --features testing --example run_speed` uses 12 million
 records with random 8-byte keys and 3-byte values in 32 tables, and deltas of 500,000. Ranges are
 over all runs of the current code, fsync included.
 

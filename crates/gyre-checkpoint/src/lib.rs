@@ -21,6 +21,8 @@ mod run;
 mod scrub;
 mod service;
 mod session;
+#[cfg(any(test, feature = "testing"))]
+pub mod testing;
 #[cfg(test)]
 mod tests;
 mod worker_store;
@@ -31,4 +33,4 @@ pub use run::fuzzing::read_run;
 pub use service::StoreService;
 
 /// The bytes that one task processes in one poll, which takes a fraction of a millisecond.
-const SLICE_LENGTH: usize = 128 << 10;
+pub const SLICE_LENGTH: usize = 128 << 10;

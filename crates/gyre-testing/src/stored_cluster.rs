@@ -124,7 +124,7 @@ impl Cluster {
     /// Records the replies to `GET` of each of `paths`, stops the three nodes, and stores the
     /// working directory as the cluster of the current version.
     pub fn store(mut self, paths: impl IntoIterator<Item = String>) {
-        let version = std::env::var("CARGO_PKG_VERSION").unwrap();
+        let version = env!("CARGO_PKG_VERSION");
         let tar_path = Path::new(STORED_DIRECTORY).join(format!("{version}.tar.xz"));
         assert!(
             !tar_path.exists(),
