@@ -86,6 +86,8 @@ Six stays: a smaller value would fit the standard generator at the expense of ot
 
 ## A graph without a giant component
 
+This section describes the forest alone. [A contraction in front of it](community-contraction.md) has since removed the limit.
+
 No graph shape should cost an order of magnitude more memory than the standard one. **The forest misses that on its worker.** Each row has 20 million
 accounts, on 16 base workers. The figures are heap MB, which includes unused capacity; this driver has no flow control.
 
@@ -107,8 +109,6 @@ before the refusal. None of this was run on a cluster with a separate forest wor
 
 ## Not done
 
-- **The limit above is not fixed.** Packed accounts and updates sent in parts might double it. Removing it needs small communities to be finished on the base workers, which
-  is a contraction again, to be enabled only while the remainder is large.
 - A maximum size for a cluster, which would bound the split in `bot-tree`.
 - Cores grown on a few sampled edges per account. That shrinks the second graph store, but the accounts outside the cores still need all their edges, and rank would
   still be the critical path.

@@ -20,12 +20,12 @@ const BYTES_PER_PENDING_EVENT: u64 = 100;
 const RESUME_PERCENT: u64 = 95;
 
 /// The peak memory per byte of input in the worst known case: edges between new accounts, which form
-/// pairs or one long chain, take 2,400 bytes each.
-const MAX_BYTES_PER_INPUT_BYTE: u64 = 160;
+/// pairs or one long chain, take up to 3,000 bytes each.
+const MAX_BYTES_PER_INPUT_BYTE: u64 = 200;
 
 /// One worker may gather a part of all input, as the social job's forest does. It then grows as fast
 /// as a worker in a base group of this size.
-const GATHERING_SHARE_COUNT: u64 = 4;
+const GATHERING_SHARE_COUNT: u64 = 5;
 
 /// Such a worker stops growing at the greater of `MIN_GATHERED_BYTES` and `1 / GATHERED_DIVISOR` of
 /// the limit.

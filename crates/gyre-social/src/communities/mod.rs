@@ -74,14 +74,19 @@ pub fn build_with_parameters(
     dataflow: &Dataflow,
     graph: &GraphOutput,
     top_k: usize,
-    parameters: Parameters,
+    mut parameters: Parameters,
 ) -> Communities {
+    let region = dataflow.new_region(REGION_NAME);
+    // The start of the contraction then takes memory for the forest, its relay and level 0 on one node.
+    if region.is_on_base_group() {
+        parameters.max_forest_volume = parameters.max_forest_volume.div_ceil(4);
+    }
     let index = CommunityIndex::new(dataflow, graph.graph.clone(), top_k);
     let cores = cores::build(dataflow, graph, &index, parameters);
     let space = graph.graph.borrow().space();
     let contraction = contraction::build(&cores.large_residual, space, parameters);
     let residual = cores.residual.concat(&contraction.residual);
-    let reports = forest::build(dataflow, &residual, parameters);
+    let reports = forest::build(dataflow, &region, &residual, parameters);
     let mut reports = reports::split_reports(&reports.concat(&contraction.reports));
     let groups = contraction::expand_groups(&reports.node_groups, &contraction.child_keys, space);
     reports.groups = reports.groups.concat(&groups);

@@ -27,7 +27,7 @@ pub struct Parameters {
     /// accounts that change their group when two communities merge.
     pub min_cluster_volume: u64,
     /// The sum of degrees at which the graph outside the cores is contracted before it reaches the
-    /// forest, which bounds the memory of that one worker.
+    /// forest, which bounds the memory of that one worker. On the base group, a quarter applies.
     pub max_forest_volume: u64,
     /// The contraction also waits for `1 / forest_share_divisor` of a base worker's share of all
     /// degrees, so that the remainder of a large social graph does not pay for its rounds.

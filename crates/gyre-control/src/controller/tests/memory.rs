@@ -60,7 +60,7 @@ fn pending_input_is_limited_by_the_least_headroom() {
         model.run_for_seconds(1);
         model.view.max_pending_bytes.unwrap() >> 10
     });
-    assert_eq!(limits, [4080, 4080, 720, 0, 3600]);
+    assert_eq!(limits, [3264, 3264, 576, 0, 2880]);
 }
 
 #[test]
@@ -184,7 +184,7 @@ fn pending_input_of_all_partitions_fits_the_workers() {
         model.run_for_seconds(5);
         (model.view.max_pending_bytes.unwrap() * partition_count as u64) >> 10
     });
-    assert_eq!(total_budgets, [4 * 720; 3]);
+    assert_eq!(total_budgets, [4 * 576; 3]);
 }
 
 #[test]
@@ -199,7 +199,7 @@ fn pending_input_of_all_partitions_fits_a_nearly_full_worker_that_gathers_it() {
         model.run_for_seconds(7);
         (model.view.max_pending_bytes.unwrap() * 16) >> 10
     });
-    assert_eq!(total_budgets, [4 * 720, 16 * 720, 4 * 720, 16 * 2160]);
+    assert_eq!(total_budgets, [5 * 576, 16 * 576, 5 * 576, 16 * 1728]);
 }
 
 #[test]

@@ -12,8 +12,8 @@ mod parts;
 mod trees;
 
 use gyre_dataflow::{
-    Context, Dataflow, DecodeError, Epoch, Input, Iteration, Operator, Output, Route, StateWriter,
-    Stream,
+    Context, Dataflow, DecodeError, Epoch, Input, Iteration, Operator, Output, Route, Scope,
+    StateWriter, Stream,
 };
 
 use self::parts::{send_in_parts, split_off_tail};
@@ -25,9 +25,11 @@ use super::residual::ResidualUpdate;
 /// The encoded size of a node or a report, which converts `part_bytes` to a number of them.
 const BYTES_PER_RECORD: usize = 16;
 
-/// Returns the changes to the result that follow from `updates`, on worker 0.
+/// Returns the changes to the result that follow from `updates`, on worker 0. The forest runs in
+/// `region`.
 pub(super) fn build(
     dataflow: &Dataflow,
+    region: &Scope,
     updates: &Stream<ResidualUpdate>,
     parameters: Parameters,
 ) -> Stream<Reports> {
@@ -41,8 +43,7 @@ pub(super) fn build(
         })
     });
     // Gathering along the grid spares the forest a packet from every base worker.
-    let region = dataflow.new_region(super::REGION_NAME);
-    let updates = updates.send_to(|_| 0).link_to(&region, Route::first());
+    let updates = updates.send_to(|_| 0).link_to(region, Route::first());
     let mut builder = region.new_operator("community forest");
     let updates = builder.new_input(&updates);
     let (reports, report_stream) = builder.new_output();
