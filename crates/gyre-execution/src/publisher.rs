@@ -45,9 +45,20 @@ impl Subscription {
         self.unsent.keys().next().copied()
     }
 
+    /// Returns the first batch that has not been sent, although the subscriber may still ask for it.
+    fn get_first_withheld(&self) -> Option<RoundPosition> {
+        (self
+            .skipped
+            .iter()
+            .flatten()
+            .copied()
+            .chain(self.get_first_unsent()))
+        .min()
+    }
+
     fn get_first_unacknowledged(&self) -> RoundPosition {
         (self.outstanding.keys().take(1).copied())
-            .chain(self.get_first_unsent())
+            .chain(self.get_first_withheld())
             .fold(RoundPosition::start_of(Epoch::MAX), RoundPosition::min)
     }
 
@@ -154,9 +165,7 @@ impl BatchPublisher {
             subscription.advance_position(position);
             subscription.set_skipping(skips_large_batches);
             subscription.has_requested_credit = false;
-            // A batch may have been discarded while it was skipped.
-            return (subscription.get_first_unsent())
-                .is_none_or(|it| !self.retention.has_discarded(subscriber.0, it));
+            return true;
         }
         if self.retention.has_discarded(subscriber.0, position) {
             return false;
@@ -204,7 +213,7 @@ impl BatchPublisher {
 
     /// Bounds the memory and disk space of the retained batches. See [`Retention::reclaim_space`].
     ///
-    /// `position` is that of the instance's oldest epoch. Unsent batches are kept, and so are those that
+    /// `position` is that of the instance's oldest epoch. Unsent and skipped batches are kept, and so are those that
     /// a receiver may request again after reconnecting.
     pub fn reclaim_space(
         &mut self,
@@ -222,7 +231,7 @@ impl BatchPublisher {
             if is_transient && subscriptions.clone().next().is_none() {
                 RoundPosition::start_of(0)
             } else if self.own_group.contains(&receiver) {
-                (subscriptions.filter_map(Subscription::get_first_unsent))
+                (subscriptions.filter_map(Subscription::get_first_withheld))
                     .fold(previous_round, RoundPosition::min)
             } else {
                 // The sender's own progress says nothing about a receiver behind a link.
@@ -280,8 +289,11 @@ impl BatchPublisher {
                     data,
                 });
             }
+            // Skipped batches cannot be discarded until the subscriber reports its position.
+            let needs_position = !self.retention.is_complete()
+                && (subscription.skipped.as_ref()).is_some_and(|it| it.len() > 1);
             let needs_credit = !subscription.has_requested_credit
-                && subscription.outstanding_byte_count >= self.window_bytes / 2;
+                && (needs_position || subscription.outstanding_byte_count >= self.window_bytes / 2);
             subscription.has_requested_credit |= needs_credit;
 
             let to = Address::worker(node, self.generation, worker);
@@ -469,16 +481,29 @@ mod tests {
     }
 
     #[test]
-    fn discarded_batch_that_was_skipped_needs_a_restart() {
+    fn skipped_batches_are_discarded_only_once_the_subscriber_has_passed_them() {
         let mut publisher = create_publisher();
         publisher.retention = Retention::new(publisher.retention.log, 0);
-        publisher.subscribe(SUBSCRIBER, 0, RoundPosition::start_of(0), true);
-        publish(&mut publisher, 0, 0, 1 << 20);
-        assert_eq!(send_batches(&mut publisher, FlushPolicy::Always).0, []);
-        publisher
-            .reclaim_space(RoundPosition::start_of(1), true)
-            .unwrap();
-        assert!(!publisher.subscribe(SUBSCRIBER, 0, RoundPosition::start_of(0), false));
+        let get_position = |round| RoundPosition { epoch: 0, round };
+        publisher.subscribe(SUBSCRIBER, 0, get_position(0), true);
+        (0..3).for_each(|round| publish(&mut publisher, 0, round, 1 << 20));
+        publisher.reclaim_space(get_position(9), true).unwrap();
+        assert_eq!(
+            send_batches(&mut publisher, FlushPolicy::Always),
+            (vec![], true)
+        );
+        publisher.subscribe(SUBSCRIBER, 0, get_position(1), true);
+        publisher.reclaim_space(get_position(9), true).unwrap();
+        assert!(
+            publisher
+                .retention
+                .has_discarded(SUBSCRIBER.0, get_position(0))
+        );
+        assert!(publisher.subscribe(SUBSCRIBER, 0, get_position(1), false));
+        assert_eq!(
+            send_batches(&mut publisher, FlushPolicy::Always).0,
+            [(0, 1), (0, 2)]
+        );
     }
 
     #[test]

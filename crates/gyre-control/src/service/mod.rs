@@ -413,7 +413,7 @@ impl Service for ControlService {
         if pause >= self.get_tick_interval() {
             self.monitor.discount_pause(now, pause);
         }
-        self.uplink.record_view(self.feed.view());
+        self.uplink.record_view(now, self.feed.view());
         let min_read_interval = get_min_read_interval(self.feed.view(), self.context.node_id);
         self.reads.set_min_interval(min_read_interval);
         if self.read_relay.bypass_overdue_relay(now) {

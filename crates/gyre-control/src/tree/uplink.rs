@@ -1,5 +1,6 @@
 //! Chooses and monitors a node's parent.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gyre_service::control::{ClusterView, LeaderPath};
@@ -22,6 +23,10 @@ const MIN_SEARCH_DELAY_IN_TIMEOUTS: u32 = 2;
 /// An ancestor is bypassed after this many quarters of `heartbeat_interval` without a message.
 const LATENESS_IN_QUARTER_HEARTBEATS: u32 = 7;
 
+/// A node with a working path does not switch to an ancestor for this long after that has returned.
+/// Its log replicas are catching up meanwhile, which would delay the announcements that it relays.
+const RETURN_DELAY: Duration = Duration::from_secs(15);
+
 struct Parent {
     node: NodeId,
     /// `None` once the connection has closed.
@@ -41,6 +46,8 @@ pub(crate) struct Uplink {
     parent: Option<Parent>,
     view_version: Option<u64>,
     ancestors: Vec<NodeId>,
+    /// When each of the ancestors that an earlier view lacked was added.
+    return_times: BTreeMap<NodeId, Instant>,
     metadata_replicas: Vec<NodeId>,
     /// The leader according to this node's own replica of the metadata group.
     raft_leader: Option<NodeId>,
@@ -63,6 +70,7 @@ impl Uplink {
             parent: None,
             view_version: None,
             ancestors: Vec::new(),
+            return_times: BTreeMap::new(),
             metadata_replicas: Vec::new(),
             raft_leader: None,
             last_root: None,
@@ -94,9 +102,16 @@ impl Uplink {
         (self.last_root.map(|root| root.leader)).filter(|&leader| leader != self.node)
     }
 
-    pub fn record_view(&mut self, view: &ClusterView) {
-        if self.view_version.replace(view.version) != Some(view.version) {
-            self.ancestors = Tree::new(view).list_ancestors(self.node);
+    pub fn record_view(&mut self, now: Instant, view: &ClusterView) {
+        let previous_version = self.view_version.replace(view.version);
+        if previous_version != Some(view.version) {
+            let ancestors = Tree::new(view).list_ancestors(self.node);
+            self.return_times.retain(|node, _| ancestors.contains(node));
+            if previous_version.is_some() {
+                let added = ancestors.iter().filter(|it| !self.ancestors.contains(it));
+                self.return_times.extend(added.map(|&node| (node, now)));
+            }
+            self.ancestors = ancestors;
             self.metadata_replicas.clone_from(&view.metadata_replicas);
         }
     }
@@ -262,10 +277,11 @@ impl Uplink {
         if self.raft_leader == Some(self.node) || rank == usize::MAX {
             return false;
         }
+        let has_just_returned =
+            (self.return_times.get(&node)).is_some_and(|&time| now < time + RETURN_DELAY);
         let is_preferred = self.is_ancestor_late(now)
-            || self
-                .parent()
-                .is_none_or(|parent| rank < self.get_rank(parent));
+            || (self.parent())
+                .is_none_or(|parent| rank < self.get_rank(parent) && !has_just_returned);
         match (root, self.get_root(now)) {
             (Some(root), _) if root.leader == self.node || root.depth >= MAX_DEPTH => false,
             (Some(root), Some(current)) => {
@@ -274,6 +290,42 @@ impl Uplink {
             (Some(_), None) => true,
             // An ancestor without a path will pass one on as soon as it has found it.
             (None, _) => self.ancestors.contains(&node) && !self.is_parent_responsive(now),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gyre_service::control::{NodeState, build_initial_view};
+    use gyre_service::testing::build_cluster;
+
+    use super::*;
+
+    #[test]
+    fn returning_ancestor_relays_only_after_a_delay() {
+        let (mut view, node) = (build_initial_view(&build_cluster(40, 40, 40)), NodeId(20));
+        let (ancestor, leader) = (
+            Tree::new(&view).list_ancestors(node)[0],
+            view.metadata_replicas[0],
+        );
+        let mut uplink = Uplink::new(node, &Settings::default());
+        for state in [NodeState::Down, NodeState::Up] {
+            view.version += 1;
+            view.nodes.get_mut(&ancestor).unwrap().state = state;
+            uplink.record_view(Instant::ZERO, &view);
+        }
+        for (delay, expected_parent) in [(RETURN_DELAY / 2, leader), (RETURN_DELAY, ancestor)] {
+            for (sender, depth) in [(leader, 0), (ancestor, 1)] {
+                let root = LeaderPath {
+                    leader,
+                    term: 1,
+                    depth,
+                    has_started: true,
+                    history_id: Default::default(),
+                };
+                uplink.record_root(Instant::ZERO + delay, sender, Some(root));
+            }
+            assert_eq!(uplink.parent(), Some(expected_parent));
         }
     }
 }
