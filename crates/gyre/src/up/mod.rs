@@ -11,13 +11,14 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures::FutureExt;
+use futures::future::join_all;
 use gyre_client::{Client, ClientConfig, EpochSelector};
 use gyre_cluster::DataDirectory;
 use gyre_job::Application;
 use gyre_model::EventFormat;
 
 use self::directory::{ClusterDirectory, Layout};
-use self::processes::{Exit, NodeProcesses};
+use self::processes::{Exit, NodeProcesses, wait_for_listener};
 use self::upgrade::Upgrade;
 use crate::address::{DEFAULT_PORT, bind_listener};
 use crate::job_build::{JobBuild, check_same_events};
@@ -193,7 +194,7 @@ impl UpCommand {
             self.data_dir.display(),
             indexes.len()
         );
-        let (mut running_indexes, mut stopped_paths) = (Vec::new(), Vec::new());
+        let (mut running_indexes, mut stopped_nodes) = (Vec::new(), Vec::new());
         for index in indexes {
             let path = directory.get_node_path(index);
             if is_in_use(&path).await {
@@ -203,13 +204,18 @@ impl UpCommand {
                 }
             } else {
                 // Requests must not reach another cluster that occupies this port.
-                bind_listener(&layout.get_address(index)?.to_string(), None).await?;
-                stopped_paths.push(path);
+                let address = layout.get_address(index)?.to_string();
+                bind_listener(&address, None).await?;
+                stopped_nodes.push((path, address));
             }
         }
-        for path in stopped_paths {
-            processes.spawn(&path, &self.runtime, &urls, is_new)?;
+        let mut listeners = Vec::new();
+        for (path, address) in stopped_nodes {
+            let exit = processes.spawn(&path, &self.runtime, &urls, is_new)?;
+            listeners.push(wait_for_listener(address, exit));
         }
+        // A majority answers before the other nodes listen, and the printed URL can be theirs.
+        let listeners = join_all(listeners).shared();
 
         let client = Client::new(ClientConfig {
             waits_for_startup: true,
@@ -238,6 +244,7 @@ impl UpCommand {
             if !layout.awaits_load {
                 client.seal_epoch(0).await?;
             } else if client.get_status().await?.open_epoch == 0 {
+                listeners.clone().await;
                 report!(
                     "Awaiting the initial load at {}: run `gyre load --initial`, then `gyre load --finish`",
                     urls[0]
@@ -249,6 +256,7 @@ impl UpCommand {
             let description = describe_latest_epoch(&client, application).await?;
             // Every partition answers this, and only if its log is whole.
             client.get_log_epochs().await?;
+            listeners.await;
             anyhow::Ok(description)
         });
         let mut input_loss = pin!(wait_for_input_loss(&client));

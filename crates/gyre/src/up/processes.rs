@@ -6,16 +6,21 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::logging::{LOG_FILTER_VARIABLE, print_line};
 use crate::options::RuntimeOptions;
 
 /// How long a node may take to stop before it is killed, as a paused one must be.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How long a node that neither listens nor exits may delay the announcement of a working cluster.
+const LISTEN_TIMEOUT: Duration = Duration::from_secs(10);
+const LISTEN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A node process that has ended.
 pub struct Exit {
@@ -33,13 +38,14 @@ pub struct NodeProcesses {
 
 impl NodeProcesses {
     /// Starts the node in `directory`. If the directory is empty, the node joins through `urls`.
+    /// Returns a channel that is closed when the process has exited.
     pub fn spawn(
         &mut self,
         directory: &Path,
         options: &RuntimeOptions,
         urls: &[String],
         is_new_cluster: bool,
-    ) -> Result<()> {
+    ) -> Result<oneshot::Receiver<()>> {
         let mut command = Command::new(std::env::current_exe()?);
         command
             .arg("node")
@@ -94,9 +100,13 @@ impl NodeProcesses {
         let child = command
             .spawn()
             .with_context(|| format!("cannot start {name}"))?;
-        self.supervisors
-            .spawn(supervise_child(name, child, self.stop_request.subscribe()));
-        Ok(())
+        let supervision = supervise_child(name, child, self.stop_request.subscribe());
+        let (exit_sender, exit_receiver) = oneshot::channel();
+        self.supervisors.spawn(async move {
+            let _exit_sender = exit_sender;
+            supervision.await
+        });
+        Ok(exit_receiver)
     }
 
     /// Returns the number of processes whose exit has not been returned yet.
@@ -116,6 +126,19 @@ impl NodeProcesses {
     pub async fn stop(self) {
         drop(self.stop_request);
         self.supervisors.join_all().await;
+    }
+}
+
+/// Waits until a node accepts connections at `address`, `exit` is closed, or [`LISTEN_TIMEOUT`] passes.
+pub async fn wait_for_listener(address: String, exit: oneshot::Receiver<()>) {
+    let connect = async {
+        while TcpStream::connect(&address).await.is_err() {
+            sleep(LISTEN_POLL_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        _ = timeout(LISTEN_TIMEOUT, connect) => {}
+        _ = exit => {}
     }
 }
 
@@ -148,4 +171,27 @@ async fn supervise_child(
         name,
         status: status?,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpSocket;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn wait_ends_when_the_node_listens_or_exits() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let address = socket.local_addr().unwrap().to_string();
+        let (_, closed_exit) = oneshot::channel();
+        let wait = wait_for_listener(address.clone(), closed_exit);
+        timeout(LISTEN_TIMEOUT / 2, wait).await.unwrap();
+
+        let (_exit_sender, exit) = oneshot::channel();
+        let mut wait = std::pin::pin!(wait_for_listener(address, exit));
+        assert!(timeout(LISTEN_POLL_INTERVAL * 5, &mut wait).await.is_err());
+        let _listener = socket.listen(1).unwrap();
+        timeout(LISTEN_TIMEOUT / 2, wait).await.unwrap();
+    }
 }
