@@ -88,3 +88,4 @@ pass with `--deploy`, under 2,151 faults.
 
 - **Another binary** came later, as [upgrades](upgrades.md).
 - **Rebuilds** became [deployments](rebuilds-as-deployments.md) later too.
+- **A faster catch-up** came with [passes](catching-up-in-passes.md).

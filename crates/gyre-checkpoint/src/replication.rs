@@ -22,6 +22,10 @@ use super::run::RunError;
 /// The time after which an unanswered offer or request is repeated.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The time after which an acknowledged checkpoint is offered again if it is still not committed.
+/// The holder may have lost it, and a paused or idle worker saves no later one.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
+
 /// The state of the offers to one holder.
 #[derive(Default)]
 struct Holder {
@@ -158,6 +162,7 @@ impl Replicator {
                 self.readers.remove(&from);
                 if let Some(holder) = self.holders.get_mut(&from) {
                     holder.acknowledged = Some(checkpoint);
+                    holder.retry_time = now + RECHECK_INTERVAL;
                 }
             }
             StorePeerMessage::Read { .. } | StorePeerMessage::Verify { .. } => {}
@@ -188,7 +193,7 @@ impl Replicator {
             .filter(|&&node| is_receiver(node));
         let retry_times = receivers.filter_map(|&node| {
             let holder = self.holders.entry(node).or_default();
-            if holder.acknowledged == Some(head) {
+            if holder.acknowledged == Some(head) && Some(head.epoch) <= view.checkpoint_epoch() {
                 return None;
             }
             if holder.offered != Some(head) || now >= holder.retry_time {

@@ -26,10 +26,18 @@ pub struct SnapshotRule {
     pub window_epochs: Epoch,
     /// Compacts the earlier events.
     pub folding: Arc<dyn InputFolding>,
-    /// Returns the events of a batch that `folding` drops, with the batch's `event_count`. It is set
-    /// only if the results are the same whenever the other events arrive, so that a rebuild can
-    /// compact those of the window too.
-    pub select_expiring_events: Option<fn(&InputBatch) -> InputBatch>,
+    /// Set only if the results are the same whenever the lasting events arrive, and the job accepts
+    /// [deferred batches](InputBatch::new_deferred). Those of the window can then be applied at once.
+    pub filters: Option<EventFilters>,
+}
+
+/// Separates the events that count only within the window from those that outlast it.
+#[derive(Clone, Copy)]
+pub struct EventFilters {
+    /// Returns the events of a batch that a snapshot drops, with the batch's `event_count`.
+    pub select_expiring_events: fn(&InputBatch) -> InputBatch,
+    /// Returns the other events of a payload, if there are any.
+    pub select_lasting_events: fn(&Bytes) -> Option<Bytes>,
 }
 
 /// Compacts input on any number of workers. Its methods panic if a saved event is invalid.
@@ -91,10 +99,11 @@ impl CompactedJob {
             if context.epoch() > compacted_epoch {
                 return batch_output.send_all(batches);
             }
-            if let Some(select_events) = rule.select_expiring_events
+            if let Some(filters) = rule.filters
                 && context.epoch() >= window_start
             {
-                batch_output.send_all(Vec::from_iter(batches.iter().map(select_events)));
+                let batches = batches.iter().map(filters.select_expiring_events);
+                batch_output.send_all(Vec::from_iter(batches));
             }
             pending_batches.extend(batches);
             let mut byte_count = 0;

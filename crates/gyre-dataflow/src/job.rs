@@ -39,6 +39,9 @@ pub trait Job: Send + Sync + 'static {
     /// any earlier epoch has none. The later epochs have their original input. From `epoch` on,
     /// whose output was `stored_output`, its outputs and checkpoints must be valid for this job.
     ///
+    /// With [`SnapshotRule::filters`], lasting events may arrive as late as `epoch`, and the variant
+    /// may also start from an earlier checkpoint.
+    ///
     /// # Errors
     ///
     /// Fails if `stored_output` is malformed, and by default. Only a job whose input is replaced by
@@ -205,6 +208,20 @@ pub struct InputBatch {
 }
 
 impl InputBatch {
+    /// The bit that is set in the `offset` of a deferred batch, whose other bits are its section.
+    const DEFERRED_FLAG: u64 = 1 << 63;
+
+    /// Creates a batch of [lasting events](crate::EventFilters) that arrives after its own epoch.
+    /// Its events follow those of every lower `section` on all workers, and are not counted.
+    pub fn new_deferred(section: u16, payload: impl Into<Bytes>) -> Self {
+        Self::new(Self::DEFERRED_FLAG | u64::from(section), 0, payload)
+    }
+
+    /// Returns the section of a [deferred](Self::new_deferred) batch, and 0 for any other.
+    pub fn get_section(&self) -> u16 {
+        (self.offset.checked_sub(Self::DEFERRED_FLAG)).map_or(0, |section| section as u16)
+    }
+
     /// Creates a batch of `event_count` events that starts at `offset`.
     pub fn new(offset: u64, event_count: u32, payload: impl Into<Bytes>) -> Self {
         Self {

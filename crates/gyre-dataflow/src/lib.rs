@@ -59,7 +59,7 @@ pub use batch::Batch;
 pub use buffer::clear_buffer;
 pub use codec::DecodeError;
 pub use compaction::{
-    COMPACTED_BATCH_BYTES, CompactedJob, InputCompactor, InputFolding, SnapshotRule,
+    COMPACTED_BATCH_BYTES, CompactedJob, EventFilters, InputCompactor, InputFolding, SnapshotRule,
 };
 pub use consolidation::consolidate_by;
 pub use digest::BatchDigest;

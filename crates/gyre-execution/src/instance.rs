@@ -16,6 +16,7 @@ use gyre_service::{Address, Fatal, Instant, Notice, Outbox, ServiceContext, Work
 
 use super::activity::Activity;
 use super::batch_log::BatchLog;
+use super::coalescer::Coalescer;
 use super::failure::JobFailure;
 use super::feed::InputFeed;
 use super::flush::FlushScheduler;
@@ -57,6 +58,8 @@ pub struct Instance {
     is_rebuild: bool,
     /// `None` outside the base group, and in a rebuild.
     feed: Option<InputFeed>,
+    /// Rewrites the input of `feed` for a resumed job.
+    pub coalescer: Option<Coalescer>,
     publisher: BatchPublisher,
     subscriber: Subscriber,
     received_digests: ReceivedDigests,
@@ -155,6 +158,7 @@ impl Instance {
                     outbox,
                 )
             }),
+            coalescer: None,
             publisher: BatchPublisher::new(
                 (index, context.node_id),
                 view.generation,
@@ -224,7 +228,10 @@ impl Instance {
             .as_mut()
             .and_then(|feed| feed.accept_delivery(delivery))
         {
-            self.worker.push_input(input);
+            self.worker.push_input(match &mut self.coalescer {
+                Some(coalescer) => coalescer.rewrite_input(input),
+                None => input,
+            });
         }
     }
 

@@ -8,6 +8,7 @@
 
 mod activity;
 mod batch_log;
+mod coalescer;
 mod failure;
 mod feed;
 mod flush;

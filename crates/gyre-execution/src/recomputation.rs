@@ -1,7 +1,7 @@
 //! What an instance needs from the stored summaries, after a lost checkpoint or in a new deployment.
 //!
-//! An instance that starts from an input snapshot needs the summary from which its job
-//! [resumes](Job::resume_from_snapshot). Worker 0 compares every epoch that it computes again with
+//! An instance that starts from an input snapshot or coalesces epochs needs the summary from which
+//! its job [resumes](Job::resume_from_snapshot). Worker 0 compares every epoch that it computes again with
 //! the stored summary, before any checkpoint of that epoch can be committed. It offers the later
 //! ones, unless it belongs to a candidate: those wait for their summary or for the takeover.
 
@@ -9,13 +9,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use gyre_dataflow::{Epoch, Job, Worker, WorkerConfig};
+use gyre_dataflow::{Epoch, Job};
 use gyre_service::control::{
-    ClusterView, ControlMessage, ControlResult, DeploymentRole, SnapshotStart, SummaryOffer,
+    ClusterView, ControlMessage, ControlResult, DeploymentRole, SummaryOffer,
 };
 use gyre_service::input::InputDelivery;
 use gyre_service::{Address, NodeId, Outbox, RequestId, WorkerId};
 
+use super::coalescer::Coalescer;
 use super::failure::JobFailure;
 use super::summaries::{SUMMARIES_PER_REQUEST, StoredSummaries};
 
@@ -29,7 +30,7 @@ pub struct Recomputation {
     deliveries: VecDeque<InputDelivery>,
     /// The outputs that have been neither compared nor offered.
     unsettled_outputs: VecDeque<(Epoch, Bytes)>,
-    /// Set if the instance has started from the snapshot.
+    /// Set if the instance runs a resumed job.
     first_exact_epoch: Option<Epoch>,
 }
 
@@ -64,17 +65,16 @@ impl Recomputation {
         }
     }
 
-    /// Creates a worker whose first input is the snapshot of `start`.
+    /// Returns the job that is exact from `epoch` on, and what rewrites its input until then.
     ///
     /// # Panics
     ///
-    /// Panics unless the summary of `start.first_exact_epoch` has been fetched.
-    pub fn create_worker(
+    /// Panics unless the summary of `epoch` has been fetched.
+    pub fn resume_job(
         &mut self,
-        config: WorkerConfig,
-        start: SnapshotStart,
-    ) -> Result<Worker, JobFailure> {
-        let epoch = *self.first_exact_epoch.insert(start.first_exact_epoch);
+        epoch: Epoch,
+    ) -> Result<(Arc<dyn Job>, Option<Coalescer>), JobFailure> {
+        self.first_exact_epoch = Some(epoch);
         let job = (self
             .job
             .resume_from_snapshot(epoch, &self.summaries.outputs[&epoch]))
@@ -84,9 +84,8 @@ impl Recomputation {
                 format!("cannot start from the input snapshot: {error}"),
             )
         })?;
-        let mut worker = Worker::new(config, &*job);
-        worker.skip_to_epoch(start.snapshot.next_epoch - 1);
-        Ok(worker)
+        let rule = self.job.get_snapshot_rule();
+        Ok((job, rule.and_then(|it| Coalescer::new(&it, epoch))))
     }
 
     /// Queues a sealed epoch for [`Self::pop_input`].

@@ -129,11 +129,13 @@ impl WorkerService {
 
     /// Returns the first epoch that an instance may not run.
     fn get_end_epoch(&self) -> Epoch {
-        (self.failures.get_end_epoch()).min(self.view.get_job_epochs().end)
+        let end_epoch = (self.failures.get_end_epoch()).min(self.view.get_job_epochs().end);
+        (self.view.get_last_coalesced_epoch()).map_or(end_epoch, |it| end_epoch.min(it + 1))
     }
 
     fn adopt_view(&mut self, view: Arc<ClusterView>, outbox: &mut Outbox) -> Result<(), Fatal> {
         let was_hosted = self.is_hosted();
+        let coalesced_epoch = self.view.get_last_coalesced_epoch();
         // After a restart with another binary, the view may still place workers here.
         let build = self.context.settings.get_job_build();
         self.view = (view.project(self.generation))
@@ -149,6 +151,11 @@ impl WorkerService {
                 self.job = (self.job.reconfigure(&version.identity, &version.job_file))
                     .map_err(Fatal::new)?;
             }
+            self.discard_instance(outbox);
+        } else if let Some(deployment) = &self.view.deployments.current
+            && coalesced_epoch.is_some_and(|it| it != deployment.first_exact_epoch)
+        {
+            // A later pass has started, and may have ended. It needs another variant of the job.
             self.discard_instance(outbox);
         }
         let end_epoch = self.get_end_epoch();
@@ -197,14 +204,15 @@ impl WorkerService {
         }
     }
 
-    /// Returns a worker restored from `runs`, or `None` if they are corrupt.
+    /// Returns a worker of `job` restored from `runs`, or `None` if they are corrupt.
     fn restore_worker(
         &mut self,
+        job: &dyn Job,
         runs: &[RunInfo],
         outbox: &mut Outbox,
     ) -> Result<Option<Worker>, Fatal> {
         let context = &self.context;
-        let mut worker = Worker::new(self.create_worker_config(), &*self.job);
+        let mut worker = Worker::new(self.create_worker_config(), job);
         let restore = || (self.store).restore_worker(context, runs, &mut worker, outbox);
         let is_restored = self.memory_guard.run(self.memory_limit, restore)?;
         Ok(is_restored.then_some(worker))
@@ -221,20 +229,25 @@ impl WorkerService {
             return Ok(None);
         }
         let start_time = self.context.clock.now();
-        let worker = match self.view.get_snapshot_start() {
+        let (job, coalescer) = match self.view.get_resume_epoch() {
             // The store has a newer view than this service.
-            Some(_) if epoch.is_some() => None,
-            Some(start) => match self
-                .recomputation
-                .create_worker(self.create_worker_config(), start)
-            {
-                Ok(worker) => Some(worker),
+            Some(_) if epoch != self.view.checkpoint_epoch() => return Ok(None),
+            Some(resume_epoch) => match self.recomputation.resume_job(resume_epoch) {
+                Ok(resumed) => resumed,
                 Err(failure) => {
                     self.record_failure(start_time, failure, outbox)?;
-                    None
+                    return Ok(None);
                 }
             },
-            None => self.restore_worker(runs, outbox)?,
+            None => (Arc::clone(&self.job), None),
+        };
+        let worker = match self.view.get_snapshot_start() {
+            Some(start) => {
+                let mut worker = Worker::new(self.create_worker_config(), &*job);
+                worker.skip_to_epoch(start.snapshot.next_epoch - 1);
+                Some(worker)
+            }
+            None => self.restore_worker(&*job, runs, outbox)?,
         };
         let Some(worker) = worker else {
             return Ok(None);
@@ -263,6 +276,7 @@ impl WorkerService {
                 .add(duration.as_micros() as u64);
         }
         let mut instance = Instance::start(context, *store, worker, byte_count, view, outbox)?;
+        instance.coalescer = coalescer;
         instance.limit_epochs(end_epoch);
         instance.adopt_view(view)?;
         Ok(Some(Box::new(instance)))
@@ -424,10 +438,8 @@ impl Service for WorkerService {
         if self.instance.is_none()
             && is_report_due
             && self.failures.get_divergence().is_none()
-            && (self.view.get_snapshot_start()).is_none_or(|start| {
-                self.recomputation
-                    .fetch_summary(start.first_exact_epoch, outbox)
-            })
+            && (self.view.get_resume_epoch())
+                .is_none_or(|it| self.recomputation.fetch_summary(it, outbox))
         {
             self.store.open_session(outbox);
         }

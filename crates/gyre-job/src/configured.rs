@@ -137,14 +137,14 @@ impl Application {
             Some(rule) if self.is_built_in() => Some(rule),
             Some(rule) => builder.window_epochs.map(|window_epochs| SnapshotRule {
                 window_epochs: window_epochs.max(rule.window_epochs),
-                select_expiring_events: None,
+                filters: None,
                 ..rule
             }),
             None => (builder.window_epochs.zip(builder.folding)).map(|(window_epochs, folding)| {
                 SnapshotRule {
                     window_epochs,
                     folding,
-                    select_expiring_events: None,
+                    filters: None,
                 }
             }),
         };

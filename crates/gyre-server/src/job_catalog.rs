@@ -74,6 +74,7 @@ pub(crate) enum JobRequest {
 pub(crate) struct JobDescription {
     pub identity: Vec<(String, String)>,
     pub window_epochs: Epoch,
+    pub can_coalesce: bool,
     /// Why the job may not become a new version, if it exceeds a limit.
     pub limit_error: Option<String>,
 }
@@ -400,6 +401,7 @@ impl JobCatalog {
                 encode_reply(JobDescription {
                     identity: job.identity(),
                     window_epochs: get_window(&job),
+                    can_coalesce: job.snapshot_rule().is_some_and(|it| it.filters.is_some()),
                     limit_error: check_new_job(&job).err(),
                 })
             }

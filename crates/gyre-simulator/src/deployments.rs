@@ -105,6 +105,7 @@ fn draw_request(handle: &WorldHandle) -> DeploymentRequest {
     DeploymentRequest {
         number: count_deployments(&view) + 1,
         window_epochs: job.trending.window_epochs,
+        can_coalesce: true,
         layout: draw_layout(
             &SocialJob::new(job),
             base_worker_count,
@@ -140,10 +141,22 @@ pub(crate) mod tests {
         job_build: Option<&'static str>,
         script: impl AsyncFnOnce(&WorldHandle) -> Result<(), Violation> + 'static,
     ) -> Report {
-        let scenario = Scenario {
+        run_scenario_script(create_scenario(seed), job_build, script)
+    }
+
+    fn create_scenario(seed: u64) -> Scenario {
+        Scenario {
             max_first_contact_delay: Duration::ZERO,
             ..Scenario::for_scale_test(seed, 6, 3)
-        };
+        }
+    }
+
+    fn run_scenario_script(
+        scenario: Scenario,
+        job_build: Option<&'static str>,
+        script: impl AsyncFnOnce(&WorldHandle) -> Result<(), Violation> + 'static,
+    ) -> Report {
+        let seed = scenario.seed;
         let report = run_world(&scenario, async move |handle| {
             (0..6).for_each(|machine| install_build(&handle, machine, job_build));
             writers::load_initial_graph(&handle).await?;
@@ -192,6 +205,44 @@ pub(crate) mod tests {
                     handle.sleep_millis(1..5).await;
                 }
                 handle.world().stop_process(seed % 6, Shutdown::PowerLoss);
+                expect_takeover(handle).await
+            });
+        }
+    }
+
+    #[test]
+    fn candidate_coalesces_its_backlog_despite_the_loss_of_any_machine() {
+        for seed in 0..6 {
+            let mut scenario = create_scenario(seed as u64);
+            scenario.job.epochs.interval_ms = 10;
+            run_scenario_script(scenario, None, async move |handle| {
+                handle.sleep(Duration::from_secs(6)).await;
+                let request = std::iter::repeat_with(|| draw_request(handle))
+                    .find(|it| it.job.is_some() == (seed % 2 == 0))
+                    .unwrap();
+                administer(handle, AdminCommand::Deploy(request))
+                    .await
+                    .unwrap();
+                while get_view(handle).project_other().is_none() {
+                    handle.sleep_millis(0..1).await;
+                }
+                let host = get_view(handle).project_other().unwrap().workers[0]
+                    .primary
+                    .0 as usize;
+                // The first pass lasts until its checkpoint is written, which takes 300 epochs here.
+                let disk = handle.world().machines[host].disk.clone();
+                disk.set_capacity(disk.count_used_bytes() + 4096);
+                handle.sleep(Duration::from_secs(3)).await;
+                disk.set_capacity(u64::MAX);
+                let get_pass = async || {
+                    Ok(get_view(handle)
+                        .deployments
+                        .rollout
+                        .as_ref()
+                        .and_then(|it| it.pass_epoch_count))
+                };
+                wait_until(handle, "a second pass", get_pass).await?;
+                handle.world().stop_process(seed, Shutdown::PowerLoss);
                 expect_takeover(handle).await
             });
         }

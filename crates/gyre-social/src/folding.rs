@@ -6,7 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use gyre_dataflow::codec::{decode, encode_into};
 use gyre_dataflow::{
-    COMPACTED_BATCH_BYTES, Epoch, InputBatch, InputCompactor, InputFolding, SnapshotRule,
+    COMPACTED_BATCH_BYTES, Epoch, EventFilters, InputBatch, InputCompactor, InputFolding,
+    SnapshotRule,
 };
 use gyre_model::{AccountId, BatchWriter, EventBatch, GraphEvent};
 use hashbrown::HashSet;
@@ -18,7 +19,10 @@ pub(crate) fn create_snapshot_rule(window_epochs: Epoch) -> SnapshotRule {
     SnapshotRule {
         window_epochs,
         folding: Arc::new(GraphFolding),
-        select_expiring_events: Some(select_messages),
+        filters: Some(EventFilters {
+            select_expiring_events: select_messages,
+            select_lasting_events: select_graph_events,
+        }),
     }
 }
 
@@ -34,6 +38,21 @@ fn select_messages(batch: &InputBatch) -> InputBatch {
             .expect("a saved message is within the limits");
     }
     InputBatch::new(batch.offset, batch.event_count, writer.finish())
+}
+
+fn select_graph_events(payload: &Bytes) -> Option<Bytes> {
+    let batch = open_batch(payload);
+    match batch.graph_events().len() {
+        0 => None,
+        count if count == batch.event_count() => Some(payload.clone()),
+        _ => {
+            let mut writer = BatchWriter::new();
+            for event in batch.graph_events() {
+                writer.push_graph_event(event);
+            }
+            Some(writer.finish().into())
+        }
+    }
 }
 
 struct GraphFolding;

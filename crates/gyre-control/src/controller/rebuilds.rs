@@ -203,8 +203,14 @@ impl RebuildPlanner {
         };
         let generation = (view.version + 1) | REBUILD_GENERATION_FLAG;
         let avoids_critical = rebuild.memory_remedy != Some(MemoryRemedy::UseAllNodes);
+        let is_outdated = matches!(rebuild.goal, RebuildGoal::VerifySnapshot(snapshot)
+            if snapshot.next_epoch > view.get_first_window_epoch());
         match place_workers(draft, job_version, avoids_critical) {
             None => return,
+            Some(_) if is_outdated => {
+                let message = "a deployment has extended the job's window beyond the snapshot";
+                rebuild.stage = RebuildStage::Failed(RebuildError::Interrupted(message.to_owned()));
+            }
             Some(hosts) if hosts.is_empty() => {
                 let message = "no node that is up runs that binary of the job".to_owned();
                 rebuild.stage = RebuildStage::Failed(RebuildError::Interrupted(message));

@@ -102,13 +102,18 @@ impl RolloutPlanner {
         if draft.view.generation != view.generation {
             return Err("one of its checkpoints is lost on all holders; deploy again".to_owned());
         }
-        let is_caught_up = self.is_caught_up(&draft, active.view.checkpoint_epoch());
+        let is_coalescing = view.get_last_coalesced_epoch().is_some();
+        let is_caught_up =
+            !is_coalescing && self.is_caught_up(&draft, active.view.checkpoint_epoch());
         let has_memory = self.check_memory(&draft, is_caught_up)?;
         let planned_view = draft
             .view
             .project_other()
             .expect("the active deployment runs");
         active.view.deployments = planned_view.deployments;
+        if is_coalescing {
+            (active.view.get_rollout_mut()).finish_pass(state.complete_epoch);
+        }
         Ok(is_caught_up && has_memory)
     }
 
@@ -261,6 +266,9 @@ fn place_candidate(draft: &mut Draft, start: Option<SnapshotStart>) {
             checkpoint_holders,
         }
     };
+    let mut rollout = rollout.clone();
+    rollout.start_first_pass(draft.state.complete_epoch);
+    let first_exact_epoch = rollout.first_exact_epoch;
     let candidate = Computation {
         generation: view.version + 1,
         workers: (0..worker_count).map(place_worker).collect(),
@@ -271,12 +279,15 @@ fn place_candidate(draft: &mut Draft, start: Option<SnapshotStart>) {
             copy_count: request.copy_count,
             job_version,
             home_nodes,
-            start,
-            first_exact_epoch: rollout.first_exact_epoch,
+            start: start.map(|it| SnapshotStart {
+                first_exact_epoch,
+                ..it
+            }),
+            first_exact_epoch,
         }),
     };
-    let rollout = draft.view.get_rollout_mut();
     (rollout.phase, rollout.other) = (RolloutPhase::CatchingUp, Some(candidate));
+    *draft.view.get_rollout_mut() = rollout;
 }
 
 /// Iterates over the node and the report of every instance.

@@ -443,7 +443,7 @@ fn plan_schedule(
         (rule, _) => {
             let schedule = rule.map_or_else(Schedule::default, |rule| {
                 let window_start = (first_epoch + 1).saturating_sub(rule.window_epochs);
-                let compacted_epoch = match rule.select_expiring_events {
+                let compacted_epoch = match rule.filters {
                     Some(_) => Some(first_epoch),
                     None => window_start.checked_sub(1),
                 };

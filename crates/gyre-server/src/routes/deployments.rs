@@ -248,6 +248,7 @@ async fn build_request(
     let JobDescription {
         identity,
         window_epochs,
+        can_coalesce,
         limit_error,
     } = jobs.call_any_node(&node_view, nodes, request).await?;
     let is_new_job =
@@ -274,6 +275,7 @@ async fn build_request(
             build,
         }),
         window_epochs,
+        can_coalesce,
     })
 }
 

@@ -83,6 +83,13 @@ impl ClusterView {
         })
     }
 
+    /// Returns the epoch at which a starting worker's job [resumes](gyre_dataflow::Job::resume_from_snapshot),
+    /// unless it computes every epoch exactly.
+    pub fn get_resume_epoch(&self) -> Option<Epoch> {
+        (self.get_snapshot_start().map(|it| it.first_exact_epoch))
+            .or((self.get_last_coalesced_epoch()).filter(|&it| self.checkpoint_epoch() < Some(it)))
+    }
+
     /// Returns the first epoch that the workers must compute exactly. It is complete unless it is 0.
     /// The earlier ones are pruned, or are left to rebuilds.
     pub fn get_first_exact_epoch(&self) -> Epoch {
@@ -99,7 +106,8 @@ impl ClusterView {
             return Err(ControlError::Postponed(message.to_owned()));
         }
         if let Some(rollout) = self.get_pending_rollout()
-            && (rollout.other.as_ref()).is_none_or(|it| it.committed_checkpoint.is_none())
+            && (rollout.is_coalescing
+                || (rollout.other.as_ref()).is_none_or(|it| it.committed_checkpoint.is_none()))
             && (next.input_snapshot != self.input_snapshot
                 || next.get_first_stored_epoch() > rollout.first_exact_epoch)
         {

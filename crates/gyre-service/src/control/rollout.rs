@@ -6,6 +6,10 @@
 //! ```
 //!
 //! Each step is one committed view, so any metadata leader can take the next.
+//!
+//! A candidate that can coalesce epochs catches up in **passes**. In each, it applies the lasting
+//! events through `first_exact_epoch` at once, checkpoints that epoch and stops. The controller then
+//! either raises that epoch for another pass, or lets it run every further epoch.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,11 +17,17 @@ use std::sync::Arc;
 use gyre_dataflow::{HISTORY_EPOCHS, WorkerLayout};
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterView, Computation, ControlError, InputSnapshot, JobVersion, SnapshotStart};
+use super::{
+    ClusterView, Computation, ControlError, DeploymentRole, InputSnapshot, JobVersion,
+    SnapshotStart,
+};
 use crate::{Epoch, NodeId};
 
 /// A shorter stretch of the log is replayed instead of being replaced by a snapshot.
 const MIN_SNAPSHOT_EPOCHS: Epoch = 100;
+
+/// Fewer epochs are computed one by one, because a pass also costs a checkpoint and a restore.
+const MIN_PASS_EPOCHS: Epoch = 100;
 
 /// Each worker has a thread, and buffers for every other.
 const MAX_WORKERS_PER_NODE: usize = 256;
@@ -38,6 +48,8 @@ pub struct DeploymentRequest {
     /// The number of epochs up to a result whose input no snapshot can replace. It is
     /// [`Epoch::MAX`] for a job without snapshots.
     pub window_epochs: Epoch,
+    /// Whether the job has [filters](gyre_dataflow::SnapshotRule::filters).
+    pub can_coalesce: bool,
 }
 
 /// A version of the job that an operator asks for.
@@ -60,6 +72,10 @@ pub struct Rollout {
     pub phase: RolloutPhase,
     /// The epoch from which the candidate's results must be exact.
     pub first_exact_epoch: Epoch,
+    /// Whether the candidate is in a pass that ends at `first_exact_epoch`.
+    pub is_coalescing: bool,
+    /// The number of epochs in that pass, unless it is the first.
+    pub pass_epoch_count: Option<Epoch>,
     /// The candidate, or after the takeover its predecessor, as long as that runs.
     pub other: Option<Computation>,
     /// The candidate's workers, each with a node that has failed under it.
@@ -87,7 +103,52 @@ pub enum RolloutPhase {
     Aborted(String),
 }
 
+impl DeploymentRequest {
+    /// Returns the last epoch that can be the candidate's first exact one at `complete_epoch`.
+    /// With the same job, the candidate takes over the queries of the recent epochs too.
+    fn get_max_first_exact_epoch(&self, complete_epoch: Option<Epoch>) -> Epoch {
+        let history_epochs = if self.job.is_some() {
+            0
+        } else {
+            HISTORY_EPOCHS
+        };
+        complete_epoch.unwrap_or(0).saturating_sub(history_epochs)
+    }
+}
+
 impl Rollout {
+    /// Starts the first pass, if the job allows it, and ends it as late as `complete_epoch` allows.
+    pub fn start_first_pass(&mut self, complete_epoch: Option<Epoch>) {
+        if self.request.can_coalesce {
+            let epoch = self.request.get_max_first_exact_epoch(complete_epoch);
+            self.first_exact_epoch = self.first_exact_epoch.max(epoch);
+            self.is_coalescing = self.first_exact_epoch > 0;
+        }
+    }
+
+    /// Follows a pass whose checkpoint is committed with another, as long as they get shorter.
+    pub fn finish_pass(&mut self, complete_epoch: Option<Epoch>) {
+        let Some(candidate) = self.other.as_mut().filter(|_| self.is_coalescing) else {
+            return;
+        };
+        let checkpoint_epoch = candidate.committed_checkpoint.as_ref().map(|it| it.epoch);
+        if checkpoint_epoch < Some(self.first_exact_epoch) {
+            return;
+        }
+        let epoch = self.request.get_max_first_exact_epoch(complete_epoch);
+        let epoch_count = epoch.saturating_sub(self.first_exact_epoch);
+        let max_epoch_count = self.pass_epoch_count.map_or(Epoch::MAX, |it| it * 3 / 4);
+        self.is_coalescing = (MIN_PASS_EPOCHS..=max_epoch_count).contains(&epoch_count);
+        if self.is_coalescing {
+            tracing::info!(epoch_count, "the new deployment coalesces further epochs");
+            (self.first_exact_epoch, self.pass_epoch_count) = (epoch, Some(epoch_count));
+            let deployment = candidate.deployment.as_mut();
+            deployment
+                .expect("a candidate is deployed")
+                .first_exact_epoch = epoch;
+        }
+    }
+
     /// Returns whether the attempt has neither taken over nor been aborted.
     pub fn is_pending(&self) -> bool {
         !matches!(
@@ -109,6 +170,13 @@ impl ClusterView {
             .rollout
             .as_ref()
             .filter(|it| it.is_pending())
+    }
+
+    /// Returns the last epoch of the current pass, if this view describes a candidate in one.
+    pub fn get_last_coalesced_epoch(&self) -> Option<Epoch> {
+        (self.get_pending_rollout())
+            .filter(|it| it.is_coalescing && self.get_role() == DeploymentRole::Candidate)
+            .map(|it| it.first_exact_epoch)
     }
 
     /// Returns the most recent rollout, which must exist.
@@ -135,13 +203,8 @@ impl ClusterView {
             }
             _ => {}
         }
-        // With the same job, the candidate takes over the queries of the recent epochs too.
-        let first_exact_epoch = match (complete_epoch.unwrap_or(0), &request.job) {
-            (epoch, Some(_)) => epoch,
-            (epoch, None) => epoch
-                .saturating_sub(HISTORY_EPOCHS)
-                .max(self.get_first_exact_epoch()),
-        };
+        let first_exact_epoch =
+            (request.get_max_first_exact_epoch(complete_epoch)).max(self.get_first_exact_epoch());
         let next_epoch = (first_exact_epoch + 1).saturating_sub(request.window_epochs);
         self.check_request(request, next_epoch)
             .map_err(ControlError::Invalid)?;
@@ -161,6 +224,8 @@ impl ClusterView {
             request: request.clone(),
             phase: RolloutPhase::Snapshotting { next_epoch },
             first_exact_epoch,
+            is_coalescing: false,
+            pass_epoch_count: None,
             other: None,
             failed_hosts: BTreeSet::new(),
         });

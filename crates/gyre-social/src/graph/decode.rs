@@ -1,7 +1,8 @@
 //! Decoding of edge and seed events, and their delivery to the accounts that they concern.
 //!
 //! An event has one [`Endpoint`] per account. In a packet, an endpoint is a varint of its peer and
-//! its flags, and then its account's id in 8 bytes unless that repeats the previous endpoint's.
+//! its flags, and then its account's id in 8 bytes unless that repeats the previous endpoint's. A
+//! varint with the flags [`SECTION_MARKER`] instead sets the section of the endpoints after it.
 
 use std::collections::VecDeque;
 
@@ -20,6 +21,8 @@ const ADDITION: u32 = 1;
 const INCOMING: u32 = 2;
 const SEED: u32 = 4;
 const REPEATED_ACCOUNT: u32 = 8;
+/// No endpoint has both flags.
+const SECTION_MARKER: u32 = SEED | INCOMING;
 const PEER_SHIFT: u32 = 4;
 
 /// What an event does to one of its accounts.
@@ -32,6 +35,8 @@ pub(super) struct Endpoint {
     /// The last event for an edge wins. Workers read ascending ranges of partitions, so the order of
     /// the log is that by reader and then by arrival, even if a large epoch takes several rounds.
     pub reader: u16,
+    /// The [section](InputBatch::get_section) of the event's batch, which takes precedence over `reader`.
+    pub section: u16,
     /// The neighbor list that the event edits, or `None` for a seed event.
     pub direction: Option<Direction>,
     pub is_addition: bool,
@@ -74,6 +79,7 @@ fn write_batch(
         .unwrap_or_else(|error| panic!("the batch at offset {} is invalid: {error}", batch.offset))
         .graph_events();
     let event_count = events.len();
+    writer.section = batch.get_section();
     for event in events {
         let (source, target, flags) = match event {
             GraphEvent::Follow { source, target } | GraphEvent::Unfollow { source, target }
@@ -95,10 +101,13 @@ fn write_batch(
     event_count
 }
 
-/// The packets of one round. Both fields are indexed by receiver.
+/// The packets of one round. The vectors are indexed by receiver.
 struct EndpointWriter {
     buffers: Vec<Vec<u8>>,
     previous_accounts: Vec<AccountId>,
+    previous_sections: Vec<u16>,
+    /// The section of the current batch.
+    section: u16,
 }
 
 impl EndpointWriter {
@@ -106,6 +115,8 @@ impl EndpointWriter {
         Self {
             buffers: vec![Vec::new(); worker_count],
             previous_accounts: vec![AccountId::default(); worker_count],
+            previous_sections: vec![0; worker_count],
+            section: 0,
         }
     }
 
@@ -115,6 +126,10 @@ impl EndpointWriter {
             &mut self.buffers[receiver],
             (peer as u32) << PEER_SHIFT | flags,
         );
+        if std::mem::replace(&mut self.previous_sections[receiver], self.section) != self.section {
+            let marker = u32::from(self.section) << PEER_SHIFT | SECTION_MARKER;
+            write_varint(bytes, marker.into());
+        }
         if std::mem::replace(&mut self.previous_accounts[receiver], account) == account {
             write_varint(bytes, (header | REPEATED_ACCOUNT).into());
         } else {
@@ -125,6 +140,7 @@ impl EndpointWriter {
 
     fn take_packets(&mut self, sender: usize) -> Vec<Packet> {
         self.previous_accounts.fill(AccountId::default());
+        self.previous_sections.fill(0);
         Packet::from_buffers(sender, &mut self.buffers)
     }
 }
@@ -136,8 +152,13 @@ pub(super) fn read_endpoints(
     mut visit: impl FnMut(AccountId, Endpoint),
 ) -> Result<(), DecodeError> {
     let (mut bytes, mut account) = (&packet.bytes[..], AccountId::default());
+    let mut section = 0;
     while !bytes.is_empty() {
         let header: u32 = codec::decode_next(&mut bytes)?;
+        if header & SECTION_MARKER == SECTION_MARKER {
+            section = (header >> PEER_SHIFT) as u16;
+            continue;
+        }
         if header & REPEATED_ACCOUNT == 0 {
             account = AccountId::from_le_bytes(codec::take_array(&mut bytes)?);
         }
@@ -145,6 +166,7 @@ pub(super) fn read_endpoints(
         let endpoint = Endpoint {
             peer: (header >> PEER_SHIFT) as u16,
             reader: packet.sender as u16,
+            section,
             direction: (header & SEED == 0).then_some(direction),
             is_addition: header & ADDITION != 0,
         };
