@@ -10,6 +10,8 @@ That took 24 s at 400 million edges, and narrow groups run it one group at a tim
 A *shadow* set of masses is built for the next value and maintained beside the live one ([manual](../docs/internals/graph-and-rank.md#rescales)).
 It travels in the live set's batches, so it adds no packet. Without a shadow, an epoch carries a plan of a few bytes.
 
+The first two rows below are the first schedule, which [a forecast](#bounding-the-shadows-lifetime) has replaced. All measurements used it.
+
 | Question | Chosen | Rejected, by reasoning only |
 |---|---|---|
 | How early? | The edge count is the clock: 1/32 of it pays for the whole shadow. No rate is estimated, and an epoch's work stays proportional to its changes. The standard load takes 7 minutes for that at every size. | A fixed amount per epoch needs a forecast, and fails if growth accelerates. A longer distance maintains the shadow for longer. |
@@ -49,9 +51,50 @@ longest gap was 301 ms, 30 s before the rescale, and freshness p99 was 330 ms. T
 With S seeds, the threshold T is the least `S × 2^k` that is not below the edge count E. The standard load reaches it after
 `(T / E - 1) / 0.000075` seconds.
 
+## At full size, the shadow overloads the rank groups
+
+One run at `020a0ec`, not compared with the reference: 168 one-core machines, base 4x4x4, rank 8x8, one copy, 1.94 billion edges, 120 seeds,
+1.5 million events/s.
+
+| Phase | Freshness p50 | Longest gap |
+|---|---|---|
+| From about 3 minutes into the preparation until the rescale, 6 minutes later; 138 million events were refused | 4 to 15 s | 10.1 s |
+| The part of that with a complete shadow and no admission | 6 s | |
+| The 10 s around the rescale | | 2.1 s |
+| Right after it | 0.57 s | |
+
+Without a shadow, the 30 dense iterations take about 90 s there. So the swap works, but **the target of 2 s is missed**: the guess that the rank groups
+have the capacity for a second set was wrong. Slower admission cannot help, because maintaining the complete shadow already saturates them.
+
+## Bounding the shadow's lifetime
+
+The first schedule held a shadow whenever the edge count was within 4 to 7% of a threshold. A graph that hovers or grows slowly would have stayed
+overloaded for weeks. The planner now keeps a moving average of the net edge change per epoch (`rank/trend.rs`).
+
+| Question | Chosen | Rejected, by reasoning only |
+|---|---|---|
+| Start | The threshold is forecast within 4,000 epochs and is within 1/32 of the edge count. | The margin of one seed is 1% of the edges, which slow growth takes weeks to cover. |
+| Average | Over 1,024 epochs, counting those without a plan. An epoch that changes over 1/32 of the edges is a load and resets it. | With 256 epochs, an oscillation would start a shadow at 16 times its amplitude from the threshold, instead of 4 times. |
+| Pace | The remaining work is spread over the remaining edges, and ends with 1/32 of the initial distance left. | Spreading it over the forecast epochs is late whenever the average lags, as after a load. |
+| Discard | 512 epochs after the forecast was last within 8,000 epochs | Without the delay, a shrinking graph loses its second shadow at the rescale, when it is most likely to need it. |
+
+In the planner's unit tests, steady growth of 1 to 15,000 edges per epoch has a shadow for at most 4,000 epochs, and it is complete before the
+rescale. Four graphs that hover or grow slowly 0.5% below the threshold have none in 100,000 epochs. The new schedule was not run on a cluster.
+
+What it costs and leaves:
+
+- A rescale that one seed causes is no longer prepared.
+- The standard load covers 3% in 4,000 epochs. Its preparation is about a quarter shorter, by arithmetic, and will still overload that cluster.
+- Slow growth admits the whole shadow in 4,000 epochs too: about 23 ms per epoch at full size, from the 90 s.
+- An oscillation within a few amplitudes of the threshold can keep a shadow indefinitely.
+- An expired shadow's memory is freed only by the next epoch that changes the graph.
+
+**The next design** prepares the shadow on spare machines, as rank groups of its own that take over at the rescale. The live groups then do no
+additional work. It needs a second copy of the rank workers' edges, and was not built.
+
 ## One added seed
 
-It is **not prepared**, and probably misses 2 s at full size. With `--scenario seed-churn`, an epoch that adds or removes one of 100 seeds took:
+It is **not prepared**, and misses 2 s: on the idle full-size cluster above, one `add_seed` took 5.7 s, twice. Earlier, with `--scenario seed-churn`, an epoch that adds or removes one of 100 seeds took:
 
 | Edges | Units per edge | Load average | Latency | Processor time of all workers |
 |---|---|---|---|---|
@@ -59,7 +102,7 @@ It is **not prepared**, and probably misses 2 s at full size. With `--scenario s
 | 125 million | 6.7, as at full size | About 250 | 1.7 to 6.1 s | 1.1 to 2.3 s |
 
 At 2 billion edges that is at least 18 s of processor time. About half lies on the chain of iterations, which only 8 workers share, so I
-estimate 1.5 to 3 s with the transfers. A shadow that is present receives the seed too, and adds its own share. In a profile, finding targets had 14% of the
+estimated 1.5 to 3 s with the transfers, which was too low. A shadow that is present receives the seed too, and adds its own share. In a profile, finding targets had 14% of the
 samples, adding messages 12%, and sorting, encoding and decoding about 25%: no single loop offers a factor of two.
 
 A shadow could hold the seed in advance, but batches depend only on the log. That needs a new kind of event that announces the seed,
@@ -69,4 +112,4 @@ and a request that waits until the shadow is complete. It was not built.
 
 - The shadow runs before an iteration sends its batch, so it lengthens the loop's latency by its processor time. Sending the live
   shares first needs a second link, which would cost packets in every epoch.
-- Freshness during a preparation was not measured at full size. The shadow's masses take 150 MB per rank worker there, by arithmetic.
+- The shadow's memory was not measured at full size. Its masses take 150 MB per rank worker there, by arithmetic.

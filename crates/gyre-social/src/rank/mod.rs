@@ -35,6 +35,7 @@ mod sources;
 mod step;
 mod sum;
 mod top;
+mod trend;
 mod units;
 
 use std::cell::RefCell;

@@ -5,9 +5,11 @@
 
 use std::ops::Range;
 
+use gyre_dataflow::Epoch;
 use gyre_model::RankSettings;
 use serde::{Deserialize, Serialize};
 
+use super::trend::EdgeTrend;
 use super::units::{NextUnits, Units};
 
 /// The number of slices in one iteration.
@@ -16,14 +18,24 @@ pub(super) const SLICE_COUNT: u32 = 512;
 /// The slices take turns at runs of this many rank indexes, because low indexes have high degrees.
 const RUN_LENGTH: u32 = 16;
 
-/// A shadow is admitted while the edge count changes by this fraction of itself.
-const ADMISSION_DISTANCE: f64 = 1.0 / 32.0;
+/// A shadow starts when its rescale is forecast within this many epochs, and within [`START_DISTANCE`].
+/// It can saturate the rank workers, so it must be short-lived.
+const START_EPOCH_COUNT: u64 = 4000;
+
+/// A shadow starts only below this [`NextUnits::distance`].
+const START_DISTANCE: f64 = 1.0 / 32.0;
 
 /// A shadow is discarded beyond this [`NextUnits::distance`].
-const DISCARD_DISTANCE: f64 = 2.0 * ADMISSION_DISTANCE;
+const DISCARD_DISTANCE: f64 = 2.0 * START_DISTANCE;
 
-/// The fraction of the work by which a shadow that is behind schedule catches up in one epoch.
-const CATCH_UP_PROGRESS: f64 = 1.0 / 4096.0;
+/// A shadow expires [`EXPIRY_EPOCH_COUNT`] epochs after its rescale was last forecast within this many.
+const RENEWAL_EPOCH_COUNT: u64 = 2 * START_EPOCH_COUNT;
+
+/// The delay also keeps the second shadow of a shrinking graph just after the rescale.
+const EXPIRY_EPOCH_COUNT: u64 = 512;
+
+/// A shadow is complete when this fraction of the distance at its start remains.
+const COMPLETION_FRACTION: f64 = 1.0 / 32.0;
 
 /// Names the arrays and the checkpoint table of a [`MassSet`].
 pub(super) type Slot = u8;
@@ -93,8 +105,28 @@ impl RankPlan {
 struct Shadow {
     slot: Slot,
     units: u64,
-    /// The admitted fraction of the estimated work.
+    /// The admitted fraction of the estimated work. While it is 0, no plan has the shadow.
     progress: f64,
+    /// The edge count at the start or at the last admission.
+    edge_count: u64,
+    /// The [`NextUnits::distance`] at which `progress` reaches 1.
+    completion_distance: f64,
+    expiry_epoch: Epoch,
+}
+
+impl Shadow {
+    /// Spreads the remaining work evenly over the remaining distance. An epoch's work thus follows its
+    /// own changes, and does not depend on the accuracy of the forecast.
+    fn advance_progress(&mut self, next: &NextUnits, edge_count: u64) {
+        let change = edge_count as f64 - self.edge_count as f64;
+        let covered_distance = next.direction * change / edge_count as f64;
+        if covered_distance > 0.0 {
+            let remaining_distance = (next.distance - self.completion_distance).max(0.0);
+            let remaining_fraction = remaining_distance / (remaining_distance + covered_distance);
+            self.progress = (1.0 - (1.0 - self.progress) * remaining_fraction).max(self.progress);
+            self.edge_count = edge_count;
+        }
+    }
 }
 
 /// The state from which each base worker derives the same plans. Its floating-point operations are
@@ -103,7 +135,7 @@ struct Shadow {
 pub(super) struct Planner {
     live_slot: Slot,
     live_units: u64,
-    edge_count: u64,
+    trend: EdgeTrend,
     shadows: Vec<Shadow>,
 }
 
@@ -113,30 +145,30 @@ impl Planner {
         self.live_units
     }
 
-    /// Plans an epoch that ends with `edge_count` edges and `units` per seed.
-    ///
-    /// Each edge that the graph gains or loses pays for a fixed amount of admission. The work of an
-    /// epoch thus stays proportional to its changes, and a shadow is ready at any rate of growth.
+    /// Plans `epoch`, which ends with `edge_count` edges and `units` per seed. An epoch that does not
+    /// change the graph has no plan.
     pub fn plan_epoch(
         &mut self,
         settings: RankSettings,
+        epoch: Epoch,
         edge_count: u64,
         units: u64,
         next_units: &[NextUnits],
     ) -> RankPlan {
         let previous = std::mem::take(self);
         let find_shadow = |units| previous.shadows.iter().find(|it| it.units == units);
+        let find_admitted_shadow = |units| find_shadow(units).filter(|it| it.progress > 0.0);
         let advance_shadow = |shadow: &Shadow, progress| MassSet {
             slot: shadow.slot,
             units: Units {
-                previous: find_shadow(shadow.units).map_or(0, |it| it.units),
+                previous: find_admitted_shadow(shadow.units).map_or(0, |it| it.units),
                 current: shadow.units,
             },
             cursor: Some(
                 locate_cursor(settings, shadow.progress)..locate_cursor(settings, progress),
             ),
         };
-        let live = match find_shadow(units) {
+        let live = match find_admitted_shadow(units) {
             Some(shadow) => advance_shadow(shadow, 1.0),
             None => MassSet {
                 slot: previous.live_slot,
@@ -147,27 +179,39 @@ impl Planner {
                 cursor: None,
             },
         };
-        (self.live_slot, self.live_units, self.edge_count) = (live.slot, units, edge_count);
+        (self.live_slot, self.live_units, self.trend) = (live.slot, units, previous.trend);
+        self.trend.record_epoch(epoch, edge_count);
 
-        let relative_change = edge_count.abs_diff(previous.edge_count) as f64
-            / edge_count.min(previous.edge_count).max(1) as f64;
-        let max_step = relative_change / ADMISSION_DISTANCE + CATCH_UP_PROGRESS;
         let mut free_slots = (0..).filter(|&slot| {
             slot != previous.live_slot && previous.shadows.iter().all(|it| it.slot != slot)
         });
         let mut shadows = Vec::new();
         for next in (next_units.iter()).filter(|next| next.distance < DISCARD_DISTANCE) {
-            let shadow = find_shadow(next.units).copied().unwrap_or_else(|| Shadow {
-                slot: free_slots.next().expect("a plan has few sets"),
-                units: next.units,
-                progress: 0.0,
-            });
-            let scheduled_progress = (1.0 - next.distance / ADMISSION_DISTANCE).min(1.0);
-            let progress = scheduled_progress.clamp(shadow.progress, shadow.progress + max_step);
-            if progress > 0.0 {
-                shadows.push(advance_shadow(&shadow, progress));
-                self.shadows.push(Shadow { progress, ..shadow });
+            let is_imminent = next.distance < START_DISTANCE
+                && self.trend.is_forecast_within(next, START_EPOCH_COUNT);
+            let mut shadow = match find_shadow(next.units) {
+                Some(&shadow) => shadow,
+                None if is_imminent => Shadow {
+                    slot: free_slots.next().expect("a plan has few sets"),
+                    units: next.units,
+                    progress: 0.0,
+                    edge_count,
+                    completion_distance: COMPLETION_FRACTION * next.distance,
+                    expiry_epoch: epoch,
+                },
+                None => continue,
+            };
+            if self.trend.is_forecast_within(next, RENEWAL_EPOCH_COUNT) {
+                shadow.expiry_epoch = epoch + EXPIRY_EPOCH_COUNT;
+            } else if epoch >= shadow.expiry_epoch {
+                continue;
             }
+            let previous_shadow = shadow;
+            shadow.advance_progress(next, edge_count);
+            if shadow.progress > 0.0 {
+                shadows.push(advance_shadow(&previous_shadow, shadow.progress));
+            }
+            self.shadows.push(shadow);
         }
         RankPlan { live, shadows }
     }
@@ -195,91 +239,4 @@ fn locate_cursor(settings: RankSettings, progress: f64) -> u32 {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::graph::GraphTotals;
-    use crate::rank::units::{list_next_units, select_units};
-
-    /// The edge count above which 100 seeds need more than 2^26 units.
-    const THRESHOLD: u64 = 100 << 24;
-    const END: u32 = 31 * SLICE_COUNT;
-
-    fn plan_epoch(planner: &mut Planner, edge_count: u64, seed_count: u64) -> RankPlan {
-        let totals = GraphTotals {
-            edge_count,
-            seed_count,
-        };
-        let units = select_units(planner.live_units(), totals, None);
-        let next_units = list_next_units(units, totals);
-        planner.plan_epoch(RankSettings::default(), edge_count, units, &next_units)
-    }
-
-    /// Changes the edge count by `step` per epoch until a rescale, and returns its plan
-    /// and the most slices that a set admitted in one epoch.
-    fn run_until_rescale(planner: &mut Planner, step: i64) -> (RankPlan, u32) {
-        let mut max_slice_count = 0;
-        loop {
-            let plan = plan_epoch(planner, planner.edge_count.strict_add_signed(step), 100);
-            for cursor in plan.iterate_sets().flat_map(|set| &set.cursor) {
-                max_slice_count = max_slice_count.max(cursor.end - cursor.start);
-            }
-            if plan.live.cursor.is_some() || plan.live.units.previous != plan.live.units.current {
-                return (plan, max_slice_count);
-            }
-        }
-    }
-
-    #[test]
-    fn rescales_are_prepared_in_small_steps_in_both_directions() {
-        let mut planner = Planner::default();
-        assert_eq!(
-            plan_epoch(&mut planner, THRESHOLD * 9 / 10, 100).shadows,
-            []
-        );
-        // The last rescale follows the second at once, because that ends at the upper threshold.
-        for (step, expected_units) in [(15_000, 1 << 27), (-7_500, 1 << 25), (7_500, 1 << 26)] {
-            let (plan, max_slice_count) = run_until_rescale(&mut planner, step);
-            assert_eq!(plan.live.units.current, expected_units);
-            assert_eq!(plan.live.cursor, Some(END..END), "step {step}");
-            assert!(
-                max_slice_count < END / 500,
-                "step {step} admits {max_slice_count} slices"
-            );
-        }
-        assert_eq!(
-            plan_epoch(&mut planner, THRESHOLD / 2 + 50_000, 100).shadows,
-            []
-        );
-    }
-
-    #[test]
-    fn load_near_a_threshold_prepares_the_rescale_that_one_seed_causes() {
-        let mut planner = Planner::default();
-        let plan = plan_epoch(&mut planner, THRESHOLD * 995 / 1000, 100);
-        assert_eq!(plan.shadows[0].cursor, Some(0..END));
-        let plan = plan_epoch(&mut planner, THRESHOLD * 995 / 1000, 99);
-        assert_eq!(plan.live.cursor, Some(END..END));
-    }
-
-    #[test]
-    fn seed_change_that_advances_the_schedule_admits_few_slices() {
-        let mut planner = Planner::default();
-        plan_epoch(&mut planner, THRESHOLD * 95 / 100, 100);
-        let plan = plan_epoch(&mut planner, THRESHOLD * 95 / 100, 97);
-        assert_eq!(plan.shadows[0].cursor, Some(0..3));
-    }
-
-    #[test]
-    fn shadow_outlives_a_small_retreat_and_not_a_large_one() {
-        let mut planner = Planner::default();
-        let mut count_shadows = |percent| {
-            plan_epoch(&mut planner, THRESHOLD * percent / 100, 100)
-                .shadows
-                .len()
-        };
-        assert_eq!(
-            [95, 97, 95, 92, 95].map(&mut count_shadows),
-            [0, 1, 1, 0, 0]
-        );
-    }
-}
+mod tests;

@@ -11,9 +11,6 @@ use crate::state::scan;
 /// Graphs with fewer edges get the precision of this many.
 const MIN_EDGE_COUNT: u64 = 1 << 20;
 
-/// With fewer seeds, one seed moves too much mass for a prepared rescale to make its epoch short.
-const MIN_PREPARED_SEED_COUNT: u64 = 64;
-
 /// The mass of each seed in an epoch, and in the epoch before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Units {
@@ -25,8 +22,9 @@ pub(super) struct Units {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct NextUnits {
     pub units: u64,
-    /// The fraction by which the edge count must change until one added or removed seed can cause
-    /// that rescale. It is negative from there on.
+    /// 1 if growth of the edge count causes that rescale, and -1 if shrinkage does.
+    pub direction: f64,
+    /// The fraction by which the edge count must change until then.
     pub distance: f64,
 }
 
@@ -65,11 +63,11 @@ pub(super) fn build(
                 .limit_pinned_units(totals.seed_count)
                 .or(resumed_units.map(|resumed| resumed.units_per_seed));
             let units = select_units(planner.live_units(), totals, pinned_units);
-            let is_prepared =
-                settings.units_per_seed.is_none() && totals.edge_count > min_prepared_edge_count;
+            let is_prepared = pinned_units.is_none() && totals.edge_count > min_prepared_edge_count;
             let next_units = is_prepared.then(|| list_next_units(units, totals));
             planner.plan_epoch(
                 settings,
+                epoch,
                 totals.edge_count,
                 units,
                 &next_units.unwrap_or_default(),
@@ -106,18 +104,20 @@ pub(super) fn list_next_units(units: u64, totals: GraphTotals) -> Vec<NextUnits>
     }
     let edge_count = totals.edge_count.max(MIN_EDGE_COUNT);
     let units_per_edge = units as f64 * totals.seed_count as f64 / edge_count as f64;
-    let seed_fraction = 1.0 / totals.seed_count.max(MIN_PREPARED_SEED_COUNT) as f64;
-    let growth = units_per_edge / 4.0 * (1.0 - seed_fraction) - 1.0;
-    let shrinkage = 1.0 - units_per_edge / 16.0 * (1.0 + seed_fraction);
+    let (growth, shrinkage) = (units_per_edge / 4.0 - 1.0, 1.0 - units_per_edge / 16.0);
     // A rescale to a quarter ends at the other threshold, so that any growth then doubles the units.
     [
-        (2 * units, growth),
-        (units / 4, shrinkage),
-        (units / 2, shrinkage),
+        (2 * units, 1.0, growth),
+        (units / 4, -1.0, shrinkage),
+        (units / 2, -1.0, shrinkage),
     ]
     .into_iter()
-    .filter(|&(units, _)| units > 0)
-    .map(|(units, distance)| NextUnits { units, distance })
+    .filter(|&(units, ..)| units > 0)
+    .map(|(units, direction, distance)| NextUnits {
+        units,
+        direction,
+        distance,
+    })
     .collect()
 }
 

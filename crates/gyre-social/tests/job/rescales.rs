@@ -60,20 +60,28 @@ fn count_stored_sets(fixture: &Fixture, worker: usize, operator: &str, first_tab
 }
 
 /// Returns epochs whose seed counts wander around the thresholds of a small graph: 127 seeds double the
-/// units of 128, and 512 seeds divide them by four. The changes of the edge count drive the admission.
+/// units of 128, and 512 seeds divide them by four. The edge count mostly moves
+/// in the direction of the nearer threshold, which starts the shadows and drives their admission.
 fn generate_epochs(random: &mut StdRng) -> Vec<Vec<Event>> {
     let account_count = *[300, 4_000, 20_000].choose(random).unwrap();
     let (mut edges, mut seed_count) = (0..0, 0);
     let mut generate_epoch = |epoch| {
-        let next_seed_count = match (epoch, random.random_range(0..10)) {
-            (0, _) => random.random_range(128..135),
-            (_, 0) => *[0, 130, 133, 200, 495, 505].choose(random).unwrap(),
-            (_, 1..4) => seed_count,
+        let next_seed_count = match random.random_range(0..10) {
+            _ if seed_count == 0 => random.random_range(128..134),
+            // An epoch without seeds resets the units, so that the thresholds are near again.
+            0..4 if !(128..512).contains(&seed_count) => 0,
+            0 => *[130, 133, 200, 495, 503, 505, 508].choose(random).unwrap(),
+            1..5 => seed_count,
             _ if seed_count > 300 && seed_count < 512 => seed_count + random.random_range(0..6),
             _ => u64::saturating_sub(seed_count, random.random_range(0..3)),
         };
         let max_change = *[0, 2, 60, 60, 150].choose(random).unwrap() * account_count / 4_000;
-        let [removed_count, added_count] = [(); 2].map(|()| random.random_range(0..=max_change));
+        let mut counts = [(); 2].map(|()| random.random_range(0..=max_change));
+        if random.random_bool(0.9) {
+            counts.sort_unstable();
+            counts.rotate_left(usize::from(next_seed_count > 300));
+        }
+        let [removed_count, added_count] = counts;
         let next_edges = match epoch {
             0 => 0..2 * account_count,
             _ => edges.start + removed_count..edges.end + added_count,
@@ -83,7 +91,7 @@ fn generate_epochs(random: &mut StdRng) -> Vec<Vec<Event>> {
         (edges, seed_count) = (next_edges, next_seed_count);
         events
     };
-    (0..24).map(&mut generate_epoch).collect()
+    (0..32).map(&mut generate_epoch).collect()
 }
 
 proptest! {
@@ -138,14 +146,14 @@ fn growth_across_a_threshold_promotes_a_shadow_and_restores_repeat_every_batch()
     let layout = WorkerLayout::from(Grid::new(&[2])).with_region(rank::REGION_NAME, 2, 1);
     let mut fixture = Fixture::with_layout(&settings, layout, 1);
     fixture.cluster.set_checkpoint_interval(2);
-    let mut edges = 0..THRESHOLD * 94 / 100;
+    let mut edges = 0..THRESHOLD * 958 / 1000;
     let mut events = replace_edges(&(0..0), &edges, ACCOUNT_COUNT);
     events.extend(replace_seeds(0, 77));
     fixture.push_epoch(&events);
 
     let mut set_counts = Vec::new();
     for epoch in 1..=12 {
-        let next_edges = edges.start + 1_000..edges.end + 1_000 + THRESHOLD * 7 / 1000;
+        let next_edges = edges.start + 1_000..edges.end + 1_000 + THRESHOLD * 5 / 1000;
         let events = replace_edges(&edges, &next_edges, ACCOUNT_COUNT);
         edges = next_edges;
         match epoch {
@@ -181,7 +189,13 @@ fn estimates_never_mix_the_ranks_before_and_after_a_promotion() {
         let mut fixture = Fixture::with_part_bytes(&settings, layout, schedule_seed, part_bytes);
         let events = replace_seeds(0, seed_count).chain(follow_account(0..seed_count));
         fixture.push_epoch(&Vec::from_iter(events));
+        // The first added edge starts the shadow, and the second completes it.
+        fixture.cluster.set_checkpoint_interval(2);
+        for source in [2_000, 2_001] {
+            fixture.push_epoch(&[follow(source, 3_000)]);
+        }
         fixture.cluster.run_until_complete();
+        assert_eq!(count_stored_sets(&fixture, 0, "rank.sum", 2), 1);
         // The rank doubles, and then falls by more than its value before the rescale.
         fixture.push_epoch(&Vec::from_iter(replace_seeds(seed_count, seed_count - 1)));
         fixture.push_epoch(&Vec::from_iter(
