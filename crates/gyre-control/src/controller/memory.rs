@@ -16,6 +16,9 @@ const RELEASE_DELAY: Duration = Duration::from_secs(3);
 /// The peak memory that an event needs once it is processed, in a typical graph.
 const BYTES_PER_PENDING_EVENT: u64 = 100;
 
+/// The base group's part of that, if other groups hold some of the state.
+const BASE_BYTES_PER_PENDING_EVENT: u64 = 60;
+
 /// Input resumes only below this fraction of the threshold, so that it does not flap.
 const RESUME_PERCENT: u64 = 95;
 
@@ -134,8 +137,12 @@ fn update_shortage(draft: &mut Draft, shared_at: &BTreeMap<NodeId, Instant>) {
         .list_reports(now)
         .filter(|report| draft.view.is_live(report.node));
     let pending_event_count: u64 = reports.map(|report| report.pending_event_count).sum();
+    let bytes_per_event = match draft.layout.workers.regions().len() {
+        1 => BYTES_PER_PENDING_EVENT,
+        _ => BASE_BYTES_PER_PENDING_EVENT,
+    };
     let pending_bytes_per_worker =
-        pending_event_count * BYTES_PER_PENDING_EVENT / count_input_shares(draft);
+        pending_event_count * bytes_per_event / count_input_shares(draft);
     let find_shortage = |node, threshold_percent: u64| {
         let usage = draft.observations.get_report(now, node)?.memory?;
         let instance_count = draft.view.hosted_workers(node).count() as u64;
