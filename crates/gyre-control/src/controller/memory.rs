@@ -16,7 +16,8 @@ const RELEASE_DELAY: Duration = Duration::from_secs(3);
 /// The peak memory that an event needs once it is processed, in a typical graph.
 const BYTES_PER_PENDING_EVENT: u64 = 100;
 
-/// The base group's part of that, if other groups hold some of the state.
+/// The base group's part of that, if other groups have several workers. A single further worker,
+/// such as the social job's forest, holds too little of the state to count.
 const BASE_BYTES_PER_PENDING_EVENT: u64 = 60;
 
 /// Input resumes only below this fraction of the threshold, so that it does not flap.
@@ -137,8 +138,9 @@ fn update_shortage(draft: &mut Draft, shared_at: &BTreeMap<NodeId, Instant>) {
         .list_reports(now)
         .filter(|report| draft.view.is_live(report.node));
     let pending_event_count: u64 = reports.map(|report| report.pending_event_count).sum();
-    let bytes_per_event = match draft.layout.workers.regions().len() {
-        1 => BYTES_PER_PENDING_EVENT,
+    let workers = &draft.layout.workers;
+    let bytes_per_event = match workers.worker_count() - workers.base_worker_count() {
+        0 | 1 => BYTES_PER_PENDING_EVENT,
         _ => BASE_BYTES_PER_PENDING_EVENT,
     };
     let pending_bytes_per_worker =

@@ -171,6 +171,21 @@ fn further_groups_do_not_dilute_the_unprocessed_input() {
 }
 
 #[test]
+fn single_further_worker_does_not_raise_the_admitted_input() {
+    let mut cluster = build_cluster(8, 0, 4);
+    cluster.set_worker_layout(&cluster.worker_layout().with_region("communities", 1, 1));
+    let mut model = Model::from_cluster(&cluster, Settings::default());
+    model.run_until_healed();
+    // The 8 nodes report 24 and 40 million events, which take 572 and 954 MiB on each of 4 workers.
+    for (event_count, is_refused) in [(3_000_000, false), (5_000_000, true)] {
+        model.pending_event_count = event_count;
+        model.run_for_seconds(1);
+        let has_shortage = model.view.memory_shortage.is_some();
+        assert_eq!(has_shortage, is_refused, "with {event_count} events");
+    }
+}
+
+#[test]
 fn pending_input_of_all_partitions_fits_the_workers() {
     let total_budgets = [1, 4, 16].map(|partition_count| {
         let mut cluster = build_cluster(4, 0, 4);
