@@ -89,3 +89,69 @@ Two nodes ended by SIGHUP in one round. Both were paused when the shell that had
 ## Not covered
 
 Partitions, reordering, power loss and real machines; archives and Kafka under these faults; jobs with their own events.
+
+## Repetition after the last fixes
+
+A second auditor, who wrote none of the code, repeated the audit on `f8bb7ad`, for the commits after `f85f116`. The nodes were
+processes of a development build, which shared 12 cores at a load average of 17 to 50. Each case ran once, with worker groups and two copies.
+
+Seven histories held 24,260 acknowledged batches, 17,417 epochs, 20,599 checked answers, 40,078 checks of `latest` and 272 summaries compared
+with the reference. A separate subscriber of the change feed matched the digests of 6,526 epochs, across three resets. **No batch was lost and no answer
+was wrong.** All seven clusters were pruned continuously.
+
+| Change | Case | Outcome |
+|---|---|---|
+| Snapshot recovery | Both copies of the forest, a rank and a base worker lost with their checkpoints; in four other histories, all checkpoints of all nodes | No violation |
+| Passes | 13 deployments, 5 with another job, each followed by a full restart, a leader crash or lost checkpoints | 11 took over. Two aborted, as documented, when all checkpoints were deleted. **Finding 10** |
+| Contraction | 170,000 accounts in chains and pairs, with cuts, bridges, and 110,000 edges removed and restored; lost base and forest workers; a deployment that ungroups the forest | No violation |
+| Forecast | 2.02 to 2.12 million edges at 200 per epoch, across a rescale, with lost rank workers, a deployment, a restart and the loss of all checkpoints | No violation |
+| Return delay | 22 nodes; six pauses of 2 to 4 s, on nodes 0 to 3 and the leader; then a leader crash | No violation |
+| Export copies | Ten exports of 2.2 million accounts or 4.4 million edges, read 7 s late during edits, a crash of either copy, a pause or a deployment | Eight were exact. After one crash, both ended without the final chunk, as documented. |
+| Skipped batches | A load of 3 million edges with 3 MB free on three nodes, then a crash | Matches the reference |
+| Admission | `gyre load --initial --generate 40M` until it is refused, then `--finish`; one copy | **Finding 9** |
+
+On 30,000 edges a candidate rarely needs a second pass: the first three deployments had none, and pauses of its nodes caused one in two of five. With
+500,000 more accounts and epochs of 15 ms, all five had one. So seven faults came after the start of a second pass.
+
+The first run of the forecast case reported `PruningIsRequested` 361 times, because the script called `gyre prune`, of which the recorder knows nothing. No other
+rule failed. It ran again with the recorder's own pruning, and only that run is counted.
+
+### Findings
+
+| | Fault | Resolution |
+|---|---|---|
+| 9 | Any second group lowered the base group's charge from 100 to 60 bytes per pending event. With only `communities=1`, the base workers still hold rank, so an admitted load never completed. That broke promise 7. | The lower charge needs more than one worker outside the base group (`066e25e`). |
+| 10 | `HealthyWorkerRestoresNothing` failed 6 times in one history. The logs show that all six were the candidate's restores at the start of a pass, on nodes with the active worker of the same index. | A false alarm of the kind in finding 8, which passes make likelier. Documented, not changed. |
+
+With `base=3` and `memory_limit_bytes` of 600 MiB:
+
+| Other groups | Admitted events | Epoch 0 | Highest peak of a node |
+|---|---|---|---|
+| None | 12.1 million | Completes | 592 MiB |
+| `communities=1` | 20.8 million | Still waited for memory after 60 s | At least 582 MiB |
+| `communities=1`, with the fix | 12.2 million | Completes | 569 MiB |
+| `rank=1x3` | 19.7 million | Completes | 557 MiB |
+| `rank=1x3`, `communities=1` | 21.7 million | Completes | 630 MiB |
+
+So a load that is admitted to the limit has no slack. The last row exceeds the limit by 5%, within the 10% that the manual says to leave. A job's own
+groups also get the lower charge, however little they hold; that was not measured.
+
+### The upgrade from 0.1.0
+
+The stored social cluster, with its archive on a local mock of S3, was upgraded as it is, and again after a build of `dd07f3a` had run it and accepted batches.
+
+| Step of `CHANGELOG.md` | Observation |
+|---|---|
+| 1 | 0.1.0 pruned it. It refuses the upgraded directory and names both format versions, and it runs the copy with the same replies. |
+| 2 | Each of the three keys is refused by name. |
+| 3 and 4 | Redundancy was `full` after 4 s, with the same settings. All 23 and 25 replies were equal, and retries got the receipts of 0.1.0. |
+| 5 | With `max_age = "20s"`, the stored epochs stayed for 20 s after the upgrade, and were then pruned. |
+| 6 | Both prefixes were deleted, and the other producers stayed. |
+| 7 | One group and one copy; `--copies 2` and `--group` took over. After a crash of each node and the loss of all checkpoints, only `/v1/job` differed, once the script had changed `interval_ms`. |
+
+`gyre status` shows 0.1.0 for both binaries until a release sets the version.
+
+### Not covered
+
+Partitions, power loss and real machines; the systemd step and tokens in the upgrade; the Kafka sink. The cases were sized to reach the contraction, a shadow, skipped
+batches and a returning relay, but nothing outside a node shows that they did. The logs do show the passes and the export copies.
