@@ -137,7 +137,7 @@ The seed passes with the reported id fixed at 1,000. That alone proves little, b
 | fe66b6b | 13 | 4 + 9; 5 mixed; 3 | 14 | 0 |
 
 The 1,102 API checks and the clock check passed twice at f66bf79. The longest local gap was 10.6 s, with a full disk.
-[Performance](../docs/performance.md#on-13-machines) has the gaps on separate machines, where the checker made 1.17 million checks.
+[Performance](performance-0.1.0.md#on-13-machines) has the gaps on separate machines, where the checker made 1.17 million checks.
 Time allowed only the first 14 of the earlier 25 faults there, which leaves out the clock jump and the reordered packets.
 
 Reading the latest changes found two defects that cost time, and no wrong answer. Both fixes have a regression test.

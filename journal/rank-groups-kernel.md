@@ -64,3 +64,15 @@ The falling load favors the new code in the last row, so only its last pair, 4%,
 - The edge index is a third copy of each edge: about 6 bytes per edge with the sources, by arithmetic. After a purge, 20 million edges
   took 55 bytes each, against 48 in 0.1.0. Removing it in one group needs the cores and the queries to read the same lists.
 - Each stage of the core loop still copies its updates (about 2% of the samples). JSON and the log were not tuned.
+
+## Release 0.1.0 in the comparison with the peer
+
+Release 0.1.0 alternated with [the runs of `8656256`](../docs/performance.md#against-differential-dataflow) and gave equal digests. It takes less memory, because it stores each edge twice and not
+three times.
+
+| Edges | Events per epoch | 0.1.0, events/s | p99 | Load | Bytes per edge |
+|---|---|---|---|---|---|
+| 200 million | 15,000 | 672,000–810,000 | 1.1–1.3 s | 61–70 s | 41 |
+| 40 million | 30,000 | 989,000–1,046,000 | 0.58–0.62 s | 12 s | 72–83 |
+| 40 million | 3,000 | 297,000–341,000 | 0.19–0.22 s | 12–14 s | 53–56 |
+| 5 million | 375 | 91,000–108,000 | 80–98 ms | 1.4–1.5 s | 188–205 |

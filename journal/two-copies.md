@@ -30,7 +30,7 @@ restore. A cluster with one copy loses its early restore; that cost was not meas
 
 The first was a wrong guess. After the whole checkpoint, the successor has to fetch the deltas that accumulated meanwhile, and at 12 MB/s
 it barely gains on them. The twin also starts no merge during a transfer, because a merge removes the checkpoint that the two have in common.
-What 61 MB/s costs a one-core twin was not measured.
+[On one-core machines](full-load-runs.md) that rate delayed the twin, and the window is now smaller.
 
 ## Faults on local processes
 
