@@ -138,6 +138,7 @@ pub async fn record_history(
         observers.spawn(readers::query_at_random(recorder.clone()));
     }
     observers.spawn(readers::query_after_announcements(recorder.clone()));
+    observers.spawn(readers::sample_latest(recorder.clone()));
     observers.spawn(readers::query_with_revoked_token(recorder.clone()));
     if is_pruned {
         observers.spawn(retention::download_and_prune(

@@ -16,7 +16,7 @@ use super::{Recorder, send_request};
 use crate::history::{Label, OWN_ACCOUNTS, Operation, Query, Status};
 
 const QUERY_INTERVAL: Duration = Duration::from_millis(100);
-const STATUS_INTERVAL: Duration = Duration::from_millis(200);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 const METRICS_INTERVAL: Duration = Duration::from_secs(1);
 const EXPORT_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_EXPORT_ATTEMPTS: usize = 60;
@@ -157,13 +157,26 @@ async fn query_provisional(recorder: &Recorder, node: usize) {
     }
 }
 
-/// Samples the status on random nodes. An unreachable node does not delay the next sample.
+/// Samples the latest summary on random nodes. Unlike most queries, it needs no worker.
+pub(super) async fn sample_latest(recorder: Arc<Recorder>) {
+    sample_nodes(&recorder, |node| query_summary(&recorder, node, None)).await
+}
+
+/// Samples the status on random nodes.
 pub(super) async fn sample_status(recorder: Arc<Recorder>) {
-    let mut timer = interval(STATUS_INTERVAL);
+    sample_nodes(&recorder, |node| query_status(&recorder, node)).await
+}
+
+/// Keeps calling `query_node` with a random node. An unreachable node does not delay the next call.
+async fn sample_nodes<F: Future<Output = ()>>(
+    recorder: &Recorder,
+    query_node: impl Fn(usize) -> F,
+) {
+    let mut timer = interval(SAMPLE_INTERVAL);
     let mut queries = FuturesUnordered::new();
     loop {
         tokio::select! {
-            _ = timer.tick() => queries.push(query_status(&recorder, recorder.cluster.choose_node())),
+            _ = timer.tick() => queries.push(query_node(recorder.cluster.choose_node())),
             Some(()) = queries.next() => {}
         }
     }

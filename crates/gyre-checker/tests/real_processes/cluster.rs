@@ -7,12 +7,13 @@ use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
-use gyre_checker::history::{Fault, MARKER_ACCOUNT};
+use gyre_checker::history::{Fault, History, MARKER_ACCOUNT, Operation, Record, Time};
 use gyre_testing::PortRange;
 use serde_json::Value;
 use tempfile::TempDir;
 
-const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
+const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A child process that is killed when it is dropped.
 struct Process(Child);
@@ -35,6 +36,8 @@ pub struct Layout {
     pub job: &'static str,
     /// Further options of `gyre init`.
     pub init_options: &'static [&'static str],
+    /// Further options of `gyre node`.
+    pub node_options: &'static [&'static str],
 }
 
 impl Default for Layout {
@@ -45,6 +48,7 @@ impl Default for Layout {
             joining_count: 0,
             job: "",
             init_options: &[],
+            node_options: &[],
         }
     }
 }
@@ -55,6 +59,7 @@ pub struct LocalCluster {
     pub recorder_options: Vec<String>,
     /// The environment of the nodes that start from now on.
     pub node_environment: Vec<(&'static str, String)>,
+    node_options: &'static [&'static str],
     bug: Option<&'static str>,
     initial_member_count: usize,
     directory: TempDir,
@@ -67,6 +72,18 @@ pub struct LocalCluster {
 pub fn run_command(command: &mut Command) {
     let output = command.output().unwrap();
     assert!(output.status.success(), "{command:?} failed: {output:?}");
+}
+
+/// Polls until `condition` holds. `description` names it in the panic after [`WAIT_TIMEOUT`].
+pub fn wait_until(description: &str, condition: impl Fn() -> bool) {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    while !condition() {
+        assert!(
+            Instant::now() < deadline,
+            "timeout waiting for {description}"
+        );
+        sleep(POLL_INTERVAL);
+    }
 }
 
 /// Returns the `gyre` to test.
@@ -84,6 +101,7 @@ impl LocalCluster {
             binary: binary.into(),
             recorder_options: Vec::new(),
             node_environment: Vec::new(),
+            node_options: layout.node_options,
             bug,
             initial_member_count,
             directory: TempDir::new().unwrap(),
@@ -166,6 +184,7 @@ impl LocalCluster {
             ]),
         };
         command
+            .args(self.node_options)
             .envs(self.bug.map(|bug| ("GYRE_INJECTED_BUG", bug)))
             .envs(self.node_environment.clone())
             .stderr(Stdio::null());
@@ -204,7 +223,12 @@ impl LocalCluster {
         (0..self.nodes.len()).filter(is_holder).collect()
     }
 
-    pub fn is_metadata_leader(&self, node: usize) -> bool {
+    pub fn has_bug(&self) -> bool {
+        self.bug.is_some()
+    }
+
+    /// Returns the first sample of the metric `name` on `node`.
+    pub fn read_metric(&self, node: usize, name: &str) -> Option<u64> {
         let token = std::fs::read_to_string(self.get_path("bundle/client/read.token")).unwrap();
         let mut command = self.build_command("curl");
         command.args([
@@ -216,7 +240,31 @@ impl LocalCluster {
         let output = command
             .arg(format!("https://{}/metrics", self.addresses[node]))
             .output();
-        String::from_utf8_lossy(&output.unwrap().stdout).contains("\ngyre_metadata_leader 1")
+        let text = String::from_utf8(output.unwrap().stdout).unwrap();
+        let line = (text.lines()).find(|line| line.split(['{', ' ']).next() == Some(name))?;
+        line.rsplit(' ').next()?.parse().ok()
+    }
+
+    /// Waits for a record that satisfies `condition`.
+    pub fn wait_for_record(&self, description: &str, condition: impl Fn(&Record) -> bool) {
+        wait_until(description, || {
+            History::load(self.directory.path()).is_ok_and(|it| it.records.iter().any(&condition))
+        });
+    }
+
+    /// Returns the present as a time of the history.
+    pub fn get_recorder_time(&self) -> Time {
+        let header = History::load(self.directory.path()).unwrap().header;
+        SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as Time
+            - header.started_at_unix_ms * 1000
+    }
+
+    /// Waits for the receipt of a batch that was sent after `time`.
+    pub fn wait_for_receipt(&self, time: Time) {
+        self.wait_for_record("a receipt", |record| {
+            record.invoked_at > time
+                && matches!(record.operation, Operation::Append { reply: Ok(_), .. })
+        });
     }
 
     pub fn wait_for_redundancy(&self) {
@@ -225,7 +273,7 @@ impl LocalCluster {
 
     /// Returns the first status that lists every process and satisfies `condition`.
     fn wait_for_status(&self, condition: fn(&Value) -> bool) -> Value {
-        let deadline = Instant::now() + STARTUP_TIMEOUT;
+        let deadline = Instant::now() + WAIT_TIMEOUT;
         loop {
             let output = self
                 .build_client(&self.binary)
@@ -243,7 +291,7 @@ impl LocalCluster {
                 return status;
             }
             assert!(Instant::now() < deadline, "unexpected status: {output:?}");
-            sleep(Duration::from_millis(200));
+            sleep(POLL_INTERVAL);
         }
     }
 
@@ -257,6 +305,7 @@ impl LocalCluster {
                 .spawn()
                 .unwrap(),
         );
+        self.wait_for_receipt(0);
         sleep(Duration::from_secs(4));
         scenario(&mut self);
         sleep(Duration::from_secs(3));
@@ -281,10 +330,7 @@ impl LocalCluster {
             .unwrap();
         assert!(output.stderr.is_empty(), "{output:?}");
         let report = String::from_utf8(output.stdout).unwrap();
-        assert!(
-            has_log || self.bug.is_some(),
-            "the download failed:\n{report}"
-        );
+        assert!(has_log || self.has_bug(), "the download failed:\n{report}");
         report
     }
 }
