@@ -504,6 +504,26 @@ mod tests {
             send_batches(&mut publisher, FlushPolicy::Always).0,
             [(0, 1), (0, 2)]
         );
+        // A restored subscriber needs the discarded batch, and thus a restart.
+        assert!(!publisher.subscribe(SUBSCRIBER, 1, get_position(0), false));
+    }
+
+    #[test]
+    fn skipped_link_batches_are_kept_until_the_subscriber_has_passed_them() {
+        let mut publisher = create_publisher();
+        publisher.retention = Retention::new(publisher.retention.log, 0);
+        let (subscriber, start) = ((2, NodeId(2)), RoundPosition::start_of(0));
+        publisher.subscribe(subscriber, 0, start, true);
+        publisher.publish(subscriber.0, start, 0, vec![0; 1 << 20].into());
+        assert_eq!(send_batches(&mut publisher, FlushPolicy::Always).0, []);
+        publisher
+            .reclaim_space(RoundPosition::start_of(1), true)
+            .unwrap();
+        assert!(publisher.subscribe(subscriber, 0, start, false));
+        assert_eq!(
+            send_batches(&mut publisher, FlushPolicy::Always).0,
+            [(0, 0)]
+        );
     }
 
     #[test]

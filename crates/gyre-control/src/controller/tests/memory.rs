@@ -31,7 +31,8 @@ fn input_stops_while_the_job_refuses_it_on_any_worker() {
 #[test]
 fn unprocessed_input_counts_before_it_takes_any_memory() {
     let mut model = Model::start(4, 0, 4);
-    for (event_count, is_refused) in [(1_000_000, false), (20_000_000, true), (0, false)] {
+    // A single group holds all state: 763 and 811 MiB on each worker, against a threshold of 800.
+    for (event_count, is_refused) in [(8_000_000, false), (8_500_000, true), (0, false)] {
         model.pending_event_count = event_count;
         model.run_for_seconds(1);
         assert_eq!(
