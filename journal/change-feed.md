@@ -66,9 +66,12 @@ that, a subscriber of `bot-ring` that was 380 epochs behind had not caught up af
 window first. The replay took about 25 ms of CPU time per epoch, and its three threads were idle for three quarters of the time. With two
 replays at that priority, the job's own p99 over the ten minutes was 1.3 s. It was not measured at the default priority.
 
+At `c088271`, with [rebuilds as deployments](rebuilds-as-deployments.md), an idle machine and the default priority, two readers caught up together
+at 199 epochs/s after 13 s. The job's p99 went from 131 to 137 ms. The machine's load and the code both changed, so the gain is not attributed.
+
 ## Not built
 
 - A reader that was behind requested one epoch at a time. [That failed on 400 machines](readers-at-scale.md), and was changed.
-- `gyre deploy` cannot change the binary, so it can tune or enable a rule, but not add one to a cluster of the built-in job.
+- The alerts were not timed after an [upgrade](upgrades.md) from the built-in job, which came later.
 - `bot-ring` does not read `social.communities()`. A join with it would hold a second copy of every membership.
 - The sink has not run against Apache Kafka, which was not available. Its crash test uses a fake broker with transactions and fencing.

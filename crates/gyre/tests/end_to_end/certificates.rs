@@ -7,7 +7,7 @@ use reqwest::Method;
 use crate::support::*;
 
 /// Three initial members and a node that joins during the rotation.
-const NODE_COUNT: usize = 4;
+const MEMBER_COUNT: usize = 4;
 
 fn run_step(deployment: &Deployment, step: &str) -> Result<String, String> {
     deployment.run_client(&format!("certificate --bundle bundle {step}"))
@@ -27,7 +27,7 @@ fn install_and_restart(deployment: &mut Deployment, index: usize) {
     deployment.kill_node(index);
     deployment.start_node(index);
     deployment.get_api(index).wait_until_ready();
-    deployment.get_api(index).wait_until_healthy(NODE_COUNT);
+    deployment.get_api(index).wait_until_healthy(MEMBER_COUNT);
 }
 
 #[test]
@@ -40,7 +40,7 @@ fn authority_is_replaced_one_node_at_a_time_under_load() {
     assert_refused(&deployment, "retire-authority", "switch-authority first");
     let load = Load::start(deployment.list_apis(3));
     deployment.start_node(3);
-    deployment.get_api(0).wait_until_healthy(NODE_COUNT);
+    deployment.get_api(0).wait_until_healthy(MEMBER_COUNT);
 
     for (node_count, next_step) in [
         (3, "switch-authority"),
@@ -72,11 +72,11 @@ fn authority_is_replaced_one_node_at_a_time_under_load() {
         output.contains("node 0 at") && !output.contains("node 1 at"),
         "{output}"
     );
-    load.stop_and_verify(&deployment.list_apis(NODE_COUNT));
+    load.stop_and_verify(&deployment.list_apis(MEMBER_COUNT));
 
     let new_authority = fs::read_to_string(deployment.get_path("bundle/client/ca.pem")).unwrap();
     assert_eq!(new_authority.matches("BEGIN").count(), 1);
-    for index in 0..NODE_COUNT {
+    for index in 0..MEMBER_COUNT {
         let path = deployment.get_path(&format!("node-{index}/tls/authority.pem"));
         assert_eq!(fs::read_to_string(path).unwrap(), new_authority);
         let api = Api::new(deployment.get_api(index).url, Some(&old_authority));
