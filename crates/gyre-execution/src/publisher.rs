@@ -23,7 +23,7 @@ const MESSAGE_LENGTH: usize = 256 << 10;
 pub type InstanceId = (usize, NodeId);
 
 /// Returns the ids of all possible instances of `worker`.
-fn list_instances(worker: usize) -> RangeInclusive<InstanceId> {
+pub fn list_instances(worker: usize) -> RangeInclusive<InstanceId> {
     (worker, NodeId(0))..=(worker, NodeId(u32::MAX))
 }
 

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::{Bytes, BytesMut};
 use gyre_service::execution::{ExchangeMessage, Fragment, RoundPosition};
-use gyre_service::{Address, NodeId, Outbox};
+use gyre_service::{Address, Outbox};
 
-use super::publisher::InstanceId;
+use super::publisher::{InstanceId, list_instances};
 use super::replay_check::ReceivedDigests;
 
 /// The state of the subscription to one instance.
@@ -61,8 +61,7 @@ impl Subscriber {
 
     /// Lets the secondary instance of `sender` start or stop sending large batches.
     pub fn set_substitute(&mut self, sender: usize, is_substitute: bool) {
-        let instances = (sender, NodeId(0))..=(sender, NodeId(u32::MAX));
-        for (_, source) in self.sources.range_mut(instances) {
+        for (_, source) in self.sources.range_mut(list_instances(sender)) {
             if source.is_secondary && source.is_substitute != is_substitute {
                 (source.is_substitute, source.subscribed_position) = (is_substitute, None);
             }
@@ -160,6 +159,8 @@ impl Subscriber {
 
 #[cfg(test)]
 mod tests {
+    use gyre_service::NodeId;
+
     use super::*;
 
     #[test]

@@ -186,21 +186,23 @@ pub(crate) mod tests {
         assert!(gap < Duration::from_millis(500), "{gap:?}");
     }
 
+    /// Each returns whether a deployment has reached a phase in which a test stops a machine.
+    const PHASES: [fn(&ClusterView) -> bool; 4] = [
+        |_| true,
+        |view| view.project_other().is_some(),
+        |view| {
+            view.project_other()
+                .is_some_and(|it| it.checkpoint_epoch().is_some())
+        },
+        |view| view.deployments.current.is_some(),
+    ];
+
     #[test]
     fn deployment_takes_over_after_the_loss_of_any_machine_in_any_phase() {
-        let phases: [fn(&ClusterView) -> bool; 4] = [
-            |_| true,
-            |view| view.project_other().is_some(),
-            |view| {
-                view.project_other()
-                    .is_some_and(|it| it.checkpoint_epoch().is_some())
-            },
-            |view| view.deployments.current.is_some(),
-        ];
         for seed in 0..24 {
             run_script(seed as u64, None, async move |handle| {
                 start_deployment(handle).await?;
-                while !phases[seed / 6](&get_view(handle)) {
+                while !PHASES[seed / 6](&get_view(handle)) {
                     check_deployment(handle)?;
                     handle.sleep_millis(1..5).await;
                 }
@@ -265,15 +267,6 @@ pub(crate) mod tests {
 
     #[test]
     fn upgrade_takes_over_after_the_loss_of_any_machine_in_any_phase() {
-        let phases: [fn(&ClusterView) -> bool; 4] = [
-            |_| true,
-            |view| view.project_other().is_some(),
-            |view| {
-                view.project_other()
-                    .is_some_and(|it| it.checkpoint_epoch().is_some())
-            },
-            |view| view.deployments.current.is_some(),
-        ];
         for seed in 0..24 {
             run_script(seed as u64, Some("old"), async move |handle| {
                 // One of these machines has workers of the old build.
@@ -282,7 +275,7 @@ pub(crate) mod tests {
                     wait_for_health(handle).await?;
                 }
                 start_upgrade(handle).await?;
-                while !phases[seed / 6](&get_view(handle)) {
+                while !PHASES[seed / 6](&get_view(handle)) {
                     check_deployment(handle)?;
                     handle.sleep_millis(1..5).await;
                 }

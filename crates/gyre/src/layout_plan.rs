@@ -3,6 +3,7 @@
 use std::num::NonZero;
 
 use gyre_dataflow::{Job, LayoutRequest, WorkerLayout};
+use gyre_service::control::REPLICA_COUNT;
 use gyre_service::{ClusterConfig, interleave_zones};
 use gyre_tools::parse_count;
 
@@ -141,7 +142,7 @@ pub fn plan_layout(
         })
     };
     let min_storage_node_count =
-        3 + events_per_second.div_ceil(STORAGE_EVENTS_PER_SECOND).max(1) as usize;
+        REPLICA_COUNT + events_per_second.div_ceil(STORAGE_EVENTS_PER_SECOND).max(1) as usize;
     let fit_layout = |layout: &WorkerLayout, copy_count: usize| {
         let compute_node_count = layout.worker_count().div_ceil(workers_per_node) * copy_count;
         let other_count = match workers_per_node <= MAX_DEDICATED_WORKERS_PER_NODE {
