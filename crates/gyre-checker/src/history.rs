@@ -128,7 +128,7 @@ pub enum Operation {
     },
     /// A sample of `/v1/status`.
     Status(Status),
-    /// A sample of one node's counters of restored bytes, by worker.
+    /// A sample of one node's counters of restored bytes, by worker of the active deployment.
     RestoredBytes(BTreeMap<u32, u64>),
     /// After the load, the last batches were not saved and completed in time.
     CompletionTimeout,

@@ -2,7 +2,7 @@
 
 use gyre_dataflow::WorkerStatistics;
 use gyre_service::ServiceContext;
-use gyre_service::control::ClusterView;
+use gyre_service::control::{ClusterView, DeploymentRole};
 use gyre_service::metrics::Metric;
 
 /// Handles to one worker's time series on this node.
@@ -32,13 +32,25 @@ impl WorkerMetrics {
         let labels = [("group", group.as_str()), ("worker", worker.as_str())];
         let register_counter = |name, help| registry.register_counter(name, help, &labels);
         let register_gauge = |name, help| registry.register_gauge(name, help, &labels);
+        // Two deployments can run workers with the same index on one node.
+        let role = match view.get_role() {
+            DeploymentRole::Candidate => "candidate",
+            DeploymentRole::Active => "active",
+            DeploymentRole::Retired => "retired",
+        };
+        let restore_labels = [("deployment", role), labels[0], labels[1]];
+        let register_restore_counter =
+            |name, help| registry.register_counter(name, help, &restore_labels);
         Self {
-            restores: register_counter("worker_restores", "Checkpoints loaded into the worker."),
-            restored_bytes: register_counter(
+            restores: register_restore_counter(
+                "worker_restores",
+                "Checkpoints loaded into the worker.",
+            ),
+            restored_bytes: register_restore_counter(
                 "worker_restored_bytes",
                 "Bytes of checkpoints loaded into the worker.",
             ),
-            restore_microseconds: register_counter(
+            restore_microseconds: register_restore_counter(
                 "worker_restore_microseconds",
                 "Wall-clock time spent loading checkpoints from the local disk.",
             ),
@@ -87,5 +99,41 @@ impl WorkerMetrics {
             .add(current.progress_bytes - previous.progress_bytes);
         self.data_bytes
             .add(current.data_bytes - previous.data_bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use gyre_service::control::build_initial_view;
+    use gyre_service::testing::{build_cluster, create_context};
+    use gyre_service::{NodeId, Settings};
+    use gyre_storage::SimulatedFileSystem;
+
+    use super::WorkerMetrics;
+
+    #[test]
+    fn restores_of_another_deployment_have_their_own_series() {
+        let cluster = Arc::new(build_cluster(3, 0, 3));
+        let (settings, disk) = (Arc::new(Settings::default()), SimulatedFileSystem::new(0));
+        let context = create_context(NodeId(0), &cluster, &settings, &disk);
+        let mut view = build_initial_view(&cluster);
+        WorkerMetrics::new(&context, &view, 0).restored_bytes.add(1);
+        Arc::make_mut(&mut view.deployments).is_projection = true;
+        WorkerMetrics::new(&context, &view, 0).restored_bytes.add(2);
+
+        let families = context.metrics.gather();
+        let series: Vec<_> = (families.iter())
+            .filter(|family| family.name() == "gyre_worker_restored_bytes_total")
+            .flat_map(|family| family.get_metric())
+            .map(|series| {
+                (
+                    series.get_label()[0].value(),
+                    series.get_counter().get_value(),
+                )
+            })
+            .collect();
+        assert_eq!(series, [("active", 1.0), ("retired", 2.0)]);
     }
 }

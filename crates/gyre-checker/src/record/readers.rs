@@ -1,5 +1,6 @@
 //! Clients that query results, status and metrics.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -203,12 +204,6 @@ async fn query_status(recorder: &Recorder, node: usize) {
 
 /// Samples the counters of restored bytes on `node`.
 pub(super) async fn sample_metrics(recorder: Arc<Recorder>, node: usize) {
-    let parse_counter = |line: &str| {
-        let sample = line.strip_prefix("gyre_worker_restored_bytes_total{")?;
-        let (_, sample) = sample.split_once("worker=\"")?;
-        let (worker, byte_count) = sample.split_once("\"} ")?;
-        Some((worker.parse().ok()?, byte_count.parse().ok()?))
-    };
     loop {
         let invoked_at = recorder.get_time();
         match send_request(
@@ -219,11 +214,49 @@ pub(super) async fn sample_metrics(recorder: Arc<Recorder>, node: usize) {
         .await
         {
             Ok(text) => {
-                let counters = text.lines().filter_map(parse_counter).collect();
+                let counters = sum_restored_bytes(&text);
                 recorder.add_record(node, invoked_at, Operation::RestoredBytes(counters));
             }
             Err(failure) => recorder.add_failure(node, invoked_at, "/metrics", failure),
         }
         sleep(METRICS_INTERVAL).await;
+    }
+}
+
+/// Returns the bytes that each worker of the active deployment has restored, by the text of `/metrics`.
+///
+/// The status names only those workers. One has a series for each group that it has been in.
+fn sum_restored_bytes(metrics: &str) -> BTreeMap<u32, u64> {
+    let parse_counter = |line: &str| {
+        let sample = line.strip_prefix("gyre_worker_restored_bytes_total{")?;
+        let (labels, sample) = sample.split_once("worker=\"")?;
+        let (worker, byte_count) = sample.split_once("\"} ")?;
+        let is_inactive = ["deployment=\"candidate\"", "deployment=\"retired\""]
+            .iter()
+            .any(|label| labels.contains(label));
+        (!is_inactive).then_some((worker.parse().ok()?, byte_count.parse::<u64>().ok()?))
+    };
+    let mut counters = BTreeMap::new();
+    for (worker, byte_count) in metrics.lines().filter_map(parse_counter) {
+        *counters.entry(worker).or_default() += byte_count;
+    }
+    counters
+}
+
+#[cfg(test)]
+mod tests {
+    use super::sum_restored_bytes;
+
+    #[test]
+    fn restored_bytes_are_those_of_the_active_deployment_in_all_groups() {
+        let metrics = r#"
+gyre_worker_restored_bytes_total{deployment="active",group="base",worker="2"} 1
+gyre_worker_restored_bytes_total{deployment="active",group="rank-0",worker="2"} 20
+gyre_worker_restored_bytes_total{deployment="candidate",group="base",worker="2"} 300
+gyre_worker_restored_bytes_total{deployment="retired",group="base",worker="3"} 4000
+gyre_worker_restored_bytes_total{group="base",worker="4"} 5
+gyre_worker_restores_total{deployment="active",group="base",worker="2"} 600
+"#;
+        assert_eq!(sum_restored_bytes(metrics), [(2, 21), (4, 5)].into());
     }
 }
