@@ -10,7 +10,7 @@ use proptest::prelude::*;
 
 use super::SLICE_LENGTH;
 use super::directory::RunDirectory;
-use super::run::{RunError, RunVerifier};
+use super::run::{MAX_FRAME_LENGTH, RunError, RunVerifier};
 use super::testing::*;
 
 type State = BTreeMap<(u8, Vec<u8>), Vec<u8>>;
@@ -63,6 +63,44 @@ proptest! {
         // A download that changes its source relies on this.
         prop_assert_eq!(read_file(merge_runs(&directory, &runs, slice_length)), merged_at_once);
     }
+}
+
+/// Saves, verifies, merges and reads a key and a value of `length` bytes between short records.
+fn assert_long_records_round_trip(length: usize) {
+    let long_bytes = Vec::from_iter((0..length).map(|index| (index % 251) as u8));
+    let records: [(&[u8], &[u8]); 4] = [
+        (&[], &[1]),
+        (&long_bytes, &[2]),
+        (&[1], &long_bytes),
+        (&[2], &[3]),
+    ];
+    let (directory, mut runs) = (create_directory(SimulatedFileSystem::new(0)), Vec::new());
+    for (epoch, records) in (0..).zip(records.chunks(2)) {
+        let changes = (records.iter()).map(|(key, value)| (0, key.to_vec(), Some(value.to_vec())));
+        let delta = build_delta(epoch, changes);
+        save_delta(&directory, &mut runs, &delta, SLICE_LENGTH);
+    }
+    let merged = merge_runs(&directory, &runs, SLICE_LENGTH);
+    let mut verifier = RunVerifier::new(directory.open_run(merged.id).unwrap());
+    while !verifier.verify_slice(SLICE_LENGTH).unwrap() {}
+    let mut expected = records.into_iter();
+    visit_records(&directory, &[merged], |_, key, value| {
+        assert!(expected.next() == Some((key, value)), "length {length}");
+    });
+    assert_eq!(expected.len(), 0);
+}
+
+#[test]
+fn records_longer_than_a_frame_round_trip() {
+    // Among these, a block ends exactly at the end of a frame.
+    (MAX_FRAME_LENGTH - 10..MAX_FRAME_LENGTH - 4).for_each(assert_long_records_round_trip);
+    assert_long_records_round_trip(3 * MAX_FRAME_LENGTH);
+}
+
+#[test]
+#[ignore = "needs about 60 GiB of memory"]
+fn records_longer_than_4_gibibytes_round_trip() {
+    assert_long_records_round_trip((1 << 32) + 5);
 }
 
 #[test]

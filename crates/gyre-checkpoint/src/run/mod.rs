@@ -6,6 +6,8 @@
 //! 2. for each table in order of id, blocks of [records](record) in order of key;
 //! 3. the [`Directory`], encoded with `postcard`;
 //! 4. the offset of the directory's frame, little-endian.
+//!
+//! A block with a long record spans several frames. An empty frame precedes each but the last.
 
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
@@ -22,6 +24,8 @@ use serde::{Deserialize, Serialize};
 pub(super) use merge::TableMerger;
 pub(super) use reader::{RunError, RunReader, RunVerifier, list_tables};
 pub(super) use record::{Key, RunRecord};
+#[cfg(test)]
+pub(super) use writer::MAX_FRAME_LENGTH;
 pub(super) use writer::{PendingFile, RunWriter};
 
 const FORMAT: FileFormat = FileFormat {

@@ -87,15 +87,30 @@ impl RunReader {
 
     /// Returns the first block of `extent`, and removes it from `extent`.
     fn read_block(&self, extent: &mut Extent) -> Result<Vec<u8>, RunError> {
-        let block = read_frame(
+        let mut block = Vec::new();
+        loop {
+            match self.read_next_frame(extent)? {
+                marker if marker.is_empty() => block.extend(self.read_next_frame(extent)?),
+                only_part if block.is_empty() => return Ok(only_part),
+                last_part => {
+                    block.extend(last_part);
+                    return Ok(block);
+                }
+            }
+        }
+    }
+
+    /// Returns the payload of the first frame of `extent`, and removes that frame from `extent`.
+    fn read_next_frame(&self, extent: &mut Extent) -> Result<Vec<u8>, RunError> {
+        let payload = read_frame(
             &*self.file,
             &self.path,
             extent.start_offset,
             extent.end_offset,
         )
         .map_err(|error| RunError::new(self.directory.id, error))?;
-        extent.start_offset += (HEADER_LENGTH + block.len()) as u64;
-        Ok(block)
+        extent.start_offset += (HEADER_LENGTH + payload.len()) as u64;
+        Ok(payload)
     }
 }
 
@@ -226,7 +241,7 @@ impl RunVerifier {
         while verified_byte_count < byte_count
             && let Some(extent) = self.extents.last_mut()
         {
-            verified_byte_count += self.run.read_block(extent)?.len();
+            verified_byte_count += self.run.read_next_frame(extent)?.len();
             self.extents
                 .pop_if(|extent| extent.start_offset == extent.end_offset);
         }

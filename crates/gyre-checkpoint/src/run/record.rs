@@ -149,11 +149,14 @@ impl RecordLocation {
         let (&lengths, remainder) = block.get(self.end_offset..)?.split_first()?;
         let (lengths, mut decoder) = (usize::from(lengths), Decoder::new(remainder));
         let shared_length = lengths >> 4;
+        // The bound keeps the sums below from overflowing.
+        let mut read_length =
+            || (decoder.read_varint().ok()).filter(|&length| length <= block.len() as u64);
         let suffix_length = match lengths & NIBBLE_MAX {
-            NIBBLE_MAX => decoder.read_u32().ok()? as usize,
+            NIBBLE_MAX => read_length()? as usize,
             length => length,
         };
-        let value_field = decoder.read_u32().ok()? as usize;
+        let value_field = read_length()? as usize;
         let offset = block.len() - decoder.remainder().len();
         let head_length = (shared_length + suffix_length).min(HEAD_LENGTH);
         let suffix = u128::from_be_bytes(*block.get(offset..)?.first_chunk()?);
@@ -199,6 +202,23 @@ mod tests {
             prop_oneof![8 => Just(0u8), 1 => Just(1), 1 => Just(255)],
             0..24,
         )
+    }
+
+    #[test]
+    fn lengths_beyond_4_gibibytes_are_decoded() {
+        let length = (1 << 32) + 5;
+        for (key_length, value_length) in [(length, 0), (NIBBLE_MAX, length)] {
+            let mut header = vec![NIBBLE_MAX as u8];
+            write_varint(&mut header, key_length as u64);
+            write_varint(&mut header, value_length as u64 + 1);
+            // Only the first page of this allocation is ever touched.
+            let mut block = vec![0; header.len() + key_length + value_length + BLOCK_PADDING];
+            block[..header.len()].copy_from_slice(&header);
+            let location = RecordLocation::default().decode_next(&block).unwrap();
+            let RunRecord { key, value } = location.get_record(&block);
+            assert_eq!(usize::from(key.head_length) + key.tail.len(), key_length);
+            assert_eq!(value.map(<[u8]>::len), Some(value_length));
+        }
     }
 
     proptest! {

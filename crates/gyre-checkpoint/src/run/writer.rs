@@ -16,6 +16,9 @@ use super::{Directory, Extent, FORMAT, RunOwner, RunRecord};
 /// The length at which a block ends. A merge holds one block per run in memory.
 const BLOCK_LENGTH: usize = 64 << 10;
 
+/// The most bytes of a block in one frame, whose own length field has only 32 bits.
+pub const MAX_FRAME_LENGTH: usize = 4 << 20;
+
 /// The unsynced bytes at which a file is synced. One large sync would delay the input log's syncs
 /// on the same device.
 const SYNC_LENGTH: u64 = 2 << 20;
@@ -221,7 +224,13 @@ impl RunWriter {
             return;
         }
         self.hasher.update(&self.block);
-        append_frame(&mut self.frames, &self.block);
+        let mut parts = self.block.chunks(MAX_FRAME_LENGTH).peekable();
+        while let Some(part) = parts.next() {
+            if parts.peek().is_some() {
+                append_frame(&mut self.frames, &[]);
+            }
+            append_frame(&mut self.frames, part);
+        }
         self.block.clear();
         self.previous_head = 0;
     }

@@ -44,7 +44,7 @@ pub struct TableDelta {
     scratch: Vec<u8>,
 }
 
-/// Precedes a length that does not fit in one byte, which follows as a little-endian `u32`.
+/// Precedes a length that does not fit in one byte, which follows as a little-endian `u64`.
 const LONG_LENGTH_MARKER: u8 = u8::MAX;
 
 impl TableDelta {
@@ -155,16 +155,15 @@ fn push_length(bytes: &mut Vec<u8>, length: usize) {
     if length < usize::from(LONG_LENGTH_MARKER) {
         bytes.push(length as u8);
     } else {
-        let length = u32::try_from(length).expect("a key or value is shorter than 4 GiB");
         bytes.push(LONG_LENGTH_MARKER);
-        bytes.extend_from_slice(&length.to_le_bytes());
+        bytes.extend_from_slice(&(length as u64).to_le_bytes());
     }
 }
 
 #[inline]
 fn split_length(bytes: &mut &[u8]) -> usize {
     match split_bytes(bytes, 1)[0] {
-        LONG_LENGTH_MARKER => bytes.get_u32_le() as usize,
+        LONG_LENGTH_MARKER => bytes.get_u64_le() as usize,
         length => length.into(),
     }
 }
