@@ -19,9 +19,9 @@ export class Feed {
   progress = new Map();
   /** The most recent lists of top ranks, oldest first. @type {(Summary | RankEstimate)[]} */
   rankHistory = [];
-  /** The newest estimate of the oldest epoch in flight, or else of `latest`. @type {RankEstimate | undefined} */
-  rankEstimate;
 
+  /** The newest estimate of each epoch after `latest`. @type {Map<number, RankEstimate>} */
+  #rankEstimates = new Map();
   /** Whether `latest` came from the current subscription. */
   #isCurrent = false;
   #windowStart = 0;
@@ -39,6 +39,11 @@ export class Feed {
   /** Notes that a subscription begins, so that the time without one is not taken for a delay. */
   markGap() {
     this.#isCurrent = false;
+  }
+
+  /** Returns the newest estimate of the oldest epoch in flight. */
+  getRankEstimate() {
+    return this.#rankEstimates.get(Math.min(...this.#rankEstimates.keys()));
   }
 
   /** Returns the time since the latest complete epoch was sealed. @param {number} now */
@@ -79,7 +84,9 @@ export class Feed {
 
     this.latest = summary;
     this.#addRanks(summary);
-    if (this.rankEstimate && this.rankEstimate.epoch < summary.epoch) this.rankEstimate = undefined;
+    for (const epoch of this.#rankEstimates.keys()) {
+      if (epoch <= summary.epoch) this.#rankEstimates.delete(epoch);
+    }
     for (const epoch of this.progress.keys()) {
       if (epoch <= summary.epoch - PROGRESS_EPOCH_COUNT) this.progress.delete(epoch);
     }
@@ -87,15 +94,14 @@ export class Feed {
 
   /** @param {Estimate} estimate @param {number} now */
   #addEstimate(estimate, now) {
+    // After a reconnection, a node that lags can still sample an epoch that is complete.
+    if (estimate.epoch <= (this.latest?.epoch ?? -1)) return;
     const samples = this.#getProgress(estimate.epoch)[estimate.result];
     if (estimate.iteration <= (samples.at(-1)?.iteration ?? -1)) return;
     samples.push({ iteration: estimate.iteration, time: now });
     if (estimate.result !== "rank") return;
-    const shownEpoch = this.rankEstimate?.epoch ?? Infinity;
-    if (estimate.epoch <= shownEpoch || shownEpoch === this.latest?.epoch) {
-      this.rankEstimate = estimate;
-      this.#addRanks(estimate);
-    }
+    this.#rankEstimates.set(estimate.epoch, estimate);
+    if (estimate === this.getRankEstimate()) this.#addRanks(estimate);
   }
 
   /** @param {Summary | RankEstimate} result */

@@ -27,7 +27,7 @@ function indexRanks(result) {
  * @param {import("./feed.js").Feed | undefined} feed Absent for a past epoch.
  */
 export function renderRanks(summary, feed) {
-  const estimate = feed?.rankEstimate;
+  const estimate = feed?.getRankEstimate();
   const [ranks, estimatedRanks] = [indexRanks(summary), indexRanks(estimate)];
   const rankedAccounts = [...ranks.keys()];
   const lockedAccounts = feed && getLockedRowIds("ranks");

@@ -103,15 +103,16 @@ describe("dashboard", { skip: SKIP_REASON }, () => {
     );
   });
 
-  it("labels estimates, and shows no new epoch while paused", async (test) => {
+  it("plots estimates, and shows no new epoch while paused", async (test) => {
     const page = await openDashboard(test);
     // Estimates are sampled, so one epoch may yield none.
     let account = 1000;
     await waitUntil(async () => {
       await completeEpoch(Array.from({ length: 200 }, () => ({ type: "follow", source: 1, target: account++ })));
       await page.waitForTimeout(400);
-      assert.match(await page.locator("#ranks thead").innerText(), /provisional · epoch \d+ · iteration \d+/);
+      assert.ok(await page.locator("#ranks path.provisional[d^=M]").count());
     });
+    await waitForText(page, "#ranks thead", /no estimate in flight/);
     await page.click("#pause");
     const { epoch } = await completeEpoch([]);
     await page.waitForTimeout(1000);
@@ -142,6 +143,22 @@ describe("dashboard", { skip: SKIP_REASON }, () => {
     await waitForText(page, "#throughput", /peak 1,200/);
     await waitForText(page, "#frontier", /9\s+iteration 2 \/ –\s+8\s+iteration 17 \/ 3\s+7\s+complete/);
     await waitForText(page, "#ranks", /provisional · epoch 8 · iteration 17[^]*50\.000% \(new in the list\)/);
+  });
+
+  it("shows no estimate of a complete epoch from a mocked stream", async (test) => {
+    const summary = { ...(await fetchJson("epochs/0")), epoch: 8 };
+    const estimate = { status: "provisional", epoch: 8, iteration: 3, result: "rank", top_ranks: summary.top_ranks };
+    for (const { results, expected } of [
+      { results: [estimate, summary], expected: /epoch 8\s+no estimate in flight/ },
+      { results: [summary, estimate], expected: /epoch 8\s+no estimate in flight/ },
+      { results: [estimate, { ...estimate, epoch: 9 }, summary], expected: /epoch 8\s+provisional · epoch 9/ },
+    ]) {
+      const page = await createPage(test, browser, origin);
+      const body = results.map((result) => `data: ${JSON.stringify(result)}\n\n`).join("");
+      await page.route("**/v1/subscribe?*", (route) => route.fulfill({ body }));
+      await page.goto("/");
+      await waitForText(page, "#ranks thead", expected);
+    }
   });
 
   it("waits for the rebuild of an old epoch", async (test) => {
