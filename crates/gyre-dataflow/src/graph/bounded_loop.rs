@@ -3,7 +3,7 @@
 use std::cell::OnceCell;
 use std::rc::Rc;
 
-use super::{Message, OperatorBuilder, Output, Route, Scope, Stream};
+use super::{Message, OperatorBuilder, Output, Route, Schedule, Scope, Stream};
 use crate::progress::{Edge, Location, LoopLimit, PathSummary};
 use crate::{Context, Iteration};
 
@@ -97,7 +97,9 @@ impl Scope {
             stride: self.group_count() as u32,
             end: iteration_count,
         };
-        builder.build(move |context: &mut Context| drop(input.take(context)));
+        builder.build_built_in(Schedule::Complete, move |context: &mut Context| {
+            drop(input.take(context))
+        });
         let scope = self.new_child(name, true);
         BoundedLoop {
             trigger: trigger.enter(&scope),
@@ -127,7 +129,7 @@ impl BoundedLoop {
             builder.new_input(&stream.enter(&self.scope)),
         );
         let (output, stream) = builder.new_output();
-        builder.build(move |context: &mut Context| {
+        builder.build_built_in(Schedule::Complete, move |context: &mut Context| {
             assert!(
                 !trigger.take(context).is_empty(),
                 "a record enters loop {name:?} in an epoch without a record of its trigger"

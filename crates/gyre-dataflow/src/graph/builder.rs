@@ -18,6 +18,7 @@ pub struct SharedState(pub(crate) Rc<RefCell<Vec<Location>>>);
 pub struct OperatorBuilder {
     scope: Scope,
     name: String,
+    is_built_in: bool,
     location: Location,
     schedule: Schedule,
     runs_every_epoch: bool,
@@ -34,6 +35,7 @@ impl OperatorBuilder {
         Self {
             scope,
             name: name.to_owned(),
+            is_built_in: false,
             location,
             schedule: Schedule::Complete,
             runs_every_epoch: false,
@@ -129,6 +131,7 @@ impl OperatorBuilder {
             .expect("the candidate names are unbounded");
         graph.vertices[self.location] = Some(Vertex {
             name,
+            is_built_in: self.is_built_in,
             scope: self.scope.path.clone(),
             schedule: self.schedule,
             runs_every_epoch: self.runs_every_epoch && self.scope.is_local(),
@@ -142,12 +145,14 @@ impl OperatorBuilder {
 
     /// Adds an `operator` that keeps no state between runs. It runs as soon as it has input,
     /// without waiting for its frontier or for earlier epochs.
-    pub fn build_stateless(self, operator: impl Operator) {
-        self.build_with_schedule(Schedule::Stateless, operator);
+    pub fn build_stateless(mut self, operator: impl Operator) {
+        self.schedule = Schedule::Stateless;
+        self.build(operator);
     }
 
-    pub(super) fn build_with_schedule(mut self, schedule: Schedule, operator: impl Operator) {
-        self.schedule = schedule;
+    /// Adds an `operator` of the runtime itself.
+    pub(super) fn build_built_in(mut self, schedule: Schedule, operator: impl Operator) {
+        (self.schedule, self.is_built_in) = (schedule, true);
         self.build(operator);
     }
 

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use super::channel::{Combiner, Destination, MessageRouter, TypedChannel};
 
-use super::{Message, Source, Stream};
+use super::{Message, Schedule, Source, Stream};
 use crate::Context;
 use crate::progress::{Edge, PathSummary};
 
@@ -78,7 +78,7 @@ impl<T: Message> Stream<T> {
         let mut builder = self.scope.new_operator("merge");
         let input = builder.new_input(&partials);
         let (output, stream) = builder.new_output();
-        builder.build(move |context: &mut Context| {
+        builder.build_built_in(Schedule::Complete, move |context: &mut Context| {
             let mut records = input.take(context);
             merge_all(&mut records);
             output.send_all(records);

@@ -210,8 +210,8 @@ impl<T: Message> Stream<T> {
             order,
         });
         self.scope.graph().links.push(link);
-        sender.build_with_schedule(Schedule::LinkSender(index), Source);
-        receiver.build_with_schedule(Schedule::LinkReceiver(index), Source);
+        sender.build_built_in(Schedule::LinkSender(index), Source);
+        receiver.build_built_in(Schedule::LinkReceiver(index), Source);
         stream
     }
 }

@@ -60,6 +60,8 @@ pub(crate) enum Schedule {
 /// An operator with its ports.
 pub(crate) struct Vertex {
     pub(crate) name: String,
+    /// Whether the runtime has added the vertex, so that its name means nothing to the job's author.
+    is_built_in: bool,
     pub(crate) scope: Rc<scope::ScopePath>,
     pub(crate) schedule: Schedule,
     pub(crate) runs_every_epoch: bool,
@@ -72,6 +74,11 @@ pub(crate) struct Vertex {
 }
 
 impl Vertex {
+    /// Returns whether the job has added this stateful operator. Only those are named to users.
+    pub(crate) fn is_reportable(&self) -> bool {
+        !self.is_built_in && self.schedule != Schedule::Stateless
+    }
+
     /// Returns the iteration whose checkpointed state a run at `iteration` modifies.
     pub(crate) fn select_stage(&self, iteration: Iteration) -> Iteration {
         match self.schedule {

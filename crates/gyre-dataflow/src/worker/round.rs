@@ -1,14 +1,12 @@
 //! The exchange that ends a round: one sealed batch to each neighbor, along each hop in turn.
 
-use std::collections::BTreeSet;
-
 use smallvec::SmallVec;
 
 use super::inbox::Arrival;
 use super::{Phase, Worker, WorkerError, WorkerEvent};
 use crate::batch::{Payload, Section};
-use crate::graph::{Schedule, Vertex};
-use crate::progress::{Location, Pointstamp};
+use crate::graph::Vertex;
+use crate::progress::Pointstamp;
 use crate::{Batch, BatchDigest, DecodeError, Epoch};
 
 /// The lists of a hop need no allocation up to this length.
@@ -300,26 +298,5 @@ impl Worker {
         }
         state.start_next_round(&self.reachability);
         Ok(())
-    }
-
-    /// Names the nearest stateful operators upstream of `location`, or the input.
-    fn name_producers(&self, location: Location) -> String {
-        let mut visited = BTreeSet::from([location]);
-        let mut worklist = vec![location];
-        let mut names = Vec::new();
-        while let Some(target) = worklist.pop() {
-            for edge in self.edges.iter().filter(|edge| edge.target == target) {
-                let vertex = &self.vertices[edge.source];
-                if !visited.insert(edge.source) {
-                    continue;
-                }
-                if vertex.schedule == Schedule::Stateless && edge.source != self.input.0 {
-                    worklist.push(edge.source);
-                } else {
-                    names.push(vertex.name.as_str());
-                }
-            }
-        }
-        names.join(" or ")
     }
 }

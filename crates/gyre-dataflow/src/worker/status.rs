@@ -1,10 +1,12 @@
 //! What a worker reports about itself.
 
+use std::collections::{BTreeSet, VecDeque};
+
 use serde::{Deserialize, Serialize};
 
 use super::{Phase, Worker};
 use crate::graph::Schedule;
-use crate::progress::Pointstamp;
+use crate::progress::{Location, Pointstamp};
 use crate::{Batch, Epoch, Iteration, Timestamp};
 
 /// Totals since the worker was created.
@@ -33,7 +35,7 @@ impl WorkerStatistics {
 pub struct FrontierElement {
     /// The name of the innermost enclosing loop; empty outside loops.
     pub loop_name: String,
-    /// The name of the next stateful operator to run.
+    /// The name of the job's next stateful operator to run, or of its last if none follows.
     pub operator: String,
     /// The iteration that it runs at.
     pub iteration: Iteration,
@@ -156,26 +158,67 @@ impl Worker {
         }
     }
 
-    /// Follows `pointstamp` through stateless vertices to an operator that a user has named.
+    /// Names the job's operator that `pointstamp` leads to, or else the one that it comes from.
     fn describe_pointstamp(&self, pointstamp: Pointstamp) -> FrontierElement {
-        let Pointstamp {
-            mut iteration,
-            mut location,
-        } = pointstamp;
-        for _ in 0..self.vertices.len() {
-            let next_edge = self.edges.iter().find(|edge| edge.source == location);
-            let (Schedule::Stateless | Schedule::LinkReceiver(_), Some(edge)) =
-                (self.vertices[location].schedule, next_edge)
-            else {
-                break;
-            };
-            (iteration, location) = (edge.summary.apply(&iteration), edge.target);
-        }
-        let vertex = &self.vertices[location];
+        let consumer = self.find_consumer(pointstamp);
+        let location = (consumer.map(|consumer| consumer.location))
+            .or_else(|| self.list_producers(pointstamp.location).first().copied())
+            .unwrap_or(pointstamp.location);
+        // A loop may have no stateful operator, and must still be reported.
+        let get_depth = |it: &Pointstamp| self.vertices[it.location].scope.depth;
+        let reported = consumer
+            .filter(|consumer| get_depth(consumer) >= get_depth(&pointstamp))
+            .unwrap_or(pointstamp);
         FrontierElement {
-            loop_name: vertex.scope.name.clone(),
-            operator: vertex.name.clone(),
-            iteration,
+            loop_name: self.vertices[reported.location].scope.name.clone(),
+            operator: self.vertices[location].name.clone(),
+            iteration: reported.iteration,
         }
+    }
+
+    /// Returns the nearest of the job's stateful operators at or after `start` in the same group.
+    fn find_consumer(&self, start: Pointstamp) -> Option<Pointstamp> {
+        let mut visited = BTreeSet::from([start.location]);
+        let mut worklist = VecDeque::from([start]);
+        while let Some(source) = worklist.pop_front() {
+            if self.vertices[source.location].is_reportable() {
+                return Some(source);
+            }
+            let edges = (self.edges.iter())
+                .filter(|edge| edge.source == source.location && visited.insert(edge.target));
+            worklist.extend(edges.map(|edge| Pointstamp {
+                iteration: edge.summary.apply(&source.iteration),
+                location: edge.target,
+            }));
+        }
+        None
+    }
+
+    /// Returns the nearest of the job's stateful operators upstream of `location`, or the input.
+    fn list_producers(&self, location: Location) -> Vec<Location> {
+        let edges = self.edges.iter().map(|edge| (edge.source, edge.target));
+        let links = (self.links.iter()).map(|link| (link.sender_location, link.receiver_location));
+        let mut visited = BTreeSet::from([location]);
+        let mut worklist = VecDeque::from([location]);
+        let mut producers = Vec::new();
+        while let Some(location) = worklist.pop_front() {
+            for (source, target) in edges.clone().chain(links.clone()) {
+                if target != location || !visited.insert(source) {
+                    continue;
+                }
+                if self.vertices[source].is_reportable() || source == self.input.0 {
+                    producers.push(source);
+                } else {
+                    worklist.push_back(source);
+                }
+            }
+        }
+        producers
+    }
+
+    /// Names the result of [`Self::list_producers`].
+    pub(super) fn name_producers(&self, location: Location) -> String {
+        let producers = self.list_producers(location).into_iter();
+        Vec::from_iter(producers.map(|it| self.vertices[it].name.as_str())).join(" or ")
     }
 }

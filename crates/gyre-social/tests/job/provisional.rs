@@ -1,8 +1,9 @@
-//! Estimates of the epochs in flight.
+//! Estimates and progress of the epochs in flight.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::executor::block_on;
+use gyre_dataflow::{Grid, WorkerLayout};
 use gyre_model::JobSettings;
 use gyre_model::api::{ProvisionalAccountValue, ProvisionalResult};
 
@@ -73,4 +74,31 @@ fn top_ranks_converge_and_queries_change_no_batch() {
         fixture.cluster.hash_batches(),
         run_ring(|_| {}).cluster.hash_batches()
     );
+}
+
+#[test]
+fn progress_names_only_operators_of_the_job() {
+    let base = WorkerLayout::from(Grid::new(&[3]));
+    let grouped = (base.clone().with_region("rank", 2, 2)).with_region("communities", 1, 1);
+    for layout in [base, grouped] {
+        let mut fixture = Fixture::with_layout(&JobSettings::default(), layout.clone(), 5);
+        fixture.push_epoch(&[follow(1, 2), follow(2, 1), add_seed(1)]);
+        fixture.push_epoch(&[follow(1, 30)]);
+        let mut names = vec![BTreeSet::new(); layout.worker_count()];
+        while fixture.cluster.run_single_step() {
+            for (worker, names) in names.iter_mut().enumerate() {
+                let progress = fixture.cluster.get_progress(worker).into_iter();
+                names.extend(progress.flat_map(|it| it.frontier).map(|it| it.operator));
+            }
+        }
+        for (worker, names) in names.iter().enumerate() {
+            let built_in_names = ["merge", "link", "start loop", "enter loop", "output", "map"];
+            let is_built_in = |name: &&String| built_in_names.iter().any(|it| name.starts_with(it));
+            assert_eq!(names.iter().find(is_built_in), None, "worker {worker}");
+            if layout.find_group(worker).region_index == 1 {
+                assert!(names.contains("rank.propagate"), "{names:?}");
+                assert!(names.iter().all(|it| it.starts_with("rank.")), "{names:?}");
+            }
+        }
+    }
 }
