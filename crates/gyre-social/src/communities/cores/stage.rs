@@ -60,6 +60,11 @@ pub(super) struct Stage {
     visited: Bitmap,
 }
 
+/// A smaller base group gets the threshold of this size. The start of the contraction takes about 40
+/// times the usual memory per edge, in one epoch that admission does not foresee. That must fit
+/// between the use at which input is refused and the use at which workers pause.
+const MIN_SHARE_COUNT: usize = 32;
+
 /// Returns whether the accounts outside `coverage` are too many for the forest.
 fn exceeds_forest(
     coverage: &Coverage,
@@ -67,7 +72,8 @@ fn exceeds_forest(
     environment: &StageEnvironment<'_>,
 ) -> bool {
     let parameters = &environment.parameters;
-    let worker_volume = coverage.total_volume / environment.partitioner.worker_count() as u64;
+    let share_count = environment.partitioner.worker_count().max(MIN_SHARE_COUNT);
+    let worker_volume = coverage.total_volume / share_count as u64;
     let max_volume =
         (parameters.max_forest_volume).max(worker_volume / parameters.forest_share_divisor);
     reaches_with_hysteresis(coverage.outside_volume, max_volume, was_large)

@@ -336,6 +336,28 @@ fn forest_gets_a_small_part_of_a_large_graph_of_any_shape() {
 }
 
 #[test]
+fn contraction_on_few_workers_starts_with_a_thousandth_of_the_graph() {
+    const FIRST_PAIR_ID: AccountId = 1 << 20;
+    let parameters = Parameters {
+        max_forest_volume: 4,
+        ..Parameters::default()
+    };
+    let mut fixture = Fixture::new(parameters, &[3], 1);
+    // These accounts all join the core.
+    let dense_edges = Vec::from_iter((0..20_000).map(|it| (it % 100, 100 + it / 100)));
+    fixture.run_epoch(&dense_edges, &[]);
+    let mut add_pairs = |indexes: std::ops::Range<u64>| {
+        let create_pair = |it| (FIRST_PAIR_ID + 2 * it, FIRST_PAIR_ID + 2 * it + 1);
+        (fixture.run_epoch(&Vec::from_iter(indexes.map(create_pair)), &[])).round_count
+    };
+    let [forest_round_count, round_count] = [0..15, 15..25].map(&mut add_pairs);
+    assert!(
+        round_count > forest_round_count,
+        "round_count {round_count} shows no contraction; the forest took {forest_round_count}"
+    );
+}
+
+#[test]
 fn merging_contracted_communities_does_not_cost_their_size() {
     const FIRST_STAR_ID: AccountId = 1 << 20;
     let mut edges = generate_social_graph(100_000, 1);
