@@ -85,6 +85,20 @@ Applying that always would have cut the budget of a 4 GiB cluster to about 80 MB
 With the old 160 bytes per input byte, the flood above then completed in 6 of 8 runs, counting two at 512 MiB. In both stalls the base nodes were at 200 MiB or more, and worker 0 stalled first. Between
 the two limits, pairs took 2,700 resident bytes per edge, more than the assumed 2,400, so the assumption is now 3,000. Six further floods at 256 MiB all completed.
 
+## The start on few workers
+
+No admission foresees the start of the contraction, so it must fit between 80% of the memory limit, where input is refused, and 93%, where workers pause.
+Three nodes of one worker each held a dense graph of 20 million edges, and got 10,000 isolated pairs per step. Resident MiB, one run each.
+
+| Threshold | Pairs at the start | Before it | Rise in that step |
+|---|---|---|---|
+| 1/32 of a worker's share, here 1/96 of all degrees | 210,000 | 445, 371, 370 | 162, 108, 117 |
+| At most 1/1,024 of all degrees, here the minimum of 65,536 | 40,000 | 333, 312, 310 | 10, 15, 11 |
+
+A rise of 30% does not fit, and it does not shrink with the size of the machines, because the threshold grows with the graph. It is about 800 bytes per degree
+against 18 for the dense graph, so 1/1,024 gives 4%. Nothing changes from 32 base workers on. The forest's node took 120 bytes per degree more than the others.
+By arithmetic that still exceeds the margin where the forest shares a one-core machine with one of 20 or more base workers, which no planned layout with groups does.
+
 ## Not done
 
 - The contraction's maps are B-trees that sorted insertion leaves half full, and hash tables that all workers double at about the same time.
