@@ -27,8 +27,19 @@ checkpoint of the write-ahead log had named a segment whose entries were all arc
 segment and deleted that one without a new checkpoint. No entry was lost, but a restart reported corruption, which
 stops a node whose group has no other replica. A segment now stays until no checkpoint names it.
 
+## Release 0.2.0
+
+0.1.0 stored no TLS files, to keep private keys out of the repository. That left the bundle, the credentials and the tokens, which every production
+cluster has, untested across releases. A third cluster now comes from `gyre init`, with worker groups, two copies, a second job version and a revoked
+token. Its keys are generated for it and name only the loopback address. Its certificates are valid from 1975 to 4096, so no test expires. The test also
+stores and opens one of the current build, so that the code that stores it runs between releases. The three files take 135, 54 and 12 kB, with two backups.
+
+Configuration files now have a checksum, which the test recomputes after it edits the ports. The product's writer would have raised their version.
+
+The script that stores the clusters failed at its first run since 0.1.0, because the stored checkpoints had no deltas. It had counted delta files, of which
+a restart then merged or removed all. It now waits for directories with one full run and too few deltas for a merge.
+
 ## Not covered
 
-- TLS files and tokens, because the repository must hold no private key
 - The `node.json` of a node that joined, whose address cannot be edited
 - Nodes of two releases in one cluster

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Stores the clusters of the current version in `tests/stored` of two crates. Run it once per release.
+# Stores the clusters of the current version in `tests/stored*` of two crates. Run it once per release.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 

@@ -36,7 +36,10 @@ pub use float_rank::compute_float_ranks;
 pub use http::{Api, Reply, ServerEvent};
 pub use ports::{PortRange, close_listener};
 pub use process::{Process, create_command, pause_process, run_gyre, run_program, send_signal};
-pub use stored_cluster::{StoredCluster, list_checkpoint_directories};
+pub use stored_cluster::{
+    StoredCluster, assert_recorded_replies, list_checkpoint_directories, record_replies,
+    wait_until_restored,
+};
 
 /// The timeout of every wait in a test. It is not a performance assertion.
 pub const TIMEOUT: Duration = Duration::from_secs(120);

@@ -1,4 +1,4 @@
-//! Stores a cluster of the social job for a release. `scripts/store-clusters.sh` runs it.
+//! Stores the clusters of the social job for a release. `scripts/store-clusters.sh` runs it.
 #![allow(
     dead_code,
     unused_imports,
@@ -9,6 +9,8 @@
 mod batches;
 #[path = "../tests/end_to_end/support/mod.rs"]
 mod support;
+#[path = "../tests/end_to_end/stored_clusters/tls_cluster.rs"]
+mod tls_cluster;
 
 use std::path::PathBuf;
 
@@ -18,11 +20,17 @@ use reqwest::Method;
 
 use self::batches::*;
 use self::support::*;
+use self::tls_cluster::{STORED_TLS_DIRECTORY, store_tls_cluster};
 
 const JOB: &str = "[epochs]\ninterval_ms = 0\n[rank]\niterations = 6\n\
                    [trending]\nwindow_epochs = 3\ntop_k = 100\n";
 
 fn main() {
+    store_archived_cluster();
+    store_tls_cluster(STORED_TLS_DIRECTORY.as_ref());
+}
+
+fn store_archived_cluster() {
     let directory = tempfile::tempdir().unwrap();
     let bucket_path = directory.path().join(BUCKET_DIRECTORY);
     let bucket = Bucket::serve(bucket_path.clone());
@@ -83,9 +91,10 @@ fn main() {
     cluster.write_last_checkpoints(|| batches.complete_epoch(&api, 0));
     let [_, last_epoch] = [0; 2].map(|count| batches.complete_epoch(&api, count));
     batches.send_mixed_events(&api);
-    batches.assert_summaries_match_reference(&cluster, &api, last_epoch);
+    batches.assert_summaries_match_reference(cluster.path(), &api, last_epoch);
 
     write_json(&cluster.path().join(BATCHES_FILE), &batches);
+    cluster.run_client(0, &format!("backup {BACKUP_DIRECTORY}"));
     std::os::unix::fs::symlink(bucket_path, cluster.path().join(BUCKET_DIRECTORY)).unwrap();
     cluster.store(list_recorded_paths(last_epoch));
 }

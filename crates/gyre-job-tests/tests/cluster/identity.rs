@@ -1,6 +1,6 @@
 //! Nodes with different jobs do not form a cluster.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use gyre_testing::{Cluster, MANUAL_SEAL_JOB, PortRange, Process, create_command, run_program};
 
@@ -10,9 +10,9 @@ const WRONG_JOB_ERROR: &str =
     "this binary runs the job mutual, but the cluster runs the job faulty";
 
 /// Returns the path of a copy of `program` that has another hash.
-pub fn copy_as_other_build(cluster: &Cluster, program: &str, name: &str) -> PathBuf {
+pub fn copy_as_other_build(directory: &Path, program: &str, name: &str) -> PathBuf {
     // Another process writes the copy, because a file that this one has open cannot be executed.
-    let path = cluster.path().join(name);
+    let path = directory.join(name);
     let script = r#"cp "$0" "$1" && echo >> "$1""#;
     let mut copy = create_command("sh");
     copy.args(["-c", script, program]).arg(&path);
@@ -77,7 +77,7 @@ fn another_build_is_refused_until_it_is_declared_equivalent() {
     let api = cluster.get_api(0);
     api.wait_for_summary(api.send_epoch([set_value("a", 1)]));
     cluster.stop();
-    let other_build = copy_as_other_build(&cluster, FAULTY_JOB, "other-build");
+    let other_build = copy_as_other_build(cluster.path(), FAULTY_JOB, "other-build");
 
     let error = run_program(&other_build, cluster.path(), &cluster.up_arguments).unwrap_err();
     let mut quotes = error.split('`');

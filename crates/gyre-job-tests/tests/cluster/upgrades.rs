@@ -302,7 +302,7 @@ fn pruning_frees_the_log_while_epochs_of_a_former_binary_are_retained() {
         for value in 0..5 {
             api.wait_for_summary(api.send_epoch([set_value(&round.to_string(), value)]));
         }
-        program = copy_as_other_build(&cluster, &program, name)
+        program = copy_as_other_build(cluster.path(), &program, name)
             .display()
             .to_string();
         restart_cluster(&mut cluster, &program, "--upgrade --yes");
@@ -318,7 +318,7 @@ fn pruning_frees_the_log_while_epochs_of_a_former_binary_are_retained() {
 
     // A declaration applies to the active binary.
     cluster.stop();
-    let program = copy_as_other_build(&cluster, &program, "fourth-build");
+    let program = copy_as_other_build(cluster.path(), &program, "fourth-build");
     let error = run_program(&program, cluster.path(), "up --data-dir data").unwrap_err();
     let option = error.split('`').find(|it| it.starts_with("--accept-build"));
     let arguments = format!("up --data-dir data {}", option.unwrap());

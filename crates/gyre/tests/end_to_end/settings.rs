@@ -140,13 +140,8 @@ fn settings_change_without_a_restart_and_survive_one() {
 
 /// Returns the stored cluster of release 0.1.0, whose files have no checksums, and its archive.
 fn extract_first_release() -> (StoredCluster, Bucket) {
-    let has_no_checksum = |stored: &StoredCluster| {
-        read_json::<Value>(&stored.path().join("data/up.json"))["format_version"] == 1
-    };
-    let stored = StoredCluster::extract_all()
-        .into_iter()
-        .find(has_no_checksum)
-        .unwrap();
+    let mut clusters = StoredCluster::extract_all().into_iter();
+    let stored = clusters.find(StoredCluster::is_first_release).unwrap();
     let bucket = Bucket::serve(stored.path().join(crate::stored_clusters::BUCKET_DIRECTORY));
     (stored, bucket)
 }

@@ -1,16 +1,18 @@
 //! The input of a stored cluster, which the example `store_social_cluster` shares with the tests.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use gyre_model::api::Receipt;
 use gyre_model::{Event, JobSettings};
 use gyre_reference::Reference;
-use gyre_testing::{Api, Cluster};
+use gyre_testing::Api;
 use serde::{Deserialize, Serialize};
 
 use crate::support::{assert_summary_equals, generate_event};
 
 pub const BATCHES_FILE: &str = "batches.json";
+pub const BACKUP_DIRECTORY: &str = "backup";
 pub const BUCKET_DIRECTORY: &str = "bucket";
 pub const PINNED_EPOCH: u64 = 7;
 pub const OLDEST_EPOCH: u64 = 10;
@@ -64,8 +66,9 @@ impl Batches {
         }
     }
 
-    pub fn assert_summaries_match_reference(&self, cluster: &Cluster, api: &Api, last_epoch: u64) {
-        let job = std::fs::read_to_string(cluster.path().join("job.toml")).unwrap();
+    /// Compares the retained epochs with a run of the job file in `directory`.
+    pub fn assert_summaries_match_reference(&self, directory: &Path, api: &Api, last_epoch: u64) {
+        let job = std::fs::read_to_string(directory.join("job.toml")).unwrap();
         let mut batches = Vec::from_iter(self.0.values().flatten());
         batches.sort_by_key(|(_, receipt)| (receipt.partition, receipt.offset));
         let mut reference = Reference::new(&JobSettings::from_toml(&job).unwrap());

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
 
@@ -56,6 +56,16 @@ impl Deployment {
         fs::write(directory.path().join("hosts"), hosts.collect::<String>()).unwrap();
         let arguments = format!("{command} --hosts hosts --workers-per-node 1 -o bundle");
         run_gyre(directory.path(), &arguments).unwrap();
+        Self::spawn_in(directory, ports, initial_member_count, node_options)
+    }
+
+    /// Starts the initial members of the bundle in `directory`, which has the addresses of `ports`.
+    pub fn spawn_in(
+        directory: TempDir,
+        ports: PortRange,
+        initial_member_count: usize,
+        node_options: &str,
+    ) -> Self {
         let mut deployment = Self {
             processes: BTreeMap::new(),
             initial_member_count,
@@ -65,6 +75,11 @@ impl Deployment {
         };
         (0..initial_member_count).for_each(|index| deployment.start_node(index));
         deployment
+    }
+
+    /// Returns the nodes' working directory.
+    pub fn path(&self) -> &Path {
+        self.directory.path()
     }
 
     /// Returns the path of `name` in the nodes' working directory.
