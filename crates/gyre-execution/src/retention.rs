@@ -14,18 +14,15 @@ use gyre_service::execution::RoundPosition;
 
 use super::batch_log::BatchLog;
 
-/// The `last_epoch` of a discard that never ends.
-const TRANSIENT_LAST_EPOCH: Epoch = Epoch::MAX - 1;
-
-/// The part of the batches after the committed checkpoint that is not retained.
-#[derive(Default)]
-struct Discard {
-    /// The last batch that is gone, by receiver. Each link numbers its own batches, so the positions of
-    /// different receivers are not comparable.
-    last_positions: BTreeMap<usize, RoundPosition>,
-    /// The rest of this epoch is discarded too, because it is useless without its start. Later
-    /// epochs are retained, so that committing a checkpoint restores confined recovery.
-    last_epoch: Epoch,
+/// Which of the batches after the committed checkpoint are discarded once they are consumed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum DiscardPolicy {
+    Never,
+    /// Those up to the end of this epoch, whose rest is useless without its start. Later epochs are
+    /// retained, so that committing a checkpoint restores confined recovery.
+    Through(Epoch),
+    /// The worker is never restored.
+    Always,
 }
 
 /// The retained batches of one instance.
@@ -35,7 +32,10 @@ pub struct Retention {
     min_discarded_bytes: u64,
     /// The batches before this position are covered by the committed checkpoint.
     released_end: RoundPosition,
-    discard: Option<Discard>,
+    discard_policy: DiscardPolicy,
+    /// The last batch that was discarded, by receiver. Each link numbers its own batches, so the
+    /// positions of different receivers are not comparable.
+    last_discarded_positions: BTreeMap<usize, RoundPosition>,
 }
 
 impl Retention {
@@ -45,44 +45,44 @@ impl Retention {
             log,
             min_discarded_bytes,
             released_end: RoundPosition::start_of(0),
-            discard: None,
+            discard_policy: DiscardPolicy::Never,
+            last_discarded_positions: BTreeMap::new(),
         }
     }
 
     /// Keeps batches in `log` only until they are consumed, for workers that are never restored.
     pub fn new_transient(log: BatchLog) -> Self {
-        let discard = Discard {
-            last_epoch: TRANSIENT_LAST_EPOCH,
-            ..Discard::default()
-        };
         Self {
-            discard: Some(discard),
+            discard_policy: DiscardPolicy::Always,
             ..Self::new(log, u64::MAX)
         }
     }
 
     /// Returns whether no restart can regenerate a discarded batch.
     pub fn is_transient(&self) -> bool {
-        (self.discard.as_ref()).is_some_and(|it| it.last_epoch == TRANSIENT_LAST_EPOCH)
+        self.discard_policy == DiscardPolicy::Always
     }
 
     /// Returns whether every batch after the committed checkpoint is retained.
     pub fn is_complete(&self) -> bool {
-        self.discard.is_none()
+        self.discard_policy == DiscardPolicy::Never
     }
 
     /// Returns whether the batch for `receiver` at `position` is after the committed checkpoint, but
     /// was discarded.
     pub fn has_discarded(&self, receiver: usize, position: RoundPosition) -> bool {
-        (self.discard.as_ref())
-            .and_then(|discard| discard.last_positions.get(&receiver))
+        (self.last_discarded_positions.get(&receiver))
             .is_some_and(|&last| (self.released_end..=last).contains(&position))
     }
 
     /// Removes the batches up to and including `epoch`, which is a committed checkpoint.
     pub fn release_through(&mut self, epoch: Epoch) -> io::Result<()> {
         self.released_end = RoundPosition::start_of(epoch + 1);
-        self.discard.take_if(|discard| discard.last_epoch <= epoch);
+        if matches!(self.discard_policy, DiscardPolicy::Through(last_epoch) if last_epoch <= epoch)
+        {
+            self.discard_policy = DiscardPolicy::Never;
+            self.last_discarded_positions.clear();
+        }
         self.log.remove_before(|_| self.released_end).map(drop)
     }
 
@@ -97,6 +97,7 @@ impl Retention {
     ) -> io::Result<()> {
         let is_disk_short = !self.log.spill_excess()? || is_disk_needed;
         if is_disk_short
+            && !self.is_transient()
             && self.log.resident_byte_count() + self.log.count_spilled_bytes()
                 >= self.min_discarded_bytes
         {
@@ -106,13 +107,15 @@ impl Retention {
                      {epoch} is checkpointed will restart this worker too",
                 );
             }
-            self.discard.get_or_insert_default().last_epoch = epoch;
+            self.discard_policy = DiscardPolicy::Through(epoch);
         }
-        if let Some(discard) = &mut self.discard {
-            let limit = RoundPosition::start_of(discard.last_epoch + 1);
-            let get_end = |receiver| get_first_needed(receiver).min(limit);
-            (discard.last_positions).extend(self.log.remove_before(get_end)?);
-        }
+        let limit = RoundPosition::start_of(match self.discard_policy {
+            DiscardPolicy::Never => return Ok(()),
+            DiscardPolicy::Through(last_epoch) => last_epoch + 1,
+            DiscardPolicy::Always => Epoch::MAX,
+        });
+        let get_end = |receiver| get_first_needed(receiver).min(limit);
+        (self.last_discarded_positions).extend(self.log.remove_before(get_end)?);
         Ok(())
     }
 }
