@@ -141,6 +141,7 @@ impl Reporter {
                 && (previous.is_caught_up || previous.has_fallen_behind),
             has_discarded_batches: report.has_discarded_batches,
             refusal_reason: report.refusal_reason.clone(),
+            base_bytes_per_event: report.base_bytes_per_event,
             retired_epoch: report.retired_epoch,
             restored_byte_count: report.restored_byte_count,
             load,

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Dataflow, DecodeError, Epoch, LayoutRequest, Partitioner, SnapshotRule, WorkerLayout};
 
+/// The default of [`Job::estimate_base_bytes_per_event`], which suits a typical graph.
+pub const DEFAULT_BYTES_PER_EVENT: u64 = 100;
+
 /// A program that every worker of a cluster runs.
 pub trait Job: Send + Sync + 'static {
     /// Returns the job's name and every setting that determines results, as key-value pairs.
@@ -26,6 +29,13 @@ pub trait Job: Send + Sync + 'static {
     fn list_layouts(&self, request: &LayoutRequest) -> Vec<WorkerLayout> {
         _ = request;
         Vec::new()
+    }
+
+    /// Returns the peak memory that the base group of `layout` needs per event of a bulk load. The
+    /// cluster refuses input that would not fit by this estimate.
+    fn estimate_base_bytes_per_event(&self, layout: &WorkerLayout) -> u64 {
+        _ = layout;
+        DEFAULT_BYTES_PER_EVENT
     }
 
     /// Returns how a snapshot can replace old input, unless the job needs it from epoch 0.

@@ -68,7 +68,10 @@ pub use graph::{
     Output, Record, Route, Scope, SharedState, Stream,
 };
 pub use grid::Grid;
-pub use job::{EpochInput, InputBatch, Job, QueryClass, QueryError, QueryHandler, QueryTransport};
+pub use job::{
+    DEFAULT_BYTES_PER_EVENT, EpochInput, InputBatch, Job, QueryClass, QueryError, QueryHandler,
+    QueryTransport,
+};
 pub use layout::{LayoutRequest, RegionLayout, WorkerGroup, WorkerLayout};
 pub use operator::{Context, Operator};
 pub use partition::Partitioner;

@@ -466,7 +466,6 @@ impl Instance {
         WorkerReport {
             worker: self.index,
             generation,
-            is_restoring: false,
             has_discarded_batches: !self.publisher.retention_mut().is_complete(),
             refusal_reason: self.worker.refusal_reason().map(str::to_owned),
             retired_epoch: self.get_retired_epoch(),
@@ -476,6 +475,7 @@ impl Instance {
             sent_byte_count: statistics.data_bytes,
             neighbor_waits: self.activity.list_neighbor_waits(),
             wait: Some(wait),
+            ..WorkerReport::default()
         }
     }
 

@@ -312,6 +312,8 @@ impl WorkerService {
                 ..WorkerReport::default()
             },
         };
+        let layout = self.view.get_worker_layout(&self.context.cluster);
+        report.base_bytes_per_event = self.job.estimate_base_bytes_per_event(&layout);
         report.wait = self.failures.describe_wait(now).or(report.wait);
         outbox.send(
             Address::control(self.context.node_id),

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use gyre_dataflow::{
-    Dataflow, DecodeError, Epoch, GraphError, Grid, Job, LayoutRequest, QueryHandler, SnapshotRule,
-    Worker, WorkerLayout,
+    DEFAULT_BYTES_PER_EVENT, Dataflow, DecodeError, Epoch, GraphError, Grid, Job, LayoutRequest,
+    QueryHandler, SnapshotRule, Worker, WorkerLayout,
 };
 use gyre_model::JobSettings;
 use gyre_model::api::ResultTotals;
@@ -250,6 +250,12 @@ impl Job for ConfiguredJob {
 
     fn list_layouts(&self, request: &LayoutRequest) -> Vec<WorkerLayout> {
         (self.base.as_ref()).map_or_else(Vec::new, |base| base.as_job().list_layouts(request))
+    }
+
+    fn estimate_base_bytes_per_event(&self, layout: &WorkerLayout) -> u64 {
+        (self.base.as_ref()).map_or(DEFAULT_BYTES_PER_EVENT, |base| {
+            base.as_job().estimate_base_bytes_per_event(layout)
+        })
     }
 
     fn get_snapshot_rule(&self) -> Option<SnapshotRule> {

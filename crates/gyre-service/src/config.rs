@@ -153,7 +153,13 @@ impl ClusterConfig {
         let spare_count = self.count_spares();
         let base_node_count = (self.initial_members.len() - spare_count) * self.base_worker_count()
             / (self.worker_count() * self.copy_count);
-        spare_count >= MIN_STORAGE_NODE_COUNT.max(base_node_count / 2)
+        spare_count >= Self::count_min_storage_nodes(base_node_count)
+    }
+
+    /// Returns the number of nodes without workers that [dedicated roles](Self::has_dedicated_roles)
+    /// need if one copy of the base group takes `base_node_count` nodes.
+    pub fn count_min_storage_nodes(base_node_count: usize) -> usize {
+        MIN_STORAGE_NODE_COUNT.max(base_node_count / 2)
     }
 
     /// Returns whether the nodes share one machine, because they use loopback addresses.

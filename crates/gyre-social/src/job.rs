@@ -153,6 +153,10 @@ impl Job for SocialJob {
         crate::layouts::list_layouts(request)
     }
 
+    fn estimate_base_bytes_per_event(&self, layout: &WorkerLayout) -> u64 {
+        crate::layouts::estimate_base_bytes_per_edge(layout)
+    }
+
     fn build(&self, dataflow: &Dataflow) -> Box<dyn QueryHandler> {
         let operators = self.build_operators(dataflow);
         dataflow.output(&operators.summaries);

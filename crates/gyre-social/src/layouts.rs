@@ -6,9 +6,15 @@ use gyre_dataflow::{Grid, LayoutRequest, WorkerLayout};
 
 use crate::{communities, rank};
 
-/// The memory that a base worker is given per edge, and the least where hosts are few. It peaks at
-/// about 60 during a load.
-const BASE_BYTES_PER_EDGE: [u64; 2] = [120, 90];
+/// The peak memory of the base group during a load, if it also runs rank and if it does not.
+const SINGLE_GROUP_PEAK_BYTES_PER_EDGE: u64 = 100;
+const BASE_PEAK_BYTES_PER_EDGE: u64 = 60;
+
+/// The memory that a base worker is given per edge, and the least where hosts are few.
+const BASE_BYTES_PER_EDGE: [u64; 2] = [
+    2 * BASE_PEAK_BYTES_PER_EDGE,
+    3 * BASE_PEAK_BYTES_PER_EDGE / 2,
+];
 
 /// The same for a rank worker, which holds about 60% of it.
 const RANK_BYTES_PER_EDGE: u64 = 15;
@@ -58,6 +64,19 @@ pub fn list_layouts(request: &LayoutRequest) -> Vec<WorkerLayout> {
         .collect()
 }
 
+/// Returns the peak memory per edge that the base group of `layout` needs during a load.
+///
+/// A cluster expects every worker to grow like a base worker, which understates a sole rank worker.
+/// Such a layout therefore keeps the higher figure.
+pub fn estimate_base_bytes_per_edge(layout: &WorkerLayout) -> u64 {
+    let has_rank_workers = (layout.regions().iter())
+        .any(|it| it.name == rank::REGION_NAME && it.group_count * it.grid.worker_count() > 1);
+    match has_rank_workers {
+        true => BASE_PEAK_BYTES_PER_EDGE,
+        false => SINGLE_GROUP_PEAK_BYTES_PER_EDGE,
+    }
+}
+
 /// Returns the number of workers that hold `bytes_per_edge` and get at most `events_per_second` each.
 fn count_workers(request: &LayoutRequest, bytes_per_edge: u64, events_per_second: u64) -> usize {
     let byte_count = request.edge_count.saturating_mul(bytes_per_edge);
@@ -78,4 +97,23 @@ fn select_base_grid(request: &LayoutRequest, bytes_per_edge: u64, rank_width: us
         .map(create_grid)
         .min_by_key(|grid| (grid.compute_cost(HOP_COST), Reverse(grid.worker_count())))
         .expect("the range contains min_count")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_several_rank_workers_lower_the_estimate_for_the_base_group() {
+        let base = WorkerLayout::from(Grid::for_worker_count(4));
+        let layouts = [
+            base.clone(),
+            base.clone().with_region(communities::REGION_NAME, 1, 1),
+            base.clone().with_region(communities::REGION_NAME, 1, 2),
+            base.clone().with_region(rank::REGION_NAME, 1, 1),
+            base.with_region(rank::REGION_NAME, 2, 2),
+        ];
+        let estimates = layouts.each_ref().map(estimate_base_bytes_per_edge);
+        assert_eq!(estimates, [100, 100, 100, 100, 60]);
+    }
 }

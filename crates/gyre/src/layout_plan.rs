@@ -141,12 +141,15 @@ pub fn plan_layout(
             copy_count,
         })
     };
-    let min_storage_node_count =
-        REPLICA_COUNT + events_per_second.div_ceil(STORAGE_EVENTS_PER_SECOND).max(1) as usize;
+    let rate_storage_node_count =
+        REPLICA_COUNT + events_per_second.div_ceil(STORAGE_EVENTS_PER_SECOND) as usize;
     let fit_layout = |layout: &WorkerLayout, copy_count: usize| {
         let compute_node_count = layout.worker_count().div_ceil(workers_per_node) * copy_count;
+        let base_node_count = layout.base_worker_count() / workers_per_node;
         let other_count = match workers_per_node <= MAX_DEDICATED_WORKERS_PER_NODE {
-            true => (layout.base_worker_count() / workers_per_node / 2).max(min_storage_node_count),
+            true => {
+                ClusterConfig::count_min_storage_nodes(base_node_count).max(rate_storage_node_count)
+            }
             false => copy_count - 1,
         };
         let fits = compute_node_count + other_count.max(resources.spare_count) <= node_count;
@@ -167,6 +170,9 @@ pub fn plan_layout(
 
 #[cfg(test)]
 mod tests {
+    use gyre_service::control::MemoryUsage;
+    use gyre_service::testing::build_cluster;
+
     use crate::Application;
 
     use super::*;
@@ -215,7 +221,51 @@ mod tests {
             plan_shape(12, 8, Some(1_000_000_000)),
             Some((vec![8, 4], [1, 8], 2))
         );
+        assert_eq!(
+            plan_shape(1000, 1, Some(5_000_000_000)),
+            Some((vec![19, 3, 3], [8, 19], 2))
+        );
         assert_eq!(plan_shape(32, 1, full_size), None);
         assert_eq!(plan_shape(3, 8, None), None);
+    }
+
+    #[test]
+    fn planned_layout_admits_its_initial_load() {
+        // A machine of 4 GiB per core, less 10% for the system.
+        const WORKER_LIMIT_BYTES: u64 = (4 << 30) / 10 * 9;
+        // What a node holds besides the state, mostly buffers of the log.
+        const RESIDENT_BYTES: u64 = 256 << 20;
+        let job = configure_job(&Application::social(), None).unwrap();
+        for (node_count, workers_per_node, edge_count) in [
+            (128, 1, 2_000_000_000),
+            (400, 1, 2_000_000_000),
+            (12, 8, 2_000_000_000),
+            (1000, 1, 5_000_000_000),
+        ] {
+            let mut cluster =
+                build_cluster(node_count, 0, (node_count * workers_per_node) as usize);
+            let options = SizingOptions {
+                expected_edges: Some(edge_count),
+                expected_rate: None,
+                host_memory: NonZero::new(4 * workers_per_node as u16),
+            };
+            assert!(options.plan_cluster(&mut cluster, &*job, 0, None));
+            assert_eq!(cluster.has_dedicated_roles(), workers_per_node == 1);
+            let layout = cluster.worker_layout();
+            let worker_bytes = edge_count * job.estimate_base_bytes_per_event(&layout)
+                / layout.base_worker_count() as u64;
+            let limit_bytes = WORKER_LIMIT_BYTES * u64::from(workers_per_node);
+            let usage = MemoryUsage {
+                resident_bytes: RESIDENT_BYTES + worker_bytes * u64::from(workers_per_node),
+                growth_bytes: 0,
+                awaited_bytes: 0,
+                limit_bytes,
+                max_limit_bytes: limit_bytes,
+            };
+            assert!(
+                usage.projected_bytes() < usage.threshold_bytes(),
+                "{node_count} nodes refuse {edge_count} edges with {usage:?} in {layout:?}"
+            );
+        }
     }
 }

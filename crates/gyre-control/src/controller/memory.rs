@@ -5,20 +5,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::control::MemoryShortage;
+use gyre_service::control::{InstanceReport, MemoryShortage};
 use gyre_service::{Instant, NodeId};
 
 use super::draft::Draft;
 
 /// How long the reports of a node may still include the memory of a deployment that has left it.
 const RELEASE_DELAY: Duration = Duration::from_secs(3);
-
-/// The peak memory that an event needs once it is processed, in a typical graph.
-const BYTES_PER_PENDING_EVENT: u64 = 100;
-
-/// The base group's part of that, if other groups have several workers. A single further worker,
-/// such as the social job's forest, holds too little of the state to count.
-const BASE_BYTES_PER_PENDING_EVENT: u64 = 60;
 
 /// Input resumes only below this fraction of the threshold, so that it does not flap.
 const RESUME_PERCENT: u64 = 95;
@@ -86,12 +79,16 @@ fn keep_stricter_limits(draft: &mut Draft) {
     }
 }
 
-fn update_job_refusal(draft: &mut Draft) {
-    let reports = draft.observations.list_reports(draft.state.now);
-    draft.view.job_refusal_reason = reports
+/// Iterates over the recent reports of the instances of the deployment that `draft` describes.
+fn list_instance_reports<'a>(draft: &'a Draft) -> impl Iterator<Item = &'a InstanceReport> {
+    (draft.observations.list_reports(draft.state.now))
         .flat_map(|report| &report.instances)
         .filter(|instance| instance.generation == draft.view.generation)
-        .find_map(|instance| instance.refusal_reason.clone());
+}
+
+fn update_job_refusal(draft: &mut Draft) {
+    let reason = list_instance_reports(draft).find_map(|instance| instance.refusal_reason.clone());
+    draft.view.job_refusal_reason = reason;
 }
 
 /// Limits the pending input to what every worker could process without pausing. The log's leaders
@@ -138,11 +135,8 @@ fn update_shortage(draft: &mut Draft, shared_at: &BTreeMap<NodeId, Instant>) {
         .list_reports(now)
         .filter(|report| draft.view.is_live(report.node));
     let pending_event_count: u64 = reports.map(|report| report.pending_event_count).sum();
-    let workers = &draft.layout.workers;
-    let bytes_per_event = match workers.worker_count() - workers.base_worker_count() {
-        0 | 1 => BYTES_PER_PENDING_EVENT,
-        _ => BASE_BYTES_PER_PENDING_EVENT,
-    };
+    let estimates = list_instance_reports(draft).map(|instance| instance.base_bytes_per_event);
+    let bytes_per_event = estimates.max().unwrap_or(0);
     let pending_bytes_per_worker =
         pending_event_count * bytes_per_event / count_input_shares(draft);
     let find_shortage = |node, threshold_percent: u64| {

@@ -1,4 +1,3 @@
-
 use std::sync::Arc;
 
 use gyre_service::{Message, Output};

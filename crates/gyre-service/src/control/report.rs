@@ -33,6 +33,8 @@ pub struct WorkerReport {
     pub has_discarded_batches: bool,
     /// Why the job asks the cluster to refuse input, if it does.
     pub refusal_reason: Option<String>,
+    /// See [`Job::estimate_base_bytes_per_event`](gyre_dataflow::Job::estimate_base_bytes_per_event).
+    pub base_bytes_per_event: u64,
     /// The last epoch that the instance has retired or restored.
     pub retired_epoch: Option<Epoch>,
     /// Bytes of checkpoint that the instance has loaded.
@@ -230,6 +232,7 @@ pub struct InstanceReport {
     pub has_fallen_behind: bool,
     pub has_discarded_batches: bool,
     pub refusal_reason: Option<String>,
+    pub base_bytes_per_event: u64,
     pub retired_epoch: Option<Epoch>,
     pub restored_byte_count: u64,
     pub load: WorkerLoad,

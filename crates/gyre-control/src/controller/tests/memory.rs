@@ -161,6 +161,7 @@ fn start_grouped_cluster(node_count: u32, spare_count: u32) -> Model {
 #[test]
 fn further_groups_do_not_dilute_the_unprocessed_input() {
     let mut model = start_grouped_cluster(8, 0);
+    model.base_bytes_per_event = 60;
     // The 8 nodes report 48 and 56 million events, which take 687 and 801 MiB on each of 4 workers.
     // A planned layout has 90 bytes per edge or more, so it must accept the first, at 87 bytes.
     for (event_count, is_refused) in [(6_000_000, false), (7_000_000, true)] {

@@ -66,6 +66,8 @@ pub struct Model {
     pub awaited_bytes: BTreeMap<NodeId, u64>,
     /// The unprocessed events on each node.
     pub pending_event_count: u64,
+    /// What the job estimates.
+    pub base_bytes_per_event: u64,
     /// What all workers of a rebuild report, by its generation.
     pub rebuild_reports: BTreeMap<u64, RebuildReport>,
     pub incarnations: BTreeMap<NodeId, u64>,
@@ -148,6 +150,7 @@ impl Model {
             refusal_reasons: BTreeMap::new(),
             awaited_bytes: BTreeMap::new(),
             pending_event_count: 0,
+            base_bytes_per_event: 100,
             rebuild_reports: BTreeMap::new(),
             incarnations: BTreeMap::new(),
             reference_times: BTreeMap::new(),
@@ -553,6 +556,7 @@ impl Model {
             has_discarded_batches: false,
             refusal_reason: self.refusal_reasons.get(&worker).cloned(),
             retired_epoch: self.complete_epoch.filter(|_| is_running).or(lagging_epoch),
+            base_bytes_per_event: self.base_bytes_per_event,
             restored_byte_count: 0,
             load: WorkerLoad {
                 busy_fraction: if is_busy {
