@@ -1,6 +1,6 @@
 //! Runs Worker and Store services under a seeded schedule, with models of Log and Control.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,10 +14,10 @@ use gyre_service::control::{
 use gyre_service::execution::{WorkerMessage, WorkerReply};
 use gyre_service::input::{InputDelivery, LogMessage, SavedBatch};
 use gyre_service::metrics::Registry;
-use gyre_service::testing::{ServiceHost, build_cluster, create_context};
+use gyre_service::testing::{Network, ServiceHost, build_cluster, create_context};
 use gyre_service::{
-    Address, ClusterConfig, ClusterId, Delivery, Instant, Lane, Message, NodeId, Notice, Outbox,
-    Output, Reply, RequestId, Service, ServiceContext, ServiceId, Settings,
+    Address, ClusterConfig, ClusterId, Delivery, Envelope, Instant, Lane, Message, NodeId, Notice,
+    Outbox, Output, Reply, RequestId, Service, ServiceContext, ServiceId, Settings,
 };
 use gyre_storage::SimulatedFileSystem;
 use rand::rngs::SmallRng;
@@ -56,7 +56,7 @@ pub struct Cluster {
     metrics: Vec<Arc<Registry>>,
     now: Instant,
     services: BTreeMap<Address, ServiceHost<dyn Service>>,
-    queues: BTreeMap<(Address, NodeId, Lane), VecDeque<(ServiceId, Message)>>,
+    network: Network,
     inputs: BTreeMap<Address, InputSubscription>,
     store_reports: BTreeMap<NodeId, StoreReport>,
     /// The explanation of the wait that each worker has last reported.
@@ -97,7 +97,7 @@ impl Cluster {
             metrics: nodes().map(|_| Arc::default()).collect(),
             now: Instant::ZERO,
             services: BTreeMap::new(),
-            queues: BTreeMap::new(),
+            network: Network::default(),
             inputs: BTreeMap::new(),
             store_reports: BTreeMap::new(),
             wait_explanations: BTreeMap::new(),
@@ -163,8 +163,7 @@ impl Cluster {
     /// Drops the messages in transit between two nodes.
     pub fn disconnect_nodes(&mut self, first: NodeId, second: NodeId) {
         for (local, remote) in [(first, second), (second, first)] {
-            self.queues
-                .retain(|(from, to, _), _| (from.node, *to) != (local, remote));
+            self.network.close_link(local, remote);
             let addresses: Vec<_> = self
                 .services
                 .keys()
@@ -184,7 +183,7 @@ impl Cluster {
             epoch,
             request: vec![7],
         };
-        self.enqueue(Address::gateway(to.node), to, Lane::Normal, query.into());
+        self.send_message(Address::gateway(to.node), to, query.into());
     }
 
     /// Seals `epoch_count` more epochs and runs until they are complete.
@@ -231,18 +230,16 @@ impl Cluster {
             .iter()
             .filter(|(_, host)| host.is_due(self.now));
         let due = due.map(|(&address, _)| address).choose(&mut self.random);
-        let queue = self.queues.keys().copied().choose(&mut self.random);
+        let queue = self.network.list_queues().choose(&mut self.random);
         match (due, queue) {
             (Some(address), _) if queue.is_none() || self.random.random() => {
                 self.run_service(address, None);
             }
-            (_, Some(key @ (from, node, _))) => {
-                let mut messages = self.queues.remove(&key).unwrap();
-                let remaining = messages.split_off(self.random.random_range(1..=messages.len()));
-                self.queues
-                    .extend((!remaining.is_empty()).then_some((key, remaining)));
-                for (service, message) in messages {
-                    self.deliver_message(from, Address::new(node, service), message);
+            (_, Some(queue_id)) => {
+                let max_count = self.network.count_arrived_messages(queue_id, self.now);
+                let count = self.random.random_range(1..=max_count);
+                for (from, to, message) in self.network.take_messages(queue_id, count) {
+                    self.deliver_message(from, to, message);
                 }
             }
             _ => {
@@ -290,16 +287,15 @@ impl Cluster {
                 panic!("{address} published a notice");
             };
             peers.extend((envelope.to.node != address.node).then_some(envelope.to.node));
-            self.enqueue(address, envelope.to, envelope.lane, envelope.message);
+            self.network.send_message(address, envelope, self.now);
         }
         self.write_count += peers.len() as u64;
     }
 
-    fn enqueue(&mut self, from: Address, to: Address, lane: Lane, message: Message) {
-        self.queues
-            .entry((from, to.node, lane))
-            .or_default()
-            .push_back((to.service, message));
+    fn send_message(&mut self, from: Address, to: Address, message: Message) {
+        let lane = Lane::Normal;
+        self.network
+            .send_message(from, Envelope { to, lane, message }, self.now);
     }
 
     fn deliver_notice(&mut self, to: Address, notice: Notice) {
@@ -312,7 +308,7 @@ impl Cluster {
             // The job's earlier outputs are compared below, so none is reported as stored.
             Message::Control(ControlMessage::Request { request_id, .. }) => {
                 let reply = Reply::Control(Ok(ControlReply::Summaries(Vec::new())));
-                self.enqueue(to, from, Lane::Normal, Message::Reply { request_id, reply });
+                self.send_message(to, from, Message::Reply { request_id, reply });
             }
             Message::Control(message) => self.handle_control_message(from.node, message),
             Message::Reply {
@@ -377,7 +373,7 @@ impl Cluster {
             }
         }
         for (to, message) in deliveries {
-            self.enqueue(Address::log(to.node), to, Lane::Normal, message.into());
+            self.send_message(Address::log(to.node), to, message.into());
         }
     }
 

@@ -1,6 +1,6 @@
 //! A cluster of Log services in virtual time.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use gyre_service::control::{
 };
 use gyre_service::execution::WorkerMessage;
 use gyre_service::input::{LogMessage, LogReply, LogRequest};
-use gyre_service::testing::{ManualClock, ServiceHost, build_cluster, create_context};
+use gyre_service::testing::{ManualClock, Network, ServiceHost, build_cluster, create_context};
 use gyre_service::*;
 use gyre_storage::SimulatedFileSystem;
 use rand::rngs::SmallRng;
@@ -23,9 +23,6 @@ use crate::history::History;
 
 /// The epochs by which a worker's credit runs ahead.
 const CREDIT_EPOCHS: u64 = 8;
-
-/// The encoded messages in transit from one node to another, each with its arrival time.
-type Link = VecDeque<(Instant, Vec<u8>)>;
 
 pub struct Node {
     pub disk: SimulatedFileSystem,
@@ -52,15 +49,13 @@ pub struct Cluster {
     pub clock: Arc<ManualClock>,
     /// While set, no further epoch is announced as complete.
     pub is_completion_stalled: bool,
-    /// The directed links that hold their messages back.
-    pub blocked_links: BTreeSet<(usize, usize)>,
+    pub network: Network,
     /// The number of polls in which one node sent anything to another.
     pub packet_count: u64,
     /// The archive of the nodes that start from now on.
     pub archive: Option<Arc<Archive>>,
     config: Arc<ClusterConfig>,
     settings: Arc<Settings>,
-    links: BTreeMap<(usize, usize), Link>,
     subscribers: BTreeMap<usize, Subscriber>,
     pub reports: BTreeMap<usize, (usize, PartitionReport)>,
     replies: BTreeMap<RequestId, LogReply>,
@@ -89,12 +84,11 @@ impl Cluster {
             random: SmallRng::seed_from_u64(seed),
             clock: Arc::default(),
             is_completion_stalled: false,
-            blocked_links: BTreeSet::new(),
+            network: Network::default(),
             packet_count: 0,
             archive: (!settings.archive_url.is_empty()).then(|| Archive::create_in_memory().into()),
             config: Arc::new(config),
             settings: Arc::new(settings),
-            links: BTreeMap::new(),
             subscribers: BTreeMap::new(),
             reports: BTreeMap::new(),
             replies: BTreeMap::new(),
@@ -175,22 +169,22 @@ impl Cluster {
     }
 
     pub fn break_connection(&mut self, first: usize, second: usize) {
-        let forward_link = self.links.remove(&(first, second));
-        if self
-            .links
-            .remove(&(second, first))
-            .or(forward_link)
-            .is_some()
-        {
-            self.notify(first, Notice::PeerDisconnected(NodeId(second as u32)));
-            self.notify(second, Notice::PeerDisconnected(NodeId(first as u32)));
+        let ids = [first, second].map(|node| NodeId(node as u32));
+        if self.network.close_link(ids[0], ids[1]) | self.network.close_link(ids[1], ids[0]) {
+            self.notify(first, Notice::PeerDisconnected(ids[1]));
+            self.notify(second, Notice::PeerDisconnected(ids[0]));
         }
     }
 
     pub fn isolate_node(&mut self, node: usize) {
-        let peers = 0..self.nodes.len();
-        self.blocked_links
-            .extend(peers.flat_map(|peer| [(node, peer), (peer, node)]));
+        let peers = (0..self.nodes.len() as u32).map(NodeId);
+        self.network.isolate_node(NodeId(node as u32), peers);
+    }
+
+    /// Holds back the messages from the first to the second node of each of `links`.
+    pub fn block_links(&mut self, links: impl IntoIterator<Item = (usize, usize)>) {
+        let links = (links.into_iter()).map(|(from, to)| (NodeId(from as u32), NodeId(to as u32)));
+        self.network.blocked_links.extend(links);
     }
 
     pub fn commit_checkpoint(&mut self, epoch: Epoch) {
@@ -332,17 +326,8 @@ impl Cluster {
     /// Advances the time by one millisecond.
     pub fn step(&mut self) {
         self.clock.advance_time(Duration::from_millis(1));
-        let now = self.now();
-        for (&(from, to), queue) in &mut self.links {
-            while !self.blocked_links.contains(&(from, to))
-                && let Some((_, bytes)) = queue.pop_front_if(|(arrival, _)| *arrival <= now)
-            {
-                if let Some(host) = &mut self.nodes[to].host {
-                    let message = postcard::from_bytes(&bytes).unwrap();
-                    let sender = Address::log(NodeId(from as u32));
-                    host.mailbox.push(Delivery::Message(sender, message));
-                }
-            }
+        for (from, to, message) in self.network.take_arrived_messages(self.now()) {
+            self.deliver(to.node.0 as usize, Delivery::Message(from, message));
         }
         for node in 0..self.nodes.len() {
             if let Err(error) = self.run_node(node) {
@@ -390,21 +375,18 @@ impl Cluster {
         host.run_service(now, &mut outbox)?;
         let mut peers = BTreeSet::new();
         for output in outbox.drain() {
-            let Output::Send(Envelope { to, message, .. }) = output else {
+            let Output::Send(envelope) = output else {
                 panic!("the log service published {output:?}");
             };
-            let peer = to.node.0 as usize;
-            if to.service == ServiceId::Log {
+            let peer = envelope.to.node.0 as usize;
+            if envelope.to.service == ServiceId::Log {
                 peers.insert(peer);
                 let arrival = now + Duration::from_millis(self.random.random_range(1..=2));
-                let bytes = postcard::to_vec(&message).unwrap();
-                self.links
-                    .entry((node, peer))
-                    .or_default()
-                    .push_back((arrival, bytes));
+                self.network
+                    .send_message(Address::log(NodeId(node as u32)), envelope, arrival);
             } else {
-                assert_eq!(peer, node, "{message:?} must stay on its node");
-                self.handle_local_message(node, to.service, message);
+                assert_eq!(peer, node, "{envelope:?} must stay on its node");
+                self.handle_local_message(node, envelope.to.service, envelope.message);
             }
         }
         self.packet_count += peers.len() as u64;

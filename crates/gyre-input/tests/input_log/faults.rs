@@ -42,8 +42,8 @@ fn failover_takes_about_a_second_at_most() {
         measure_failover(|cluster| cluster.stop_node(0, true)),
         measure_failover(|cluster| cluster.crash_node(0)),
         measure_failover(|cluster| cluster.nodes[0].is_paused = true),
-        measure_failover(|cluster| cluster.blocked_links.extend([(1, 0), (2, 0)])),
-        measure_failover(|cluster| cluster.blocked_links.extend([(0, 1), (0, 2)])),
+        measure_failover(|cluster| cluster.block_links([(1, 0), (2, 0)])),
+        measure_failover(|cluster| cluster.block_links([(0, 1), (0, 2)])),
     ];
     println!("killed, powered off, paused, inbound blocked, outbound blocked: {durations:?}");
     assert!(durations[0] < Duration::from_millis(200));
@@ -57,10 +57,10 @@ fn failover_takes_about_a_second_at_most() {
 #[test]
 fn follower_that_hears_nothing_does_not_depose_the_leader() {
     let mut cluster = start_cluster(3);
-    cluster.blocked_links.extend([(0, 2), (1, 2)]);
+    cluster.block_links([(0, 2), (1, 2)]);
     for step in 0..6000 {
         if step == 3000 {
-            cluster.blocked_links.clear();
+            cluster.network.blocked_links.clear();
         }
         cluster.step();
         assert_eq!(cluster.find_leader(0), Some(0));
@@ -70,7 +70,7 @@ fn follower_that_hears_nothing_does_not_depose_the_leader() {
 #[test]
 fn leadership_reaches_a_preferred_leader_that_is_cut_off_from_the_current_one() {
     let mut cluster = start_cluster(3);
-    cluster.blocked_links.extend([(0, 1), (1, 0)]);
+    cluster.block_links([(0, 1), (1, 0)]);
     cluster.view.partitions[0].preferred_leader = NodeId(1);
     cluster.publish_view();
     let duration = cluster.run_until("the new leader", |cluster| {
@@ -105,7 +105,7 @@ fn deposed_leader_does_not_truncate_a_read() {
     let request_id = cluster.send_request(0, LogRequest::Read(create_read(1, 1)));
     cluster.nodes[0].is_paused = false;
     cluster.run_for(100);
-    cluster.blocked_links.clear();
+    cluster.network.blocked_links.clear();
     cluster.run_for(3000);
     let Some(Ok(LogResponse::Page(page))) = cluster.take_reply(request_id) else {
         panic!("the read must return a page");
@@ -118,7 +118,7 @@ fn deposed_leader_does_not_truncate_a_read() {
 fn accepts_input_after_rollback(image: Option<DiskImage>) -> bool {
     let mut cluster = start_cluster(3);
     let image = image.unwrap_or_else(|| cluster.nodes[1].disk.capture_image());
-    cluster.blocked_links.insert((0, 2));
+    cluster.block_links([(0, 2)]);
     let receipt = cluster
         .append(0, create_batch(None, "acknowledged"))
         .unwrap();
@@ -129,7 +129,7 @@ fn accepts_input_after_rollback(image: Option<DiskImage>) -> bool {
     if cluster.append(2, create_batch(None, "competing")).is_ok() {
         return true;
     }
-    cluster.blocked_links.clear();
+    cluster.network.blocked_links.clear();
     cluster.wait_until_complete(receipt.epoch);
     assert_eq!(
         cluster.history.find_batch(&"acknowledged".into()),

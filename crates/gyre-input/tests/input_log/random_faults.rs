@@ -22,11 +22,9 @@ fn inject_transient_fault(cluster: &mut Cluster) {
         2 => cluster.start_node(node),
         3 => cluster.nodes[node].is_paused ^= true,
         4 => cluster.isolate_node(node),
-        5 => cluster
-            .blocked_links
-            .extend((0..node_count).map(|peer| (peer, node))),
-        6 => cluster.blocked_links.extend([(node, peer)]),
-        7 => cluster.blocked_links.clear(),
+        5 => cluster.block_links((0..node_count).map(|peer| (peer, node))),
+        6 => cluster.block_links([(node, peer)]),
+        7 => cluster.network.blocked_links.clear(),
         8 => cluster.break_connection(node, peer),
         9 => cluster.nodes[node]
             .disk
@@ -61,7 +59,7 @@ fn move_replicas(cluster: &mut Cluster, node: NodeId) {
 }
 
 fn heal_cluster(cluster: &mut Cluster, workload: &mut Workload) {
-    cluster.blocked_links.clear();
+    cluster.network.blocked_links.clear();
     cluster
         .view
         .nodes

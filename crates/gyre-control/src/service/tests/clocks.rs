@@ -5,7 +5,7 @@ use std::time::Duration;
 use gyre_service::control::{ControlReply, NodeState, Summary};
 use gyre_service::{Epoch, NodeId};
 
-use super::network::{Network, build_summary};
+use super::cluster::{Cluster, build_summary};
 use super::settings::start_network;
 use super::{LATEST, restart_cluster};
 use crate::cluster_clock::ClusterClock;
@@ -13,28 +13,28 @@ use crate::metadata::MetadataCommand;
 
 const MONTH_SECONDS: i64 = 30 * 86_400;
 
-/// The round trip of the simulated network, which bounds the error of a clock reading.
+/// The round trip of the simulated cluster, which bounds the error of a clock reading.
 const ROUND_TRIP_MILLIS: u64 = 2;
 
 /// Seals `epoch` now unless it is sealed, completes it, and returns its `sealed_at`.
-fn complete_epoch(network: &mut Network, epoch: Epoch) -> u64 {
-    let node = *network.processes.keys().next().unwrap();
+fn complete_epoch(cluster: &mut Cluster, epoch: Epoch) -> u64 {
+    let node = *cluster.processes.keys().next().unwrap();
     let summary = Summary {
-        sealed_at: network.get_true_time(),
+        sealed_at: cluster.get_true_time(),
         ..build_summary(epoch, 1)
     };
-    network.offer_summary(node, summary);
-    network.run_until_announced(epoch);
-    match network.call(node, LATEST) {
+    cluster.offer_summary(node, summary);
+    cluster.run_until_announced(epoch);
+    match cluster.call(node, LATEST) {
         Ok(ControlReply::Latest(Some(summary))) => summary.sealed_at,
         reply => panic!("expected a summary, got {reply:?}"),
     }
 }
 
 #[track_caller]
-fn assert_sealed_at_true_time(network: &mut Network, epoch: Epoch) {
-    let expected_time = network.get_true_time();
-    let sealed_at = complete_epoch(network, epoch);
+fn assert_sealed_at_true_time(cluster: &mut Cluster, epoch: Epoch) {
+    let expected_time = cluster.get_true_time();
+    let sealed_at = complete_epoch(cluster, epoch);
     assert!(
         sealed_at.abs_diff(expected_time) <= ROUND_TRIP_MILLIS,
         "epoch {epoch} has sealed_at {sealed_at}, expected {expected_time}"
@@ -49,87 +49,87 @@ fn list_clock_faults() -> impl Iterator<Item = (NodeId, i64)> {
 #[test]
 fn one_wrong_clock_does_not_affect_sealed_at() {
     for (node, error_seconds) in list_clock_faults() {
-        let mut network = Network::start(3);
-        network.set_clock_error(node, error_seconds);
-        assert_sealed_at_true_time(&mut network, 1);
-        network.run_for(Duration::from_secs(3));
-        assert_sealed_at_true_time(&mut network, 2);
+        let mut cluster = Cluster::start(3);
+        cluster.set_clock_error(node, error_seconds);
+        assert_sealed_at_true_time(&mut cluster, 1);
+        cluster.run_for(Duration::from_secs(3));
+        assert_sealed_at_true_time(&mut cluster, 2);
 
-        restart_cluster(&mut network);
-        assert_sealed_at_true_time(&mut network, 3);
+        restart_cluster(&mut cluster);
+        assert_sealed_at_true_time(&mut cluster, 3);
 
         // The two remaining clocks disagree.
-        network.run_for(Duration::from_secs(1));
-        network.cut_power(NodeId((node.0 + 1) % 3));
-        network.run_for(Duration::from_secs(20));
-        assert_sealed_at_true_time(&mut network, 4);
+        cluster.run_for(Duration::from_secs(1));
+        cluster.cut_power(NodeId((node.0 + 1) % 3));
+        cluster.run_for(Duration::from_secs(20));
+        assert_sealed_at_true_time(&mut cluster, 4);
     }
 }
 
 #[test]
 fn new_leader_knows_when_an_incomplete_epoch_was_sealed() {
-    let mut network = Network::start(3);
-    let expected_time = network.get_true_time();
-    network.seal_epoch(2, expected_time);
-    network.cut_power(network.find_leader().unwrap());
-    network.run_for(Duration::from_secs(10));
+    let mut cluster = Cluster::start(3);
+    let expected_time = cluster.get_true_time();
+    cluster.seal_epoch(2, expected_time);
+    cluster.cut_power(cluster.find_leader().unwrap());
+    cluster.run_for(Duration::from_secs(10));
     for epoch in [1, 2] {
-        assert_eq!(complete_epoch(&mut network, epoch), expected_time);
+        assert_eq!(complete_epoch(&mut cluster, epoch), expected_time);
     }
 }
 
 #[test]
 fn local_clock_alone_gives_no_time_although_the_other_replicas_are_marked_down() {
-    let network = Network::start(3);
-    let mut view = network.get_view(NodeId(0)).clone();
+    let cluster = Cluster::start(3);
+    let mut view = cluster.get_view(NodeId(0)).clone();
     (view.nodes.values_mut().skip(1)).for_each(|node| node.state = NodeState::Down);
-    let context = &network.processes[&NodeId(0)].host.service.context;
-    let time = ClusterClock::default().get_time_at(network.now, network.now, context, &view);
+    let context = &cluster.processes[&NodeId(0)].host.service.context;
+    let time = ClusterClock::default().get_time_at(cluster.now, cluster.now, context, &view);
     assert_eq!(time, None);
 }
 
-fn get_oldest_epoch(network: &Network) -> Epoch {
-    network.get_view(NodeId(0)).oldest_epoch
+fn get_oldest_epoch(cluster: &Cluster) -> Epoch {
+    cluster.get_view(NodeId(0)).oldest_epoch
 }
 
 /// Completes `epoch`, and expects the earlier ones to be pruned when it is 20 s old and no sooner.
 #[track_caller]
-fn assert_pruned_on_time(network: &mut Network, epoch: Epoch) {
-    complete_epoch(network, epoch);
-    network.run_for(Duration::from_secs(19));
-    assert_eq!(get_oldest_epoch(network), 0);
-    network.run_for(Duration::from_secs(4));
-    assert_eq!(get_oldest_epoch(network), epoch);
+fn assert_pruned_on_time(cluster: &mut Cluster, epoch: Epoch) {
+    complete_epoch(cluster, epoch);
+    cluster.run_for(Duration::from_secs(19));
+    assert_eq!(get_oldest_epoch(cluster), 0);
+    cluster.run_for(Duration::from_secs(4));
+    assert_eq!(get_oldest_epoch(cluster), epoch);
 }
 
 #[test]
 fn one_wrong_clock_does_not_affect_max_age() {
     for (node, error_seconds) in list_clock_faults() {
-        let mut network = start_network(3, "20s");
-        network.set_clock_error(node, error_seconds);
-        assert_pruned_on_time(&mut network, 1);
+        let mut cluster = start_network(3, "20s");
+        cluster.set_clock_error(node, error_seconds);
+        assert_pruned_on_time(&mut cluster, 1);
     }
 }
 
 #[test]
 fn two_clocks_that_disagree_delete_nothing() {
     for (node, error_seconds) in list_clock_faults().take(4) {
-        let mut network = start_network(2, "20s");
-        complete_epoch(&mut network, 1);
-        network.set_clock_error(node, error_seconds);
-        restart_cluster(&mut network);
-        network.run_for(Duration::from_secs(30));
-        assert!(complete_epoch(&mut network, 2) <= network.get_true_time());
-        network.run_for(Duration::from_secs(3));
-        assert_eq!(get_oldest_epoch(&network), 0);
+        let mut cluster = start_network(2, "20s");
+        complete_epoch(&mut cluster, 1);
+        cluster.set_clock_error(node, error_seconds);
+        restart_cluster(&mut cluster);
+        cluster.run_for(Duration::from_secs(30));
+        assert!(complete_epoch(&mut cluster, 2) <= cluster.get_true_time());
+        cluster.run_for(Duration::from_secs(3));
+        assert_eq!(get_oldest_epoch(&cluster), 0);
 
         // The `sealed_at` of epoch 2 may be too early, like any that release 0.1.0 stored.
-        network.set_clock_error(node, 0);
-        network.run_for(Duration::from_secs(10));
-        assert!(get_oldest_epoch(&network) < 2);
-        complete_epoch(&mut network, 3);
-        network.run_for(Duration::from_secs(23));
-        assert_eq!(get_oldest_epoch(&network), 3);
+        cluster.set_clock_error(node, 0);
+        cluster.run_for(Duration::from_secs(10));
+        assert!(get_oldest_epoch(&cluster) < 2);
+        complete_epoch(&mut cluster, 3);
+        cluster.run_for(Duration::from_secs(23));
+        assert_eq!(get_oldest_epoch(&cluster), 3);
     }
 }
 

@@ -6,7 +6,7 @@ use gyre_service::NodeId;
 use gyre_service::control::{AdminCommand, ControlReply, ControlRequest};
 use gyre_storage::SimulatedFileSystem;
 
-use super::network::{Network, build_summary};
+use super::cluster::{Cluster, build_summary};
 use super::{LATEST, complete_epochs, restart_cluster};
 
 const INITIAL_MEMBER: NodeId = NodeId(0);
@@ -14,56 +14,56 @@ const INITIAL_REPLICAS: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 const OUTAGE: Duration = Duration::from_secs(15);
 
 /// Grows one node to `node_count`, and stops it. Its disk is then empty, or from before the growth.
-fn grow_and_stop_initial_member(node_count: u32, is_disk_empty: bool) -> Network {
-    let mut network = Network::start(1);
+fn grow_and_stop_initial_member(node_count: u32, is_disk_empty: bool) -> Cluster {
+    let mut cluster = Cluster::start(1);
     let disk = SimulatedFileSystem::new(0);
     if !is_disk_empty {
-        disk.restore_image(&network.disks[&INITIAL_MEMBER].capture_image());
+        disk.restore_image(&cluster.disks[&INITIAL_MEMBER].capture_image());
     }
     for index in 1..node_count {
-        network.join_node(INITIAL_MEMBER, &format!("host-{index}:7500"));
+        cluster.join_node(INITIAL_MEMBER, &format!("host-{index}:7500"));
     }
-    network.run_for(Duration::from_secs(5));
-    complete_epochs(&mut network, 1..2, 1);
-    network.cut_power(INITIAL_MEMBER);
-    network.disks.insert(INITIAL_MEMBER, disk);
-    network
+    cluster.run_for(Duration::from_secs(5));
+    complete_epochs(&mut cluster, 1..2, 1);
+    cluster.cut_power(INITIAL_MEMBER);
+    cluster.disks.insert(INITIAL_MEMBER, disk);
+    cluster
 }
 
 /// Returns six nodes whose initial metadata replicas have been stopped, wiped and replaced.
-fn replace_initial_replicas(is_removed: bool) -> Network {
-    let mut network = Network::start(6);
-    complete_epochs(&mut network, 1..2, 1);
+fn replace_initial_replicas(is_removed: bool) -> Cluster {
+    let mut cluster = Cluster::start(6);
+    complete_epochs(&mut cluster, 1..2, 1);
     for node in INITIAL_REPLICAS {
-        network.cut_power(node);
-        network.disks.insert(node, SimulatedFileSystem::new(0));
-        network.run_for(OUTAGE);
+        cluster.cut_power(node);
+        cluster.disks.insert(node, SimulatedFileSystem::new(0));
+        cluster.run_for(OUTAGE);
         if is_removed {
-            remove_node(&mut network, NodeId(3), node);
+            remove_node(&mut cluster, NodeId(3), node);
         }
     }
-    network
+    cluster
 }
 
-fn remove_node(network: &mut Network, member: NodeId, node: NodeId) {
+fn remove_node(cluster: &mut Cluster, member: NodeId, node: NodeId) {
     let request = ControlRequest::Administer(AdminCommand::Remove(node));
-    network.call(member, request).unwrap();
+    cluster.call(member, request).unwrap();
 }
 
 #[track_caller]
-fn assert_single_history(network: &mut Network) {
-    network.run_for(OUTAGE);
-    for node in Vec::from_iter(network.processes.keys().copied()) {
+fn assert_single_history(cluster: &mut Cluster) {
+    cluster.run_for(OUTAGE);
+    for node in Vec::from_iter(cluster.processes.keys().copied()) {
         let expected = ControlReply::Latest(Some(build_summary(1, 1)));
-        assert_eq!(network.call(node, LATEST), Ok(expected), "node {node}");
+        assert_eq!(cluster.call(node, LATEST), Ok(expected), "node {node}");
     }
 }
 
 #[track_caller]
-fn assert_nodes_stop(network: &mut Network, nodes: &[NodeId], expected_text: &str) {
-    network.expected_failures = nodes.iter().map(|&node| (node, None)).collect();
-    network.run_for(OUTAGE);
-    for (node, error) in std::mem::take(&mut network.expected_failures) {
+fn assert_nodes_stop(cluster: &mut Cluster, nodes: &[NodeId], expected_text: &str) {
+    cluster.expected_failures = nodes.iter().map(|&node| (node, None)).collect();
+    cluster.run_for(OUTAGE);
+    for (node, error) in std::mem::take(&mut cluster.expected_failures) {
         let error = error.unwrap_or_default();
         assert!(error.contains(expected_text), "node {node}: {error:?}");
     }
@@ -73,10 +73,10 @@ fn assert_nodes_stop(network: &mut Network, nodes: &[NodeId], expected_text: &st
 fn sole_initial_member_returns_to_the_grown_cluster() {
     for (node_count, outage) in [(2, OUTAGE), (3, OUTAGE), (4, Duration::ZERO), (4, OUTAGE)] {
         for is_disk_empty in [true, false] {
-            let mut network = grow_and_stop_initial_member(node_count, is_disk_empty);
-            network.run_for(outage);
-            network.start_node(INITIAL_MEMBER);
-            assert_single_history(&mut network);
+            let mut cluster = grow_and_stop_initial_member(node_count, is_disk_empty);
+            cluster.run_for(outage);
+            cluster.start_node(INITIAL_MEMBER);
+            assert_single_history(&mut cluster);
         }
     }
 }
@@ -84,63 +84,63 @@ fn sole_initial_member_returns_to_the_grown_cluster() {
 #[test]
 fn sole_initial_member_returns_during_a_restart_of_the_whole_cluster() {
     for (outage, is_disk_empty) in [(Duration::ZERO, true), (OUTAGE, true), (OUTAGE, false)] {
-        let mut network = grow_and_stop_initial_member(4, is_disk_empty);
-        network.run_for(outage);
-        restart_cluster(&mut network);
-        network.start_node(INITIAL_MEMBER);
-        assert_single_history(&mut network);
+        let mut cluster = grow_and_stop_initial_member(4, is_disk_empty);
+        cluster.run_for(outage);
+        restart_cluster(&mut cluster);
+        cluster.start_node(INITIAL_MEMBER);
+        assert_single_history(&mut cluster);
     }
 }
 
 #[test]
 fn removed_sole_initial_member_stops() {
     for is_disk_empty in [true, false] {
-        let mut network = grow_and_stop_initial_member(4, is_disk_empty);
-        network.run_for(OUTAGE);
-        remove_node(&mut network, NodeId(1), INITIAL_MEMBER);
-        network.run_for(OUTAGE);
-        network.start_node(INITIAL_MEMBER);
-        assert_nodes_stop(&mut network, &[INITIAL_MEMBER], "has been removed");
+        let mut cluster = grow_and_stop_initial_member(4, is_disk_empty);
+        cluster.run_for(OUTAGE);
+        remove_node(&mut cluster, NodeId(1), INITIAL_MEMBER);
+        cluster.run_for(OUTAGE);
+        cluster.start_node(INITIAL_MEMBER);
+        assert_nodes_stop(&mut cluster, &[INITIAL_MEMBER], "has been removed");
     }
 }
 
 #[test]
 fn replaced_initial_replicas_return_to_the_cluster() {
-    let mut network = replace_initial_replicas(false);
+    let mut cluster = replace_initial_replicas(false);
     INITIAL_REPLICAS
         .into_iter()
-        .for_each(|node| network.start_node(node));
-    assert_single_history(&mut network);
+        .for_each(|node| cluster.start_node(node));
+    assert_single_history(&mut cluster);
 }
 
 #[test]
 fn removed_initial_replicas_stop() {
-    let mut network = replace_initial_replicas(true);
+    let mut cluster = replace_initial_replicas(true);
     INITIAL_REPLICAS
         .into_iter()
-        .for_each(|node| network.start_node(node));
-    assert_nodes_stop(&mut network, &INITIAL_REPLICAS, "has been removed");
+        .for_each(|node| cluster.start_node(node));
+    assert_nodes_stop(&mut cluster, &INITIAL_REPLICAS, "has been removed");
 }
 
 #[test]
 fn wiped_metadata_group_is_not_formed_again_while_another_member_runs() {
-    let mut network = Network::start(4);
+    let mut cluster = Cluster::start(4);
     for node in INITIAL_REPLICAS {
-        network.cut_power(node);
-        network.disks.remove(&node);
+        cluster.cut_power(node);
+        cluster.disks.remove(&node);
     }
     INITIAL_REPLICAS
         .into_iter()
-        .for_each(|node| network.start_node(node));
-    network.run_for(OUTAGE);
-    assert_eq!(network.find_leader(), None);
+        .for_each(|node| cluster.start_node(node));
+    cluster.run_for(OUTAGE);
+    assert_eq!(cluster.find_leader(), None);
 
-    network.cut_power(NodeId(3));
-    restart_cluster(&mut network);
-    network.run_until(|network| network.find_leader().is_some());
-    network.start_node(NodeId(3));
+    cluster.cut_power(NodeId(3));
+    restart_cluster(&mut cluster);
+    cluster.run_until(|cluster| cluster.find_leader().is_some());
+    cluster.start_node(NodeId(3));
     assert_nodes_stop(
-        &mut network,
+        &mut cluster,
         &[NodeId(3)],
         "all of its replicas were restarted with empty disks",
     );
@@ -149,69 +149,69 @@ fn wiped_metadata_group_is_not_formed_again_while_another_member_runs() {
 #[test]
 fn second_cluster_of_an_isolated_initial_member_stops_at_the_first_contact_and_stays_stopped() {
     for is_disk_empty in [true, false] {
-        let mut network = grow_and_stop_initial_member(4, is_disk_empty);
-        network.isolate_node(INITIAL_MEMBER);
-        network.start_node(INITIAL_MEMBER);
-        network.run_for(OUTAGE);
-        network.blocked_links.clear();
-        assert_nodes_stop(&mut network, &[INITIAL_MEMBER], "second cluster");
-        network.start_node(INITIAL_MEMBER);
-        assert_nodes_stop(&mut network, &[INITIAL_MEMBER], "second cluster");
-        assert_single_history(&mut network);
+        let mut cluster = grow_and_stop_initial_member(4, is_disk_empty);
+        cluster.isolate_node(INITIAL_MEMBER);
+        cluster.start_node(INITIAL_MEMBER);
+        cluster.run_for(OUTAGE);
+        cluster.network.blocked_links.clear();
+        assert_nodes_stop(&mut cluster, &[INITIAL_MEMBER], "second cluster");
+        cluster.start_node(INITIAL_MEMBER);
+        assert_nodes_stop(&mut cluster, &[INITIAL_MEMBER], "second cluster");
+        assert_single_history(&mut cluster);
     }
 }
 
 #[test]
 fn second_cluster_of_isolated_initial_replicas_stops_at_the_first_contact() {
-    let mut network = replace_initial_replicas(false);
+    let mut cluster = replace_initial_replicas(false);
     for node in INITIAL_REPLICAS {
         let links = (3..6).flat_map(|other| [(node, NodeId(other)), (NodeId(other), node)]);
-        network.blocked_links.extend(links);
-        network.start_node(node);
+        cluster.network.blocked_links.extend(links);
+        cluster.start_node(node);
     }
-    network.run_for(OUTAGE);
-    network.blocked_links.clear();
-    assert_nodes_stop(&mut network, &INITIAL_REPLICAS, "second cluster");
-    assert_single_history(&mut network);
+    cluster.run_for(OUTAGE);
+    cluster.network.blocked_links.clear();
+    assert_nodes_stop(&mut cluster, &INITIAL_REPLICAS, "second cluster");
+    assert_single_history(&mut cluster);
 }
 
 #[test]
 fn isolated_initial_replicas_of_a_declared_cluster_wait_for_it() {
-    let mut network = replace_initial_replicas(false);
-    network.is_existing_cluster = true;
+    let mut cluster = replace_initial_replicas(false);
+    cluster.is_existing_cluster = true;
     for node in INITIAL_REPLICAS {
         let links = (3..6).flat_map(|other| [(node, NodeId(other)), (NodeId(other), node)]);
-        network.blocked_links.extend(links);
-        network.start_node(node);
+        cluster.network.blocked_links.extend(links);
+        cluster.start_node(node);
     }
-    network.run_for(OUTAGE);
-    assert!(network.call(INITIAL_MEMBER, LATEST).is_err());
-    network.blocked_links.clear();
-    assert_single_history(&mut network);
-    restart_cluster(&mut network);
-    assert_single_history(&mut network);
-    assert_eq!(network.processes.len(), 6);
+    cluster.run_for(OUTAGE);
+    assert!(cluster.call(INITIAL_MEMBER, LATEST).is_err());
+    cluster.network.blocked_links.clear();
+    assert_single_history(&mut cluster);
+    restart_cluster(&mut cluster);
+    assert_single_history(&mut cluster);
+    assert_eq!(cluster.processes.len(), 6);
 }
 
 #[test]
 fn lost_one_of_two_nodes_can_be_removed_or_replaced() {
     for (is_replaced, is_restarted) in [(false, false), (false, true), (true, false), (true, true)]
     {
-        let mut network = Network::start(2);
-        complete_epochs(&mut network, 1..2, 1);
-        network.cut_power(INITIAL_MEMBER);
+        let mut cluster = Cluster::start(2);
+        complete_epochs(&mut cluster, 1..2, 1);
+        cluster.cut_power(INITIAL_MEMBER);
         if is_restarted {
-            restart_cluster(&mut network);
-            network.run_for(OUTAGE);
+            restart_cluster(&mut cluster);
+            cluster.run_for(OUTAGE);
         }
         if is_replaced {
-            network.join_node(NodeId(1), "host-0:7500");
+            cluster.join_node(NodeId(1), "host-0:7500");
         } else {
-            network.run_for(OUTAGE);
-            remove_node(&mut network, NodeId(1), INITIAL_MEMBER);
+            cluster.run_for(OUTAGE);
+            remove_node(&mut cluster, NodeId(1), INITIAL_MEMBER);
         }
-        assert_single_history(&mut network);
-        restart_cluster(&mut network);
-        assert_single_history(&mut network);
+        assert_single_history(&mut cluster);
+        restart_cluster(&mut cluster);
+        assert_single_history(&mut cluster);
     }
 }

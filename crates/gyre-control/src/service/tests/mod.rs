@@ -1,8 +1,8 @@
 //! Scenarios for whole clusters of Control services.
 
 mod clocks;
+mod cluster;
 mod formation;
-mod network;
 mod random_faults;
 mod reads;
 mod settings;
@@ -14,51 +14,51 @@ use gyre_service::control::{
 };
 use gyre_service::{Epoch, NodeId};
 
-use self::network::{Network, START_TIME, build_summary};
+use self::cluster::{Cluster, START_TIME, build_summary};
 
 const LATEST: ControlRequest = ControlRequest::GetLatest { allow_stale: false };
 
-fn complete_epochs(network: &mut Network, epochs: std::ops::Range<Epoch>, run_length: u64) {
-    let node = *network.processes.keys().next_back().unwrap();
+fn complete_epochs(cluster: &mut Cluster, epochs: std::ops::Range<Epoch>, run_length: u64) {
+    let node = *cluster.processes.keys().next_back().unwrap();
     epochs
         .clone()
-        .for_each(|epoch| network.offer_summary(node, build_summary(epoch, run_length)));
-    network.run_until_announced(epochs.end - 1);
+        .for_each(|epoch| cluster.offer_summary(node, build_summary(epoch, run_length)));
+    cluster.run_until_announced(epochs.end - 1);
 }
 
-fn restart_cluster(network: &mut Network) {
-    let nodes: Vec<_> = network.processes.keys().copied().collect();
-    nodes.iter().for_each(|&node| network.cut_power(node));
-    nodes.iter().for_each(|&node| network.start_node(node));
+fn restart_cluster(cluster: &mut Cluster) {
+    let nodes: Vec<_> = cluster.processes.keys().copied().collect();
+    nodes.iter().for_each(|&node| cluster.cut_power(node));
+    nodes.iter().for_each(|&node| cluster.start_node(node));
 }
 
 #[test]
 fn summaries_are_committed_in_order_with_non_decreasing_times() {
     for node_count in [1, 2, 5] {
-        let mut network = Network::start(node_count);
+        let mut cluster = Cluster::start(node_count);
         let node = NodeId(node_count - 1);
-        network.seal_epoch(1, START_TIME + 1100);
-        network.offer_summary(
+        cluster.seal_epoch(1, START_TIME + 1100);
+        cluster.offer_summary(
             node,
             Summary {
                 sealed_at: START_TIME + 5,
                 ..build_summary(2, 1)
             },
         );
-        network.run_for(Duration::from_secs(1));
+        cluster.run_for(Duration::from_secs(1));
         assert_eq!(
-            network.call(node, LATEST),
+            cluster.call(node, LATEST),
             Ok(ControlReply::Latest(Some(build_summary(0, 1))))
         );
 
-        network.offer_summary(NodeId(0), build_summary(1, 1));
-        network.run_until_announced(2);
+        cluster.offer_summary(NodeId(0), build_summary(1, 1));
+        cluster.run_until_announced(2);
         let expected = Summary {
             sealed_at: START_TIME + 1100,
             ..build_summary(2, 1)
         };
         assert_eq!(
-            network.call(node, LATEST),
+            cluster.call(node, LATEST),
             Ok(ControlReply::Latest(Some(expected)))
         );
     }
@@ -66,10 +66,10 @@ fn summaries_are_committed_in_order_with_non_decreasing_times() {
 
 #[test]
 fn history_is_readable_from_any_node_after_power_loss_and_pruning() {
-    let mut network = Network::start(16);
-    complete_epochs(&mut network, 1..3000, 7);
-    restart_cluster(&mut network);
-    network.run_until_announced(2999);
+    let mut cluster = Cluster::start(16);
+    complete_epochs(&mut cluster, 1..3000, 7);
+    restart_cluster(&mut cluster);
+    cluster.run_until_announced(2999);
     let node = NodeId(15);
     for (from, to, step) in [
         (0, 0, 1),
@@ -83,7 +83,7 @@ fn history_is_readable_from_any_node_after_power_loss_and_pruning() {
         let expected =
             ControlReply::Summaries(epochs.map(|epoch| build_summary(epoch, 7)).collect());
         assert_eq!(
-            network.call(
+            cluster.call(
                 node,
                 ControlRequest::GetSummaries {
                     from,
@@ -103,7 +103,7 @@ fn history_is_readable_from_any_node_after_power_loss_and_pruning() {
         let expected =
             ControlReply::Summaries(Vec::from_iter(epoch.map(|epoch| build_summary(epoch, 7))));
         assert_eq!(
-            network.call(
+            cluster.call(
                 node,
                 ControlRequest::GetSummaryAt {
                     time: START_TIME.saturating_add(time)
@@ -113,7 +113,7 @@ fn history_is_readable_from_any_node_after_power_loss_and_pruning() {
         );
     }
 
-    network
+    cluster
         .call(
             node,
             ControlRequest::Administer(AdminCommand::PruneBefore(500)),
@@ -125,18 +125,18 @@ fn history_is_readable_from_any_node_after_power_loss_and_pruning() {
         step: 1,
     };
     assert_eq!(
-        network.call(node, get_summary(499)),
+        cluster.call(node, get_summary(499)),
         Err(ControlError::Pruned {
             epoch: 499,
             oldest_epoch: 500
         })
     );
     assert_eq!(
-        network.call(node, get_summary(500)),
+        cluster.call(node, get_summary(500)),
         Ok(ControlReply::Summaries(vec![build_summary(500, 7)]))
     );
     assert!(matches!(
-        network.call(
+        cluster.call(
             node,
             ControlRequest::GetSummaryAt {
                 time: START_TIME + 2000
@@ -149,26 +149,26 @@ fn history_is_readable_from_any_node_after_power_loss_and_pruning() {
 #[test]
 fn isolated_node_refuses_latest_but_answers_status_and_stale_reads() {
     for is_leader in [false, true] {
-        let mut network = Network::start(5);
+        let mut cluster = Cluster::start(5);
         let node = if is_leader {
-            network.find_leader().unwrap()
+            cluster.find_leader().unwrap()
         } else {
             NodeId(3)
         };
-        network.isolate_node(node);
-        network.offer_summary(NodeId(4), build_summary(1, 1));
-        network.run_until(|network| network.processes[&NodeId(4)].complete_epoch == Some(1));
+        cluster.isolate_node(node);
+        cluster.offer_summary(NodeId(4), build_summary(1, 1));
+        cluster.run_until(|cluster| cluster.processes[&NodeId(4)].complete_epoch == Some(1));
 
         assert!(matches!(
-            network.call(node, LATEST),
+            cluster.call(node, LATEST),
             Err(ControlError::Unavailable(_))
         ));
-        let stale_reply = network.call(node, ControlRequest::GetLatest { allow_stale: true });
+        let stale_reply = cluster.call(node, ControlRequest::GetLatest { allow_stale: true });
         assert_eq!(
             stale_reply,
             Ok(ControlReply::Latest(Some(build_summary(0, 1))))
         );
-        let Ok(ControlReply::Status(status)) = network.call(node, ControlRequest::GetStatus) else {
+        let Ok(ControlReply::Status(status)) = cluster.call(node, ControlRequest::GetStatus) else {
             panic!("status must be answered without a quorum");
         };
         assert_eq!(
@@ -177,12 +177,12 @@ fn isolated_node_refuses_latest_but_answers_status_and_stale_reads() {
         );
         assert_eq!(status.blocked_on[0].reason, BlockReason::NoMetadataQuorum);
 
-        network.blocked_links.clear();
+        cluster.network.blocked_links.clear();
         assert_eq!(
-            network.call(node, LATEST),
+            cluster.call(node, LATEST),
             Ok(ControlReply::Latest(Some(build_summary(1, 1))))
         );
-        network.run_until(|network| network.get_view(NodeId(4)).is_up(node));
+        cluster.run_until(|cluster| cluster.get_view(NodeId(4)).is_up(node));
     }
 }
 
@@ -196,14 +196,14 @@ fn failed_node_is_detected_and_the_tree_routes_around_it() {
         (0, false, 3000),
         (0, true, 1500),
     ] {
-        let mut network = Network::start(100);
-        network.refuses_connections = refuses_connections;
-        network.cut_power(NodeId(failed_node));
-        network.offer_summary(NodeId(99), build_summary(1, 1));
-        let elapsed = network.run_until(|network| {
-            (network.processes.iter()).all(|(&node, process)| {
+        let mut cluster = Cluster::start(100);
+        cluster.refuses_connections = refuses_connections;
+        cluster.cut_power(NodeId(failed_node));
+        cluster.offer_summary(NodeId(99), build_summary(1, 1));
+        let elapsed = cluster.run_until(|cluster| {
+            (cluster.processes.iter()).all(|(&node, process)| {
                 process.complete_epoch == Some(1)
-                    && !network.get_view(node).is_live(NodeId(failed_node))
+                    && !cluster.get_view(node).is_live(NodeId(failed_node))
             })
         });
         println!("node {failed_node}, refuses_connections {refuses_connections}: {elapsed:?}");
@@ -211,9 +211,9 @@ fn failed_node_is_detected_and_the_tree_routes_around_it() {
             elapsed <= Duration::from_millis(limit_ms),
             "node {failed_node} took {elapsed:?}"
         );
-        network.run_for(Duration::from_secs(5));
+        cluster.run_for(Duration::from_secs(5));
         assert_eq!(
-            network
+            cluster
                 .get_view(NodeId(1))
                 .nodes
                 .values()
@@ -227,22 +227,23 @@ fn failed_node_is_detected_and_the_tree_routes_around_it() {
 #[test]
 fn one_way_partition_is_detected_in_either_direction() {
     for is_outbound in [true, false] {
-        let mut network = Network::start(20);
+        let mut cluster = Cluster::start(20);
         let failed_node = NodeId(14);
-        network.isolate_node(failed_node);
-        network
+        cluster.isolate_node(failed_node);
+        cluster
+            .network
             .blocked_links
             .retain(|&(from, _)| (from == failed_node) == is_outbound);
         let elapsed =
-            network.run_until(|network| !network.get_view(NodeId(0)).is_live(failed_node));
+            cluster.run_until(|cluster| !cluster.get_view(NodeId(0)).is_live(failed_node));
         assert!(
             elapsed <= Duration::from_secs(4),
             "is_outbound {is_outbound} took {elapsed:?}"
         );
-        let version = network.get_view(NodeId(0)).version;
-        network.run_for(Duration::from_secs(10));
+        let version = cluster.get_view(NodeId(0)).version;
+        cluster.run_for(Duration::from_secs(10));
         assert_eq!(
-            network.get_view(NodeId(0)).version,
+            cluster.get_view(NodeId(0)).version,
             version,
             "no node flaps"
         );
@@ -251,22 +252,22 @@ fn one_way_partition_is_detected_in_either_direction() {
 
 #[test]
 fn metadata_replicas_can_all_be_replaced_and_a_stale_node_finds_them() {
-    let mut network = Network::start(8);
-    complete_epochs(&mut network, 1..1500, 1);
-    network.cut_power(NodeId(7));
+    let mut cluster = Cluster::start(8);
+    complete_epochs(&mut cluster, 1..1500, 1);
+    cluster.cut_power(NodeId(7));
     for failed_node in (0..3).map(NodeId) {
-        network.cut_power(failed_node);
-        network.run_until(|network| {
-            !network
+        cluster.cut_power(failed_node);
+        cluster.run_until(|cluster| {
+            !cluster
                 .get_view(NodeId(6))
                 .metadata_replicas
                 .contains(&failed_node)
         });
-        network.run_for(Duration::from_secs(3));
+        cluster.run_for(Duration::from_secs(3));
     }
-    network.start_node(NodeId(7));
-    complete_epochs(&mut network, 1500..1501, 1);
-    let reply = network.call(
+    cluster.start_node(NodeId(7));
+    complete_epochs(&mut cluster, 1500..1501, 1);
+    let reply = cluster.call(
         NodeId(7),
         ControlRequest::GetSummaries {
             from: 1,
@@ -282,53 +283,53 @@ fn metadata_replicas_can_all_be_replaced_and_a_stale_node_finds_them() {
 
 #[test]
 fn wiped_replica_rejoins_under_a_new_id() {
-    let mut network = Network::start(3);
-    network.cut_power(NodeId(2));
-    let node = network.join_node(NodeId(1), "host-2:7500");
-    network.run_for(Duration::from_secs(3));
+    let mut cluster = Cluster::start(3);
+    cluster.cut_power(NodeId(2));
+    let node = cluster.join_node(NodeId(1), "host-2:7500");
+    cluster.run_for(Duration::from_secs(3));
     assert_eq!(
-        network.get_view(node).metadata_replicas,
+        cluster.get_view(node).metadata_replicas,
         [0, 1, 3].map(NodeId)
     );
 
-    network.cut_power(NodeId(0));
-    complete_epochs(&mut network, 1..2, 1);
+    cluster.cut_power(NodeId(0));
+    complete_epochs(&mut cluster, 1..2, 1);
 }
 
 #[test]
 fn restart_without_a_replica_waits_until_the_operator_removes_it() {
-    let mut network = Network::start(5);
-    network.cut_power(NodeId(2));
-    restart_cluster(&mut network);
-    network.run_for(Duration::from_secs(15));
+    let mut cluster = Cluster::start(5);
+    cluster.cut_power(NodeId(2));
+    restart_cluster(&mut cluster);
+    cluster.run_for(Duration::from_secs(15));
     assert!(
-        network
+        cluster
             .processes
             .values()
             .all(|process| process.view.is_none())
     );
 
-    network
+    cluster
         .call(
             NodeId(4),
             ControlRequest::Administer(AdminCommand::Remove(NodeId(2))),
         )
         .unwrap();
-    complete_epochs(&mut network, 1..2, 1);
+    complete_epochs(&mut cluster, 1..2, 1);
 }
 
 #[test]
 fn idle_epochs_take_little_disk_space() {
-    let mut network = Network::start(3);
+    let mut cluster = Cluster::start(3);
     let mut sizes = Vec::new();
     for round in 0..2 {
         complete_epochs(
-            &mut network,
+            &mut cluster,
             round * 20_000 + 1..round * 20_000 + 20_001,
             u64::MAX,
         );
-        network.run_for(Duration::from_secs(30));
-        sizes.push(network.disks[&NodeId(0)].count_used_bytes());
+        cluster.run_for(Duration::from_secs(30));
+        sizes.push(cluster.disks[&NodeId(0)].count_used_bytes());
     }
     let bytes_per_epoch = (sizes[1] - sizes[0]) / 20_000;
     println!("bytes_per_epoch {bytes_per_epoch}");
@@ -341,21 +342,21 @@ fn idle_epochs_take_little_disk_space() {
 #[test]
 fn load_and_latency_do_not_grow_with_the_cluster() {
     for node_count in [30, 400] {
-        let mut network = Network::start(node_count);
-        network
+        let mut cluster = Cluster::start(node_count);
+        cluster
             .processes
             .values_mut()
             .for_each(|process| process.packet_count = 0);
         for epoch in 1..=30 {
-            network.offer_summary(NodeId(0), build_summary(epoch, 1));
-            let elapsed = network.run_until_announced(epoch);
+            cluster.offer_summary(NodeId(0), build_summary(epoch, 1));
+            let elapsed = cluster.run_until_announced(epoch);
             assert!(
                 elapsed <= Duration::from_millis(6),
                 "announcing took {elapsed:?} at 1 ms per hop"
             );
-            network.run_for(Duration::from_millis(100) - elapsed);
+            cluster.run_for(Duration::from_millis(100) - elapsed);
         }
-        let max_packet_rate = network
+        let max_packet_rate = cluster
             .processes
             .values()
             .map(|process| process.packet_count / 3)

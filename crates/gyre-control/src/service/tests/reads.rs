@@ -7,37 +7,37 @@ use gyre_service::NodeId;
 use gyre_service::control::{ControlError, ControlReply};
 
 use super::LATEST;
-use super::network::{Network, build_summary};
+use super::cluster::{Cluster, build_summary};
 
 /// Completes ten epochs in one second, while the nodes take turns to read `latest`. Checks each
 /// reply, and returns the longest latency.
-fn run_queries(network: &mut Network, queries_per_millisecond: usize) -> Duration {
-    let nodes: Vec<_> = network.processes.keys().copied().collect();
+fn run_queries(cluster: &mut Cluster, queries_per_millisecond: usize) -> Duration {
+    let nodes: Vec<_> = cluster.processes.keys().copied().collect();
     let mut clients = nodes.iter().cycle().step_by(37);
     let (mut pending_reads, mut max_latency) = (BTreeMap::new(), Duration::ZERO);
     for millisecond in 0.. {
-        let processes = network.processes.values();
+        let processes = cluster.processes.values();
         let announced_epoch =
             (processes.filter_map(|process| process.complete_epoch).max()).unwrap();
         if millisecond < 1000 {
             if millisecond % 100 == 0 {
-                network.offer_summary(nodes[0], build_summary(announced_epoch + 1, 1));
+                cluster.offer_summary(nodes[0], build_summary(announced_epoch + 1, 1));
             }
             for &node in clients.by_ref().take(queries_per_millisecond) {
-                let request_id = network.send_request(node, LATEST);
-                pending_reads.insert(request_id, (network.now, announced_epoch));
+                let request_id = cluster.send_request(node, LATEST);
+                pending_reads.insert(request_id, (cluster.now, announced_epoch));
             }
         } else if pending_reads.is_empty() {
             break;
         }
-        network.run_for(Duration::from_millis(1));
-        for (request_id, reply) in std::mem::take(&mut network.replies) {
+        cluster.run_for(Duration::from_millis(1));
+        for (request_id, reply) in std::mem::take(&mut cluster.replies) {
             let (sent_at, min_epoch) = pending_reads.remove(&request_id).unwrap();
             assert!(
                 matches!(&reply, Ok(ControlReply::Latest(Some(summary))) if summary.epoch >= min_epoch),
                 "expected at least epoch {min_epoch}, got {reply:?}"
             );
-            max_latency = max_latency.max(network.now - sent_at);
+            max_latency = max_latency.max(cluster.now - sent_at);
         }
     }
     max_latency
@@ -45,12 +45,12 @@ fn run_queries(network: &mut Network, queries_per_millisecond: usize) -> Duratio
 
 #[test]
 fn leader_packet_rate_is_bounded_at_any_query_rate() {
-    let mut network = Network::start(400);
-    let leader = network.find_leader().unwrap();
+    let mut cluster = Cluster::start(400);
+    let leader = cluster.find_leader().unwrap();
     for queries_per_millisecond in [0, 1, 5] {
-        let initial_count = network.processes[&leader].packet_count;
-        let max_latency = run_queries(&mut network, queries_per_millisecond);
-        let packet_rate = network.processes[&leader].packet_count - initial_count;
+        let initial_count = cluster.processes[&leader].packet_count;
+        let max_latency = run_queries(&mut cluster, queries_per_millisecond);
+        let packet_rate = cluster.processes[&leader].packet_count - initial_count;
         println!("{queries_per_millisecond} queries/ms: {packet_rate} packets/s, {max_latency:?}");
         assert!(packet_rate <= 850, "packet_rate is {packet_rate}");
         assert!(max_latency <= Duration::from_millis(25), "{max_latency:?}");
@@ -59,27 +59,27 @@ fn leader_packet_rate_is_bounded_at_any_query_rate() {
 
 #[test]
 fn reads_bypass_a_silent_relay() {
-    let mut network = Network::start(40);
-    network.cut_power(NodeId(1));
-    let max_latency = run_queries(&mut network, 1);
+    let mut cluster = Cluster::start(40);
+    cluster.cut_power(NodeId(1));
+    let max_latency = run_queries(&mut cluster, 1);
     assert!(max_latency <= Duration::from_millis(70), "{max_latency:?}");
 }
 
 #[test]
 fn deposed_leader_confirms_no_read_for_its_children() {
-    let mut network = Network::start(40);
+    let mut cluster = Cluster::start(40);
     let (old_leader, child) = (NodeId(0), NodeId(14));
-    network.isolate_node(old_leader);
-    network.isolate_node(child);
-    network.blocked_links.remove(&(old_leader, child));
-    network.blocked_links.remove(&(child, old_leader));
+    cluster.isolate_node(old_leader);
+    cluster.isolate_node(child);
+    cluster.network.blocked_links.remove(&(old_leader, child));
+    cluster.network.blocked_links.remove(&(child, old_leader));
     // While it is frozen, the leader does not notice that it has lost its quorum.
-    let frozen_process = network.processes.remove(&old_leader).unwrap();
-    network.offer_summary(NodeId(4), build_summary(1, 1));
-    network.run_until(|network| network.processes[&NodeId(4)].complete_epoch == Some(1));
-    network.processes.insert(old_leader, frozen_process);
+    let frozen_process = cluster.processes.remove(&old_leader).unwrap();
+    cluster.offer_summary(NodeId(4), build_summary(1, 1));
+    cluster.run_until(|cluster| cluster.processes[&NodeId(4)].complete_epoch == Some(1));
+    cluster.processes.insert(old_leader, frozen_process);
 
-    let reply = network.call(child, LATEST);
+    let reply = cluster.call(child, LATEST);
     assert!(
         matches!(reply, Err(ControlError::Unavailable(_))),
         "{reply:?}"

@@ -1,5 +1,6 @@
-//! Runs services in virtual time for their tests, which add a model of the network and of the
-//! other services.
+//! Runs services in virtual time for their tests, which add a model of the other services.
+
+mod network;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -7,6 +8,7 @@ use std::time::Duration;
 
 use gyre_storage::SimulatedFileSystem;
 
+pub use self::network::{BlockingMode, Network, QueueId};
 use crate::{
     Clock, ClusterConfig, ClusterId, Delivery, Fatal, Instant, NodeDescriptor, NodeId, Outbox,
     Service, ServiceContext, Settings,

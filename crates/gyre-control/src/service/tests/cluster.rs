@@ -1,6 +1,6 @@
 //! Runs Control services alone, in virtual time, on a network with a fixed delay.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,16 +9,18 @@ use gyre_service::control::{
     AdminCommand, ClusterView, ControlMessage, ControlReply, ControlRequest, ControlResult,
     SettingsProposal, Summary, SummaryOffer,
 };
-use gyre_service::testing::{ManualClock, ServiceHost, build_cluster, create_context};
+use gyre_service::testing::{
+    BlockingMode, ManualClock, Network, ServiceHost, build_cluster, create_context,
+};
 use gyre_service::{
-    Address, ClusterConfig, Delivery, Epoch, Fatal, Instant, Message, NodeId, Notice, Outbox,
-    Output, Reply, RequestId, ServiceContext, ServiceId, Settings,
+    Address, ClusterConfig, Delivery, Envelope, Epoch, Fatal, Instant, Message, NodeId, Notice,
+    Outbox, Output, Reply, RequestId, ServiceContext, ServiceId, Settings,
 };
 use gyre_storage::SimulatedFileSystem;
 
 use crate::{ControlService, save_view};
 
-/// The true time at which a network starts, in milliseconds since the Unix epoch.
+/// The true time at which a cluster starts, in milliseconds since the Unix epoch.
 pub const START_TIME: u64 = 1_800_000_000_000;
 
 const DELAY: Duration = Duration::from_millis(1);
@@ -33,12 +35,11 @@ pub struct Process {
     pub packet_count: usize,
 }
 
-pub struct Network {
+pub struct Cluster {
     pub now: Instant,
     pub processes: BTreeMap<NodeId, Process>,
     pub disks: BTreeMap<NodeId, SimulatedFileSystem>,
-    /// Messages from the first node to the second are dropped silently.
-    pub blocked_links: BTreeSet<(NodeId, NodeId)>,
+    pub network: Network,
     /// Whether a message to a stopped node causes a disconnect notice, as a killed process does.
     pub refuses_connections: bool,
     /// What each node proposes from its next start on.
@@ -48,8 +49,7 @@ pub struct Network {
     clock_errors: BTreeMap<NodeId, i64>,
     /// Nodes that may stop with an error, each with that error once it has.
     pub expected_failures: BTreeMap<NodeId, Option<String>>,
-    cluster: Arc<ClusterConfig>,
-    in_flight: VecDeque<(NodeId, NodeId, Vec<u8>)>,
+    config: Arc<ClusterConfig>,
     pub replies: BTreeMap<RequestId, ControlResult>,
     next_id: u64,
 }
@@ -73,29 +73,28 @@ fn set_start_time(clock: &ManualClock, started_at: Instant, error_seconds: i64) 
     ));
 }
 
-impl Network {
+impl Cluster {
     /// Starts `node_count` nodes with one worker each and completes epoch 0.
     pub fn start(node_count: u32) -> Self {
-        let mut network = Self {
+        let mut cluster = Self {
             now: Instant::ZERO,
             processes: BTreeMap::new(),
             disks: BTreeMap::new(),
-            blocked_links: BTreeSet::new(),
+            network: Network::new(BlockingMode::Discard),
             refuses_connections: false,
             proposals: BTreeMap::new(),
             is_existing_cluster: false,
             expected_failures: BTreeMap::new(),
             clock_errors: BTreeMap::new(),
-            cluster: Arc::new(build_cluster(node_count, 0, node_count as usize)),
-            in_flight: VecDeque::new(),
+            config: Arc::new(build_cluster(node_count, 0, node_count as usize)),
             replies: BTreeMap::new(),
             next_id: 0,
         };
-        (0..node_count).for_each(|node| network.start_node(NodeId(node)));
-        network.offer_summary(NodeId(0), build_summary(0, 1));
-        network.run_until_announced(0);
-        network.run_for(Duration::from_secs(2));
-        network
+        (0..node_count).for_each(|node| cluster.start_node(NodeId(node)));
+        cluster.offer_summary(NodeId(0), build_summary(0, 1));
+        cluster.run_until_announced(0);
+        cluster.run_for(Duration::from_secs(2));
+        cluster
     }
 
     pub fn start_node(&mut self, node: NodeId) {
@@ -116,7 +115,7 @@ impl Network {
             incarnation: self.next_id,
             random_seed: self.next_id << 32,
             clock: clock.clone(),
-            ..create_context(node, &self.cluster, &settings, disk)
+            ..create_context(node, &self.config, &settings, disk)
         };
         let process = Process {
             host: ServiceHost::new(Box::new(ControlService::new(context).unwrap())),
@@ -147,7 +146,7 @@ impl Network {
             panic!("the join must succeed, got {result:?}");
         };
         let disk = SimulatedFileSystem::new(0);
-        save_view(&disk, self.cluster.cluster_id, &view).unwrap();
+        save_view(&disk, self.config.cluster_id, &view).unwrap();
         self.disks.insert(node, disk);
         self.start_node(node);
         node
@@ -160,8 +159,7 @@ impl Network {
 
     pub fn isolate_node(&mut self, node: NodeId) {
         let others = self.disks.keys().filter(|&&other| other != node);
-        self.blocked_links
-            .extend(others.flat_map(|&other| [(node, other), (other, node)]));
+        self.network.isolate_node(node, others.copied());
     }
 
     pub fn find_leader(&self) -> Option<NodeId> {
@@ -238,19 +236,19 @@ impl Network {
     /// Sends `request` to `node` and runs until it answers.
     pub fn call(&mut self, node: NodeId, request: ControlRequest) -> ControlResult {
         let request_id = self.send_request(node, request);
-        self.run_until(|network| network.replies.contains_key(&request_id));
+        self.run_until(|cluster| cluster.replies.contains_key(&request_id));
         self.replies.remove(&request_id).unwrap()
     }
 
     pub fn run_for(&mut self, duration: Duration) {
         let end = self.now + duration;
-        self.run_until(|network| network.now >= end);
+        self.run_until(|cluster| cluster.now >= end);
     }
 
     #[track_caller]
     pub fn run_until_announced(&mut self, epoch: Epoch) -> Duration {
-        self.run_until(|network| {
-            network
+        self.run_until(|cluster| {
+            cluster
                 .processes
                 .values()
                 .all(|process| process.complete_epoch >= Some(epoch))
@@ -275,15 +273,17 @@ impl Network {
         self.now += DELAY;
         let mut inputs = BTreeMap::<NodeId, Vec<_>>::new();
         let mut disconnects = Vec::new();
-        for (from, to, bytes) in std::mem::take(&mut self.in_flight) {
-            if self.processes.contains_key(&to) {
-                let message = postcard::from_bytes(&bytes).unwrap();
+        for (from, to, message) in self.network.take_arrived_messages(self.now) {
+            if self.processes.contains_key(&to.node) {
                 inputs
-                    .entry(to)
+                    .entry(to.node)
                     .or_default()
-                    .push(Delivery::Message(Address::control(from), message));
+                    .push(Delivery::Message(from, message));
             } else if self.refuses_connections {
-                disconnects.push((from, Delivery::Notice(Notice::PeerDisconnected(to))));
+                disconnects.push((
+                    from.node,
+                    Delivery::Notice(Notice::PeerDisconnected(to.node)),
+                ));
             }
         }
         for (node, notice) in disconnects {
@@ -344,29 +344,30 @@ impl Network {
                     );
                 }
                 Output::Publish(_) => {}
-                Output::Send(envelope) => match (envelope.to.service, envelope.message) {
-                    (
-                        ServiceId::Gateway,
+                Output::Send(Envelope {
+                    to,
+                    message:
                         Message::Reply {
                             request_id,
                             reply: Reply::Control(result),
                         },
-                    ) => {
-                        assert!(
-                            self.replies.insert(request_id, result).is_none(),
-                            "{request_id:?} is answered twice"
-                        );
+                    ..
+                }) if to.service == ServiceId::Gateway => {
+                    assert!(
+                        self.replies.insert(request_id, result).is_none(),
+                        "{request_id:?} is answered twice"
+                    );
+                }
+                Output::Send(envelope) => {
+                    let receiver = envelope.to.node;
+                    if (self.network).send_message(
+                        Address::control(node),
+                        envelope,
+                        self.now + DELAY,
+                    ) {
+                        receivers.insert(receiver);
                     }
-                    (_, _) if self.blocked_links.contains(&(node, envelope.to.node)) => {}
-                    (_, message) => {
-                        receivers.insert(envelope.to.node);
-                        self.in_flight.push_back((
-                            node,
-                            envelope.to.node,
-                            postcard::to_vec(&message).unwrap(),
-                        ));
-                    }
-                },
+                }
             }
         }
         process.packet_count += receivers.len();
