@@ -21,6 +21,7 @@ mod job_catalog;
 mod log_scan;
 mod metrics;
 mod openapi;
+mod page_limit;
 mod request_check;
 mod results;
 mod routes;

@@ -14,10 +14,8 @@ use utoipa::IntoParams;
 use super::JobApi;
 use crate::epoch_request::{EpochPath, WaitParameters};
 use crate::extract::{Path, Query};
+use crate::page_limit::{DEFAULT_LIMIT, resolve_limit};
 use crate::{ApiError, CompleteEpoch, ReplyBudget};
-
-pub(super) const DEFAULT_LIMIT: usize = 1000;
-const MAX_LIMIT: usize = 10_000;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
@@ -47,15 +45,10 @@ pub(super) struct PageParameters {
 
 impl PageParameters {
     fn create_request(&self) -> Result<PageRequest<'_>, ApiError> {
-        match self.limit.unwrap_or(DEFAULT_LIMIT) {
-            limit @ 1..=MAX_LIMIT => Ok(PageRequest {
-                after: self.after.as_deref(),
-                limit,
-            }),
-            limit => Err(ApiError::invalid_request(format!(
-                "limit must be between 1 and {MAX_LIMIT}, got {limit}"
-            ))),
-        }
+        Ok(PageRequest {
+            after: self.after.as_deref(),
+            limit: resolve_limit(self.limit)?,
+        })
     }
 }
 

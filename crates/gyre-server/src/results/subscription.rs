@@ -12,10 +12,11 @@ use gyre_model::Epoch;
 use gyre_service::control::Summary;
 use tokio::time::Instant;
 
-use super::queries::{DEFAULT_LIMIT, KeyPath};
+use super::queries::KeyPath;
 use super::{JobApi, append_field, format_json};
 use crate::history::ReplayPolicy;
 use crate::job::{pause_after_sample, sample_rows};
+use crate::page_limit::DEFAULT_LIMIT;
 use crate::social::SocialSubscription;
 use crate::{ApiError, ReplyBudget};
 

@@ -21,12 +21,8 @@ use utoipa::IntoParams;
 use super::{Social, decode_summary};
 use crate::epoch_request::{EpochPath, EpochRequest, WaitParameters};
 use crate::extract::{Path, Query};
+use crate::page_limit::{MAX_ROW_COUNT, resolve_limit};
 use crate::{ApiError, CompleteEpoch, ReplyBudget};
-
-/// The most rows in one page or one batch lookup.
-const MAX_ROW_COUNT: usize = 10_000;
-
-const DEFAULT_PAGE_LENGTH: usize = 1000;
 
 /// The low bits of a neighbor cursor. The high bits identify the source, because each replica and
 /// each generation of the workers lists neighbors in its own order.
@@ -66,17 +62,6 @@ pub(super) struct PageParameters {
     limit: Option<usize>,
 }
 
-impl PageParameters {
-    fn get_limit(&self) -> Result<usize, ApiError> {
-        match self.limit.unwrap_or(DEFAULT_PAGE_LENGTH) {
-            limit @ 1..=MAX_ROW_COUNT => Ok(limit),
-            limit => Err(ApiError::invalid_request(format!(
-                "limit must be between 1 and {MAX_ROW_COUNT}, got {limit}"
-            ))),
-        }
-    }
-}
-
 impl Social {
     /// Returns the row of each of `accounts` at the epoch of `summary`.
     async fn get_account_rows(
@@ -100,7 +85,7 @@ impl Social {
         direction: Direction,
         page: &PageParameters,
     ) -> Result<Page<AccountId>, ApiError> {
-        let limit = page.get_limit()?;
+        let limit = resolve_limit(page.limit)?;
         let source = match page.after {
             None => self.context.history.select_source(summary).await?,
             Some(after) if after & REPLICA_CURSOR_FLAG == 0 => {
@@ -196,7 +181,7 @@ pub(super) async fn list_followers(
     CompleteEpoch(summary): CompleteEpoch,
     budget: ReplyBudget,
 ) -> CompleteReply<FollowerPage> {
-    let _permit = budget.reserve_rows(page.get_limit()?).await?;
+    let _permit = budget.reserve_rows(resolve_limit(page.limit)?).await?;
     let page = social
         .list_neighbors(&summary, id, Direction::In, &page)
         .await?;
@@ -223,7 +208,7 @@ pub(super) async fn list_following(
     CompleteEpoch(summary): CompleteEpoch,
     budget: ReplyBudget,
 ) -> CompleteReply<FollowingPage> {
-    let _permit = budget.reserve_rows(page.get_limit()?).await?;
+    let _permit = budget.reserve_rows(resolve_limit(page.limit)?).await?;
     let page = social
         .list_neighbors(&summary, id, Direction::Out, &page)
         .await?;
@@ -298,13 +283,13 @@ pub(super) async fn list_members(
     CompleteEpoch(summary): CompleteEpoch,
     budget: ReplyBudget,
 ) -> CompleteReply<MemberPage> {
-    let _permit = budget.reserve_rows(page.get_limit()?).await?;
+    let _permit = budget.reserve_rows(resolve_limit(page.limit)?).await?;
     label_complete(
         &summary,
         social
             .get_reader(&summary)
             .await?
-            .list_members(summary.epoch, id, page.after, page.get_limit()?)
+            .list_members(summary.epoch, id, page.after, resolve_limit(page.limit)?)
             .await?,
     )
 }
@@ -331,14 +316,14 @@ pub(super) async fn list_communities(
     CompleteEpoch(summary): CompleteEpoch,
     budget: ReplyBudget,
 ) -> CompleteReply<CommunityPage> {
-    let _permit = budget.reserve_rows(page.get_limit()?).await?;
+    let _permit = budget.reserve_rows(resolve_limit(page.limit)?).await?;
     let sizes = sizes.min_size.unwrap_or(0)..=sizes.max_size.unwrap_or(u64::MAX);
     label_complete(
         &summary,
         social
             .get_reader(&summary)
             .await?
-            .list_communities(summary.epoch, sizes, page.after, page.get_limit()?)
+            .list_communities(summary.epoch, sizes, page.after, resolve_limit(page.limit)?)
             .await?,
     )
 }

@@ -8,6 +8,7 @@ use indicatif::HumanCount;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
+use super::watch::WatchedRangeArgs;
 use crate::changes::{WatchedChangeArgs, format_change};
 use crate::connection::ConnectionArgs;
 use crate::output::{escape_json, format_result_summaries, print_json, print_line, print_report};
@@ -127,15 +128,8 @@ fn print_page<T: Serialize>(page: &T, lines: Vec<String>, is_json: bool) -> Resu
   gyre watch --results NAME        # also the rows that a result gains and loses
   gyre watch --from-epoch 0 --count 10 --json")]
 pub struct JobWatchArgs {
-    /// First epoch [default: the present]
-    #[arg(long, value_name = "EPOCH")]
-    from_epoch: Option<Epoch>,
-    /// Stop after this many complete epochs
-    #[arg(long)]
-    count: Option<u64>,
-    /// Omit provisional results
-    #[arg(long)]
-    complete_only: bool,
+    #[command(flatten)]
+    range: WatchedRangeArgs,
     /// Also show this key of a result; can be repeated
     #[arg(long = "key", value_name = "NAME/KEY")]
     keys: Vec<String>,
@@ -167,14 +161,12 @@ impl JobWatchArgs {
     pub(super) async fn run(self) -> Result<()> {
         let client = self.connection.discover_cluster().await?.client;
         let mut subscription = client.subscribe(SubscriptionOptions {
-            from_epoch: self.from_epoch,
-            is_provisional: !self.complete_only,
             keys: self.keys,
             changes: self.changes.to_selection(),
-            ..Default::default()
+            ..self.range.to_options()
         });
         let mut complete_count = 0;
-        while self.count != Some(complete_count) {
+        while !self.range.is_finished(complete_count) {
             let event = subscription
                 .read_next_as::<Box<RawValue>, Box<RawValue>>()
                 .await?;

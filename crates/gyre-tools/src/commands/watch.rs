@@ -12,14 +12,9 @@ use crate::output::{format_counts, format_topics, print_json, print_line};
 /// The number of entries of each list that fit on a line.
 const SHOWN_ENTRY_COUNT: usize = 3;
 
-/// The arguments of `gyre watch`.
+/// The events that `watch` shows, in any job.
 #[derive(clap::Args)]
-#[command(after_help = "Examples:
-  gyre watch
-  gyre watch --complete-only --account 42 --community 42
-  gyre watch --complete-only --changes --min-rank-change 1000
-  gyre watch --from-epoch 0 --count 10 --json")]
-pub struct WatchArgs {
+pub(super) struct WatchedRangeArgs {
     /// First epoch [default: the present]
     #[arg(long, value_name = "EPOCH")]
     from_epoch: Option<Epoch>,
@@ -29,6 +24,33 @@ pub struct WatchArgs {
     /// Omit provisional results
     #[arg(long)]
     complete_only: bool,
+}
+
+impl WatchedRangeArgs {
+    pub fn to_options(&self) -> SubscriptionOptions {
+        SubscriptionOptions {
+            from_epoch: self.from_epoch,
+            is_provisional: !self.complete_only,
+            ..Default::default()
+        }
+    }
+
+    /// Returns whether the command ends after `complete_count` complete epochs.
+    pub fn is_finished(&self, complete_count: u64) -> bool {
+        self.count == Some(complete_count)
+    }
+}
+
+/// The arguments of `gyre watch`.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  gyre watch
+  gyre watch --complete-only --account 42 --community 42
+  gyre watch --complete-only --changes --min-rank-change 1000
+  gyre watch --from-epoch 0 --count 10 --json")]
+pub struct WatchArgs {
+    #[command(flatten)]
+    range: WatchedRangeArgs,
     /// Also show these accounts at each epoch
     #[arg(long = "account", value_name = "ID", value_delimiter = ',')]
     accounts: Vec<AccountId>,
@@ -46,21 +68,15 @@ pub struct WatchArgs {
 
 impl WatchArgs {
     pub(super) async fn run(self) -> Result<()> {
-        let mut subscription =
-            self.connection
-                .discover_cluster()
-                .await?
-                .client
-                .subscribe(SubscriptionOptions {
-                    from_epoch: self.from_epoch,
-                    is_provisional: !self.complete_only,
-                    accounts: self.accounts,
-                    communities: self.communities,
-                    keys: Vec::new(),
-                    changes: self.changes.to_selection(),
-                });
+        let client = self.connection.discover_cluster().await?.client;
+        let mut subscription = client.subscribe(SubscriptionOptions {
+            accounts: self.accounts,
+            communities: self.communities,
+            changes: self.changes.to_selection(),
+            ..self.range.to_options()
+        });
         let mut complete_count = 0;
-        while self.count != Some(complete_count) {
+        while !self.range.is_finished(complete_count) {
             let event = subscription.read_next().await?;
             complete_count += u64::from(matches!(event, SubscriptionEvent::Complete(_)));
             match event {
