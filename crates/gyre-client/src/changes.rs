@@ -8,7 +8,7 @@ use gyre_model::api::{Change, ChangeSelection, END_OF_CHANGES};
 use reqwest::Response;
 use tokio::time::{Instant, timeout};
 
-use crate::client::{encode_path, parse_json};
+use crate::http::{encode_path, parse_json};
 use crate::{Client, ClientError};
 
 /// The least silence after which a reply counts as interrupted. The split of a huge community

@@ -6,13 +6,13 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::{Either, select};
-use gyre_model::api::{ErrorCode, ErrorReply, RebuildProgress};
-use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue, RETRY_AFTER};
-use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
+use gyre_model::api::{ErrorCode, RebuildProgress};
+use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ClientError;
+use crate::http::{build_http_client, normalize_url, parse_retry_after, read_error, read_json};
 use crate::liveness::NodeMonitor;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
@@ -360,103 +360,4 @@ impl Client {
             .await;
         }
     }
-}
-
-pub(crate) async fn read_json<T: DeserializeOwned>(
-    response: Response,
-) -> reqwest::Result<Result<T, ClientError>> {
-    let body = response.bytes().await?;
-    Ok(parse_json(if body.is_empty() { b"null" } else { &body }))
-}
-
-/// Returns `prefix` followed by the percent-encoded `segments` and query `parameters`.
-pub fn encode_path<'a>(
-    prefix: &str,
-    segments: &[&str],
-    parameters: impl IntoIterator<Item = (&'a str, String)>,
-) -> String {
-    let mut url = Url::parse(&format!("http://node{prefix}")).expect("prefix is a valid path");
-    (url.path_segments_mut().expect("an HTTP URL has a path")).extend(segments);
-    for (name, value) in parameters {
-        url.query_pairs_mut().append_pair(name, &value);
-    }
-    url.as_str()["http://node".len()..].to_owned()
-}
-
-pub(crate) fn parse_json<T: DeserializeOwned>(text: &[u8]) -> Result<T, ClientError> {
-    serde_json::from_slice(text).map_err(|error| ClientError::InvalidReply(error.to_string()))
-}
-
-async fn read_error(response: Response) -> reqwest::Result<ClientError> {
-    let status = response.status();
-    let (code, message) = match serde_json::from_slice(&response.bytes().await?) {
-        Ok(ErrorReply { error }) => (error.code, error.message),
-        Err(_) => (
-            ErrorCode::Unknown,
-            "the reply is not from the Gyre API".to_owned(),
-        ),
-    };
-    Ok(ClientError::Api {
-        status: status.as_u16(),
-        code,
-        message,
-    })
-}
-
-fn parse_retry_after(response: &Response) -> Option<Duration> {
-    let seconds = response
-        .headers()
-        .get(RETRY_AFTER)?
-        .to_str()
-        .ok()?
-        .parse()
-        .ok()?;
-    Some(Duration::from_secs(seconds))
-}
-
-fn normalize_url(text: &str, default_scheme: &str) -> Result<String, ClientError> {
-    let url = if text.contains("://") {
-        text.to_owned()
-    } else {
-        format!("{default_scheme}://{text}")
-    };
-    match Url::parse(&url) {
-        Ok(url) if matches!(url.scheme(), "http" | "https") => {
-            Ok(url.as_str().trim_end_matches('/').to_owned())
-        }
-        _ => Err(ClientError::InvalidConfig(format!(
-            "url must be [http[s]://]HOST:PORT, got {text:?}"
-        ))),
-    }
-}
-
-fn build_http_client(config: &ClientConfig, urls: &[String]) -> Result<reqwest::Client, String> {
-    #[allow(deprecated, reason = "ring lacks only post-quantum key exchange")]
-    let provider = rustls::crypto::ring::default_provider();
-    // This fails only if the program has already chosen a provider.
-    _ = provider.install_default();
-    let mut headers = HeaderMap::new();
-    if let Some(token) = &config.token {
-        let mut value = HeaderValue::try_from(format!("Bearer {}", token.trim()))
-            .map_err(|_| "token must be one line of ASCII")?;
-        value.set_sensitive(true);
-        headers.insert(AUTHORIZATION, value);
-    }
-    let mut builder = reqwest::Client::builder()
-        .default_headers(headers)
-        .no_proxy()
-        .redirect(reqwest::redirect::Policy::none());
-    if let Some(pem) = &config.ca_certificate {
-        let certificates = Certificate::from_pem_bundle(pem)
-            .ok()
-            .filter(|list| !list.is_empty());
-        builder =
-            builder.tls_certs_only(certificates.ok_or("ca_certificate holds no PEM certificate")?);
-    } else if urls.iter().all(|url| url.starts_with("http://")) {
-        // Loading the system's roots is slow, and fails on a machine that has none.
-        builder = builder.tls_certs_only([]);
-    }
-    builder
-        .build()
-        .map_err(|error| format!("cannot set up TLS: {error:?}"))
 }

@@ -22,6 +22,7 @@
 mod changes;
 mod client;
 mod error;
+mod http;
 mod liveness;
 mod producer;
 mod queries;
@@ -30,8 +31,9 @@ mod saved_batches;
 mod subscription;
 
 pub use changes::ChangeReader;
-pub use client::{Client, ClientConfig, encode_path};
+pub use client::{Client, ClientConfig};
 pub use error::ClientError;
+pub use http::encode_path;
 pub use producer::{EventBatch, Producer};
 pub use queries::{EpochSelector, ExportFormat};
 pub use reqwest::Method;

@@ -10,7 +10,8 @@ use gyre_model::{
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder};
 
-use crate::client::{OverloadPolicy, encode_path, read_json};
+use crate::client::OverloadPolicy;
+use crate::http::{encode_path, read_json};
 use crate::{Client, ClientError};
 
 const PRODUCERS_PATH: &str = "/v1/producers";

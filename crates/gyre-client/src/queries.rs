@@ -15,7 +15,8 @@ use serde::de::DeserializeOwned;
 use tokio::io::AsyncBufRead;
 use tokio_util::io::StreamReader;
 
-use crate::client::{OverloadPolicy, read_json};
+use crate::client::OverloadPolicy;
+use crate::http::read_json;
 use crate::{Client, ClientError};
 
 /// The epoch that a query refers to.

@@ -7,7 +7,7 @@ use reqwest::Method;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
-use crate::client::{encode_path, parse_json};
+use crate::http::{encode_path, parse_json};
 use crate::{Client, ClientError, EpochSelector};
 
 /// A `key` is the text of a string, or else JSON. `after` is the `next_after` of the previous page.

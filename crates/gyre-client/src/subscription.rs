@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::sleep;
 
 use crate::changes::list_parameters;
-use crate::client::{encode_path, parse_json};
+use crate::http::{encode_path, parse_json};
 use crate::{Client, ClientError};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(10);

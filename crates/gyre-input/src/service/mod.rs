@@ -1,35 +1,35 @@
 //! The Log service's message handling and its poll loop.
 
+mod feeds;
+mod peers;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_archive::Archive;
 use gyre_log::partition::{
-    DiskShortage, MemoryBudget, PartitionRequest, PartitionResponse, Partitions, PartitionsConfig,
+    DiskShortage, MemoryBudget, PartitionResponse, Partitions, PartitionsConfig,
 };
 use gyre_log::{Groups, GroupsConfig, Placement};
 use gyre_service::control::{
     ClusterSettings, ClusterView, ControlMessage, PartitionPlacement, build_initial_view,
 };
-use gyre_service::execution::WorkerMessage;
-use gyre_service::input::{
-    Attempt, ClientKey, LogError, LogMessage, LogPeerMessage, LogRequest, PeerBody, PeerQueue,
-    REQUEST_TIMEOUT,
-};
+use gyre_service::input::{Attempt, ClientKey, LogError, LogMessage, LogRequest, PeerQueue};
 use gyre_service::{
     Address, Fatal, Instant, Message, NodeId, Notice, Outbox, RateLimiter, Service, ServiceContext,
     ServiceId,
 };
 
-use super::archive::{ArchiveReader, ArchiveWriter};
-use super::clients::{Action, Clients};
-use super::feed::{PartitionFeed, count_payload_bytes};
-use super::health::Health;
-use super::reservations::{Reservations, create_rejection};
-use super::router::{PartitionResult, PartitionRouter};
-use super::sealer::Sealer;
-use super::searches::PendingSearches;
+use self::feeds::FeedKey;
+use crate::archive::{ArchiveReader, ArchiveWriter};
+use crate::clients::{Action, Clients};
+use crate::feed::PartitionFeed;
+use crate::health::Health;
+use crate::reservations::{Reservations, create_rejection};
+use crate::router::{PartitionResult, PartitionRouter};
+use crate::sealer::Sealer;
+use crate::searches::PendingSearches;
 
 /// The time between checks of the disk space and the request deadlines, and between reports.
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
@@ -38,18 +38,6 @@ const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
 enum Owner {
     Client(ClientKey),
     Feed { key: FeedKey, read_id: u64 },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct FeedKey {
-    worker: ServiceId,
-    partition: usize,
-}
-
-impl FeedKey {
-    fn is_rebuild(self) -> bool {
-        matches!(self.worker, ServiceId::Worker(id) if id.is_rebuild())
-    }
 }
 
 /// A node's replicas of the input log, and its entry point to all partitions.
@@ -181,71 +169,6 @@ impl LogService {
         full_nodes.extend(shortage.map(|shortage| (node.0, shortage)));
     }
 
-    fn handle_peer_body(
-        &mut self,
-        now: Instant,
-        from: NodeId,
-        body: PeerBody,
-        outbox: &mut Outbox,
-    ) {
-        match body {
-            PeerBody::Group(message) => {
-                self.partitions.groups_mut().handle_message(from.0, message)
-            }
-            PeerBody::Reservation(message) => {
-                let environment = self.partitions.environment_mut();
-                let decision =
-                    (self.reservations).handle_message(from, message, environment, &mut self.peers);
-                if let Some((key, result)) = decision {
-                    let action = match result {
-                        Ok(request) => self.clients.start_request(now, key, request),
-                        Err(error) => Action::Reply(Err(error)),
-                    };
-                    self.perform_client_action(now, key, action, outbox);
-                }
-            }
-            PeerBody::Announce { forward_to } => {
-                let create_body = || PeerBody::Announce {
-                    forward_to: Vec::new(),
-                };
-                self.peers
-                    .extend(forward_to.into_iter().map(|node| (node, create_body())));
-            }
-            PeerBody::Locate { partition, origin } => {
-                self.searches.record_search(now, partition, origin);
-                if let Some(leader) = self.partitions.groups().get_leader(partition).map(NodeId)
-                    && from == origin
-                    && leader != self.context.node_id
-                {
-                    self.peers.push((leader, body));
-                }
-            }
-            PeerBody::Leader { partition, term } => {
-                self.router
-                    .handle_leader(now, partition, from, term, &mut self.peers);
-            }
-            PeerBody::Request {
-                attempt,
-                term,
-                origin,
-                request,
-            } => {
-                if matches!(request, PartitionRequest::Append(_)) {
-                    self.sealer
-                        .record_batch(attempt.partition, &self.view, &mut self.peers);
-                }
-                let ticket = (from, attempt);
-                self.partitions
-                    .handle_request(ticket, attempt.partition, term, origin, request);
-            }
-            PeerBody::Outcome { attempt, outcome } => {
-                if let Some((owner, result)) = self.router.handle_outcome(now, attempt, outcome) {
-                    self.handle_result(now, owner, result, outbox);
-                }
-            }
-        }
-    }
-
     fn handle_result(
         &mut self,
         now: Instant,
@@ -262,46 +185,7 @@ impl LogService {
                 self.perform_client_action(now, key, action, outbox);
             }
             Owner::Feed { key, read_id } => {
-                let Some(feed) = self.feeds.get_mut(&key) else {
-                    return;
-                };
-                if !feed.finish_read(read_id) {
-                    return;
-                }
-                let deliveries = result.and_then(|response| match response {
-                    PartitionResponse::Records(page) => {
-                        if key.is_rebuild() {
-                            self.rebuild_limiter
-                                .charge_bytes(now, count_payload_bytes(&page));
-                        }
-                        feed.consume_page(page)
-                    }
-                    _ => Ok(Vec::new()),
-                });
-                let address = Address::new(self.context.node_id, key.worker);
-                if let Err(error) = &deliveries
-                    && key.is_rebuild()
-                {
-                    outbox.send(address, WorkerMessage::InputFailed(error.clone()));
-                }
-                match deliveries {
-                    Ok(deliveries) => {
-                        for delivery in deliveries {
-                            outbox.send(address, WorkerMessage::Input(delivery));
-                        }
-                    }
-                    Err(error @ LogError::Pruned { .. }) => {
-                        // The worker is behind the committed checkpoint, and restores again.
-                        tracing::warn!(?key, %error, "ending a worker's subscription");
-                        self.feeds.remove(&key);
-                    }
-                    Err(error @ LogError::Invalid(_)) => {
-                        tracing::error!(?key, %error, "cannot read a worker's input");
-                        self.feeds.remove(&key);
-                    }
-                    // The read timed out, and the next one repeats it.
-                    _ => {}
-                }
+                self.handle_feed_result(now, key, read_id, result, outbox);
             }
         }
     }
@@ -326,59 +210,6 @@ impl LogService {
                 self.reservations
                     .settle_request(key, &reply, &mut self.peers);
                 outbox.reply(key.0, key.1, reply);
-            }
-        }
-    }
-
-    fn start_feed_reads(&mut self, now: Instant) {
-        let may_rebuild_read = self.rebuild_limiter.get_deadline(now).is_none();
-        for (&key, feed) in &mut self.feeds {
-            if key.is_rebuild() && !may_rebuild_read {
-                continue;
-            }
-            let read_id = self.next_read_id;
-            if let Some(range) = feed.start_read(read_id) {
-                self.next_read_id += 1;
-                let (owner, request) =
-                    (Owner::Feed { key, read_id }, PartitionRequest::Read(range));
-                self.router.submit(
-                    now,
-                    now + REQUEST_TIMEOUT,
-                    owner,
-                    (key.partition, request),
-                    &mut self.peers,
-                );
-            }
-        }
-    }
-
-    /// Sends the queued peer messages, and handles those to this node. Messages that result from
-    /// the latter stay queued.
-    fn flush_peers(&mut self, now: Instant, outbox: &mut Outbox) {
-        let outcomes = self.partitions.drain_outcomes().into_iter();
-        let outcomes = outcomes
-            .map(|((node, attempt), outcome)| (node, PeerBody::Outcome { attempt, outcome }));
-        self.peers.extend(outcomes);
-        let messages = self.partitions.groups_mut().drain_messages();
-        self.peers
-            .extend(messages.map(|(node, message)| (NodeId(node), PeerBody::Group(message))));
-
-        for (node, body) in std::mem::take(&mut self.peers) {
-            if node == self.context.node_id {
-                self.handle_peer_body(now, node, body, outbox);
-                continue;
-            }
-            let is_bulk = matches!(&body, PeerBody::Group(message) if message.is_bulk());
-            let message = LogMessage::Peer(LogPeerMessage {
-                sealed_epoch: self.sealer.sealed_epoch(),
-                active_epoch: self.sealer.active_epoch(),
-                disk_shortage: self.disk_shortage,
-                body,
-            });
-            if is_bulk {
-                outbox.send_bulk(Address::log(node), message);
-            } else {
-                outbox.send(Address::log(node), message);
             }
         }
     }
@@ -451,40 +282,13 @@ impl Service for LogService {
                 self.perform_client_action(now, (from, request_id), action, outbox);
             }
             (
-                Message::Log(LogMessage::Subscribe {
-                    partitions,
-                    subscription_id,
-                    from_epoch,
-                    through_epoch,
-                    snapshot,
-                }),
+                Message::Log(
+                    message @ (LogMessage::Subscribe { .. }
+                    | LogMessage::Credit { .. }
+                    | LogMessage::Unsubscribe),
+                ),
                 worker @ ServiceId::Worker(_),
-            ) => {
-                self.feeds.retain(|key, _| key.worker != worker);
-                for partition in partitions.start.min(partitions.end - 1)..partitions.end {
-                    let read_partition = partitions.contains(&partition).then_some(partition);
-                    let feed = PartitionFeed::new(
-                        subscription_id,
-                        read_partition,
-                        from_epoch,
-                        through_epoch,
-                        snapshot,
-                    );
-                    self.feeds.insert(FeedKey { worker, partition }, feed);
-                }
-            }
-            (Message::Log(LogMessage::Credit { through_epoch }), worker) => {
-                for (_, feed) in self
-                    .feeds
-                    .iter_mut()
-                    .filter(|(key, _)| key.worker == worker)
-                {
-                    feed.extend_credit(through_epoch);
-                }
-            }
-            (Message::Log(LogMessage::Unsubscribe), worker) => {
-                self.feeds.retain(|key, _| key.worker != worker);
-            }
+            ) => self.update_feeds(worker, message),
             _ => tracing::warn!(%from, "the log service ignored an unexpected message"),
         }
         Ok(())

@@ -1,0 +1,128 @@
+//! The subscriptions of the node's workers to their input.
+
+use gyre_log::partition::{PartitionRequest, PartitionResponse};
+use gyre_service::execution::WorkerMessage;
+use gyre_service::input::{LogError, LogMessage, REQUEST_TIMEOUT};
+use gyre_service::{Address, Instant, Outbox, ServiceId};
+
+use super::{LogService, Owner};
+use crate::feed::{PartitionFeed, count_payload_bytes};
+use crate::router::PartitionResult;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct FeedKey {
+    worker: ServiceId,
+    partition: usize,
+}
+
+impl FeedKey {
+    fn is_rebuild(self) -> bool {
+        matches!(self.worker, ServiceId::Worker(id) if id.is_rebuild())
+    }
+}
+
+impl LogService {
+    /// Starts, extends or ends the subscription of `worker`, as `message` says.
+    pub(super) fn update_feeds(&mut self, worker: ServiceId, message: LogMessage) {
+        if let LogMessage::Credit { through_epoch } = message {
+            let feeds = self
+                .feeds
+                .iter_mut()
+                .filter(|(key, _)| key.worker == worker);
+            return feeds.for_each(|(_, feed)| feed.extend_credit(through_epoch));
+        }
+        self.feeds.retain(|key, _| key.worker != worker);
+        if let LogMessage::Subscribe {
+            partitions,
+            subscription_id,
+            from_epoch,
+            through_epoch,
+            snapshot,
+        } = message
+        {
+            for partition in partitions.start.min(partitions.end - 1)..partitions.end {
+                let read_partition = partitions.contains(&partition).then_some(partition);
+                let feed = PartitionFeed::new(
+                    subscription_id,
+                    read_partition,
+                    from_epoch,
+                    through_epoch,
+                    snapshot,
+                );
+                self.feeds.insert(FeedKey { worker, partition }, feed);
+            }
+        }
+    }
+
+    pub(super) fn start_feed_reads(&mut self, now: Instant) {
+        let may_rebuild_read = self.rebuild_limiter.get_deadline(now).is_none();
+        for (&key, feed) in &mut self.feeds {
+            if key.is_rebuild() && !may_rebuild_read {
+                continue;
+            }
+            let read_id = self.next_read_id;
+            if let Some(range) = feed.start_read(read_id) {
+                self.next_read_id += 1;
+                let (owner, request) =
+                    (Owner::Feed { key, read_id }, PartitionRequest::Read(range));
+                self.router.submit(
+                    now,
+                    now + REQUEST_TIMEOUT,
+                    owner,
+                    (key.partition, request),
+                    &mut self.peers,
+                );
+            }
+        }
+    }
+
+    pub(super) fn handle_feed_result(
+        &mut self,
+        now: Instant,
+        key: FeedKey,
+        read_id: u64,
+        result: PartitionResult,
+        outbox: &mut Outbox,
+    ) {
+        let Some(feed) = self.feeds.get_mut(&key) else {
+            return;
+        };
+        if !feed.finish_read(read_id) {
+            return;
+        }
+        let deliveries = result.and_then(|response| match response {
+            PartitionResponse::Records(page) => {
+                if key.is_rebuild() {
+                    self.rebuild_limiter
+                        .charge_bytes(now, count_payload_bytes(&page));
+                }
+                feed.consume_page(page)
+            }
+            _ => Ok(Vec::new()),
+        });
+        let address = Address::new(self.context.node_id, key.worker);
+        if let Err(error) = &deliveries
+            && key.is_rebuild()
+        {
+            outbox.send(address, WorkerMessage::InputFailed(error.clone()));
+        }
+        match deliveries {
+            Ok(deliveries) => {
+                for delivery in deliveries {
+                    outbox.send(address, WorkerMessage::Input(delivery));
+                }
+            }
+            Err(error @ LogError::Pruned { .. }) => {
+                // The worker is behind the committed checkpoint, and restores again.
+                tracing::warn!(?key, %error, "ending a worker's subscription");
+                self.feeds.remove(&key);
+            }
+            Err(error @ LogError::Invalid(_)) => {
+                tracing::error!(?key, %error, "cannot read a worker's input");
+                self.feeds.remove(&key);
+            }
+            // The read timed out, and the next one repeats it.
+            _ => {}
+        }
+    }
+}
