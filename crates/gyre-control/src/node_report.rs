@@ -24,7 +24,7 @@ const MIN_REPORTED_WAIT: Duration = Duration::from_millis(500);
 /// A change of the pending events by about this many is reported without waiting for the timer.
 const PENDING_EVENT_STEP: u64 = 1 << 15;
 
-struct Instance {
+struct TrackedInstance {
     report: InstanceReport,
     window_start: (Instant, WorkerReport),
     /// Whether the instance does anything but wait for epoch 0.
@@ -38,7 +38,7 @@ pub(super) struct Reporter {
     process_id: u32,
     job_build: Option<String>,
     next_sequence: u64,
-    instances: BTreeMap<WorkerId, Instance>,
+    instances: BTreeMap<WorkerId, TrackedInstance>,
     rebuilds: BTreeMap<u64, RebuildReport>,
     max_rebuild_bytes: u64,
     stuck_workers: Vec<usize>,
@@ -88,7 +88,7 @@ impl Reporter {
         };
         let instance = self.instances.entry(id).or_insert_with(|| {
             self.has_significant_change = true;
-            Instance {
+            TrackedInstance {
                 report: InstanceReport::default(),
                 window_start: (now, report.clone()),
                 has_input: false,

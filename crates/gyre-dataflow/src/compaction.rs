@@ -76,7 +76,7 @@ pub struct CompactedJob {
 
 /// Consecutive events of the log for one compactor.
 #[derive(Clone, Serialize, Deserialize)]
-struct Section {
+struct LogSection {
     receiver: usize,
     /// The epoch in the log, the sender, and the number of batches that it has split before.
     position: (Epoch, usize, u64),
@@ -86,7 +86,7 @@ struct Section {
 
 impl CompactedJob {
     /// Returns the sections of the compacted epochs, and the input that bypasses the compactors.
-    fn split_input(&self, dataflow: &Dataflow) -> (Stream<Section>, Stream<InputBatch>) {
+    fn split_input(&self, dataflow: &Dataflow) -> (Stream<LogSection>, Stream<InputBatch>) {
         let mut builder = dataflow.root().new_operator("compaction.split");
         let input = builder.new_input(&dataflow.input());
         let ((section_output, sections), (batch_output, batches)) =
@@ -123,7 +123,7 @@ impl CompactedJob {
                 }
                 for (receiver, events) in buffers.into_iter().enumerate() {
                     if !events.is_empty() {
-                        section_output.send(Section {
+                        section_output.send(LogSection {
                             receiver,
                             position,
                             events: events.into_boxed_slice().into(),
@@ -139,7 +139,7 @@ impl CompactedJob {
     }
 
     /// Returns the compacted input of `sections`, in `compacted_epoch`.
-    fn compact_sections(&self, sections: &Stream<Section>) -> Stream<InputBatch> {
+    fn compact_sections(&self, sections: &Stream<LogSection>) -> Stream<InputBatch> {
         let scope = sections.scope();
         let mut builder = scope.new_operator("compaction.compact");
         let input = builder.new_input(sections);
@@ -156,7 +156,7 @@ impl CompactedJob {
             pending_sections.extend(sections);
             let mut byte_count = 0;
             while byte_count < scope.part_bytes()
-                && let Some(Section { events, .. }) = pending_sections.pop_front()
+                && let Some(LogSection { events, .. }) = pending_sections.pop_front()
             {
                 let compactor = compactor.as_mut().expect("no later epoch has sections");
                 byte_count += events.len();

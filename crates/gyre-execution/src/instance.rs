@@ -25,7 +25,7 @@ use super::progress::ProgressMonitor;
 use super::publisher::{BatchPublisher, InstanceId};
 use super::queries::QueryTarget;
 use super::replay_check::{ExpectedDigests, ReceivedDigests};
-use super::retention::Retention;
+use super::retention::BatchRetention;
 use super::spill::SpillFiles;
 use super::subscriber::Subscriber;
 
@@ -131,12 +131,12 @@ impl Instance {
         let spill_files = SpillFiles::open(context.file_system.clone(), reserved_bytes, id)?
             .with_checkpoint_reserve(move || measure_memory().map_or(0, |it| it.resident_bytes));
         let retention = if id.is_rebuild() {
-            Retention::new_transient(BatchLog::new(spill_files, u64::MAX))
+            BatchRetention::new_transient(BatchLog::new(spill_files, u64::MAX))
         } else {
             let max_resident_bytes = MemoryLimit::new(context, view)
                 .limit_buffer_bytes(context.settings.max_resident_batch_bytes);
             let log = BatchLog::new(spill_files, max_resident_bytes);
-            Retention::new(log, context.settings.min_discarded_batch_bytes)
+            BatchRetention::new(log, context.settings.min_discarded_batch_bytes)
         };
         Ok(Self {
             context: context.clone(),

@@ -26,7 +26,7 @@ enum DiscardPolicy {
 }
 
 /// The retained batches of one instance.
-pub struct Retention {
+pub struct BatchRetention {
     pub log: BatchLog,
     /// Fewer bytes stay in memory when the disk is short.
     min_discarded_bytes: u64,
@@ -38,7 +38,7 @@ pub struct Retention {
     last_discarded_positions: BTreeMap<usize, RoundPosition>,
 }
 
-impl Retention {
+impl BatchRetention {
     /// Retains batches in `log`, and never discards fewer than `min_discarded_bytes`.
     pub fn new(log: BatchLog, min_discarded_bytes: u64) -> Self {
         Self {

@@ -11,7 +11,7 @@ use super::replay_check::ReceivedDigests;
 
 /// The state of the subscription to one instance.
 #[derive(Default)]
-struct Source {
+struct SenderSubscription {
     /// The position in the last `Subscribe`, or `None` if one has to be sent.
     subscribed_position: Option<RoundPosition>,
     needs_credit: bool,
@@ -25,7 +25,7 @@ struct Source {
 pub struct Subscriber {
     generation: u64,
     session: u64,
-    sources: BTreeMap<InstanceId, Source>,
+    sources: BTreeMap<InstanceId, SenderSubscription>,
     /// The fragments so far of each sender's incomplete batch.
     ///
     /// A former source keeps sending, and repeats nothing if it becomes a source again.
@@ -50,9 +50,9 @@ impl Subscriber {
                 (self.sources.remove(&instance)).filter(|it| it.is_secondary == is_secondary);
             (
                 instance,
-                source.unwrap_or(Source {
+                source.unwrap_or(SenderSubscription {
                     is_secondary,
-                    ..Source::default()
+                    ..SenderSubscription::default()
                 }),
             )
         };

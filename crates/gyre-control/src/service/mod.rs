@@ -35,7 +35,7 @@ use self::leadership::Leadership;
 use self::memory_monitor::MemoryMonitor;
 use self::preconnect::PreconnectQueue;
 use self::publisher::NoticePublisher;
-use self::requests::{Reader, Requests};
+use self::requests::{ReadRequester, Requests};
 use self::settings::SettingsAdoption;
 use self::speed_monitor::SpeedMonitor;
 use super::cluster_clock::ClusterClock;
@@ -88,7 +88,7 @@ pub struct ControlService {
     /// Reports of this node and its subtree that leave with the next heartbeat.
     pending_reports: BTreeMap<NodeId, NodeReport>,
     offers: Offers,
-    reads: ReadBatcher<Reader>,
+    reads: ReadBatcher<ReadRequester>,
     read_relay: ReadRelay,
     requests: Requests,
 
@@ -109,7 +109,7 @@ impl ControlService {
         let request_timeout = settings.failure_timeout * REQUEST_TIMEOUT_IN_TIMEOUTS;
         let retry_interval = settings.failure_timeout / 2;
         let mut reads = ReadBatcher::new(context.random_seed, request_timeout, retry_interval);
-        reads.add_reader(context.clock.now(), Reader::Startup);
+        reads.add_reader(context.clock.now(), ReadRequester::Startup);
         Ok(Self {
             layout: Arc::new(InitialPlacement::new(&context.cluster)),
             history_guard: HistoryGuard::open(&context)?,

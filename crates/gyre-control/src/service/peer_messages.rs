@@ -6,7 +6,7 @@ use gyre_service::control::{ControlPeerMessage, ControlRequest, send_to_peer};
 use gyre_service::{Fatal, Instant, NodeId, Outbox};
 
 use super::ControlService;
-use super::requests::{Origin, Reader};
+use super::requests::{Origin, ReadRequester};
 use crate::cluster_clock::answer_clock_request;
 
 impl ControlService {
@@ -79,7 +79,7 @@ impl ControlService {
             }
             ControlPeerMessage::Read { read_id, .. } => self.reads.add_reader(
                 now,
-                Reader::Child {
+                ReadRequester::Child {
                     node: peer,
                     read_id,
                 },

@@ -45,7 +45,7 @@ impl Origin {
 }
 
 /// Who waits for a linearizable read.
-pub(super) enum Reader {
+pub(super) enum ReadRequester {
     /// The service itself, before it publishes its first view.
     Startup,
     Client {
@@ -153,7 +153,7 @@ impl ControlService {
             ControlRequest::GetLatest { allow_stale: false }
             | ControlRequest::GetSummaryAt { .. } => {
                 self.reads
-                    .add_reader(now, Reader::Client { origin, request });
+                    .add_reader(now, ReadRequester::Client { origin, request });
             }
             _ => self.queue_request(now, origin, request, self.feed.position().next_epoch),
         }
@@ -183,11 +183,11 @@ impl ControlService {
         let position = self.feed.position();
         while let Some(reader) = self.reads.pop_ready_reader(position) {
             match reader {
-                Reader::Startup => self.publisher.confirm_feed(),
-                Reader::Client { origin, request } => {
+                ReadRequester::Startup => self.publisher.confirm_feed(),
+                ReadRequester::Client { origin, request } => {
                     self.queue_request(now, origin, request, position.next_epoch)
                 }
-                Reader::Child { node, read_id } => send_to_peer(
+                ReadRequester::Child { node, read_id } => send_to_peer(
                     outbox,
                     node,
                     ControlPeerMessage::ReadReply { read_id, position },
@@ -196,11 +196,11 @@ impl ControlService {
         }
         while let Some(reader) = self.reads.pop_expired_reader(now) {
             match reader {
-                Reader::Startup => self.reads.add_reader(now, Reader::Startup),
-                Reader::Client { origin, .. } => {
+                ReadRequester::Startup => self.reads.add_reader(now, ReadRequester::Startup),
+                ReadRequester::Client { origin, .. } => {
                     origin.send_result(Err(self.describe_timeout()), outbox)
                 }
-                Reader::Child { .. } => {}
+                ReadRequester::Child { .. } => {}
             }
         }
     }

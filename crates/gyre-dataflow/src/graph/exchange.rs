@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use super::channel::{Combiner, Destination, MessageRouter, TypedChannel};
 
-use super::{Message, Schedule, Source, Stream};
+use super::{Message, RecordSource, Schedule, Stream};
 use crate::Context;
 use crate::progress::{Edge, PathSummary};
 
@@ -114,7 +114,7 @@ impl<T: Message> Stream<T> {
         sender.build_stateless(move |context: &mut Context| {
             channel.push(context.timestamp(), input.take(context));
         });
-        receiver.build_stateless(Source);
+        receiver.build_stateless(RecordSource);
         stream
     }
 }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use super::channel::Destination;
 use super::{
-    DeclaredLink, Input, Message, OperatorBuilder, Output, Schedule, Scope, Source, Stream,
+    DeclaredLink, Input, Message, OperatorBuilder, Output, RecordSource, Schedule, Scope, Stream,
 };
 use crate::batch::HopWriter;
 use crate::progress::{Location, PathSummary};
@@ -210,8 +210,8 @@ impl<T: Message> Stream<T> {
             order,
         });
         self.scope.graph().links.push(link);
-        sender.build_built_in(Schedule::LinkSender(index), Source);
-        receiver.build_built_in(Schedule::LinkReceiver(index), Source);
+        sender.build_built_in(Schedule::LinkSender(index), RecordSource);
+        receiver.build_built_in(Schedule::LinkReceiver(index), RecordSource);
         stream
     }
 }

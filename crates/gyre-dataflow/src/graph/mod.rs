@@ -89,9 +89,9 @@ impl Vertex {
 }
 
 /// The operator of a vertex whose records the worker moves: the input, exchange receivers and links.
-struct Source;
+struct RecordSource;
 
-impl Operator for Source {
+impl Operator for RecordSource {
     fn run(&mut self, _: &mut Context) {}
 }
 
@@ -112,7 +112,7 @@ pub(crate) struct Graph {
 }
 
 /// What the handles of one worker's graph share during construction.
-pub(crate) struct Shared {
+pub(crate) struct SharedGraph {
     graph: RefCell<Graph>,
     /// The index among all workers of `layout`.
     worker_index: usize,
@@ -132,7 +132,7 @@ impl Dataflow {
     pub(crate) fn new(worker_index: usize, layout: WorkerLayout, seed: u64) -> Self {
         let graph = RefCell::default();
         let root = Scope::new_root(
-            Rc::new(Shared {
+            Rc::new(SharedGraph {
                 graph,
                 worker_index,
                 group: layout.find_group(worker_index),
@@ -146,7 +146,7 @@ impl Dataflow {
         let (output, input) = builder.new_output();
         root.graph().input = Some((builder.location(), output));
         builder.run_every_epoch();
-        builder.build_stateless(Source);
+        builder.build_stateless(RecordSource);
         Self { root, input }
     }
 

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use super::{OperatorBuilder, Output, Shared, Stream};
+use super::{OperatorBuilder, Output, SharedGraph, Stream};
 use crate::progress::PathSummary;
 use crate::{Context, MAX_LOOP_DEPTH, Partitioner, RegionLayout};
 
@@ -30,12 +30,12 @@ impl ScopePath {
 /// The root of a dataflow, a region or a loop. All timestamps in a scope have the same loop counters.
 #[derive(Clone)]
 pub struct Scope {
-    pub(super) shared: Rc<Shared>,
+    pub(super) shared: Rc<SharedGraph>,
     pub(super) path: Rc<ScopePath>,
 }
 
 impl Scope {
-    pub(super) fn new_root(shared: Rc<Shared>, region_name: &str) -> Self {
+    pub(super) fn new_root(shared: Rc<SharedGraph>, region_name: &str) -> Self {
         let mut regions = shared.layout.regions().iter();
         let region_index = regions.position(|it| it.name == region_name).unwrap_or(0);
         Self {

@@ -10,7 +10,7 @@ use gyre_service::execution::{ExchangeMessage, Fragment, RoundPosition, WorkerMe
 use gyre_service::{Address, NodeId, Outbox, Settings};
 
 use super::flush::FlushPolicy;
-use super::retention::Retention;
+use super::retention::BatchRetention;
 
 /// The bytes that a batch counts as in addition to its payload.
 const BATCH_OVERHEAD: usize = 64;
@@ -99,7 +99,7 @@ pub struct BatchPublisher {
     generation: u64,
     /// The workers that share their rounds with this one. The others are behind links.
     own_group: Range<usize>,
-    retention: Retention,
+    retention: BatchRetention,
     window_bytes: u64,
     min_large_batch_bytes: u64,
     subscriptions: BTreeMap<InstanceId, Subscription>,
@@ -111,7 +111,7 @@ impl BatchPublisher {
         (worker, node): InstanceId,
         generation: u64,
         own_group: Range<usize>,
-        retention: Retention,
+        retention: BatchRetention,
         settings: &Settings,
     ) -> Self {
         Self {
@@ -127,7 +127,7 @@ impl BatchPublisher {
     }
 
     /// Returns the retained batches.
-    pub fn retention_mut(&mut self) -> &mut Retention {
+    pub fn retention_mut(&mut self) -> &mut BatchRetention {
         &mut self.retention
     }
 
@@ -206,7 +206,7 @@ impl BatchPublisher {
         self.retention.release_through(epoch)
     }
 
-    /// Bounds the memory and disk space of the retained batches. See [`Retention::reclaim_space`].
+    /// Bounds the memory and disk space of the retained batches. See [`BatchRetention::reclaim_space`].
     ///
     /// `position` is that of the instance's oldest epoch. Unsent and skipped batches are kept, and so are those that
     /// a receiver may request again after reconnecting.

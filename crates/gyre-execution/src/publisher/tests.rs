@@ -17,7 +17,7 @@ fn create_publisher() -> BatchPublisher {
         (0, NodeId(0)),
         0,
         0..2,
-        Retention::new(BatchLog::new(spill_files, u64::MAX), u64::MAX),
+        BatchRetention::new(BatchLog::new(spill_files, u64::MAX), u64::MAX),
         &Settings {
             batch_window_bytes: WINDOW_BYTES,
             ..Settings::default()
@@ -138,7 +138,7 @@ fn skipped_batches_are_sent_once_the_subscriber_needs_them() {
 #[test]
 fn skipped_batches_are_discarded_only_once_the_subscriber_has_passed_them() {
     let mut publisher = create_publisher();
-    publisher.retention = Retention::new(publisher.retention.log, 0);
+    publisher.retention = BatchRetention::new(publisher.retention.log, 0);
     let get_position = |round| RoundPosition { epoch: 0, round };
     publisher.subscribe(SUBSCRIBER, 0, get_position(0), true);
     (0..3).for_each(|round| publish(&mut publisher, 0, round, 1 << 20));
@@ -166,7 +166,7 @@ fn skipped_batches_are_discarded_only_once_the_subscriber_has_passed_them() {
 #[test]
 fn skipped_link_batches_are_kept_until_the_subscriber_has_passed_them() {
     let mut publisher = create_publisher();
-    publisher.retention = Retention::new(publisher.retention.log, 0);
+    publisher.retention = BatchRetention::new(publisher.retention.log, 0);
     let (subscriber, start) = ((2, NodeId(2)), RoundPosition::start_of(0));
     publisher.subscribe(subscriber, 0, start, true);
     publisher.publish(subscriber.0, start, 0, vec![0; 1 << 20].into());
@@ -184,7 +184,7 @@ fn skipped_link_batches_are_kept_until_the_subscriber_has_passed_them() {
 #[test]
 fn transient_batches_are_kept_until_their_receiver_has_subscribed() {
     let mut publisher = create_publisher();
-    publisher.retention = Retention::new_transient(publisher.retention.log);
+    publisher.retention = BatchRetention::new_transient(publisher.retention.log);
     publisher.retain_subscribers(|_| false);
     publish(&mut publisher, 0, 0, 8);
     let [start, end] = [0, 1].map(RoundPosition::start_of);
@@ -201,7 +201,7 @@ fn transient_batches_are_kept_until_their_receiver_has_subscribed() {
 #[test]
 fn link_batches_are_discarded_only_once_their_receiver_has_them() {
     let mut publisher = create_publisher();
-    publisher.retention = Retention::new(publisher.retention.log, 0);
+    publisher.retention = BatchRetention::new(publisher.retention.log, 0);
     let [subscribed, unsubscribed] = [(2, NodeId(2)), (3, NodeId(3))];
     let get_position = |round| RoundPosition { epoch: 0, round };
     publisher.subscribe(subscribed, 0, get_position(0), false);

@@ -25,13 +25,13 @@ const CHECKPOINT_INTERVAL_EPOCHS: Epoch = 1024;
 
 /// The arguments of a rebuild's [`CompactedJob`](gyre_dataflow::CompactedJob).
 #[derive(Clone, Copy, Default)]
-pub(super) struct Schedule {
+pub(super) struct RebuildSchedule {
     pub window_start: Epoch,
     /// `None` if nothing is compacted.
     pub compacted_epoch: Option<Epoch>,
 }
 
-impl Schedule {
+impl RebuildSchedule {
     /// Returns the dataflow's epoch that includes `log_epoch`.
     pub fn get_dataflow_epoch(self, log_epoch: Epoch) -> Epoch {
         match self.window_start.checked_sub(log_epoch + 1) {
@@ -51,7 +51,7 @@ impl Schedule {
 
 /// One worker's input.
 pub(super) struct RebuildInput {
-    schedule: Schedule,
+    schedule: RebuildSchedule,
     /// `None` if the worker has no partition. Its neighbors set its pace then.
     feed: Option<InputFeed>,
     /// The dataflow's epochs that have been read completely, and the batches of the next.
@@ -66,7 +66,7 @@ impl RebuildInput {
     /// Subscribes to `log_epochs` of `partitions`. The first of them is replaced by `base`.
     pub fn subscribe(
         context: &ServiceContext,
-        schedule: Schedule,
+        schedule: RebuildSchedule,
         partitions: Range<usize>,
         log_epochs: RangeInclusive<Epoch>,
         base: Option<InputSnapshot>,
@@ -144,7 +144,7 @@ mod tests {
     #[test]
     fn steps_are_consecutive_and_end_just_before_the_window() {
         for window_start in [0, 1, 63, 64, 65, 200] {
-            let schedule = Schedule {
+            let schedule = RebuildSchedule {
                 window_start,
                 compacted_epoch: None,
             };

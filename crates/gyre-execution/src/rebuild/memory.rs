@@ -13,14 +13,14 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 const READY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Stops a worker before the node refuses input, or once it has grown by more than its budget.
-pub(super) struct MemoryBudget {
+pub(super) struct RebuildMemoryBudget {
     limit: MemoryLimit,
     initial_bytes: u64,
     budget_bytes: u64,
     next_check_at: Instant,
 }
 
-impl MemoryBudget {
+impl RebuildMemoryBudget {
     pub fn new(context: &ServiceContext, view: &ClusterView) -> Self {
         let limit = MemoryLimit::new(context, view);
         let usage = limit.measure_usage();

@@ -19,8 +19,8 @@ use gyre_service::{
 };
 
 use super::Failure;
-use super::input::{RebuildInput, Schedule};
-use super::memory::MemoryBudget;
+use super::input::{RebuildInput, RebuildSchedule};
+use super::memory::RebuildMemoryBudget;
 use super::part_writer::PartWriter;
 use crate::failure::JobFailure;
 use crate::instance::Instance;
@@ -44,7 +44,7 @@ pub(super) struct RebuildWorker {
     job: Arc<dyn Job>,
     /// The first epoch of the next version.
     job_end_epoch: Epoch,
-    schedule: Schedule,
+    schedule: RebuildSchedule,
     /// The epoch with which the worker is ready.
     target_epoch: Epoch,
     /// The last epoch that a reader of a replay has asked for.
@@ -55,7 +55,7 @@ pub(super) struct RebuildWorker {
     /// `None` until the summary from which the job resumes has arrived.
     computation: Option<(Instance, RebuildInput)>,
     part_writer: Option<PartWriter>,
-    memory: MemoryBudget,
+    memory: RebuildMemoryBudget,
     queries: Vec<Query>,
     queried_at: Instant,
     is_ready: bool,
@@ -102,7 +102,7 @@ impl RebuildWorker {
             computation: None,
             part_writer: matches!(rebuild.goal, RebuildGoal::WriteSnapshot { .. })
                 .then(|| PartWriter::new(id, target_epoch + 1, sharing_count, context.random_seed)),
-            memory: MemoryBudget::new(&context, view),
+            memory: RebuildMemoryBudget::new(&context, view),
             queries: Vec::new(),
             queried_at: now,
             is_ready: false,
@@ -427,27 +427,27 @@ fn plan_schedule(
     job: &dyn Job,
     goal: RebuildGoal,
     attempt: &RebuildAttempt,
-) -> Result<(Schedule, Epoch), Failure> {
+) -> Result<(RebuildSchedule, Epoch), Failure> {
     let first_epoch = attempt.first_epoch;
     let (schedule, target_epoch) = match (job.get_snapshot_rule(), goal) {
         (None, RebuildGoal::WriteSnapshot { .. }) => {
             return Err(Failure::permanent("the job does not enable snapshots"));
         }
         (Some(_), RebuildGoal::WriteSnapshot { next_epoch, .. }) => {
-            let schedule = Schedule {
+            let schedule = RebuildSchedule {
                 window_start: next_epoch,
                 compacted_epoch: Some(next_epoch - 1),
             };
             (schedule, next_epoch - 1)
         }
         (rule, _) => {
-            let schedule = rule.map_or_else(Schedule::default, |rule| {
+            let schedule = rule.map_or_else(RebuildSchedule::default, |rule| {
                 let window_start = (first_epoch + 1).saturating_sub(rule.window_epochs);
                 let compacted_epoch = match rule.filters {
                     Some(_) => Some(first_epoch),
                     None => window_start.checked_sub(1),
                 };
-                Schedule {
+                RebuildSchedule {
                     window_start,
                     compacted_epoch,
                 }

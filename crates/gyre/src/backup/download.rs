@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::files::{Backup, Manifest, Stream, StreamWriter, create_progress_bar};
+use super::files::{Backup, BackupStream, Manifest, StreamWriter, create_progress_bar};
 
 /// The number of times that a backup starts over because the cluster has pruned what it needs.
 const MAX_ATTEMPT_COUNT: usize = 8;
@@ -126,8 +126,8 @@ impl Download<'_> {
         Ok(manifest.map(|manifest| (manifest, states)))
     }
 
-    async fn copy_summaries(&self, backup: &Backup) -> Result<(Stream, u64)> {
-        let mut writer = backup.create_writer(Stream::Summaries);
+    async fn copy_summaries(&self, backup: &Backup) -> Result<(BackupStream, u64)> {
+        let mut writer = backup.create_writer(BackupStream::Summaries);
         let (mut epoch, last_epoch) = (
             backup.manifest.history.first_summary_epoch,
             backup.manifest.complete_epoch,
@@ -153,7 +153,7 @@ impl Download<'_> {
         backup: &Backup,
         partition: usize,
         captured: &CapturedState,
-    ) -> Result<[(Stream, u64); 2]> {
+    ) -> Result<[(BackupStream, u64); 2]> {
         let (first_epoch, open_epoch) = (
             backup.manifest.history.first_log_epoch,
             backup.manifest.open_epoch,
@@ -163,7 +163,7 @@ impl Download<'_> {
             "/v1/backup/partitions/{partition}/records?from_epoch={first_epoch}&to_epoch={open_epoch}"
         );
         let mut copy = PartitionCopy::new(captured, first_epoch, open_epoch)?;
-        let mut writer = backup.create_writer(Stream::Records(partition));
+        let mut writer = backup.create_writer(BackupStream::Records(partition));
         let mut idle_time = Duration::ZERO;
         let state = loop {
             let cursor = copy.cursor();
@@ -185,7 +185,7 @@ impl Download<'_> {
                 idle_time += POLL_INTERVAL;
             }
         };
-        let mut state_writer = backup.create_writer(Stream::State(partition));
+        let mut state_writer = backup.create_writer(BackupStream::State(partition));
         self.write_items(&mut state_writer, vec![state]).await?;
         Ok([writer.finish().await?, state_writer.finish().await?])
     }

@@ -50,7 +50,7 @@ pub(super) struct Manifest {
     /// The epoch that is open in every partition.
     pub open_epoch: Epoch,
     /// The number of files of each stream.
-    pub file_counts: Vec<(Stream, u64)>,
+    pub file_counts: Vec<(BackupStream, u64)>,
     /// The length of all items, before compression.
     pub byte_count: u64,
 }
@@ -58,7 +58,7 @@ pub(super) struct Manifest {
 /// A sequence of byte strings in a backup.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub(super) enum Stream {
+pub(super) enum BackupStream {
     /// Consecutive summaries, each as (epoch, `sealed_at`, payload).
     Summaries,
     /// The records of a partition.
@@ -67,7 +67,7 @@ pub(super) enum Stream {
     State(usize),
 }
 
-impl Stream {
+impl BackupStream {
     fn format_path(self, file_index: u64) -> String {
         match self {
             Self::Summaries => format!("summaries/{file_index:08}"),
@@ -135,7 +135,7 @@ pub(super) fn create_progress_bar(activity: &'static str) -> ProgressBar {
 /// Divides the items of a stream into files.
 pub(super) struct StreamWriter<'a> {
     backup: &'a Backup,
-    stream: Stream,
+    stream: BackupStream,
     items: Vec<Bytes>,
     buffered_bytes: usize,
     file_count: u64,
@@ -157,7 +157,7 @@ impl StreamWriter<'_> {
     }
 
     /// Returns the stream's entry of [`Manifest::file_counts`].
-    pub async fn finish(mut self) -> Result<(Stream, u64)> {
+    pub async fn finish(mut self) -> Result<(BackupStream, u64)> {
         self.flush_items().await?;
         Ok((self.stream, self.file_count))
     }
@@ -230,7 +230,7 @@ impl Backup {
         Ok(backup)
     }
 
-    pub(super) fn create_writer(&self, stream: Stream) -> StreamWriter<'_> {
+    pub(super) fn create_writer(&self, stream: BackupStream) -> StreamWriter<'_> {
         StreamWriter {
             backup: self,
             stream,
@@ -243,7 +243,7 @@ impl Backup {
     /// Passes each item of `stream` to `consume_item`, in order.
     pub(super) async fn read_stream(
         &self,
-        stream: Stream,
+        stream: BackupStream,
         consume_item: impl FnMut(Bytes) -> Result<()>,
     ) -> Result<()> {
         self.read_streams(|other| other == stream, consume_item)
@@ -261,7 +261,7 @@ impl Backup {
 
     async fn read_streams(
         &self,
-        is_selected: impl Fn(Stream) -> bool,
+        is_selected: impl Fn(BackupStream) -> bool,
         mut consume_item: impl FnMut(Bytes) -> Result<()>,
     ) -> Result<()> {
         let paths = (self.manifest.file_counts.iter())

@@ -11,7 +11,7 @@ use gyre_model::JobSettings;
 use gyre_service::control::{ClusterSettings, Summary};
 use serde::{Deserialize, Serialize};
 
-use super::files::{Backup, Stream};
+use super::files::{Backup, BackupStream};
 use crate::bundle::BootstrapConfig;
 use crate::job_build::JobBuild;
 use crate::job_file::configure_stored_job;
@@ -88,7 +88,7 @@ impl Backup {
                 continue;
             };
             tracing::info!(partition, "importing a partition from the backup");
-            self.read_stream(Stream::Records(partition), |item| {
+            self.read_stream(BackupStream::Records(partition), |item| {
                 Ok(log.append_command(item)?)
             })
             .await?;
@@ -97,7 +97,7 @@ impl Backup {
                 state = item;
                 Ok(())
             };
-            self.read_stream(Stream::State(partition), store_state)
+            self.read_stream(BackupStream::State(partition), store_state)
                 .await?;
             importer.finish_partition(partition, log, state);
         }
@@ -110,7 +110,8 @@ impl Backup {
                     payload,
                 })?)
             };
-            self.read_stream(Stream::Summaries, append_summary).await?;
+            self.read_stream(BackupStream::Summaries, append_summary)
+                .await?;
             importer.finish_summaries(summaries);
         }
         Ok(importer.commit()?)
