@@ -13,7 +13,7 @@ pub struct Placement {
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Step {
+pub(super) enum ReconfigurationStep {
     TransferLeadership(NodeId),
     /// The new membership differs from the current one in a single node.
     ChangeMembership(Membership),
@@ -31,7 +31,7 @@ pub(super) fn choose_step(
     down_nodes: &[NodeId],
     may_transfer: bool,
     is_caught_up: impl Fn(NodeId) -> bool,
-) -> Option<Step> {
+) -> Option<ReconfigurationStep> {
     let is_desired = |node: &NodeId| placement.replicas.contains(node);
     let is_available = |node: &NodeId| *node == leader || is_caught_up(*node);
     let Membership {
@@ -45,7 +45,7 @@ pub(super) fn choose_step(
     let successor = successors
         .find(|node| voters.contains(node) && is_available(node) && !down_nodes.contains(node));
     if let Some(&successor) = successor.filter(|&&node| node != leader && may_transfer) {
-        return Some(Step::TransferLeadership(successor));
+        return Some(ReconfigurationStep::TransferLeadership(successor));
     }
 
     let mut next = membership.clone();
@@ -70,7 +70,7 @@ pub(super) fn choose_step(
     next.learners.sort_unstable();
     let available_count = next.voters.iter().filter(|node| is_available(node)).count();
     (next.voters == *voters || available_count >= next.quorum_size())
-        .then_some(Step::ChangeMembership(next))
+        .then_some(ReconfigurationStep::ChangeMembership(next))
 }
 
 #[cfg(test)]
@@ -92,8 +92,8 @@ mod tests {
         while let Some(step) = choose_step(leader, &membership, &placement, &[], true, is_caught_up)
         {
             match step {
-                Step::TransferLeadership(node) => leader = node,
-                Step::ChangeMembership(next) => membership = next,
+                ReconfigurationStep::TransferLeadership(node) => leader = node,
+                ReconfigurationStep::ChangeMembership(next) => membership = next,
             }
             trace.push(format!(
                 "{leader} {:?} {:?}",
@@ -137,7 +137,7 @@ mod tests {
             preferred_leader: 1,
         };
         let step = choose_step(0, &membership, &placement, &[0], true, |node| node == 2);
-        assert_eq!(step, Some(Step::TransferLeadership(2)));
+        assert_eq!(step, Some(ReconfigurationStep::TransferLeadership(2)));
     }
 
     #[test]

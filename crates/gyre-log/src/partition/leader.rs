@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use super::admission::{Load, PartitionEnvironment, PartitionsConfig, admit_batch};
 use super::reader::read_page;
-use super::record::{Header, Source};
+use super::record::{BatchIdentity, Header};
 use super::{
     AppendRequest, CapturedState, LogError, ObjectId, Outcome, PartitionRequest, PartitionResponse,
     PartitionState, ProducerRange, Receipt, RecordRange, RequestOrigin, Seal,
@@ -22,7 +22,7 @@ const EARLY_BATCH_TIMEOUT: Duration = Duration::from_secs(4);
 type Answer = Result<PartitionResponse, LogError>;
 
 /// What the leaders on a node share. `Ticket` tells the caller where to send an outcome.
-pub(super) struct Context<Ticket> {
+pub(super) struct LeaderContext<Ticket> {
     pub config: PartitionsConfig,
     pub environment: PartitionEnvironment,
     pub groups: Groups<PartitionState>,
@@ -32,7 +32,7 @@ pub(super) struct Context<Ticket> {
 }
 
 /// An answer that is valid only once a quorum has confirmed the leadership.
-enum Query {
+enum LeaderQuery {
     State,
     OpenEpoch,
     Producer(String),
@@ -63,7 +63,7 @@ pub(super) struct Leader<Ticket> {
     uncommitted_bytes: usize,
     /// Answers that become valid when the entry at their index is applied.
     uncommitted_answers: VecDeque<(u64, Ticket, Answer)>,
-    queries: BTreeMap<u64, (Ticket, Query)>,
+    queries: BTreeMap<u64, (Ticket, LeaderQuery)>,
     /// Each with its deadline.
     blocked_reads: Vec<(Ticket, RecordRange, Duration)>,
     /// By epoch, then in order of arrival.
@@ -97,7 +97,7 @@ impl<Ticket> Leader<Ticket> {
     }
 
     /// Returns the number of epochs whose seal is committed.
-    fn count_sealed_epochs(&self, context: &Context<Ticket>) -> u64 {
+    fn count_sealed_epochs(&self, context: &LeaderContext<Ticket>) -> u64 {
         let state = context.groups.get_state(self.partition);
         state.map_or(0, PartitionState::open_epoch)
     }
@@ -107,7 +107,7 @@ impl<Ticket> Leader<Ticket> {
     /// Unless this node is out of date, all replicas or the metadata have then been lost or rolled
     /// back, which the replicas cannot notice among themselves. The leader never seals in that
     /// state, so it cannot cover the loss with empty epochs.
-    pub fn check_completeness(&self, context: &Context<Ticket>) -> Result<(), LogError> {
+    pub fn check_completeness(&self, context: &LeaderContext<Ticket>) -> Result<(), LogError> {
         let (open_epoch, first_incomplete_epoch) = (
             self.open_epoch(),
             context.environment.first_incomplete_epoch,
@@ -130,7 +130,7 @@ impl<Ticket> Leader<Ticket> {
     }
 
     /// Ends every pending request with [`Outcome::NotLeader`].
-    pub fn step_down(self, context: &mut Context<Ticket>) {
+    pub fn step_down(self, context: &mut LeaderContext<Ticket>) {
         let tickets = (self
             .uncommitted_answers
             .into_iter()
@@ -148,12 +148,12 @@ impl<Ticket> Leader<Ticket> {
         ticket: Ticket,
         origin: RequestOrigin,
         request: PartitionRequest,
-        context: &mut Context<Ticket>,
+        context: &mut LeaderContext<Ticket>,
     ) {
         let is_blocking_read =
             matches!(&request, PartitionRequest::Read(range) if range.is_blocking);
         if !is_blocking_read && let Err(error) = self.check_completeness(context) {
-            return self.start_query(ticket, Query::Rejection(error), context);
+            return self.start_query(ticket, LeaderQuery::Rejection(error), context);
         }
         match request {
             PartitionRequest::Append(request) => match request.seal_epoch {
@@ -177,13 +177,15 @@ impl<Ticket> Leader<Ticket> {
                 self.seal_through(epoch, context);
                 self.answer_after_commit(ticket, Ok(PartitionResponse::Sealed), context);
             }
-            PartitionRequest::CaptureState => self.start_query(ticket, Query::State, context),
-            PartitionRequest::GetOpenEpoch => self.start_query(ticket, Query::OpenEpoch, context),
+            PartitionRequest::CaptureState => self.start_query(ticket, LeaderQuery::State, context),
+            PartitionRequest::GetOpenEpoch => {
+                self.start_query(ticket, LeaderQuery::OpenEpoch, context)
+            }
             PartitionRequest::GetProducer(name) => {
-                self.start_query(ticket, Query::Producer(name), context);
+                self.start_query(ticket, LeaderQuery::Producer(name), context);
             }
             PartitionRequest::ListProducers(range) => {
-                self.start_query(ticket, Query::Producers(range), context);
+                self.start_query(ticket, LeaderQuery::Producers(range), context);
             }
             PartitionRequest::RegisterProducer(name) => {
                 self.register_producer(ticket, name, context);
@@ -200,7 +202,7 @@ impl<Ticket> Leader<Ticket> {
             PartitionRequest::Read(range)
                 if !range.is_blocking && range.to_epoch >= self.count_sealed_epochs(context) =>
             {
-                self.start_query(ticket, Query::Read(range), context);
+                self.start_query(ticket, LeaderQuery::Read(range), context);
             }
             PartitionRequest::Read(range) => {
                 let deadline = context.environment.now + BLOCKING_READ_TIMEOUT;
@@ -210,10 +212,15 @@ impl<Ticket> Leader<Ticket> {
         }
     }
 
-    fn register_producer(&mut self, ticket: Ticket, name: String, context: &mut Context<Ticket>) {
+    fn register_producer(
+        &mut self,
+        ticket: Ticket,
+        name: String,
+        context: &mut LeaderContext<Ticket>,
+    ) {
         let producers = self.projected_state.producers();
         if let Err(error) = producers.check_capacity(&name) {
-            return self.start_query(ticket, Query::Rejection(error), context);
+            return self.start_query(ticket, LeaderQuery::Rejection(error), context);
         }
         // For an existing producer, the commit proves that this leader knows the current status.
         let status = producers.get_status(&name).unwrap_or_default();
@@ -223,13 +230,18 @@ impl<Ticket> Leader<Ticket> {
         self.answer_after_commit(ticket, Ok(PartitionResponse::Producer(status)), context);
     }
 
-    fn commit_deletion(&mut self, ticket: Ticket, header: Header, context: &mut Context<Ticket>) {
+    fn commit_deletion(
+        &mut self,
+        ticket: Ticket,
+        header: Header,
+        context: &mut LeaderContext<Ticket>,
+    ) {
         self.propose(header, &Bytes::new(), context);
         self.answer_after_commit(ticket, Ok(PartitionResponse::Deleted), context);
     }
 
     /// Appends the batches whose epoch has opened, and refuses those that have waited too long.
-    pub fn release_early_batches(&mut self, context: &mut Context<Ticket>) {
+    pub fn release_early_batches(&mut self, context: &mut LeaderContext<Ticket>) {
         while self
             .early_batches
             .front()
@@ -247,7 +259,7 @@ impl<Ticket> Leader<Ticket> {
                 self.open_epoch()
             ));
             // A deposed leader does not know what its successor has saved.
-            self.start_query(ticket, Query::Rejection(error), context);
+            self.start_query(ticket, LeaderQuery::Rejection(error), context);
         }
     }
 
@@ -256,7 +268,7 @@ impl<Ticket> Leader<Ticket> {
         ticket: Ticket,
         origin: RequestOrigin,
         request: AppendRequest,
-        context: &mut Context<Ticket>,
+        context: &mut LeaderContext<Ticket>,
     ) {
         let seal_epoch = request.seal_epoch;
         match self.append(origin, request, context) {
@@ -266,7 +278,7 @@ impl<Ticket> Leader<Ticket> {
                 | LogError::ProducerExpired { .. }
                 | LogError::TooManyProducers { .. }),
             ) => {
-                self.start_query(ticket, Query::Rejection(error), context);
+                self.start_query(ticket, LeaderQuery::Rejection(error), context);
             }
             Err(error @ (LogError::Overloaded { .. } | LogError::Refused(_))) => {
                 context
@@ -290,15 +302,15 @@ impl<Ticket> Leader<Ticket> {
         &mut self,
         origin: RequestOrigin,
         request: AppendRequest,
-        context: &mut Context<Ticket>,
+        context: &mut LeaderContext<Ticket>,
     ) -> Result<Receipt, LogError> {
         let source = match &request.producer {
-            Some(producer) => Source::Producer {
+            Some(producer) => BatchIdentity::Producer {
                 producer: producer.clone(),
                 payload_hash: xxhash_rust::xxh3::xxh3_64(&request.payload),
                 reserved: 0,
             },
-            None => Source::Anonymous(origin),
+            None => BatchIdentity::Anonymous(origin),
         };
         let state = &self.projected_state;
         if let Some(position) = state.find_batch(&source)? {
@@ -347,7 +359,7 @@ impl<Ticket> Leader<Ticket> {
     }
 
     /// Proposes a seal for each epoch up to `last_epoch` that has none.
-    pub fn seal_through(&mut self, last_epoch: Epoch, context: &mut Context<Ticket>) {
+    pub fn seal_through(&mut self, last_epoch: Epoch, context: &mut LeaderContext<Ticket>) {
         if self.check_completeness(context).is_err() {
             return;
         }
@@ -380,14 +392,14 @@ impl<Ticket> Leader<Ticket> {
     }
 
     /// Proposes `object` as the head of the archive, unless it does not follow the current one.
-    pub fn commit_object(&mut self, object: ObjectId, context: &mut Context<Ticket>) {
+    pub fn commit_object(&mut self, object: ObjectId, context: &mut LeaderContext<Ticket>) {
         if self.archive_head().map_or(0, |head| head.hash) == object.previous_hash {
             let epoch = self.open_epoch();
             self.propose(Header::Archived { epoch, object }, &Bytes::new(), context);
         }
     }
 
-    fn propose(&mut self, header: Header, payload: &Bytes, context: &mut Context<Ticket>) {
+    fn propose(&mut self, header: Header, payload: &Bytes, context: &mut LeaderContext<Ticket>) {
         let command = header.encode(payload);
         let length = command.len();
         // If the node has just been deposed, the next poll ends the pending requests.
@@ -405,7 +417,7 @@ impl<Ticket> Leader<Ticket> {
         &mut self,
         ticket: Ticket,
         answer: Answer,
-        context: &mut Context<Ticket>,
+        context: &mut LeaderContext<Ticket>,
     ) {
         match self.proposals.back() {
             Some(&(index, _)) => self.uncommitted_answers.push_back((index, ticket, answer)),
@@ -414,7 +426,7 @@ impl<Ticket> Leader<Ticket> {
     }
 
     /// Reports that this leader's proposal at `index` has been committed and applied.
-    pub fn handle_applied(&mut self, index: u64, context: &mut Context<Ticket>) {
+    pub fn handle_applied(&mut self, index: u64, context: &mut LeaderContext<Ticket>) {
         while let Some((_, length)) = self.proposals.pop_front_if(|proposal| proposal.0 <= index) {
             self.uncommitted_bytes -= length;
         }
@@ -424,7 +436,12 @@ impl<Ticket> Leader<Ticket> {
         }
     }
 
-    fn start_query(&mut self, ticket: Ticket, query: Query, context: &mut Context<Ticket>) {
+    fn start_query(
+        &mut self,
+        ticket: Ticket,
+        query: LeaderQuery,
+        context: &mut LeaderContext<Ticket>,
+    ) {
         let token = context.next_read_token;
         context.next_read_token += 1;
         match context.groups.request_read(self.partition, token) {
@@ -433,7 +450,7 @@ impl<Ticket> Leader<Ticket> {
         }
     }
 
-    pub fn handle_read_ready(&mut self, token: u64, context: &mut Context<Ticket>) {
+    pub fn handle_read_ready(&mut self, token: u64, context: &mut LeaderContext<Ticket>) {
         let Some(state) = context.groups.get_state(self.partition) else {
             return;
         };
@@ -441,25 +458,25 @@ impl<Ticket> Leader<Ticket> {
             return;
         };
         let response = match query {
-            Query::State => PartitionResponse::State(CapturedState {
+            LeaderQuery::State => PartitionResponse::State(CapturedState {
                 open_epoch: state.open_epoch(),
                 index: (context.groups.get_status(self.partition)).map_or(0, |it| it.applied_index),
                 state: state.encode_state().into(),
             }),
-            Query::OpenEpoch => PartitionResponse::OpenEpoch(state.open_epoch()),
-            Query::Producer(name) => {
+            LeaderQuery::OpenEpoch => PartitionResponse::OpenEpoch(state.open_epoch()),
+            LeaderQuery::Producer(name) => {
                 PartitionResponse::Producer(state.producers().get_status(&name).unwrap_or_default())
             }
-            Query::Producers(range) => {
+            LeaderQuery::Producers(range) => {
                 PartitionResponse::Producers(state.producers().list_page(&range))
             }
-            Query::Read(range) => {
+            LeaderQuery::Read(range) => {
                 self.blocked_reads
                     .push((ticket, range, context.environment.now));
                 return self.serve_reads(context);
             }
             // The error names a next_sequence that may count uncommitted batches.
-            Query::Rejection(error) => {
+            LeaderQuery::Rejection(error) => {
                 return self.answer_after_commit(ticket, Err(error), context);
             }
         };
@@ -469,7 +486,7 @@ impl<Ticket> Leader<Ticket> {
     }
 
     /// Answers the reads whose first epoch is sealed or whose wait is over.
-    pub fn serve_reads(&mut self, context: &mut Context<Ticket>) {
+    pub fn serve_reads(&mut self, context: &mut LeaderContext<Ticket>) {
         let now = context.environment.now;
         if let Err(error) = self.check_completeness(context) {
             let expired_reads = self

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use super::leader::{Context, Leader};
+use super::leader::{Leader, LeaderContext};
 use super::reader::{find_pruned_epoch, find_seal};
 use super::{
     ObjectId, Outcome, PartitionEnvironment, PartitionRequest, PartitionState, PartitionsConfig,
@@ -21,7 +21,7 @@ const TYPICAL_EVENT_BYTES: u64 = 16;
 /// but polls it only through [`Partitions::poll`]. A `Ticket` accompanies each request and comes
 /// back with its [`Outcome`].
 pub struct Partitions<Ticket> {
-    context: Context<Ticket>,
+    context: LeaderContext<Ticket>,
     leaders: BTreeMap<usize, Leader<Ticket>>,
     /// The last pruning target of each partition: the epoch, and the index of the seal before it.
     pruned_epochs: BTreeMap<usize, (Epoch, u64)>,
@@ -30,7 +30,7 @@ pub struct Partitions<Ticket> {
 impl<Ticket> Partitions<Ticket> {
     /// Wraps `groups`.
     pub fn new(groups: Groups<PartitionState>, config: PartitionsConfig) -> Self {
-        let context = Context {
+        let context = LeaderContext {
             config,
             environment: PartitionEnvironment::default(),
             groups,

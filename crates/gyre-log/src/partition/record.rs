@@ -16,7 +16,7 @@ pub(super) enum Header {
         epoch: Epoch,
         offset: u64,
         event_count: u32,
-        source: Source,
+        source: BatchIdentity,
     },
     Seal(Seal),
     /// The records up to the end of `object` are in the archive.
@@ -43,7 +43,7 @@ pub(super) enum Header {
 
 /// What a retry of a batch is recognized by.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Source {
+pub(super) enum BatchIdentity {
     Producer {
         producer: ProducerSequence,
         payload_hash: u64,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::admission::count_charged_bytes;
 use super::producers::ProducerTable;
-use super::record::{Header, Source};
+use super::record::{BatchIdentity, Header};
 use super::{LogError, ObjectId, Receipt, RequestOrigin};
 use crate::{Epoch, NodeId, StateMachine};
 
@@ -95,14 +95,17 @@ impl PartitionState {
     }
 
     /// Returns the position of the batch from `source` if it is saved, and `None` if it is new.
-    pub(super) fn find_batch(&self, source: &Source) -> Result<Option<BatchPosition>, LogError> {
+    pub(super) fn find_batch(
+        &self,
+        source: &BatchIdentity,
+    ) -> Result<Option<BatchPosition>, LogError> {
         match source {
-            Source::Producer {
+            BatchIdentity::Producer {
                 producer,
                 payload_hash,
                 ..
             } => self.producers.find_batch(producer, *payload_hash),
-            Source::Anonymous(origin) => self.find_anonymous_batch(origin),
+            BatchIdentity::Anonymous(origin) => self.find_anonymous_batch(origin),
         }
     }
 
@@ -169,14 +172,14 @@ impl PartitionState {
         }
     }
 
-    fn record_source(&mut self, source: Source, position: BatchPosition) {
+    fn record_source(&mut self, source: BatchIdentity, position: BatchPosition) {
         match source {
-            Source::Producer {
+            BatchIdentity::Producer {
                 producer,
                 payload_hash,
                 ..
             } => (self.producers).record_batch(producer, position, payload_hash),
-            Source::Anonymous(origin) => {
+            BatchIdentity::Anonymous(origin) => {
                 let sessions = self.sessions.entry(origin.node).or_default();
                 let index = sessions
                     .iter()

@@ -14,7 +14,7 @@ use crate::codec::encode;
 use crate::group::driver::Shared;
 use crate::group::message::Body;
 use crate::group::raft_adapter::{convert_to_raft_entry, to_raft_id};
-use crate::group::reconfiguration::{Step, choose_step};
+use crate::group::reconfiguration::{ReconfigurationStep, choose_step};
 use crate::group::{GroupEvent, HEARTBEAT_TICKS, NotLeader, StateMachine};
 use crate::storage::Entry;
 
@@ -327,11 +327,11 @@ impl<S: StateMachine> Replica<S> {
             may_transfer,
             is_caught_up,
         ) {
-            Some(Step::TransferLeadership(node)) => {
+            Some(ReconfigurationStep::TransferLeadership(node)) => {
                 leadership.transfer_started_tick = Some(leadership.tick_count);
                 self.raw_node.transfer_leader(to_raft_id(node));
             }
-            Some(Step::ChangeMembership(membership)) => {
+            Some(ReconfigurationStep::ChangeMembership(membership)) => {
                 leadership.queued_proposals.push(Entry {
                     term: 0,
                     is_membership: true,
