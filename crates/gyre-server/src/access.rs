@@ -16,7 +16,7 @@ use gyre_model::api::ErrorCode;
 use gyre_service::control::{ClusterSettings, SettingsSource};
 use tower_http::cors::{AllowHeaders, AllowMethods, AllowOrigin, CorsLayer};
 
-use crate::{AccessConfig, ApiError, Scope, format_token_key, hash_token};
+use crate::{AccessConfig, ApiError, TokenScope, format_token_key, hash_token};
 
 /// Applies the cluster's tokens and allowed origins to the requests of one node.
 pub(crate) struct AccessControl {
@@ -77,7 +77,7 @@ fn parse_token_key(headers: &HeaderMap) -> Result<String, ApiError> {
 }
 
 impl AccessControl {
-    async fn find_scope(&self, token_key: &str, route: &str) -> Result<Scope, ApiError> {
+    async fn find_scope(&self, token_key: &str, route: &str) -> Result<TokenScope, ApiError> {
         let (settings, source) = self.node.find_cluster_settings().await?;
         let values = match &settings {
             Some(settings) => &settings.values,
@@ -85,7 +85,7 @@ impl AccessControl {
         };
         let scope = values
             .get(token_key)
-            .and_then(|name| Scope::from_name(name));
+            .and_then(|name| TokenScope::from_name(name));
         let is_final = settings.as_ref().is_some_and(|settings| settings.is_final);
         match scope {
             Some(scope) if source >= get_required_source(route) => Ok(scope),
@@ -186,7 +186,7 @@ pub(crate) async fn check_origin(
     Ok(next.run(request).await)
 }
 
-/// Middleware that requires a valid token and attaches its [`Scope`] to the request.
+/// Middleware that requires a valid token and attaches its [`TokenScope`] to the request.
 pub(crate) async fn authenticate(
     State(access): State<Arc<AccessControl>>,
     route: MatchedPath,
@@ -194,7 +194,7 @@ pub(crate) async fn authenticate(
     next: Next,
 ) -> Result<Response, ApiError> {
     if !access.stored_config.requires_token() {
-        request.extensions_mut().insert(Scope::Admin);
+        request.extensions_mut().insert(TokenScope::Admin);
         return Ok(next.run(request).await);
     }
     let token_key = parse_token_key(request.headers())?;
@@ -262,7 +262,7 @@ mod tests {
         let values = AccessConfig::with_tokens(&tokens).list_token_values();
         let authenticate = |value: &str| {
             let key = parse_token_key(&create_headers(&[("authorization", value)])).ok()?;
-            Scope::from_name(values.get(&key)?)
+            TokenScope::from_name(values.get(&key)?)
         };
         for (scope, token) in &tokens.0 {
             assert_eq!(authenticate(&format!("bearer {token}")), Some(*scope));

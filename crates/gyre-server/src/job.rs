@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::body::BodyBudget;
 use crate::calls::CallRouter;
 use crate::job_catalog::JobCatalog;
-use crate::{ApiError, EpochTracker, History, ReplyBudget, Scope};
+use crate::{ApiError, EpochTracker, HistoryAccess, ReplyBudget, TokenScope};
 
 /// The pause between two provisional samples, as a multiple of the time that the first took.
 const SAMPLE_PAUSE_FACTOR: u32 = 3;
@@ -32,7 +32,7 @@ pub struct JobContext {
     /// The complete epochs.
     pub epochs: EpochTracker,
     /// What answers the queries of each complete epoch.
-    pub history: Arc<History>,
+    pub history: Arc<HistoryAccess>,
     pub(crate) jobs: Arc<JobCatalog>,
     pub(crate) calls: CallRouter,
     pub(crate) body_budget: BodyBudget,
@@ -47,7 +47,7 @@ pub struct EncodedBatch {
     /// The number of events in `payload`.
     pub event_count: u32,
     /// The scope that a token needs in order to send these events.
-    pub required_scope: Scope,
+    pub required_scope: TokenScope,
     /// Whether every event removes data, so that the batch is accepted while memory is short.
     pub is_removal: bool,
 }
@@ -58,7 +58,7 @@ impl EncodedBatch {
         Self {
             payload,
             event_count,
-            required_scope: Scope::Write,
+            required_scope: TokenScope::Write,
             is_removal: false,
         }
     }

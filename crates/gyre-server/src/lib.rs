@@ -33,15 +33,15 @@ pub use connection::{ReplyBudget, TlsError, create_tls_acceptor, serve};
 pub use epoch_request::CompleteEpoch;
 pub use epochs::EpochTracker;
 pub use error::ApiError;
-use history::History;
+use history::HistoryAccess;
 use job::{EncodedBatch, JobContext};
 pub use job_catalog::check_new_job;
-use results::{JobApi, Subscription};
+use results::{JobApi, SubscriptionEncoder};
 pub use routes::{
     ClusterDescription, HistoryDescription, NodeCertificates, ServerConfig, convert_regions,
     create_router, describe_regions,
 };
 pub use settings::{list_job_values, parse_setting};
 pub use tokens::{
-    AccessConfig, Scope, TOKEN_ID_LENGTH, Tokens, format_token_key, generate_token, hash_token,
+    AccessConfig, TOKEN_ID_LENGTH, TokenScope, Tokens, format_token_key, generate_token, hash_token,
 };

@@ -14,7 +14,7 @@ const KEY_PREFIX: &str = "token.";
 /// What a token permits. Each scope includes the earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Scope {
+pub enum TokenScope {
     /// Queries, subscriptions, status and metrics.
     Read,
     /// Sending events.
@@ -23,7 +23,7 @@ pub enum Scope {
     Admin,
 }
 
-impl Scope {
+impl TokenScope {
     /// The scopes, in ascending order.
     pub const ALL: [Self; 3] = [Self::Read, Self::Write, Self::Admin];
 
@@ -42,7 +42,7 @@ impl Scope {
     }
 
     /// Returns a 403 error unless this scope includes `required_scope`, which `action` needs.
-    pub fn require(self, required_scope: Scope, action: &str) -> Result<(), ApiError> {
+    pub fn require(self, required_scope: TokenScope, action: &str) -> Result<(), ApiError> {
         if self >= required_scope {
             return Ok(());
         }
@@ -55,7 +55,7 @@ impl Scope {
 }
 
 /// Returns a new secret token of 256 random bits.
-pub fn generate_token(scope: Scope) -> String {
+pub fn generate_token(scope: TokenScope) -> String {
     let secret = hex::encode(rand::random::<[u8; 32]>());
     format!("gyre_{}_{secret}", scope.name())
 }
@@ -74,18 +74,22 @@ pub fn format_token_key(hash: &str) -> String {
 }
 
 /// Returns the hash and the scope of each token in `settings`.
-pub(crate) fn list_token_hashes(settings: &ClusterSettings) -> impl Iterator<Item = (&str, Scope)> {
-    (settings.values.iter())
-        .filter_map(|(key, scope)| key.strip_prefix(KEY_PREFIX).zip(Scope::from_name(scope)))
+pub(crate) fn list_token_hashes(
+    settings: &ClusterSettings,
+) -> impl Iterator<Item = (&str, TokenScope)> {
+    (settings.values.iter()).filter_map(|(key, scope)| {
+        key.strip_prefix(KEY_PREFIX)
+            .zip(TokenScope::from_name(scope))
+    })
 }
 
 /// One new secret bearer token per scope.
-pub struct Tokens(pub [(Scope, String); 3]);
+pub struct Tokens(pub [(TokenScope, String); 3]);
 
 impl Tokens {
     /// Generates the tokens.
     pub fn generate() -> Self {
-        Self(Scope::ALL.map(|scope| (scope, generate_token(scope))))
+        Self(TokenScope::ALL.map(|scope| (scope, generate_token(scope))))
     }
 }
 
@@ -102,7 +106,7 @@ pub struct AccessConfig {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct TokenDigest {
-    scope: Scope,
+    scope: TokenScope,
     #[serde(with = "hex")]
     sha256: [u8; 32],
 }

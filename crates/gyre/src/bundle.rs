@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use gyre_cluster::NodeConfig;
-use gyre_server::Scope;
+use gyre_server::TokenScope;
 use gyre_service::{ClusterConfig, NodeDescriptor, NodeId};
 use gyre_transport::Credentials;
 use serde::{Deserialize, Serialize};
@@ -94,7 +94,7 @@ impl Bundle<'_> {
         self.0.join("client/urls")
     }
 
-    pub fn token_path(&self, scope: Scope) -> PathBuf {
+    pub fn token_path(&self, scope: TokenScope) -> PathBuf {
         self.0.join(format!("client/{}.token", scope.name()))
     }
 

@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use gyre_client::{Method, encode_path};
 use gyre_model::api::{SettingList, TokenList};
-use gyre_server::{Scope, TOKEN_ID_LENGTH, generate_token, hash_token};
+use gyre_server::{TOKEN_ID_LENGTH, TokenScope, generate_token, hash_token};
 use gyre_tools::ConnectionArgs;
 
 /// Show or change the settings of all nodes
@@ -96,9 +96,9 @@ enum TokenAction {
     /// Create a token and print it. It cannot be shown again
     Create {
         /// What the token permits
-        #[arg(value_parser = PossibleValuesParser::new(Scope::ALL.map(Scope::name))
-            .map(|name| Scope::from_name(&name).expect("the name is one of Scope::ALL")))]
-        scope: Scope,
+        #[arg(value_parser = PossibleValuesParser::new(TokenScope::ALL.map(TokenScope::name))
+            .map(|name| TokenScope::from_name(&name).expect("the name is one of Scope::ALL")))]
+        scope: TokenScope,
     },
     /// Revoke a token
     Revoke {

@@ -30,9 +30,9 @@ const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Limits the memory of a node's replies. Handlers extract it from the request.
 #[derive(Clone)]
-pub struct ReplyBudget(Arc<Accounts>);
+pub struct ReplyBudget(Arc<BudgetCounters>);
 
-struct Accounts {
+struct BudgetCounters {
     limit_bytes: usize,
     unreserved_bytes: Semaphore,
     /// Its receivers are notified only when it crosses `limit_bytes`.
@@ -41,7 +41,7 @@ struct Accounts {
 
 impl ReplyBudget {
     pub(super) fn new(limit_bytes: usize) -> Self {
-        Self(Arc::new(Accounts {
+        Self(Arc::new(BudgetCounters {
             limit_bytes,
             unreserved_bytes: Semaphore::new(limit_bytes),
             unsent_bytes: watch::Sender::new(0),

@@ -20,14 +20,14 @@ use crate::settings::wait_for_view;
 use crate::{ApiError, EpochTracker};
 
 /// One node's access to all retained epochs.
-pub(crate) struct History {
+pub(crate) struct HistoryAccess {
     node: NodeHandle,
     epochs: EpochTracker,
     jobs: Arc<JobCatalog>,
     prune_state: PruneState,
 }
 
-impl History {
+impl HistoryAccess {
     /// Spawns the task that replaces pruned input with snapshots.
     pub fn start(
         node: NodeHandle,

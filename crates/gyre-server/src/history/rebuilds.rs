@@ -11,7 +11,7 @@ use gyre_service::control::{
 };
 use tokio::time::timeout;
 
-use super::History;
+use super::HistoryAccess;
 use crate::ApiError;
 use crate::settings::wait_for_view;
 
@@ -29,7 +29,7 @@ impl From<RebuildError> for ApiError {
     }
 }
 
-impl History {
+impl HistoryAccess {
     /// Returns the rebuild numbered above `after_number` that serves `goal`, and queues it if there is
     /// none. The report of its workers comes with it while it runs.
     pub(super) async fn request_rebuild(

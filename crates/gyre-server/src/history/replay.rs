@@ -11,7 +11,7 @@ use gyre_model::api::{RebuildPhase, RebuildProgress};
 use gyre_service::control::{AdvanceRequest, RECENT_EPOCH_COUNT, RebuildGoal, RebuildStage};
 use tokio::time::{Instant, sleep};
 
-use super::History;
+use super::HistoryAccess;
 use crate::ApiError;
 use crate::settings::wait_for_view;
 
@@ -26,7 +26,7 @@ pub(crate) enum ReplayPolicy {
     UseExisting,
 }
 
-impl History {
+impl HistoryAccess {
     /// Returns the epoch before the complete `epoch`, unless another version of the job computed it.
     pub(crate) async fn find_previous_epoch(
         &self,

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::History;
+use super::HistoryAccess;
 use crate::ApiError;
 use crate::calls::{Call, CallRouter, Endpoint, call_node};
 use crate::log_scan::find_reader;
@@ -57,7 +57,7 @@ fn find_pruner(view: &ClusterView) -> Option<NodeId> {
     (view.metadata_replicas.iter().copied()).find(|&node| view.is_live(node))
 }
 
-impl History {
+impl HistoryAccess {
     /// Spawns the task that commits a new snapshot whenever enough input has been pruned, which lets
     /// the log delete it.
     pub(super) fn start_pruner(self: &Arc<Self>, calls: &CallRouter) {
@@ -164,7 +164,7 @@ impl History {
 }
 
 struct Snapshotter<'a> {
-    history: &'a History,
+    history: &'a HistoryAccess,
     /// The epochs whose input only a snapshot still needs, as far as they have been measured.
     expired_epochs: Range<Epoch>,
     expired_bytes: u64,

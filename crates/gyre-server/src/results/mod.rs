@@ -21,17 +21,17 @@ use serde_json::{Value, json};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub(crate) use self::subscription::Subscription;
+pub(crate) use self::subscription::SubscriptionEncoder;
 use crate::extract::Query;
 use crate::job::{convert_seal_time, reject_event};
 use crate::settings::{JobParameters, find_job_settings};
-use crate::social::{self, Social};
+use crate::social::{self, SocialApi};
 use crate::{ApiError, EncodedBatch, EpochTracker, JobContext};
 
 /// The part of the HTTP API that depends on the job.
 pub(crate) struct JobApi {
     context: JobContext,
-    social: Option<Arc<Social>>,
+    social: Option<Arc<SocialApi>>,
 }
 
 impl JobApi {
@@ -85,7 +85,7 @@ impl JobApi {
     pub fn new(context: JobContext) -> Self {
         let is_social = matches!(context.jobs.get_event_format(), EventFormat::Social);
         Self {
-            social: is_social.then(|| Social::start(context.clone())),
+            social: is_social.then(|| SocialApi::start(context.clone())),
             context,
         }
     }
@@ -115,11 +115,11 @@ impl JobApi {
     }
 
     /// Returns the name and the description of each repeatable query parameter that a
-    /// [`Subscription`] reads.
+    /// [`SubscriptionEncoder`] reads.
     pub fn list_subscription_parameters(&self) -> Vec<(&'static str, &'static str)> {
         let key = ("key", "Add the values of `RESULT/KEY` to each event.");
         (self.social.iter())
-            .flat_map(|_| Social::SUBSCRIPTION_PARAMETERS)
+            .flat_map(|_| SocialApi::SUBSCRIPTION_PARAMETERS)
             .chain([key])
             .collect()
     }

@@ -36,14 +36,14 @@ pub(super) struct KeyPath {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct PageParameters {
+pub(super) struct ResultPageParameters {
     /// The `next_after` of the previous page.
     after: Option<String>,
     /// The most entries in the reply: 1 to 10,000, and 1,000 by default.
     limit: Option<usize>,
 }
 
-impl PageParameters {
+impl ResultPageParameters {
     fn create_request(&self) -> Result<PageRequest<'_>, ApiError> {
         Ok(PageRequest {
             after: self.after.as_deref(),
@@ -57,7 +57,7 @@ impl JobApi {
         &self,
         summary: &Summary,
         KeyPath { name, key }: &KeyPath,
-        page: &PageParameters,
+        page: &ResultPageParameters,
     ) -> Result<ResultValues, ApiError> {
         let (result, page) = (
             self.find_result(name, summary.epoch)?,
@@ -86,13 +86,13 @@ impl JobApi {
 /// A page that is not the last can have fewer than `limit` rows.
 #[utoipa::path(
     get, path = "/v1/epochs/{epoch}/results/{name}", tag = "results",
-    params(EpochPath, ResultPath, PageParameters, WaitParameters),
+    params(EpochPath, ResultPath, ResultPageParameters, WaitParameters),
     responses((status = 200, description = "One page of rows.", body = Complete<ResultPage>)),
 )]
 pub(super) async fn list_rows(
     State(results): State<Arc<JobApi>>,
     Path(ResultPath { name }): Path<ResultPath>,
-    Query(page): Query<PageParameters>,
+    Query(page): Query<ResultPageParameters>,
     CompleteEpoch(summary): CompleteEpoch,
     budget: ReplyBudget,
 ) -> Result<Json<Complete<ResultPage>>, ApiError> {
@@ -109,13 +109,13 @@ pub(super) async fn list_rows(
 /// Get the values of one key of a result.
 #[utoipa::path(
     get, path = "/v1/epochs/{epoch}/results/{name}/{key}", tag = "results",
-    params(EpochPath, KeyPath, PageParameters, WaitParameters),
+    params(EpochPath, KeyPath, ResultPageParameters, WaitParameters),
     responses((status = 200, description = "One page of values.", body = Complete<ResultValues>)),
 )]
 pub(super) async fn get_values(
     State(results): State<Arc<JobApi>>,
     Path(path): Path<KeyPath>,
-    Query(page): Query<PageParameters>,
+    Query(page): Query<ResultPageParameters>,
     CompleteEpoch(summary): CompleteEpoch,
     budget: ReplyBudget,
 ) -> Result<Json<Complete<ResultValues>>, ApiError> {

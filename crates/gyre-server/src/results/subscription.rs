@@ -23,13 +23,13 @@ use crate::{ApiError, ReplyBudget};
 const MAX_KEYS: usize = 100;
 
 /// Produces the data of one subscriber's events, each as JSON on one line.
-pub(crate) struct Subscription {
+pub(crate) struct SubscriptionEncoder {
     results: Arc<JobApi>,
     social: Option<SocialSubscription>,
     keys: Vec<KeyPath>,
 }
 
-impl Subscription {
+impl SubscriptionEncoder {
     /// Reads the repeatable parameter `key=NAME/KEY` of `uri`, and those of the social job.
     pub fn parse(results: Arc<JobApi>, uri: &Uri) -> Result<Self, ApiError> {
         let social = (results.social.clone()).map(|social| SocialSubscription::parse(social, uri));

@@ -15,7 +15,7 @@ use utoipa::IntoParams;
 use super::Server;
 use crate::extract::{Path, Query};
 use crate::settings::{CHANGEABLE_KEYS, wait_for_view};
-use crate::{ApiError, Scope};
+use crate::{ApiError, TokenScope};
 
 /// How long to wait for the last sealed epoch. A stalled cluster can be backed up without it.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -49,7 +49,7 @@ pub(super) struct PartitionPath {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct PageParameters {
+pub(super) struct BackupPageParameters {
     /// The first epoch.
     from_epoch: Epoch,
     /// The last epoch, inclusive.
@@ -58,8 +58,8 @@ pub(super) struct PageParameters {
     cursor: Option<u64>,
 }
 
-fn check_scope(scope: Scope) -> Result<(), ApiError> {
-    scope.require(Scope::Admin, "a backup")
+fn check_scope(scope: TokenScope) -> Result<(), ApiError> {
+    scope.require(TokenScope::Admin, "a backup")
 }
 
 fn encode_reply(value: &impl Serialize) -> Vec<u8> {
@@ -73,7 +73,7 @@ fn encode_reply(value: &impl Serialize) -> Vec<u8> {
 )]
 pub(super) async fn describe_history(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
     Query(HistoryParameters { epoch }): Query<HistoryParameters>,
 ) -> Result<Json<HistoryDescription>, ApiError> {
     check_scope(scope)?;
@@ -100,7 +100,7 @@ pub(super) async fn describe_history(
 )]
 pub(super) async fn capture_state(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
     Path(path): Path<PartitionPath>,
 ) -> Result<Vec<u8>, ApiError> {
     check_scope(scope)?;
@@ -110,14 +110,14 @@ pub(super) async fn capture_state(
 
 /// Get one page of the stored records of one partition, on behalf of `gyre backup`.
 #[utoipa::path(
-    get, path = "/v1/backup/partitions/{partition}/records", tag = "operations", params(PartitionPath, PageParameters),
+    get, path = "/v1/backup/partitions/{partition}/records", tag = "operations", params(PartitionPath, BackupPageParameters),
     responses((status = 200, description = "The records, in an internal format.", content_type = "application/octet-stream")),
 )]
 pub(super) async fn read_commands(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
     Path(PartitionPath { partition }): Path<PartitionPath>,
-    Query(page): Query<PageParameters>,
+    Query(page): Query<BackupPageParameters>,
 ) -> Result<Vec<u8>, ApiError> {
     check_scope(scope)?;
     let request = ReadRequest {
@@ -132,13 +132,13 @@ pub(super) async fn read_commands(
 
 /// Get one page of the stored summaries, on behalf of `gyre backup`.
 #[utoipa::path(
-    get, path = "/v1/backup/summaries", tag = "operations", params(PageParameters),
+    get, path = "/v1/backup/summaries", tag = "operations", params(BackupPageParameters),
     responses((status = 200, description = "The summaries, in an internal format.", content_type = "application/octet-stream")),
 )]
 pub(super) async fn read_summaries(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
-    Query(page): Query<PageParameters>,
+    Extension(scope): Extension<TokenScope>,
+    Query(page): Query<BackupPageParameters>,
 ) -> Result<Vec<u8>, ApiError> {
     check_scope(scope)?;
     let from_epoch = page.cursor.unwrap_or(page.from_epoch);

@@ -23,7 +23,7 @@ use super::Server;
 use crate::extract::Path;
 use crate::job_catalog::{JobDescription, JobRequest};
 use crate::settings::{wait_for_condition, wait_for_view};
-use crate::{ApiError, Scope};
+use crate::{ApiError, TokenScope};
 
 /// Returns the regions of `layout`, as the API shows them.
 pub fn describe_regions(layout: &WorkerLayout) -> Vec<RegionShape> {
@@ -158,11 +158,11 @@ pub(super) async fn get_deployments(
 )]
 pub(super) async fn start_deployment(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
     Path(number): Path<u64>,
     body: Body,
 ) -> Result<Json<Deployments>, ApiError> {
-    scope.require(Scope::Admin, "deploying")?;
+    scope.require(TokenScope::Admin, "deploying")?;
     let deployment = server.body_budget.read_json(body).await?;
     let view = wait_for_view(&server.node, server.node.get_status().await?.view_version).await?;
     let request = build_request(&server, &view, number, deployment).await?;
@@ -181,10 +181,10 @@ pub(super) async fn start_deployment(
 )]
 pub(super) async fn cancel_deployment(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
     Path(number): Path<u64>,
 ) -> Result<Json<Deployments>, ApiError> {
-    scope.require(Scope::Admin, "canceling a deployment")?;
+    scope.require(TokenScope::Admin, "canceling a deployment")?;
     let view = server
         .node
         .administer(AdminCommand::CancelDeployment(number))

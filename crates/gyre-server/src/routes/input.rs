@@ -18,7 +18,7 @@ use gyre_model::BATCH_CONTENT_TYPE;
 use super::Server;
 use crate::extract::Query;
 use crate::job_catalog::JobRequest;
-use crate::{ApiError, EncodedBatch, Scope};
+use crate::{ApiError, EncodedBatch, TokenScope};
 
 /// A longer body is encoded on the blocking pool, so that it does not delay other requests.
 const MAX_INLINE_BODY_BYTES: usize = 128 << 10;
@@ -80,18 +80,18 @@ impl AppendParameters {
 )]
 pub(super) async fn append_events(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
     Query(parameters): Query<AppendParameters>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Receipt>, ApiError> {
     let (is_initial, seal_epoch) = (parameters.initial, parameters.seal_epoch);
-    scope.require(Scope::Write, "sending events")?;
+    scope.require(TokenScope::Write, "sending events")?;
     if is_initial {
-        scope.require(Scope::Admin, "the initial load")?;
+        scope.require(TokenScope::Admin, "the initial load")?;
     }
     if seal_epoch.is_some() {
-        scope.require(Scope::Admin, "sealing")?;
+        scope.require(TokenScope::Admin, "sealing")?;
     }
     if seal_epoch == Some(0) || seal_epoch.is_some() && is_initial {
         let message = "seal_epoch must be at least 1, and excludes initial; POST /v1/epochs/seal?epoch=0 ends the initial load";
@@ -204,10 +204,10 @@ pub(super) struct SealParameters {
 )]
 pub(super) async fn seal_epoch(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
     Query(parameters): Query<SealParameters>,
 ) -> Result<Json<SealReply>, ApiError> {
-    scope.require(Scope::Admin, "sealing")?;
+    scope.require(TokenScope::Admin, "sealing")?;
     Ok(Json(SealReply {
         epoch: server.node.seal(parameters.epoch).await?,
     }))

@@ -14,7 +14,7 @@ use utoipa::IntoParams;
 
 use super::Server;
 use crate::extract::{Path, Query};
-use crate::{AccessConfig, ApiError, Scope};
+use crate::{AccessConfig, ApiError, TokenScope};
 
 /// What a new node needs to know before it joins.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,9 +55,9 @@ pub(super) struct NodePath {
 )]
 pub(super) async fn describe_cluster(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
 ) -> Result<Json<ClusterDescription>, ApiError> {
-    scope.require(Scope::Admin, "reading the cluster's configuration")?;
+    scope.require(TokenScope::Admin, "reading the cluster's configuration")?;
     Ok(Json(ClusterDescription {
         cluster: server.node.cluster().clone(),
         access: server.config.access.clone(),
@@ -83,10 +83,10 @@ pub(super) async fn describe_cluster(
 )]
 pub(super) async fn admit_node(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
     Query(request): Query<JoinRequest>,
 ) -> Result<Json<NodeConfig>, ApiError> {
-    scope.require(Scope::Admin, "adding a node")?;
+    scope.require(TokenScope::Admin, "adding a node")?;
     Ok(Json(server.node.admit_node(request).await?))
 }
 
@@ -99,7 +99,7 @@ pub(super) async fn admit_node(
 )]
 pub(super) async fn start_drain(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
     Path(path): Path<NodePath>,
 ) -> Result<Json<MembershipReply>, ApiError> {
     change_member(&server, scope, path.id, AdminCommand::Drain).await
@@ -112,7 +112,7 @@ pub(super) async fn start_drain(
 )]
 pub(super) async fn cancel_drain(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
     Path(path): Path<NodePath>,
 ) -> Result<Json<MembershipReply>, ApiError> {
     change_member(&server, scope, path.id, AdminCommand::Undrain).await
@@ -125,7 +125,7 @@ pub(super) async fn cancel_drain(
 )]
 pub(super) async fn remove_node(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
     Path(path): Path<NodePath>,
 ) -> Result<Json<MembershipReply>, ApiError> {
     change_member(&server, scope, path.id, AdminCommand::Remove).await
@@ -133,11 +133,11 @@ pub(super) async fn remove_node(
 
 async fn change_member(
     server: &Server,
-    scope: Scope,
+    scope: TokenScope,
     node: u32,
     create_command: fn(NodeId) -> AdminCommand,
 ) -> Result<Json<MembershipReply>, ApiError> {
-    scope.require(Scope::Admin, "changing the membership")?;
+    scope.require(TokenScope::Admin, "changing the membership")?;
     server.node.administer(create_command(NodeId(node))).await?;
     Ok(Json(MembershipReply { node }))
 }

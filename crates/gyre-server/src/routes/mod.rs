@@ -43,7 +43,9 @@ use crate::download::MAX_CONCURRENT_DOWNLOADS;
 use crate::job_catalog::JobCatalog;
 use crate::metrics::{self, ServerMetrics};
 use crate::request_check::RejectUndeclaredInput;
-use crate::{AccessConfig, ApiError, EpochTracker, History, JobApi, JobContext, access, openapi};
+use crate::{
+    AccessConfig, ApiError, EpochTracker, HistoryAccess, JobApi, JobContext, access, openapi,
+};
 
 /// The configuration of a node's HTTP server.
 #[derive(Clone, Debug)]
@@ -63,7 +65,7 @@ struct Server {
     job: Arc<JobApi>,
     jobs: Arc<JobCatalog>,
     epochs: EpochTracker,
-    history: Arc<History>,
+    history: Arc<HistoryAccess>,
     change_feed: Arc<ChangeFeed>,
     body_budget: BodyBudget,
     metrics: Arc<ServerMetrics>,
@@ -93,7 +95,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
     let (job_file, stored_view) = (config.job_file.clone(), Arc::clone(&config.stored_view));
     let jobs = JobCatalog::start(node.clone(), job, job_file, stored_view, &calls);
     let context = JobContext {
-        history: History::start(node.clone(), epochs.clone(), Arc::clone(&jobs), &calls),
+        history: HistoryAccess::start(node.clone(), epochs.clone(), Arc::clone(&jobs), &calls),
         calls,
         jobs: Arc::clone(&jobs),
         node: node.clone(),

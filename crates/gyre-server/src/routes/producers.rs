@@ -14,7 +14,7 @@ use utoipa::IntoParams;
 
 use super::Server;
 use crate::extract::{Path, Query};
-use crate::{ApiError, ReplyBudget, Scope};
+use crate::{ApiError, ReplyBudget, TokenScope};
 
 fn convert_status(status: ProducerStatus) -> ProducerReply {
     ProducerReply {
@@ -52,10 +52,10 @@ pub(super) async fn get_producer(
 )]
 pub(super) async fn register_producer(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
     Path(name): Path<String>,
 ) -> Result<Json<ProducerReply>, ApiError> {
-    scope.require(Scope::Write, "creating a producer")?;
+    scope.require(TokenScope::Write, "creating a producer")?;
     if name.starts_with(TEMPORARY_PRODUCER_PREFIX) {
         return Err(ApiError::invalid_request(format!(
             "name must not start with {TEMPORARY_PRODUCER_PREFIX:?}; POST /v1/producers creates a temporary producer"
@@ -81,10 +81,10 @@ pub(super) struct CreateParameters {
 )]
 pub(super) async fn create_temporary_producer(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
     Query(parameters): Query<CreateParameters>,
 ) -> Result<Json<NamedProducer>, ApiError> {
-    scope.require(Scope::Write, "creating a producer")?;
+    scope.require(TokenScope::Write, "creating a producer")?;
     let mut name = format!("{TEMPORARY_PRODUCER_PREFIX}{:032x}", rand::random::<u128>());
     name.extend(parameters.partition.map(|number| format!("@{number}")));
     let position = convert_status(server.node.register_producer(name.clone()).await?);
@@ -137,10 +137,10 @@ pub(super) async fn list_producers(
 )]
 pub(super) async fn delete_producer(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
     Path(name): Path<String>,
 ) -> Result<StatusCode, ApiError> {
-    scope.require(Scope::Admin, "deleting a producer")?;
+    scope.require(TokenScope::Admin, "deleting a producer")?;
     server.node.delete_producer(name).await?;
     Ok(StatusCode::NO_CONTENT)
 }
@@ -161,10 +161,10 @@ pub(super) struct DeleteParameters {
 )]
 pub(super) async fn delete_producers(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
     Query(DeleteParameters { prefix }): Query<DeleteParameters>,
 ) -> Result<StatusCode, ApiError> {
-    scope.require(Scope::Admin, "deleting producers")?;
+    scope.require(TokenScope::Admin, "deleting producers")?;
     if prefix.is_empty() {
         return Err(ApiError::invalid_request("prefix must not be empty"));
     }

@@ -13,7 +13,7 @@ use utoipa::IntoParams;
 use super::Server;
 use crate::epoch_request::{EpochPath, WaitParameters};
 use crate::extract::{Path, Query};
-use crate::{ApiError, CompleteEpoch, Scope};
+use crate::{ApiError, CompleteEpoch, TokenScope};
 
 fn describe_retention(view: &ClusterView) -> Json<Retention> {
     Json(Retention {
@@ -45,7 +45,7 @@ pub(super) async fn list_pins(
 )]
 pub(super) async fn add_pin(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
     CompleteEpoch(summary): CompleteEpoch,
 ) -> Result<Json<Retention>, ApiError> {
     change_retention(&server, scope, AdminCommand::Pin(summary.epoch)).await
@@ -59,7 +59,7 @@ pub(super) async fn add_pin(
 )]
 pub(super) async fn delete_pin(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
     Path(epoch): Path<Epoch>,
 ) -> Result<Json<Retention>, ApiError> {
     change_retention(&server, scope, AdminCommand::Unpin(epoch)).await
@@ -79,7 +79,7 @@ pub(super) struct PruneParameters {
 )]
 pub(super) async fn prune_epochs(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
     Query(parameters): Query<PruneParameters>,
 ) -> Result<Json<Retention>, ApiError> {
     let command = AdminCommand::PruneBefore(parameters.before_epoch);
@@ -99,10 +99,10 @@ pub(super) async fn get_prune_progress(
 
 async fn change_retention(
     server: &Server,
-    scope: Scope,
+    scope: TokenScope,
     command: AdminCommand,
 ) -> Result<Json<Retention>, ApiError> {
-    scope.require(Scope::Admin, "changing pins or pruning")?;
+    scope.require(TokenScope::Admin, "changing pins or pruning")?;
     let view = server.node.administer(command).await?;
     Ok(describe_retention(&view))
 }

@@ -12,7 +12,7 @@ use super::Server;
 use crate::extract::{Path, Query};
 use crate::settings::{CHANGEABLE_KEYS, check_key, parse_setting};
 use crate::tokens::{TOKEN_ID_LENGTH, format_token_key, list_token_hashes};
-use crate::{ApiError, Scope};
+use crate::{ApiError, TokenScope};
 
 /// Every node receives and stores the hash of every token.
 const MAX_TOKEN_COUNT: usize = 1000;
@@ -24,7 +24,7 @@ pub(super) struct ValueQuery {
 
 #[derive(Deserialize)]
 pub(super) struct TokenQuery {
-    scope: Scope,
+    scope: TokenScope,
     #[serde(with = "hex")]
     sha256: [u8; 32],
 }
@@ -53,7 +53,7 @@ pub(super) async fn list_settings(
 )]
 pub(super) async fn set_setting(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
     Path(key): Path<String>,
     Query(query): Query<ValueQuery>,
 ) -> Result<Json<SettingList>, ApiError> {
@@ -71,7 +71,7 @@ pub(super) async fn set_setting(
 )]
 pub(super) async fn unset_setting(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
     Path(key): Path<String>,
 ) -> Result<Json<SettingList>, ApiError> {
     let change = |_: &_| check_key(&key).map(|()| (key, String::new()));
@@ -87,9 +87,9 @@ pub(super) async fn unset_setting(
 )]
 pub(super) async fn list_tokens(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
 ) -> Result<Json<TokenList>, ApiError> {
-    scope.require(Scope::Admin, "listing the tokens")?;
+    scope.require(TokenScope::Admin, "listing the tokens")?;
     Ok(describe_tokens(
         &*server.node.read_cluster_settings().await?,
     ))
@@ -108,7 +108,7 @@ pub(super) async fn list_tokens(
 )]
 pub(super) async fn add_token(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
     Query(token): Query<TokenQuery>,
 ) -> Result<Json<TokenList>, ApiError> {
     let change = |settings: &ClusterSettings| {
@@ -141,7 +141,7 @@ pub(super) async fn add_token(
 )]
 pub(super) async fn revoke_token(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
     Path(id): Path<String>,
 ) -> Result<Json<TokenList>, ApiError> {
     let change = |settings: &ClusterSettings| {
@@ -151,7 +151,7 @@ pub(super) async fn revoke_token(
             let message = "no token has this id; `gyre token list` lists the ids";
             return Err(ApiError::new(ErrorCode::NotFound, message));
         };
-        if !others.iter().any(|&(_, scope)| scope == Scope::Admin) {
+        if !others.iter().any(|&(_, scope)| scope == TokenScope::Admin) {
             let message = "the last admin token cannot be revoked; create another one first";
             return Err(ApiError::new(ErrorCode::Conflict, message));
         }
@@ -166,10 +166,10 @@ pub(super) async fn revoke_token(
 /// change in the meantime. Returns the new settings.
 async fn commit_change(
     server: &Server,
-    scope: Scope,
+    scope: TokenScope,
     plan_change: impl FnOnce(&ClusterSettings) -> Result<(String, String), ApiError>,
 ) -> Result<Arc<ClusterSettings>, ApiError> {
-    scope.require(Scope::Admin, "changing settings or tokens")?;
+    scope.require(TokenScope::Admin, "changing settings or tokens")?;
     let settings = server.node.read_cluster_settings().await?;
     let (key, value) = plan_change(&settings)?;
     tracing::info!(key, value, "changing a setting");

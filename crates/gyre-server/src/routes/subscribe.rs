@@ -28,7 +28,7 @@ use crate::change_feed::{ChangeFeed, SelectionParameters};
 use crate::connection::BYTES_PER_ROW;
 use crate::extract::Query;
 use crate::job::estimate_render_bytes;
-use crate::{ApiError, EpochTracker, JobApi, ReplyBudget, Subscription};
+use crate::{ApiError, EpochTracker, JobApi, ReplyBudget, SubscriptionEncoder};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -89,7 +89,7 @@ async fn subscribe(
     headers: HeaderMap,
     budget: ReplyBudget,
 ) -> Result<impl IntoResponse, ApiError> {
-    let subscription = Subscription::parse(Arc::clone(&server.job), &uri)?;
+    let subscription = SubscriptionEncoder::parse(Arc::clone(&server.job), &uri)?;
     let selection = server.change_feed.parse_selection(selection)?;
     if !parameters.changes && selection != ChangeSelection::default() {
         return Err(ApiError::invalid_request(
@@ -173,7 +173,7 @@ async fn confirm_incomplete(epochs: &EpochTracker, epoch: Epoch, allow_stale: bo
 struct Subscriber {
     epochs: EpochTracker,
     allow_stale: bool,
-    subscription: Subscription,
+    subscription: SubscriptionEncoder,
     changes: Option<(Arc<ChangeFeed>, ChangeSelection)>,
     provisional_events: BoxStream<'static, (Epoch, String)>,
     next_epoch: Epoch,

@@ -10,7 +10,7 @@ use gyre_model::{JSON_LINES_CONTENT_TYPE, MAX_BATCH_BYTES};
 
 use super::Server;
 use crate::job_catalog::JobRequest;
-use crate::{ApiError, Scope};
+use crate::{ApiError, TokenScope};
 
 /// Bounds the reply, which could otherwise be far longer than the request.
 const MAX_INVALID_LINE_COUNT: usize = 10_000;
@@ -28,10 +28,10 @@ const MAX_INVALID_LINE_COUNT: usize = 10_000;
 )]
 pub(super) async fn validate_events(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<Scope>,
+    Extension(scope): Extension<TokenScope>,
     body: Body,
 ) -> Result<Json<ValidationReply>, ApiError> {
-    scope.require(Scope::Write, "validating events")?;
+    scope.require(TokenScope::Write, "validating events")?;
     let body = server.body_budget.read_body(body, MAX_BATCH_BYTES).await?;
     let request = JobRequest::FindInvalidLines(body.bytes.clone());
     if let Some(invalid_lines) = server.jobs.forward_events(request).await? {

@@ -13,7 +13,7 @@ use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
 use super::account_events::search_log;
-use super::{Social, decode_batch};
+use super::{SocialApi, decode_batch};
 use crate::download::{format_json_lines, reserve_download, stream_chunks};
 use crate::extract::Query;
 use crate::log_scan::{LogScan, resolve_epochs};
@@ -55,7 +55,7 @@ pub(super) struct EventParameters {
     )),
 )]
 pub(super) async fn read_events(
-    State(social): State<Arc<Social>>,
+    State(social): State<Arc<SocialApi>>,
     Query(parameters): Query<EventParameters>,
     budget: ReplyBudget,
 ) -> Result<Response, ApiError> {

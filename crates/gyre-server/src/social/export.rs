@@ -16,7 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::export_copies::start_copy;
 use super::export_leases::ExportLease;
-use super::{Social, decode_summary};
+use super::{SocialApi, decode_summary};
 use crate::download::{format_json_lines, reserve_download, stream_chunks};
 use crate::epoch_request::{EpochPath, WaitParameters};
 use crate::extract::{Path, Query};
@@ -71,7 +71,7 @@ pub(super) struct ExportParameters {
     ), (status = 307, description = "The export needs a rebuild, and must name its epoch by number.")),
 )]
 pub(super) async fn export_epoch(
-    State(social): State<Arc<Social>>,
+    State(social): State<Arc<SocialApi>>,
     Path(path): Path<EpochPath>,
     Query(parameters): Query<ExportParameters>,
     CompleteEpoch(summary): CompleteEpoch,

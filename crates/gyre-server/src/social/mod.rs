@@ -30,16 +30,16 @@ pub(crate) use self::subscription::SocialSubscription;
 use crate::extract::Query;
 use crate::job::{convert_seal_time, reject_event};
 use crate::settings::{JobParameters, find_job_settings};
-use crate::{ApiError, EncodedBatch, EpochTracker, JobContext, Scope};
+use crate::{ApiError, EncodedBatch, EpochTracker, JobContext, TokenScope};
 
 /// The social job's part of the [`JobApi`](crate::JobApi).
-pub(crate) struct Social {
+pub(crate) struct SocialApi {
     context: JobContext,
     first_top_k: usize,
     provisional_feed: ProvisionalFeed,
 }
 
-impl Social {
+impl SocialApi {
     /// Returns the `top_k` of the active job version.
     fn get_top_k(&self) -> usize {
         let view = self.context.node.get_view();
@@ -58,13 +58,13 @@ impl Social {
     }
 }
 
-impl FromRef<Arc<Social>> for EpochTracker {
-    fn from_ref(social: &Arc<Social>) -> Self {
+impl FromRef<Arc<SocialApi>> for EpochTracker {
+    fn from_ref(social: &Arc<SocialApi>) -> Self {
         social.context.epochs.clone()
     }
 }
 
-impl Social {
+impl SocialApi {
     /// The name and the description of each query parameter that [`SocialSubscription`] reads.
     pub const SUBSCRIPTION_PARAMETERS: [(&str, &str); 2] = [
         ("accounts", "Add these accounts to each event."),
@@ -124,9 +124,9 @@ pub(crate) fn encode_batch(media_type: &str, body: Bytes) -> Result<EncodedBatch
         )
     };
     let required_scope = if has_seed_events {
-        Scope::Admin
+        TokenScope::Admin
     } else {
-        Scope::Write
+        TokenScope::Write
     };
     let batch = EventBatch::new(&payload).map_err(reject_event)?;
     let is_removal = batch.messages().len() == 0
@@ -158,7 +158,7 @@ pub(crate) fn decode_summary(summary: &control::Summary) -> Result<Summary, ApiE
     responses((status = 200, description = "The job file, with defaults filled in.", body = JobSettings)),
 )]
 async fn get_job_settings(
-    State(social): State<Arc<Social>>,
+    State(social): State<Arc<SocialApi>>,
     Query(parameters): Query<JobParameters>,
 ) -> Result<Json<JobSettings>, ApiError> {
     Ok(Json(find_job_settings(&social.context, parameters).await?))

@@ -10,7 +10,7 @@ use gyre_social::Reader;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
-use super::Social;
+use super::SocialApi;
 use super::queries::AccountPath;
 use crate::ApiError;
 use crate::extract::Path;
@@ -68,7 +68,7 @@ async fn read_estimates(node: &NodeHandle) -> Result<ProvisionalReply, ApiError>
     responses((status = 200, description = "Estimates, which may change.", body = ProvisionalReply)),
 )]
 pub(super) async fn get_provisional(
-    State(social): State<Arc<Social>>,
+    State(social): State<Arc<SocialApi>>,
 ) -> Result<Json<ProvisionalReply>, ApiError> {
     Ok(Json(read_estimates(&social.context.node).await?))
 }
@@ -79,7 +79,7 @@ pub(super) async fn get_provisional(
     responses((status = 200, description = "Estimates, which may change.", body = ProvisionalAccountReply)),
 )]
 pub(super) async fn get_provisional_account(
-    State(social): State<Arc<Social>>,
+    State(social): State<Arc<SocialApi>>,
     Path(AccountPath { id }): Path<AccountPath>,
 ) -> Result<Json<ProvisionalAccountReply>, ApiError> {
     let reader = Reader::new(social.context.node.get_workers().await?);

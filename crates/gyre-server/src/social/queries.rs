@@ -18,7 +18,7 @@ use gyre_social::{Direction, Page, Reader};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::{Social, decode_summary};
+use super::{SocialApi, decode_summary};
 use crate::epoch_request::{EpochPath, EpochRequest, WaitParameters};
 use crate::extract::{Path, Query};
 use crate::page_limit::{MAX_ROW_COUNT, resolve_limit};
@@ -62,7 +62,7 @@ pub(super) struct PageParameters {
     limit: Option<usize>,
 }
 
-impl Social {
+impl SocialApi {
     /// Returns the row of each of `accounts` at the epoch of `summary`.
     async fn get_account_rows(
         &self,
@@ -131,7 +131,7 @@ impl Social {
     responses((status = 200, description = "The account. An unknown one is its own community.", body = Complete<AccountRow>)),
 )]
 pub(super) async fn get_account(
-    State(social): State<Arc<Social>>,
+    State(social): State<Arc<SocialApi>>,
     Path(AccountPath { id }): Path<AccountPath>,
     epoch: EpochRequest,
 ) -> CompleteReply<AccountRow> {
@@ -150,7 +150,7 @@ pub(super) async fn get_account(
     responses((status = 200, description = "The accounts.", body = Complete<AccountList>)),
 )]
 pub(super) async fn get_accounts(
-    State(social): State<Arc<Social>>,
+    State(social): State<Arc<SocialApi>>,
     CompleteEpoch(summary): CompleteEpoch,
     budget: ReplyBudget,
     body: Body,
@@ -175,7 +175,7 @@ pub(super) async fn get_accounts(
     responses((status = 200, description = "One page.", body = Complete<FollowerPage>)),
 )]
 pub(super) async fn list_followers(
-    State(social): State<Arc<Social>>,
+    State(social): State<Arc<SocialApi>>,
     Path(AccountPath { id }): Path<AccountPath>,
     Query(page): Query<PageParameters>,
     CompleteEpoch(summary): CompleteEpoch,
@@ -202,7 +202,7 @@ pub(super) async fn list_followers(
     responses((status = 200, description = "One page.", body = Complete<FollowingPage>)),
 )]
 pub(super) async fn list_following(
-    State(social): State<Arc<Social>>,
+    State(social): State<Arc<SocialApi>>,
     Path(AccountPath { id }): Path<AccountPath>,
     Query(page): Query<PageParameters>,
     CompleteEpoch(summary): CompleteEpoch,
@@ -228,7 +228,7 @@ pub(super) async fn list_following(
     responses((status = 200, description = "All seeds.", body = Complete<SeedList>)),
 )]
 pub(super) async fn list_seeds(
-    State(social): State<Arc<Social>>,
+    State(social): State<Arc<SocialApi>>,
     CompleteEpoch(summary): CompleteEpoch,
     budget: ReplyBudget,
 ) -> CompleteReply<SeedList> {
@@ -254,7 +254,7 @@ pub(super) async fn list_seeds(
     responses((status = 200, description = "The community.", body = Complete<CommunityRow>)),
 )]
 pub(super) async fn get_community(
-    State(social): State<Arc<Social>>,
+    State(social): State<Arc<SocialApi>>,
     Path(AccountPath { id }): Path<AccountPath>,
     CompleteEpoch(summary): CompleteEpoch,
     budget: ReplyBudget,
@@ -277,7 +277,7 @@ pub(super) async fn get_community(
     responses((status = 200, description = "One page.", body = Complete<MemberPage>)),
 )]
 pub(super) async fn list_members(
-    State(social): State<Arc<Social>>,
+    State(social): State<Arc<SocialApi>>,
     Path(AccountPath { id }): Path<AccountPath>,
     Query(page): Query<PageParameters>,
     CompleteEpoch(summary): CompleteEpoch,
@@ -310,7 +310,7 @@ pub(super) struct SizeParameters {
     responses((status = 200, description = "One page.", body = Complete<CommunityPage>)),
 )]
 pub(super) async fn list_communities(
-    State(social): State<Arc<Social>>,
+    State(social): State<Arc<SocialApi>>,
     Query(sizes): Query<SizeParameters>,
     Query(page): Query<PageParameters>,
     CompleteEpoch(summary): CompleteEpoch,

@@ -12,7 +12,7 @@ use gyre_model::text_format::parse_account_id;
 use gyre_model::{AccountId, Epoch};
 use gyre_service::control::Summary;
 
-use super::{Social, decode_summary};
+use super::{SocialApi, decode_summary};
 use crate::history::ReplayPolicy;
 use crate::job::sample_rows;
 use crate::{ApiError, ReplyBudget};
@@ -22,14 +22,14 @@ const MAX_COMMUNITIES: usize = 100;
 
 /// The accounts and communities whose rows are added to each event.
 pub(crate) struct SocialSubscription {
-    social: Arc<Social>,
+    social: Arc<SocialApi>,
     accounts: Vec<AccountId>,
     communities: Vec<AccountId>,
 }
 
 impl SocialSubscription {
     /// Reads the comma-separated, repeatable parameters `accounts` and `communities` of `uri`.
-    pub fn parse(social: Arc<Social>, uri: &Uri) -> Result<Self, ApiError> {
+    pub fn parse(social: Arc<SocialApi>, uri: &Uri) -> Result<Self, ApiError> {
         let Query(parameters) = Query::<Vec<(String, String)>>::try_from_uri(uri)?;
         Ok(Self {
             social,

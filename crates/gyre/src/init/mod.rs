@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use gyre_dataflow::{Grid, Job};
 use gyre_job::Application;
-use gyre_server::{AccessConfig, Scope, Tokens};
+use gyre_server::{AccessConfig, TokenScope, Tokens};
 use gyre_service::control::build_initial_view;
 use gyre_service::{ClusterConfig, NodeDescriptor, NodeId, interleave_zones};
 use gyre_tools::{print_diagnostic, print_outcome, read_text};
@@ -209,7 +209,7 @@ impl InitCommand {
         ))?;
         print_outcome(format_args!(
             "  export GYRE_TOKEN=$(cat {})",
-            bundle.token_path(Scope::Admin).display()
+            bundle.token_path(TokenScope::Admin).display()
         ))?;
         if !self.insecure {
             print_outcome(format_args!(

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use gyre_client::{Client, ClientConfig, Method};
 use gyre_cluster::NodeConfig;
 use gyre_job::Application;
-use gyre_server::{ClusterDescription, Scope};
+use gyre_server::{ClusterDescription, TokenScope};
 use gyre_service::ClusterConfig;
 use gyre_service::control::find_binary;
 use gyre_tools::read_text;
@@ -60,7 +60,7 @@ impl JoinOptions {
             client_config.ca_certificate = authority
                 .as_ref()
                 .map(|authority| authority.join_certificates().into());
-            client_config.token = Some(read_text(&bundle.token_path(Scope::Admin))?);
+            client_config.token = Some(read_text(&bundle.token_path(TokenScope::Admin))?);
         }
         let client = Client::new(client_config)?;
         tracing::info!(members = self.members.join(","), "joining the cluster");

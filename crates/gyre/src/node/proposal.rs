@@ -7,7 +7,7 @@ use gyre_cluster::DataDirectory;
 use gyre_dataflow::Job;
 use gyre_job::ConfiguredJob;
 use gyre_server::{
-    AccessConfig, Scope, format_token_key, hash_token, list_job_values, parse_setting,
+    AccessConfig, TokenScope, format_token_key, hash_token, list_job_values, parse_setting,
 };
 use gyre_service::check_same_job;
 use gyre_service::control::{
@@ -104,7 +104,7 @@ pub fn build_proposal(
             "--admin-token-file needs a cluster from `gyre init`, and a token of at least {MIN_TOKEN_LENGTH} characters"
         );
         let key = format_token_key(&hash_token(&token));
-        option_values.insert(key, Scope::Admin.name().to_owned());
+        option_values.insert(key, TokenScope::Admin.name().to_owned());
     }
 
     Ok(SettingsProposal {
