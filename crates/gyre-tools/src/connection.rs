@@ -60,8 +60,8 @@ impl ConnectionArgs {
         Ok(self.discover_cluster().await?.client)
     }
 
-    pub(crate) async fn discover_cluster(&self) -> Result<Cluster> {
-        Cluster::discover(self.connect()?, !self.no_discovery).await
+    pub(crate) async fn discover_cluster(&self) -> Result<ClusterClients> {
+        ClusterClients::discover(self.connect()?, !self.no_discovery).await
     }
 }
 
@@ -81,7 +81,7 @@ fn print_rebuild_progress(progress: RebuildProgress) {
 
 /// Clients for a cluster's nodes, and where each log partition is.
 #[derive(Clone)]
-pub(crate) struct Cluster {
+pub(crate) struct ClusterClients {
     /// A client for the nodes that should serve requests.
     pub client: Client,
     /// A client for all nodes.
@@ -90,7 +90,7 @@ pub(crate) struct Cluster {
     partition_nodes: Vec<usize>,
 }
 
-impl Cluster {
+impl ClusterClients {
     /// Connects to the loopback `urls` of a cluster that may still be starting.
     pub async fn connect_locally(urls: &[String]) -> Result<Self> {
         let config = ClientConfig {

@@ -7,7 +7,7 @@ use gyre_workload::{Workload, WorkloadConfig};
 
 use crate::bench::send_stream_forever;
 use crate::commands::load::Loader;
-use crate::connection::Cluster;
+use crate::connection::ClusterClients;
 
 const EDGE_COUNT: u64 = 1_000_000;
 const BATCH_INTERVAL: Duration = Duration::from_millis(50);
@@ -33,7 +33,7 @@ pub async fn load_demo_graph(urls: &[String]) -> Result<()> {
 pub async fn run_demo_load(urls: &[String]) -> Result<()> {
     let workload = Workload::new(WorkloadConfig::standard(EDGE_COUNT))?;
     send_stream_forever(
-        &Cluster::connect_locally(urls).await?,
+        &ClusterClients::connect_locally(urls).await?,
         &workload,
         BATCH_INTERVAL,
     )

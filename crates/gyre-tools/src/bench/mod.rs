@@ -27,9 +27,9 @@ use self::balance::MetricsSample;
 use self::closed_loop::ClosedLoopArgs;
 use self::open_loop::OpenLoopArgs;
 pub(crate) use self::open_loop::send_stream_forever;
-use self::report::Report;
+use self::report::BenchReport;
 use self::sender::StreamSender;
-use crate::connection::{Cluster, ConnectionArgs};
+use crate::connection::{ClusterClients, ConnectionArgs};
 use crate::output::{ignore_closed_pipe, print_diagnostic, print_report};
 use crate::receipts::{FORMAT_VERSION, Receipts};
 use crate::shard::Shard;
@@ -80,7 +80,7 @@ pub struct BenchArgs {
 
 /// What both modes run against.
 struct Target {
-    cluster: Cluster,
+    cluster: ClusterClients,
     settings: JobSettings,
     workload: Arc<Workload>,
     shard: Shard,
@@ -93,7 +93,7 @@ impl BenchArgs {
         let report = if self.merge.is_empty() {
             self.run_load().await?
         } else {
-            Report::merge_files(&self.merge)?
+            BenchReport::merge_files(&self.merge)?
         };
         if let Some(path) = &self.report {
             serde_json::to_writer(std::io::BufWriter::new(create_file(path)?), &report)?;
@@ -102,7 +102,7 @@ impl BenchArgs {
         report.check_outcome()
     }
 
-    async fn run_load(&self) -> Result<Report> {
+    async fn run_load(&self) -> Result<BenchReport> {
         let target = self.connect().await?;
         // An unwritable path must fail before the run, not after it.
         self.report.as_deref().map(create_file).transpose()?;

@@ -15,7 +15,7 @@ use super::readers::Readers;
 use super::recorder::{Recorder, Slice};
 use super::sender::{MAX_BATCH_EVENTS, StreamSender};
 use crate::changes::SelectionArgs;
-use crate::connection::Cluster;
+use crate::connection::ClusterClients;
 use crate::output::print_diagnostic;
 use crate::parallel::split_range;
 
@@ -281,7 +281,7 @@ async fn print_progress(recorder: &Recorder) {
 /// Sends the first stream of `workload` at its rate, without measuring and without catching up
 /// after an outage.
 pub(crate) async fn send_stream_forever(
-    cluster: &Cluster,
+    cluster: &ClusterClients,
     workload: &Workload,
     batch_interval: Duration,
 ) -> Result<()> {

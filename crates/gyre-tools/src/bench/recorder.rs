@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::Target;
 use super::failures::Failures;
-use super::report::{Counts, Histograms, Report, Second};
+use super::report::{BenchReport, Counts, Histograms, Second};
 
 /// Every epoch that is a multiple of this has its summary saved for verification.
 const SUMMARY_SAMPLE_INTERVAL: Epoch = 100;
@@ -102,7 +102,7 @@ impl Recorder {
     }
 
     /// Returns the report and the summaries to save.
-    pub fn finish(self, target: &Target) -> (Report, Vec<Summary>) {
+    pub fn finish(self, target: &Target) -> (BenchReport, Vec<Summary>) {
         let mut measurements = std::mem::take(&mut *self.lock());
         measurements.abandon_pending_events(self.elapsed());
         let mut summaries = vec![target.first_summary.clone()];
@@ -289,12 +289,12 @@ impl Measurements {
         }
     }
 
-    fn into_report(self, target: &Target, start_time: jiff::Timestamp) -> Report {
+    fn into_report(self, target: &Target, start_time: jiff::Timestamp) -> BenchReport {
         let window_epochs = target.settings.trending.window_epochs as f64;
         let compute_fill = |epoch: Epoch| {
             (((epoch - self.first_epoch.unwrap_or(epoch)) + 1) as f64 / window_epochs).min(1.0)
         };
-        let mut report = Report {
+        let mut report = BenchReport {
             workload: target.workload.config().clone(),
             shards: vec![target.shard],
             start_unix_seconds: start_time.as_duration().as_secs_f64(),

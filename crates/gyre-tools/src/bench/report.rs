@@ -21,7 +21,7 @@ pub(super) const FORMAT_VERSION: u32 = 2;
 const MAX_START_SKEW_SECONDS: f64 = 0.5;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Report {
+pub(super) struct BenchReport {
     pub format_version: u32,
     pub workload: WorkloadConfig,
     pub shards: Vec<Shard>,
@@ -35,7 +35,7 @@ pub(super) struct Report {
     pub window_fill: [f64; 2],
     pub longest_completion_gap_ms: f64,
     #[serde(flatten)]
-    pub totals: Totals,
+    pub totals: BenchTotals,
     pub balance: Option<Balance>,
     pub errors: Vec<String>,
     pub query_failures: Failures,
@@ -47,7 +47,7 @@ pub(super) struct Report {
 
 /// The figures that follow from the series and the histograms.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Totals {
+pub(super) struct BenchTotals {
     /// The rate of acknowledged events after the warmup.
     events_per_second: f64,
     freshness_ms: Quantiles,
@@ -96,7 +96,7 @@ pub(super) struct Counts {
 /// One second of the run.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Second {
-    /// [`Report::compute_totals`] sets the private fields.
+    /// [`BenchReport::compute_totals`] sets the private fields.
     second: u64,
     #[serde(flatten)]
     pub counts: Counts,
@@ -149,7 +149,7 @@ impl Second {
     }
 }
 
-impl Report {
+impl BenchReport {
     pub fn compute_totals(&mut self) {
         let measured_series = self.series.iter().skip(self.warmup_seconds as usize);
         let checkpoints: BTreeSet<_> = measured_series
@@ -165,7 +165,7 @@ impl Report {
             counts.add(&second.counts);
         }
         let measured_event_count = self.histograms.acknowledgement.count_samples() as f64;
-        self.totals = Totals {
+        self.totals = BenchTotals {
             events_per_second: (measured_event_count / self.measured_seconds.max(1e-9)).round(),
             freshness_ms: self.histograms.freshness.compute_quantiles(),
             acknowledgement_ms: self.histograms.acknowledgement.compute_quantiles(),
@@ -264,9 +264,9 @@ impl Report {
     }
 }
 
-impl fmt::Display for Report {
+impl fmt::Display for BenchReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Totals {
+        let BenchTotals {
             counts,
             events_per_second,
             checkpoint_count,

@@ -8,7 +8,7 @@ use gyre_client::{EventBatch, Producer};
 use gyre_model::{BatchWriter, Epoch};
 use gyre_workload::{ProducerStream, Workload};
 
-use crate::connection::Cluster;
+use crate::connection::ClusterClients;
 use crate::receipts::StreamReceipts;
 
 /// About 1.5 MB of JSON, and a few milliseconds of generation.
@@ -56,7 +56,7 @@ pub(super) fn encode_events<'a>(
 
 impl StreamSender {
     pub async fn open(
-        cluster: &Cluster,
+        cluster: &ClusterClients,
         workload: &Workload,
         stream_index: u64,
         is_binary: bool,

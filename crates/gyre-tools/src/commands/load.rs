@@ -8,8 +8,8 @@ use gyre_model::{BatchWriter, GraphEvent};
 use gyre_workload::{Workload, WorkloadConfig};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::connection::{Cluster, ConnectionArgs};
-use crate::input::{EdgeListArgs, Source, Table, is_standard_input};
+use crate::connection::{ClusterClients, ConnectionArgs};
+use crate::input::{EdgeListArgs, InputSource, Table, is_standard_input};
 use crate::output::{format_counts, ignore_closed_pipe, print_report};
 use crate::parallel::{map_in_parallel, run_blocking, split_range};
 use crate::shard::Shard;
@@ -118,7 +118,7 @@ pub async fn load_initial(
 /// Spreads batches over all partitions: batch `b` belongs to producer `b` modulo the producer
 /// count, and each producer to one shard.
 pub(crate) struct Loader {
-    cluster: Cluster,
+    cluster: ClusterClients,
     /// Without it, the producers are temporary.
     name_prefix: Option<String>,
     is_initial: bool,
@@ -136,7 +136,7 @@ struct InputFile<const N: usize> {
 
 impl Loader {
     pub async fn for_local_cluster(urls: &[String]) -> Result<Self> {
-        let cluster = Cluster::connect_locally(urls).await?;
+        let cluster = ClusterClients::connect_locally(urls).await?;
         Ok(Self {
             cluster,
             name_prefix: Some("initial".to_owned()),
@@ -200,14 +200,14 @@ impl Loader {
     async fn open_file<const N: usize>(
         &self,
         path: Option<&Path>,
-        open_table: impl Fn(Source) -> Result<Table<N>> + Send + 'static,
+        open_table: impl Fn(InputSource) -> Result<Table<N>> + Send + 'static,
     ) -> Result<Option<InputFile<N>>> {
         let Some(path) = path.map(Path::to_owned) else {
             return Ok(None);
         };
         let is_selected = self.build_batch_filter();
         run_blocking(move || {
-            let mut source = Source::open_seekable(&path)?;
+            let mut source = InputSource::open_seekable(&path)?;
             let blocks = open_table(source.rewind()?)?.read_events();
             let batches = map_in_parallel(blocks, |events| events.map(encode_graph_events));
             let (mut event_count, mut fingerprint) = (0, 0);

@@ -7,7 +7,7 @@ use gyre_model::{Epoch, EventBatch};
 use gyre_reference::Reference;
 
 use crate::input::{
-    EdgeListArgs, Source, Table, is_standard_input, read_event_batches, read_job_settings,
+    EdgeListArgs, InputSource, Table, is_standard_input, read_event_batches, read_job_settings,
 };
 use crate::output::print_json;
 
@@ -59,13 +59,13 @@ impl ReferenceArgs {
         for path in &self.edges {
             apply_table(
                 &mut reference,
-                Table::open_edges(Source::open(path)?, &self.edge_list)?,
+                Table::open_edges(InputSource::open(path)?, &self.edge_list)?,
             )?;
         }
         if let Some(path) = &self.seeds {
             apply_table(
                 &mut reference,
-                Table::open_seeds(Source::open(path)?, &self.edge_list)?,
+                Table::open_seeds(InputSource::open(path)?, &self.edge_list)?,
             )?;
         }
         self.finish_epoch(&mut reference)?;

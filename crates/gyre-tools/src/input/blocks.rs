@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use anyhow::{Context, Result, bail, ensure};
 use gyre_model::MAX_BATCH_BYTES;
 
-use super::source::Source;
+use super::source::InputSource;
 
 /// Small enough that a block's events fit in one batch, even as two directions of `1 2`.
 const BLOCK_BYTES: usize = 512 << 10;
@@ -40,7 +40,7 @@ pub(super) struct BlockReader {
 }
 
 impl BlockReader {
-    pub fn open(source: Source, framing: Framing) -> Result<Self> {
+    pub fn open(source: InputSource, framing: Framing) -> Result<Self> {
         let name = source.name.clone();
         let reader = source.decode_text()?;
         Ok(Self {

@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use gyre_model::JobSettings;
 
-use super::source::Source;
+use super::source::InputSource;
 
 /// Reads the text file at `path`, or standard input for `-`, with every line end as LF.
 ///
@@ -15,8 +15,10 @@ use super::source::Source;
 /// Fails if the file is neither UTF-8 nor UTF-16 with a byte order mark.
 pub fn read_text(path: &Path) -> Result<String> {
     let mut text = String::new();
-    (Source::open(path)?.decode_text()?.read_to_string(&mut text))
-        .with_context(|| format!("cannot read {}", path.display()))?;
+    (InputSource::open(path)?
+        .decode_text()?
+        .read_to_string(&mut text))
+    .with_context(|| format!("cannot read {}", path.display()))?;
     Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
 }
 

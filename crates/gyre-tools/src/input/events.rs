@@ -7,7 +7,7 @@ use gyre_client::EventBatch;
 use gyre_model::{BatchWriter, EventFormat, LineError, parse_json_lines};
 
 use super::blocks::{Block, BlockReader, Framing};
-use super::source::{Source, can_read_twice};
+use super::source::{InputSource, can_read_twice};
 use crate::parallel::map_in_parallel;
 use crate::upload::CountedBatch;
 
@@ -39,7 +39,7 @@ fn parse_blocks<T: Send + 'static>(
 ) -> Result<Batches<T>> {
     let is_file = can_read_twice(path);
     let blocks = BlockReader::open(
-        Source::open(path)?,
+        InputSource::open(path)?,
         if is_file {
             Framing::Lines
         } else {

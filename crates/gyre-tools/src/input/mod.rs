@@ -15,6 +15,6 @@ mod tests;
 
 pub use configuration::{read_job_settings, read_text};
 pub(crate) use events::{read_batches_to_send, read_event_batches};
-pub(crate) use source::{Source, can_read_twice, is_standard_input};
+pub(crate) use source::{InputSource, can_read_twice, is_standard_input};
 pub use table::EdgeListArgs;
 pub(crate) use table::Table;

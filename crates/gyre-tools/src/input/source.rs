@@ -21,13 +21,13 @@ pub(crate) fn can_read_twice(path: &Path) -> bool {
 }
 
 /// An open file or pipe.
-pub(crate) struct Source {
+pub(crate) struct InputSource {
     /// Its name in messages.
     pub(super) name: String,
     file: File,
 }
 
-impl Source {
+impl InputSource {
     /// Opens `path`, or standard input for `-`.
     pub fn open(path: &Path) -> Result<Self> {
         let (name, file) = if is_standard_input(path) {

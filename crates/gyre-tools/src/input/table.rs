@@ -7,7 +7,7 @@ use super::blocks::{Block, BlockReader, Framing};
 use super::columns::{Column, ColumnSelector, Columns};
 use super::fields::{RowError, find_rounded_id};
 use super::layout::ColumnLayout;
-use super::source::Source;
+use super::source::InputSource;
 use crate::output::print_diagnostic;
 use crate::parallel::map_in_parallel;
 
@@ -52,7 +52,7 @@ pub(crate) struct ParsedBlock {
 
 impl Table<2> {
     /// Opens an edge list, whose rows become follows.
-    pub fn open_edges(file: Source, args: &EdgeListArgs) -> Result<Self> {
+    pub fn open_edges(file: InputSource, args: &EdgeListArgs) -> Result<Self> {
         let columns = [
             Column {
                 name: "source",
@@ -93,7 +93,7 @@ impl Table<2> {
 
 impl Table<1> {
     /// Opens a seeds file, whose rows become `add_seed` events.
-    pub fn open_seeds(file: Source, args: &EdgeListArgs) -> Result<Self> {
+    pub fn open_seeds(file: InputSource, args: &EdgeListArgs) -> Result<Self> {
         let column = Column {
             name: "seed",
             usual_headers: &["seed", "account", "user"],
@@ -108,7 +108,7 @@ impl Table<1> {
 
 impl<const N: usize> Table<N> {
     fn open(
-        file: Source,
+        file: InputSource,
         columns: Columns<N>,
         args: &EdgeListArgs,
         append_events: AppendEvents<N>,

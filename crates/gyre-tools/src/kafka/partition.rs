@@ -17,7 +17,7 @@ use super::dead_letters::{DeadLetter, DeadLetterFile};
 use super::messages::print_warning;
 use super::monitor::TopicMonitor;
 use super::progress::Progress;
-use crate::connection::Cluster;
+use crate::connection::ClusterClients;
 use crate::output::escape_text;
 
 /// A writer releases the memory of its records at the latest after saving this much of it.
@@ -34,7 +34,7 @@ pub(super) struct RecordChunk {
 
 /// Where the records of a topic go.
 pub(super) struct Destination {
-    pub cluster: Cluster,
+    pub cluster: ClusterClients,
     /// `None` if epochs are sealed only on request.
     pub epoch_interval: Option<Duration>,
     /// The producers' names without the partition.

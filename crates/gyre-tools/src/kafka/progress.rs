@@ -17,14 +17,14 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What this run has done.
 #[derive(Clone, Copy, Default, PartialEq, serde::Serialize)]
-pub(super) struct Totals {
+pub(super) struct CopyTotals {
     saved_event_count: u64,
     invalid_record_count: u64,
     /// The last epoch that received events.
     last_epoch: Option<Epoch>,
 }
 
-impl Display for Totals {
+impl Display for CopyTotals {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let event_count = HumanCount(self.saved_event_count);
         write!(formatter, "saved {event_count} events")?;
@@ -38,14 +38,14 @@ impl Display for Totals {
 
 /// The totals, and the saved cursor of each partition.
 #[derive(Default)]
-pub(super) struct Progress(Mutex<(Totals, Offsets)>);
+pub(super) struct Progress(Mutex<(CopyTotals, Offsets)>);
 
 impl Progress {
-    fn lock(&self) -> MutexGuard<'_, (Totals, Offsets)> {
+    fn lock(&self) -> MutexGuard<'_, (CopyTotals, Offsets)> {
         self.0.lock().expect("no update panics")
     }
 
-    pub fn get_totals(&self) -> Totals {
+    pub fn get_totals(&self) -> CopyTotals {
         self.lock().0
     }
 
@@ -72,7 +72,7 @@ impl Progress {
 
     /// Prints the totals and the lag whenever they change, and copies the cursors to Kafka.
     pub async fn report_periodically(&self, monitor: &TopicMonitor) -> ! {
-        let (mut previous, mut previous_at) = ((Totals::default(), None), Instant::now());
+        let (mut previous, mut previous_at) = ((CopyTotals::default(), None), Instant::now());
         loop {
             tokio::time::sleep(REPORT_INTERVAL).await;
             let (totals, cursors) = self.lock().clone();

@@ -14,7 +14,7 @@ use crate::output::{
 };
 
 /// Feeds the reference and prints the result for each epoch that has a summary to check.
-pub(super) struct Checker {
+pub(super) struct EpochVerifier {
     reference: Reference,
     summaries: BTreeMap<Epoch, Summary>,
     prints_json: bool,
@@ -36,7 +36,7 @@ struct Difference {
     reference: Value,
 }
 
-impl Checker {
+impl EpochVerifier {
     /// Creates a checker for the cluster's `summaries`, of which there is at least one.
     pub fn new(
         settings: &JobSettings,

@@ -12,7 +12,7 @@ use gyre_model::api::Deployments;
 use gyre_model::{Epoch, EventBatch};
 use tokio::sync::mpsc;
 
-use self::checker::Checker;
+use self::checker::EpochVerifier;
 use crate::connection::ConnectionArgs;
 use crate::parallel::run_blocking;
 
@@ -71,13 +71,14 @@ impl VerifyArgs {
                 let settings = client
                     .request(Method::GET, &format!("/v1/job?epoch={epoch}"))
                     .await?;
-                Self::check_log(&client, Checker::new(&settings, summaries, self.json)).await?;
+                Self::check_log(&client, EpochVerifier::new(&settings, summaries, self.json))
+                    .await?;
             }
         }
         Ok(())
     }
 
-    async fn check_log(client: &Client, mut checker: Checker) -> Result<()> {
+    async fn check_log(client: &Client, mut checker: EpochVerifier) -> Result<()> {
         let mut log = client.read_saved_batches(0..=checker.last_epoch());
 
         // `None` marks the end of the log; a closed channel means that reading it failed.

@@ -10,7 +10,7 @@ use gyre_workload::{ProducerStream, Workload};
 use rayon::prelude::*;
 
 use super::VerifyArgs;
-use super::checker::Checker;
+use super::checker::EpochVerifier;
 use crate::parallel::split_range;
 use crate::receipts::Receipts;
 
@@ -34,7 +34,7 @@ impl VerifyArgs {
                 .unwrap_or(Epoch::MAX)
         });
         check_coverage(&files)?;
-        let mut checker = Checker::new(
+        let mut checker = EpochVerifier::new(
             &files[0].settings,
             self.select_summaries(&files)?,
             self.json,
@@ -93,7 +93,7 @@ impl VerifyArgs {
     }
 }
 
-fn apply_initial_graph(checker: &mut Checker, file: &Receipts) -> Result<()> {
+fn apply_initial_graph(checker: &mut EpochVerifier, file: &Receipts) -> Result<()> {
     let workload = Workload::new(file.workload.clone())?;
     let parts: Vec<_> = split_range(0..workload.initial_edge_count(), CHUNK_SIZE).collect();
     apply_parts(checker, &parts, |indexes| {
@@ -108,7 +108,7 @@ fn apply_initial_graph(checker: &mut Checker, file: &Receipts) -> Result<()> {
 }
 
 /// Applies the events that `files` record, up to the last epoch of `checker`.
-fn apply_streams(checker: &mut Checker, files: &[Receipts]) -> Result<()> {
+fn apply_streams(checker: &mut EpochVerifier, files: &[Receipts]) -> Result<()> {
     let last_epoch = checker.last_epoch();
     let mut streams: Vec<ProducerStream> = Vec::new();
     let mut parts = Vec::new();
@@ -147,7 +147,7 @@ fn apply_streams(checker: &mut Checker, files: &[Receipts]) -> Result<()> {
 
 /// Generates the epoch and the events of each of `parts` on all cores, and applies them in order.
 fn apply_parts<T: Sync>(
-    checker: &mut Checker,
+    checker: &mut EpochVerifier,
     parts: &[T],
     generate_chunk: impl Fn(&T) -> (Epoch, EventChunk) + Sync,
 ) -> Result<()> {

@@ -5,7 +5,7 @@ use std::io::Write;
 use gyre_model::GraphEvent;
 use tempfile::NamedTempFile;
 
-use super::{EdgeListArgs, Source, Table, read_event_batches, read_job_settings};
+use super::{EdgeListArgs, InputSource, Table, read_event_batches, read_job_settings};
 
 const EDGES: [(u64, u64); 2] = [(1, 2), (u64::MAX, 30)];
 
@@ -22,7 +22,7 @@ fn read_edges(text: &str, args: &EdgeListArgs) -> Result<Vec<(u64, u64)>, String
 
 fn read_bytes(content: &[u8], args: &EdgeListArgs) -> Result<Vec<(u64, u64)>, String> {
     let file = create_file(content);
-    let blocks = Table::open_edges(Source::open(file.path()).unwrap(), args)
+    let blocks = Table::open_edges(InputSource::open(file.path()).unwrap(), args)
         .and_then(|table| table.read_events().collect::<anyhow::Result<Vec<_>>>())
         .map_err(|error| error.to_string().replace(file.path().to_str().unwrap(), ""))?;
     let get_edge = |event| match event {
@@ -214,10 +214,12 @@ fn seeds_files_take_a_header_and_extra_columns() {
         "7 Ada\n8 Bo\n",
     ] {
         let file = create_file(text);
-        let blocks =
-            Table::open_seeds(Source::open(file.path()).unwrap(), &EdgeListArgs::default())
-                .unwrap()
-                .read_events();
+        let blocks = Table::open_seeds(
+            InputSource::open(file.path()).unwrap(),
+            &EdgeListArgs::default(),
+        )
+        .unwrap()
+        .read_events();
         let events: Vec<_> = blocks.flat_map(Result::unwrap).collect();
         assert_eq!(
             events,
@@ -240,9 +242,12 @@ fn unrecognized_rows_and_empty_files_cause_warnings() {
             .map(|suffix| format!("{}{suffix}", file.path().display()))
             .collect();
         assert_eq!(
-            Table::open_seeds(Source::open(file.path()).unwrap(), &EdgeListArgs::default())
-                .unwrap()
-                .list_warnings(),
+            Table::open_seeds(
+                InputSource::open(file.path()).unwrap(),
+                &EdgeListArgs::default()
+            )
+            .unwrap()
+            .list_warnings(),
             expected_warnings
         );
     }
@@ -271,7 +276,7 @@ fn read_seeds(text: &str, column: Option<&str>) -> Result<Vec<u64>, String> {
         ..EdgeListArgs::default()
     };
     let file = create_file(text);
-    let blocks = Table::open_seeds(Source::open(file.path()).unwrap(), &args)
+    let blocks = Table::open_seeds(InputSource::open(file.path()).unwrap(), &args)
         .and_then(|table| table.read_events().collect::<anyhow::Result<Vec<_>>>());
     let get_seed = |event| match event {
         GraphEvent::AddSeed { source } => source,
@@ -316,8 +321,11 @@ fn ids_that_are_all_rounded_to_15_digits_cause_a_warning() {
         ("1234567890123450 1000000\n", 0),
     ] {
         let file = create_file(text);
-        let table = Table::open_edges(Source::open(file.path()).unwrap(), &EdgeListArgs::default())
-            .unwrap();
+        let table = Table::open_edges(
+            InputSource::open(file.path()).unwrap(),
+            &EdgeListArgs::default(),
+        )
+        .unwrap();
         assert_eq!(table.list_warnings().len(), warning_count, "{text:?}");
     }
 }

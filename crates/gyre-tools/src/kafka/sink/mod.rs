@@ -44,7 +44,7 @@ pub struct KafkaSinkArgs {
     #[arg(long, value_name = "LIST")]
     brokers: String,
     #[command(flatten)]
-    destination: Destination,
+    destination: SinkDestination,
     #[command(flatten)]
     selection: SelectionArgs,
     /// The first epoch of the first run [default: the latest complete one]
@@ -64,7 +64,7 @@ pub struct KafkaSinkArgs {
 }
 
 #[derive(Clone, clap::Args)]
-struct Destination {
+struct SinkDestination {
     /// Topic to write to. It must exist
     #[arg(long)]
     topic: String,
@@ -73,7 +73,7 @@ struct Destination {
     partition: i32,
 }
 
-impl std::fmt::Display for Destination {
+impl std::fmt::Display for SinkDestination {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(
             formatter,

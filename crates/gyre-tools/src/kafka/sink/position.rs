@@ -11,7 +11,7 @@ use rdkafka::error::KafkaError;
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 use serde::{Deserialize, Serialize};
 
-use super::Destination;
+use super::SinkDestination;
 use crate::kafka::consumer::WarningPrinter;
 use crate::kafka::properties::{add_consumer_properties, describe_config_error};
 use crate::kafka::{REQUEST_TIMEOUT, RETRY_DELAY};
@@ -53,7 +53,7 @@ pub(super) enum SinkPosition {
 /// Reads the position in `destination`, whose earlier writers must have been fenced.
 pub(super) async fn read_position(
     config: &ClientConfig,
-    destination: &Destination,
+    destination: &SinkDestination,
 ) -> Result<SinkPosition> {
     let (mut config, destination) = (config.clone(), destination.clone());
     add_consumer_properties(&mut config, "sink");
@@ -70,13 +70,13 @@ pub(super) async fn read_position(
 
 struct PartitionReader<'a> {
     consumer: BaseConsumer<WarningPrinter>,
-    destination: &'a Destination,
+    destination: &'a SinkDestination,
 }
 
 impl<'a> PartitionReader<'a> {
     fn new(
         config: &mut ClientConfig,
-        destination: &'a Destination,
+        destination: &'a SinkDestination,
         isolation: &str,
     ) -> Result<Self> {
         let consumer =
@@ -88,7 +88,7 @@ impl<'a> PartitionReader<'a> {
     }
 
     fn fetch_offsets(&self) -> Result<Range<i64>> {
-        let Destination { topic, partition } = self.destination;
+        let SinkDestination { topic, partition } = self.destination;
         let (start, end) = (self.consumer).fetch_watermarks(topic, *partition, REQUEST_TIMEOUT)?;
         Ok(start..end)
     }
@@ -132,7 +132,7 @@ impl<'a> PartitionReader<'a> {
 
     /// Returns the value of the last committed record from `offset` on.
     fn read_last_value(&self, offset: i64) -> Result<Option<Vec<u8>>> {
-        let Destination { topic, partition } = self.destination;
+        let SinkDestination { topic, partition } = self.destination;
         let mut assignment = TopicPartitionList::new();
         assignment.add_partition_offset(topic, *partition, Offset::Offset(offset))?;
         self.consumer.assign(&assignment)?;

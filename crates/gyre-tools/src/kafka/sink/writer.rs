@@ -8,7 +8,7 @@ use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode as Code};
 use rdkafka::producer::{BaseRecord, DeliveryResult, Producer, ProducerContext, ThreadedProducer};
 use tokio::time::sleep;
 
-use super::Destination;
+use super::SinkDestination;
 use crate::kafka::consumer::WarningPrinter;
 use crate::parallel::run_blocking;
 
@@ -33,13 +33,13 @@ impl ProducerContext for WarningPrinter {
 
 pub(super) struct TransactionWriter {
     producer: ThreadedProducer<WarningPrinter>,
-    destination: Destination,
+    destination: SinkDestination,
 }
 
 impl TransactionWriter {
     /// Fences every earlier writer of `destination`, and waits until its last transaction has ended.
-    pub async fn open(config: &ClientConfig, destination: &Destination) -> KafkaResult<Self> {
-        let (mut config, Destination { topic, partition }) = (config.clone(), destination);
+    pub async fn open(config: &ClientConfig, destination: &SinkDestination) -> KafkaResult<Self> {
+        let (mut config, SinkDestination { topic, partition }) = (config.clone(), destination);
         for (key, value) in DEFAULT_PROPERTIES {
             if config.get(key).is_none() {
                 config.set(key, value);
@@ -63,7 +63,7 @@ impl TransactionWriter {
 
     /// Queues a record with `value`, as soon as the queue has room.
     pub async fn send_record(&self, value: &str) -> KafkaResult<()> {
-        let Destination { topic, partition } = &self.destination;
+        let SinkDestination { topic, partition } = &self.destination;
         loop {
             let record = BaseRecord::<(), _>::to(topic).partition(*partition);
             match self.producer.send(record.payload(value)) {
