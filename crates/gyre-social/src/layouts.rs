@@ -38,7 +38,8 @@ const HOP_COST: usize = 3;
 ///
 /// Packets limit the latency, so every group is as narrow as its memory and the event rate allow.
 pub fn list_layouts(request: &LayoutRequest) -> Vec<WorkerLayout> {
-    let width = count_workers(request, RANK_BYTES_PER_EDGE, RANK_EVENTS_PER_SECOND);
+    let min_width = count_workers(request, RANK_BYTES_PER_EDGE, RANK_EVENTS_PER_SECOND);
+    let width = round_up_width(min_width, request.workers_per_node);
     let bases = BASE_BYTES_PER_EDGE.map(|it| select_base_grid(request, it, width).into());
     let single_width = count_workers(
         request,
@@ -83,6 +84,21 @@ fn count_workers(request: &LayoutRequest, bytes_per_edge: u64, events_per_second
     let count = (byte_count.div_ceil(request.worker_memory_bytes))
         .max(request.events_per_second.div_ceil(events_per_second));
     (count.clamp(1, u16::MAX.into()) as usize).next_multiple_of(request.workers_per_node)
+}
+
+/// Returns the first width from `min_width` on whose number of nodes has no prime factor above 7. The
+/// base group's size is a multiple of it, so a larger factor would be a dimension of that grid.
+fn round_up_width(min_width: usize, workers_per_node: usize) -> usize {
+    let has_small_factors = |&(mut count): &usize| {
+        for factor in [2, 3, 5, 7] {
+            while count.is_multiple_of(factor) {
+                count /= factor;
+            }
+        }
+        count == 1
+    };
+    let node_count = (min_width / workers_per_node..).find(has_small_factors);
+    node_count.expect("every power of 2 qualifies") * workers_per_node
 }
 
 /// Returns the cheapest grid that holds `bytes_per_edge` and whose size is a multiple of `rank_width`.

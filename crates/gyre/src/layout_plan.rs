@@ -223,7 +223,7 @@ mod tests {
         );
         assert_eq!(
             plan_shape(1000, 1, Some(5_000_000_000)),
-            Some((vec![19, 3, 3], [8, 19], 2))
+            Some((vec![7, 5, 4], [8, 20], 2))
         );
         assert_eq!(plan_shape(32, 1, full_size), None);
         assert_eq!(plan_shape(3, 8, None), None);
