@@ -74,13 +74,13 @@ impl RunDirectory {
         Ok(runs)
     }
 
-    /// Fails unless the disk has room for `required_bytes`.
+    /// Fails unless the disk has `required_bytes` of free space.
     pub fn check_free_space(&self, required_bytes: u64) -> io::Result<()> {
         self.file_system
             .check_free_space(self.reserved_bytes + required_bytes)
     }
 
-    /// Creates a temporary file if the disk has room for `required_bytes`. `name` distinguishes it
+    /// Creates a temporary file if the disk has `required_bytes` of free space. `name` distinguishes it
     /// from others that exist at the same time.
     pub fn create_file(&self, name: &str, required_bytes: u64) -> io::Result<PendingFile> {
         self.check_free_space(required_bytes)?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use gyre_service::Epoch;
 use gyre_service::control::{
-    ClusterView, FeedPosition, Summary, Update, ViewDelta, count_epochs, limit_summaries,
+    ClusterView, EncodedSummary, FeedPosition, Update, ViewDelta, count_epochs, limit_summaries,
 };
 
 /// Older summaries are read from the metadata group's log.
@@ -23,7 +23,7 @@ pub(super) struct MetadataFeed {
     /// The deltas that led to `view`, oldest first.
     deltas: VecDeque<Arc<ViewDelta>>,
     /// Consecutive summaries that end with the latest known. All of them fit in one message.
-    summaries: VecDeque<Summary>,
+    summaries: VecDeque<EncodedSummary>,
 }
 
 impl MetadataFeed {
@@ -39,7 +39,7 @@ impl MetadataFeed {
         &self.view
     }
 
-    pub fn latest_summary(&self) -> Option<&Summary> {
+    pub fn latest_summary(&self) -> Option<&EncodedSummary> {
         self.summaries.back()
     }
 
@@ -55,13 +55,13 @@ impl MetadataFeed {
     }
 
     /// Returns the summary of `epoch` if it is cached.
-    pub fn get_summary(&self, epoch: Epoch) -> Option<&Summary> {
+    pub fn get_summary(&self, epoch: Epoch) -> Option<&EncodedSummary> {
         let index = epoch.checked_sub(self.summaries.front()?.epoch)?;
         self.summaries.get(usize::try_from(index).ok()?)
     }
 
     /// Returns the last summary sealed at or before `time` if it is cached.
-    pub fn find_summary_at(&self, time: u64) -> Option<&Summary> {
+    pub fn find_summary_at(&self, time: u64) -> Option<&EncodedSummary> {
         let count = self
             .summaries
             .partition_point(|summary| summary.sealed_at <= time);
@@ -89,7 +89,7 @@ impl MetadataFeed {
     }
 
     /// Adopts `summary` if it is newer than the latest.
-    pub fn record_summary(&mut self, summary: Summary) {
+    pub fn record_summary(&mut self, summary: EncodedSummary) {
         let next_epoch = self.position().next_epoch;
         if summary.epoch < next_epoch {
             return;

@@ -67,7 +67,7 @@ impl WorkerLayout {
     /// The name of the first region.
     pub const BASE_NAME: &str = "base";
 
-    /// Handles and event headers have room for this many workers.
+    /// Handles and event headers can address this many workers.
     pub const MAX_WORKER_COUNT: usize = 1 << 15;
 
     /// Creates the layout with a base group of `base_grid`, followed by the groups of `regions`.

@@ -22,7 +22,7 @@ impl<K, V> Default for SortedMap<K, V> {
 }
 
 impl<K: Ord, V> SortedMap<K, V> {
-    /// Creates a map with room for `capacity` entries.
+    /// Creates a map with capacity for `capacity` entries.
     pub fn with_capacity(capacity: usize) -> Self {
         Self {
             entries: VecDeque::with_capacity(capacity),

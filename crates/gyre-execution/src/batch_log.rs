@@ -140,7 +140,7 @@ impl BatchLog {
     }
 
     /// Moves the oldest batches to disk until the rest fit in memory, and returns whether the disk
-    /// had room for them.
+    /// had space for them.
     pub fn spill_excess(&mut self) -> io::Result<bool> {
         while self.resident_byte_count > self.max_resident_bytes {
             let payloads = self.resident.iter().map(|&(receiver, position, _)| {

@@ -8,7 +8,7 @@ use axum::http::request::Parts;
 use futures::FutureExt;
 use gyre_model::Epoch;
 use gyre_model::api::ErrorCode;
-use gyre_service::control::Summary;
+use gyre_service::control::EncodedSummary;
 use serde::Deserialize;
 use tokio::time::timeout;
 use utoipa::IntoParams;
@@ -70,7 +70,10 @@ impl EpochRequest {
     /// Returns the result of the cheap query `read` for the summary of the epoch.
     ///
     /// `latest` is usually the last announced epoch, so that is read while a quorum confirms it.
-    pub async fn read_epoch<T, Reply>(self, read: impl Fn(Summary) -> Reply) -> Result<T, ApiError>
+    pub async fn read_epoch<T, Reply>(
+        self,
+        read: impl Fn(EncodedSummary) -> Reply,
+    ) -> Result<T, ApiError>
     where
         Reply: Future<Output = Result<T, ApiError>>,
     {
@@ -93,7 +96,7 @@ impl EpochRequest {
         }
     }
 
-    async fn resolve_summary(&self) -> Result<Summary, ApiError> {
+    async fn resolve_summary(&self) -> Result<EncodedSummary, ApiError> {
         let text = &self.path.epoch;
         if self.path.is_latest() {
             self.resolve_epoch(None).await
@@ -110,7 +113,7 @@ impl EpochRequest {
         }
     }
 
-    async fn resolve_epoch(&self, epoch: Option<Epoch>) -> Result<Summary, ApiError> {
+    async fn resolve_epoch(&self, epoch: Option<Epoch>) -> Result<EncodedSummary, ApiError> {
         let (epochs, options) = (&self.epochs, &self.options);
         let awaited_epoch = epoch.unwrap_or(0);
         let is_announced = || {
@@ -142,10 +145,10 @@ impl EpochRequest {
 /// Returns the result of `read` for the `confirmed` summary, having started it for `predicted`, and
 /// again for a later epoch that is `announced` meanwhile.
 async fn read_speculatively<T, Reply>(
-    predicted: Summary,
-    announced: impl Future<Output = Summary>,
-    confirmed: impl Future<Output = Result<Summary, ApiError>>,
-    read: impl Fn(Summary) -> Reply,
+    predicted: EncodedSummary,
+    announced: impl Future<Output = EncodedSummary>,
+    confirmed: impl Future<Output = Result<EncodedSummary, ApiError>>,
+    read: impl Fn(EncodedSummary) -> Reply,
 ) -> Result<T, ApiError>
 where
     Reply: Future<Output = Result<T, ApiError>>,
@@ -173,7 +176,7 @@ where
 
 /// Extracts the summary of the epoch in the path parameter `epoch`, honoring `wait_ms` and
 /// `allow_stale`.
-pub struct CompleteEpoch(pub Summary);
+pub struct CompleteEpoch(pub EncodedSummary);
 
 impl<S: Send + Sync> FromRequestParts<S> for CompleteEpoch
 where
@@ -193,7 +196,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn speculative_reply_is_used_only_for_the_confirmed_epoch() {
-        let create_summary = |epoch| Summary {
+        let create_summary = |epoch| EncodedSummary {
             epoch,
             sealed_at: 0,
             payload: Default::default(),
@@ -213,7 +216,7 @@ mod tests {
             let error = ApiError::new(ErrorCode::Unavailable, "no quorum");
             let confirmed = sleep(12).map(|()| confirmed_epoch.map(create_summary).ok_or(error));
             let announced = sleep(announcement_ms).map(|()| create_summary(6));
-            let read = |summary: Summary| sleep(10).map(move |()| Ok(summary.epoch));
+            let read = |summary: EncodedSummary| sleep(10).map(move |()| Ok(summary.epoch));
             let reply = read_speculatively(create_summary(5), announced, confirmed, read).await;
             let milliseconds = start_time.elapsed().as_millis();
             assert_eq!((reply.ok(), milliseconds), (confirmed_epoch, expected_ms));

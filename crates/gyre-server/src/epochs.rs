@@ -7,7 +7,7 @@ use std::time::Duration;
 use gyre_cluster::NodeHandle;
 use gyre_model::Epoch;
 use gyre_model::api::ErrorCode;
-use gyre_service::control::{Summary, limit_summaries};
+use gyre_service::control::{EncodedSummary, limit_summaries};
 use jiff::Timestamp;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -28,7 +28,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 pub struct EpochTracker {
     node: NodeHandle,
     /// The summaries of consecutive epochs, ending at the last announced one.
-    recent_summaries: watch::Receiver<VecDeque<Summary>>,
+    recent_summaries: watch::Receiver<VecDeque<EncodedSummary>>,
 }
 
 impl EpochTracker {
@@ -43,12 +43,12 @@ impl EpochTracker {
     }
 
     /// Returns the summary of the last epoch announced to this node. Other nodes may be ahead.
-    pub fn get_last_announced(&self) -> Option<Summary> {
+    pub fn get_last_announced(&self) -> Option<EncodedSummary> {
         self.recent_summaries.borrow().back().cloned()
     }
 
     /// Like [`Self::get_last_announced`], but `None` while the cache lags behind the node.
-    pub(crate) fn predict_latest(&self) -> Option<Summary> {
+    pub(crate) fn predict_latest(&self) -> Option<EncodedSummary> {
         let complete_epoch = *self.node.watch_complete().borrow();
         (self.get_last_announced()).filter(|summary| Some(summary.epoch) == complete_epoch)
     }
@@ -56,8 +56,9 @@ impl EpochTracker {
     /// Waits until `epoch` has been announced to this node.
     pub async fn wait_until_announced(&self, epoch: Epoch) {
         let mut receiver = self.recent_summaries.clone();
-        let is_announced =
-            |recent: &VecDeque<Summary>| recent.back().is_some_and(|last| last.epoch >= epoch);
+        let is_announced = |recent: &VecDeque<EncodedSummary>| {
+            recent.back().is_some_and(|last| last.epoch >= epoch)
+        };
         receiver
             .wait_for(is_announced)
             .await
@@ -76,7 +77,7 @@ impl EpochTracker {
     }
 
     /// Returns the summary of `epoch`, which must be complete.
-    pub async fn get_summary(&self, epoch: Epoch) -> Result<Summary, ApiError> {
+    pub async fn get_summary(&self, epoch: Epoch) -> Result<EncodedSummary, ApiError> {
         Ok(self.get_summaries(epoch, epoch, 1).await?.swap_remove(0))
     }
 
@@ -88,7 +89,7 @@ impl EpochTracker {
         from: Epoch,
         to: Epoch,
         step: u64,
-    ) -> Result<Vec<Summary>, ApiError> {
+    ) -> Result<Vec<EncodedSummary>, ApiError> {
         let create_error = || {
             let message =
                 format!("epoch {from} is complete, but this node has not received it yet");
@@ -118,7 +119,7 @@ impl EpochTracker {
     /// Returns the summary of the last complete epoch, or a 404 error if there is none.
     ///
     /// Unless `allow_stale` is set, the epoch is at least the last one that any node has announced.
-    pub async fn get_latest(&self, allow_stale: bool) -> Result<Summary, ApiError> {
+    pub async fn get_latest(&self, allow_stale: bool) -> Result<EncodedSummary, ApiError> {
         let latest = self.node.get_latest(allow_stale).await?;
         latest.ok_or_else(|| {
             ApiError::new(ErrorCode::EpochNotComplete, "epoch 0 is not complete yet")
@@ -128,9 +129,9 @@ impl EpochTracker {
     /// Returns the summary of the last epoch up to `latest` that was sealed by `time`.
     pub(crate) async fn find_sealed_by(
         &self,
-        latest: &Summary,
+        latest: &EncodedSummary,
         time: Timestamp,
-    ) -> Result<Option<Summary>, ApiError> {
+    ) -> Result<Option<EncodedSummary>, ApiError> {
         let Ok(time) = u64::try_from(time.as_millisecond()) else {
             return Ok(None);
         };
@@ -147,7 +148,7 @@ impl EpochTracker {
         &self,
         time: Timestamp,
         allow_stale: bool,
-    ) -> Result<Summary, ApiError> {
+    ) -> Result<EncodedSummary, ApiError> {
         let latest = self.get_latest(allow_stale).await?;
         self.find_sealed_by(&latest, time).await?.ok_or_else(|| {
             let message = format!("no retained epoch was sealed by {time}");
@@ -155,7 +156,12 @@ impl EpochTracker {
         })
     }
 
-    fn get_cached_summaries(&self, from: Epoch, to: Epoch, step: u64) -> Option<Vec<Summary>> {
+    fn get_cached_summaries(
+        &self,
+        from: Epoch,
+        to: Epoch,
+        step: u64,
+    ) -> Option<Vec<EncodedSummary>> {
         let recent = self.recent_summaries.borrow();
         let skip_count = from.checked_sub(recent.front()?.epoch)?;
         let summaries = recent
@@ -173,7 +179,7 @@ impl EpochTracker {
 
 async fn follow_announcements(
     node: NodeHandle,
-    sender: watch::Sender<VecDeque<Summary>>,
+    sender: watch::Sender<VecDeque<EncodedSummary>>,
     metrics: Arc<ServerMetrics>,
 ) {
     let mut announcements = node.watch_complete();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gyre_cluster::NodeHandle;
 use gyre_model::api::ErrorCode;
-use gyre_service::control::Summary;
+use gyre_service::control::EncodedSummary;
 use jiff::Timestamp;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -73,7 +73,7 @@ pub(crate) fn reject_event(error: impl std::error::Error) -> ApiError {
 }
 
 /// Returns the memory that decoding `summary` and formatting it as JSON is assumed to take.
-pub(crate) fn estimate_render_bytes(summary: &Summary) -> usize {
+pub(crate) fn estimate_render_bytes(summary: &EncodedSummary) -> usize {
     1024 + 16 * summary.payload.len()
 }
 
@@ -94,7 +94,7 @@ pub(crate) async fn sample_rows<T: Send + 'static>(
 }
 
 /// Returns the time at which the epoch of `summary` was sealed.
-pub(crate) fn convert_seal_time(summary: &Summary) -> Timestamp {
+pub(crate) fn convert_seal_time(summary: &EncodedSummary) -> Timestamp {
     Timestamp::from_millisecond(summary.sealed_at as i64).unwrap_or(Timestamp::MAX)
 }
 

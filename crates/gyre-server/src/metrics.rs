@@ -6,7 +6,7 @@ use std::time::{Instant, SystemTime};
 use axum::extract::{MatchedPath, Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
-use gyre_service::control::{ClusterStatus, NodeState, Redundancy, Summary};
+use gyre_service::control::{ClusterStatus, EncodedSummary, NodeState, Redundancy};
 use prometheus::core::Collector;
 use prometheus::{
     Gauge, GaugeVec, Histogram, HistogramOpts, HistogramVec, IntCounterVec, Opts, Registry,
@@ -55,12 +55,12 @@ impl Default for ServerMetrics {
 
 impl ServerMetrics {
     /// Records that `summary` has just been announced.
-    pub fn record_announcement(&self, summary: &Summary) {
+    pub fn record_announcement(&self, summary: &EncodedSummary) {
         self.completion_lag.observe(get_age_seconds(summary));
     }
 }
 
-fn get_age_seconds(summary: &Summary) -> f64 {
+fn get_age_seconds(summary: &EncodedSummary) -> f64 {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     (now.as_secs_f64() - summary.sealed_at as f64 / 1e3).max(0.0)
 }
@@ -108,7 +108,7 @@ impl Exposition {
     }
 
     /// Adds the gauges of the last announced epoch.
-    pub fn add_last_announcement(&self, summary: &Summary) {
+    pub fn add_last_announcement(&self, summary: &EncodedSummary) {
         self.add_gauge(
             "announced_epoch",
             "The last complete epoch announced to this node.",
@@ -119,7 +119,7 @@ impl Exposition {
     }
 
     /// Adds the age of the committed checkpoint, whose epoch has `summary`.
-    pub fn add_checkpoint_age(&self, summary: &Summary) {
+    pub fn add_checkpoint_age(&self, summary: &EncodedSummary) {
         let help = "Time since the seal of the epoch of the committed checkpoint.";
         self.add_gauge("checkpoint_age_seconds", help, get_age_seconds(summary));
     }

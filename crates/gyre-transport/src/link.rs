@@ -38,7 +38,7 @@ impl PeerLink {
         self.encoder.append(records);
     }
 
-    /// Writes as much of the queue as the socket has room for, or asks for a connection.
+    /// Writes as much of the queue as the socket accepts, or asks for a connection.
     pub fn send(&mut self) -> Option<LinkRequest> {
         let queued_bytes = self.encoder.pending_byte_count();
         let result = match self.phase {
@@ -59,7 +59,7 @@ impl PeerLink {
         Some(LinkRequest::Close)
     }
 
-    /// Writes as much of the queue as the socket has room for.
+    /// Writes as much of the queue as the socket accepts.
     pub fn flush(&mut self) -> io::Result<()> {
         match &mut self.phase {
             LinkPhase::Established(stream) => stream.write_frames(&mut self.encoder),

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
-use gyre_service::control::{ControlReply, Summary};
+use gyre_service::control::{ControlReply, EncodedSummary};
 use gyre_service::{ClusterId, Message, NodeDescriptor, Reply, RequestId};
 
 use super::*;
@@ -118,7 +118,7 @@ impl Endpoint {
         let mut writer = PacketWriter::default();
         for (lane, sequence, length) in packets {
             let payload = vec![sequence as u8; length].into();
-            let summary = Summary {
+            let summary = EncodedSummary {
                 epoch: sequence,
                 sealed_at: 0,
                 payload,

@@ -31,7 +31,7 @@ pub struct NodeAddress {
 }
 
 impl NodeAddress {
-    /// Creates an address, unless `port` leaves no room for the peer port.
+    /// Creates an address, unless `port` is too high for the peer port.
     pub fn new(host: &str, port: usize) -> Result<Self> {
         let max_port = u16::MAX - PEER_PORT_OFFSET;
         ensure!(

@@ -8,7 +8,7 @@ use gyre_dataflow::Epoch;
 use gyre_log::partition::{CapturedState, RecordPage};
 use gyre_service::control::{
     AdminCommand, ClusterStatus, ClusterView, ControlError, ControlMessage, ControlReply,
-    ControlRequest, ControlResult, MemoryUsage, RebuildReport, Summary,
+    ControlRequest, ControlResult, EncodedSummary, MemoryUsage, RebuildReport,
 };
 use gyre_service::input::{
     AppendRequest, LogError, LogMessage, LogReply, LogRequest, LogResponse, ProducerRange,
@@ -201,7 +201,10 @@ impl NodeHandle {
     }
 
     /// Returns the summary of the last complete epoch. See [`ControlRequest::GetLatest`].
-    pub async fn get_latest(&self, allow_stale: bool) -> Result<Option<Summary>, ControlError> {
+    pub async fn get_latest(
+        &self,
+        allow_stale: bool,
+    ) -> Result<Option<EncodedSummary>, ControlError> {
         match self
             .request_control(ControlRequest::GetLatest { allow_stale })
             .await?
@@ -217,13 +220,13 @@ impl NodeHandle {
         from: Epoch,
         to: Epoch,
         step: u64,
-    ) -> Result<Vec<Summary>, ControlError> {
+    ) -> Result<Vec<EncodedSummary>, ControlError> {
         self.request_summaries(ControlRequest::GetSummaries { from, to, step })
             .await
     }
 
     /// Returns the last complete epoch sealed by `time`, in milliseconds since 1970.
-    pub async fn get_summary_at(&self, time: u64) -> Result<Option<Summary>, ControlError> {
+    pub async fn get_summary_at(&self, time: u64) -> Result<Option<EncodedSummary>, ControlError> {
         Ok(self
             .request_summaries(ControlRequest::GetSummaryAt { time })
             .await?
@@ -307,7 +310,7 @@ impl NodeHandle {
     async fn request_summaries(
         &self,
         request: ControlRequest,
-    ) -> Result<Vec<Summary>, ControlError> {
+    ) -> Result<Vec<EncodedSummary>, ControlError> {
         match self.request_control(request).await? {
             ControlReply::Summaries(summaries) => Ok(summaries),
             reply => unreachable!("a request for summaries was answered with {reply:?}"),

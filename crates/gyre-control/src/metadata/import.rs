@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use gyre_log::{GroupImporter, ImportedLog, StateMachine};
 use gyre_service::control::{
-    ClusterView, Deployment, InitialPlacement, InputSnapshot, JobVersion, Summary,
+    ClusterView, Deployment, EncodedSummary, InitialPlacement, InputSnapshot, JobVersion,
     build_initial_view, find_binary,
 };
 use gyre_service::{ClusterConfig, Epoch, NodeId, input};
@@ -127,7 +127,7 @@ pub struct SummaryImporter {
 
 impl SummaryImporter {
     /// Appends `summary`, whose epoch must follow that of the previous one.
-    pub fn append_summary(&mut self, summary: Summary) -> io::Result<()> {
+    pub fn append_summary(&mut self, summary: EncodedSummary) -> io::Result<()> {
         let record = self.state.summaries.import_summary(summary);
         self.log
             .append_command(MetadataCommand::AppendSummary(record).encode())

@@ -13,7 +13,8 @@ use gyre_log::{GroupEvent, GroupId, GroupMessage, Groups, GroupsConfig, NotLeade
 use self::state::MetadataChange;
 pub(super) use self::state::{MetadataCommand, MetadataState, SummaryTail};
 use gyre_service::control::{
-    ClusterView, ControlMessage, ControlPeerMessage, PartitionReport, Summary, limit_summaries,
+    ClusterView, ControlMessage, ControlPeerMessage, EncodedSummary, PartitionReport,
+    limit_summaries,
 };
 use gyre_service::{Address, Epoch, Fatal, Instant, NodeId, Outbox, ServiceContext};
 
@@ -238,7 +239,7 @@ impl MetadataReplica {
 
     /// Returns the summaries of the ascending `epochs` that fit in one message, or `None` if the
     /// local replica lacks one.
-    pub fn read_summaries(&self, epochs: &[Epoch]) -> Option<Vec<Summary>> {
+    pub fn read_summaries(&self, epochs: &[Epoch]) -> Option<Vec<EncodedSummary>> {
         let mut reader = SummaryReader::new(&self.groups);
         let mut is_missing = false;
         let summaries = epochs.iter().map_while(|&epoch| {
@@ -262,7 +263,11 @@ impl MetadataReplica {
     /// Returns the last summary among `epochs` sealed at or before `time`, if there is one.
     ///
     /// The outer `None` means that the local replica cannot tell.
-    pub fn find_summary_at(&self, time: u64, epochs: Range<Epoch>) -> Option<Option<Summary>> {
+    pub fn find_summary_at(
+        &self,
+        time: u64,
+        epochs: Range<Epoch>,
+    ) -> Option<Option<EncodedSummary>> {
         if self.groups.get_state(GROUP)?.summaries.next_epoch() < epochs.end {
             return None;
         }

@@ -305,7 +305,7 @@ impl From<MemoryShortage> for control::MemoryShortage {
 #[derive(Deserialize)]
 struct Summary(Epoch, u64, Bytes);
 
-impl From<Summary> for control::Summary {
+impl From<Summary> for control::EncodedSummary {
     fn from(Summary(epoch, sealed_at, payload): Summary) -> Self {
         Self {
             epoch,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use gyre_log::StateMachine;
 use gyre_service::Epoch;
-use gyre_service::control::{ClusterView, Summary, SummaryOffer, ViewDelta, count_epochs};
+use gyre_service::control::{ClusterView, EncodedSummary, SummaryOffer, ViewDelta, count_epochs};
 use serde::{Deserialize, Serialize};
 
 use super::release_0_1;
@@ -84,7 +84,7 @@ fn create_version_error(format_name: &str, bytes: &[u8], supported_version: u8) 
 /// The end of the sequence of summaries.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SummaryTail {
-    pub latest: Option<Summary>,
+    pub latest: Option<EncodedSummary>,
     /// The last epoch whose payload is inline.
     pub(super) payload_epoch: Epoch,
 }
@@ -117,7 +117,7 @@ impl SummaryTail {
     /// Appends `summary` of another cluster, and returns its record. The first may have any epoch.
     ///
     /// Its time counts as unconfirmed, so that `max_age` does not prune an old backup at once.
-    pub(super) fn import_summary(&mut self, summary: Summary) -> SummaryRecord {
+    pub(super) fn import_summary(&mut self, summary: EncodedSummary) -> SummaryRecord {
         let is_repeated = (self.latest.as_ref()).is_some_and(|it| it.payload == summary.payload);
         let payload = if is_repeated {
             StoredPayload::SameAs(self.payload_epoch)
@@ -125,7 +125,7 @@ impl SummaryTail {
             self.payload_epoch = summary.epoch;
             StoredPayload::Inline(summary.payload.clone())
         };
-        let &mut Summary {
+        let &mut EncodedSummary {
             epoch, sealed_at, ..
         } = self.latest.insert(summary);
         SummaryRecord {
@@ -141,7 +141,7 @@ impl SummaryTail {
     /// # Panics
     ///
     /// Panics unless `record` is for [`Self::next_epoch`].
-    pub fn append_record(&mut self, record: &SummaryRecord) -> Summary {
+    pub fn append_record(&mut self, record: &SummaryRecord) -> EncodedSummary {
         assert_eq!(
             record.epoch,
             self.next_epoch(),
@@ -160,7 +160,7 @@ impl SummaryTail {
             }
         };
         self.latest
-            .insert(Summary {
+            .insert(EncodedSummary {
                 epoch: record.epoch,
                 sealed_at: record.sealed_at,
                 payload,
@@ -182,7 +182,7 @@ pub struct MetadataState {
 pub enum MetadataChange {
     Initialized,
     View(Arc<ViewDelta>),
-    Summary(Summary),
+    Summary(EncodedSummary),
 }
 
 impl StateMachine for MetadataState {

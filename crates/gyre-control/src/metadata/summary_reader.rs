@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use gyre_log::Groups;
 use gyre_service::Epoch;
-use gyre_service::control::Summary;
+use gyre_service::control::EncodedSummary;
 
 use super::GROUP;
 use super::state::{MetadataCommand, MetadataState, StoredPayload, SummaryRecord};
@@ -37,7 +37,7 @@ impl<'a> SummaryReader<'a> {
     }
 
     /// Returns the summary of `epoch`. Ascending calls for nearby epochs read sequentially.
-    pub fn read_summary(&mut self, epoch: Epoch) -> Option<Summary> {
+    pub fn read_summary(&mut self, epoch: Epoch) -> Option<EncodedSummary> {
         let record = self.read_record(epoch)?;
         let (payload_epoch, payload) = match (record.payload, self.last_payload.take()) {
             (StoredPayload::Inline(payload), _) => (epoch, payload),
@@ -52,7 +52,7 @@ impl<'a> SummaryReader<'a> {
             },
         };
         self.last_payload = Some((payload_epoch, payload.clone()));
-        Some(Summary {
+        Some(EncodedSummary {
             epoch,
             sealed_at: record.sealed_at,
             payload,

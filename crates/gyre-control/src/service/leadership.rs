@@ -242,11 +242,12 @@ impl ControlService {
             if gyre_log::injected_bugs::is_injected(
                 gyre_log::injected_bugs::InjectedBug::CompleteEarly,
             ) {
-                self.feed.record_summary(gyre_service::control::Summary {
-                    epoch: record.epoch,
-                    sealed_at: record.sealed_at,
-                    payload: summary.payload.clone(),
-                });
+                self.feed
+                    .record_summary(gyre_service::control::EncodedSummary {
+                        epoch: record.epoch,
+                        sealed_at: record.sealed_at,
+                        payload: summary.payload.clone(),
+                    });
             }
             self.replica
                 .propose(&MetadataCommand::AppendSummary(record))?;

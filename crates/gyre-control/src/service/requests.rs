@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use gyre_service::control::{
     AdminCommand, ControlError, ControlPeerMessage, ControlReply, ControlRequest, ControlResult,
-    MAX_SUMMARIES_PER_REPLY, Summary, send_to_peer,
+    EncodedSummary, MAX_SUMMARIES_PER_REPLY, send_to_peer,
 };
 use gyre_service::{Address, Epoch, Instant, NodeId, Outbox, RequestId};
 
@@ -317,7 +317,7 @@ impl ControlService {
     }
 
     /// Returns the summaries of `epochs`, or `None` if this node lacks one of them.
-    fn collect_summaries(&self, epochs: Vec<Epoch>) -> Option<Vec<Summary>> {
+    fn collect_summaries(&self, epochs: Vec<Epoch>) -> Option<Vec<EncodedSummary>> {
         let cached: Option<_> = epochs
             .iter()
             .map(|&epoch| self.feed.get_summary(epoch).cloned())

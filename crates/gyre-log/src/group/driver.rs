@@ -339,7 +339,7 @@ impl<S: StateMachine> Groups<S> {
         }
         self.replicas
             .values_mut()
-            .try_for_each(|replica| replica.tick(shared))
+            .try_for_each(|replica| replica.advance_timers(shared))
     }
 
     fn process_ready_replicas(&mut self) -> io::Result<()> {

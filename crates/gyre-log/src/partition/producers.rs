@@ -79,7 +79,7 @@ impl ProducerTable {
             .collect()
     }
 
-    /// Fails if the producer `name` is new and the table has no room for it.
+    /// Fails if the producer `name` is new and the table is full.
     pub fn check_capacity(&self, name: &str) -> Result<(), LogError> {
         let producer_count = self.producers.len() - self.eviction_order.len();
         let is_below_limit = producer_count < MAX_PRODUCER_COUNT || is_temporary(name);

@@ -147,7 +147,7 @@ pub enum LogError {
         /// The producer's name.
         name: String,
     },
-    /// The partition has no room for another permanent producer.
+    /// The partition has the maximum number of permanent producers.
     #[error(
         "cannot create producer {name:?}: its partition has reached the limit of {producer_count} permanent producers; reuse a name, use a temporary producer, or remove unused names with `gyre producers delete`"
     )]

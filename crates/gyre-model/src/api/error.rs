@@ -47,7 +47,7 @@ pub enum ErrorCode {
     SequenceExpired,
     /// 409: the temporary producer has been evicted or deleted. Nothing was saved.
     ProducerExpired,
-    /// 409: the partition has no room for another permanent producer. Nothing was saved.
+    /// 409: the partition has the maximum number of permanent producers. Nothing was saved.
     TooManyProducers,
     /// 409: the request contradicts the state of the cluster.
     Conflict,

@@ -12,7 +12,7 @@ use gyre_dataflow::QueryError;
 use gyre_job::{ResultReader, list_result_names};
 use gyre_model::api::{Change, ChangeSelection};
 use gyre_model::{Epoch, EventFormat};
-use gyre_service::control::Summary;
+use gyre_service::control::EncodedSummary;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::sync::Semaphore;
@@ -112,7 +112,7 @@ impl ChangeFeed {
     /// pruned.
     pub async fn open_lines(
         &self,
-        summary: &Summary,
+        summary: &EncodedSummary,
         selection: ChangeSelection,
         policy: ReplayPolicy,
     ) -> Result<Lines, ApiError> {
@@ -189,7 +189,10 @@ fn stream_result<'a>(
     rows.map_ok(format_json_lines).boxed()
 }
 
-fn find_rescale(previous: Option<&Summary>, summary: &Summary) -> Result<Option<Change>, ApiError> {
+fn find_rescale(
+    previous: Option<&EncodedSummary>,
+    summary: &EncodedSummary,
+) -> Result<Option<Change>, ApiError> {
     let get_units = |summary| decode_summary(summary).map(|it| it.content.units_per_seed);
     let (previous_units, units_per_seed) =
         (previous.map_or(Ok(0), get_units)?, get_units(summary)?);

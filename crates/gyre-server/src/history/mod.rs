@@ -10,7 +10,7 @@ use std::time::Duration;
 use gyre_cluster::{NodeHandle, Workers};
 use gyre_dataflow::HISTORY_EPOCHS;
 use gyre_model::Epoch;
-use gyre_service::control::{RECENT_EPOCH_COUNT, RebuildGoal, Summary};
+use gyre_service::control::{EncodedSummary, RECENT_EPOCH_COUNT, RebuildGoal};
 
 pub(crate) use self::replay::ReplayPolicy;
 use self::retention::PruneState;
@@ -46,13 +46,13 @@ impl HistoryAccess {
     }
 
     /// Returns the live workers if the epoch of `summary` is recent, and otherwise its replica.
-    pub async fn select_source(&self, summary: &Summary) -> Result<Workers, ApiError> {
+    pub async fn select_source(&self, summary: &EncodedSummary) -> Result<Workers, ApiError> {
         self.select_lasting_source(summary, Duration::ZERO).await
     }
 
     /// Returns how much longer the workers answer for the epoch of `summary`, or `None` if they
     /// still do and no timer seals epochs.
-    pub fn get_retention_time(&self, summary: &Summary) -> Option<Duration> {
+    pub fn get_retention_time(&self, summary: &EncodedSummary) -> Option<Duration> {
         let last_epoch = self.node.watch_complete().borrow().unwrap_or(0);
         let age = last_epoch.saturating_sub(summary.epoch);
         if age > RECENT_EPOCH_COUNT {
@@ -69,7 +69,7 @@ impl HistoryAccess {
     /// workers would drop the epoch meanwhile.
     pub async fn select_lasting_source(
         &self,
-        summary: &Summary,
+        summary: &EncodedSummary,
         duration: Duration,
     ) -> Result<Workers, ApiError> {
         if (self.get_retention_time(summary)).is_none_or(|time| duration < time) {
@@ -80,7 +80,7 @@ impl HistoryAccess {
 
     /// Returns the running workers that have computed the epoch of `summary`, however long ago, or
     /// else its replica.
-    pub async fn select_workers(&self, summary: &Summary) -> Result<Workers, ApiError> {
+    pub async fn select_workers(&self, summary: &EncodedSummary) -> Result<Workers, ApiError> {
         match self.node.find_workers(summary.epoch).await? {
             Some(workers) => Ok(workers),
             None => self.get_replica(summary).await,
@@ -92,7 +92,7 @@ impl HistoryAccess {
     /// # Errors
     ///
     /// Returns a 202 reply until the replica is ready, and the rebuild's error if it failed.
-    pub async fn get_replica(&self, summary: &Summary) -> Result<Workers, ApiError> {
+    pub async fn get_replica(&self, summary: &EncodedSummary) -> Result<Workers, ApiError> {
         let first_epoch = summary.epoch;
         let complete_epoch = self.node.watch_complete().borrow().unwrap_or(0);
         let view = wait_for_view(&self.node, 0).await?;

@@ -14,7 +14,7 @@ use gyre_cluster::Workers;
 use gyre_job::{ResultReader, decode_totals, list_result_names};
 use gyre_model::api::{ErrorCode, JobSummary, ResultStatus};
 use gyre_model::{BATCH_CONTENT_TYPE, Epoch, EventFormat};
-use gyre_service::control::Summary;
+use gyre_service::control::EncodedSummary;
 use serde::Serialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -47,14 +47,14 @@ impl JobApi {
     }
 
     /// Returns what answers the queries of the epoch of `summary`.
-    async fn select_source(&self, summary: &Summary) -> Result<Workers, ApiError> {
+    async fn select_source(&self, summary: &EncodedSummary) -> Result<Workers, ApiError> {
         self.context.history.select_source(summary).await
     }
 
     /// Returns the JSON of `summary`, which extends `social_part` if the job has one.
     fn extend_summary(
         &self,
-        summary: &Summary,
+        summary: &EncodedSummary,
         social_part: Option<impl Serialize>,
     ) -> Result<String, ApiError> {
         let (jobs, view) = (&self.context.jobs, self.context.jobs.get_view());
@@ -108,7 +108,7 @@ impl JobApi {
     }
 
     /// Converts the job's output for a complete epoch to JSON on one line.
-    pub fn render_summary(&self, summary: &Summary) -> Result<Box<RawValue>, ApiError> {
+    pub fn render_summary(&self, summary: &EncodedSummary) -> Result<Box<RawValue>, ApiError> {
         let social_part = (self.social.as_ref()).map(|_| social::decode_summary(summary));
         let json = self.extend_summary(summary, social_part.transpose()?)?;
         Ok(RawValue::from_string(json).expect("a summary is valid JSON"))

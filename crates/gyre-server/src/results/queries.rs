@@ -7,7 +7,7 @@ use axum::extract::State;
 use gyre_job::PageRequest;
 use gyre_model::Epoch;
 use gyre_model::api::{Complete, ProvisionalValues, ResultPage, ResultValues};
-use gyre_service::control::Summary;
+use gyre_service::control::EncodedSummary;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -55,7 +55,7 @@ impl ResultPageParameters {
 impl JobApi {
     async fn get_values(
         &self,
-        summary: &Summary,
+        summary: &EncodedSummary,
         KeyPath { name, key }: &KeyPath,
         page: &ResultPageParameters,
     ) -> Result<ResultValues, ApiError> {

@@ -9,7 +9,7 @@ use futures::future::{OptionFuture, join_all, try_join_all};
 use futures::stream::BoxStream;
 use gyre_job::PageRequest;
 use gyre_model::Epoch;
-use gyre_service::control::Summary;
+use gyre_service::control::EncodedSummary;
 use tokio::time::Instant;
 
 use super::queries::KeyPath;
@@ -60,7 +60,7 @@ impl SubscriptionEncoder {
     }
 
     /// Returns the data of the `complete` event for `summary`.
-    pub async fn render_complete(&self, summary: &Summary) -> Result<String, ApiError> {
+    pub async fn render_complete(&self, summary: &EncodedSummary) -> Result<String, ApiError> {
         let social = (self.social.as_ref()).map(|social| social.create_complete_event(summary));
         let social_event = OptionFuture::from(social).await.transpose()?;
         let json = self.results.extend_summary(summary, social_event)?;

@@ -15,7 +15,7 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use gyre_model::Epoch;
 use gyre_model::api::ChangeSelection;
-use gyre_service::control::Summary;
+use gyre_service::control::EncodedSummary;
 use serde::Deserialize;
 use utoipa::openapi::RefOr;
 use utoipa::openapi::path::{Parameter, ParameterIn};
@@ -182,7 +182,7 @@ struct Subscriber {
     row_bytes: usize,
     read_ahead_count: usize,
     /// Summaries from `next_epoch` on that have been read but not sent.
-    pending_summaries: std::vec::IntoIter<Summary>,
+    pending_summaries: std::vec::IntoIter<EncodedSummary>,
 }
 
 impl Subscriber {

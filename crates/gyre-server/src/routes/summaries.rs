@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use gyre_model::Epoch;
 use gyre_model::api::{ErrorReply, SummarySeries};
-use gyre_service::control::{MAX_SUMMARIES_PER_REPLY, Summary};
+use gyre_service::control::{EncodedSummary, MAX_SUMMARIES_PER_REPLY};
 use jiff::Timestamp;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -140,7 +140,7 @@ pub(super) async fn find_summaries(
 /// Finds epochs among those up to `latest`.
 struct Search<'a> {
     server: &'a Server,
-    latest: Summary,
+    latest: EncodedSummary,
 }
 
 impl Search<'_> {

@@ -49,7 +49,10 @@ impl SocialApi {
     }
 
     /// Returns a reader of the epoch of `summary`, or a 202 reply while it is being rebuilt.
-    async fn get_reader(&self, summary: &control::Summary) -> Result<Reader<Workers>, ApiError> {
+    async fn get_reader(
+        &self,
+        summary: &control::EncodedSummary,
+    ) -> Result<Reader<Workers>, ApiError> {
         self.context
             .history
             .select_source(summary)
@@ -143,7 +146,7 @@ fn decode_batch(payload: &[u8]) -> Result<EventBatch<'_>, ApiError> {
     EventBatch::new(payload).map_err(|error| ApiError::new(ErrorCode::Internal, error))
 }
 
-pub(crate) fn decode_summary(summary: &control::Summary) -> Result<Summary, ApiError> {
+pub(crate) fn decode_summary(summary: &control::EncodedSummary) -> Result<Summary, ApiError> {
     let content = SummaryContent::decode(&summary.payload)
         .map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
     Ok(Summary {

@@ -13,7 +13,7 @@ use gyre_model::api::{
 };
 use gyre_model::text_format::id;
 use gyre_model::{AccountId, CommunityRow};
-use gyre_service::control::Summary;
+use gyre_service::control::EncodedSummary;
 use gyre_social::{Direction, Page, Reader};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -39,7 +39,7 @@ fn get_cursor_tag(source: &Workers) -> u64 {
 
 type CompleteReply<T> = Result<Json<Complete<T>>, ApiError>;
 
-fn label_complete<T>(summary: &Summary, value: T) -> CompleteReply<T> {
+fn label_complete<T>(summary: &EncodedSummary, value: T) -> CompleteReply<T> {
     Ok(Json(Complete::new(summary.epoch, value)))
 }
 
@@ -66,7 +66,7 @@ impl SocialApi {
     /// Returns the row of each of `accounts` at the epoch of `summary`.
     async fn get_account_rows(
         &self,
-        summary: &Summary,
+        summary: &EncodedSummary,
         accounts: &[AccountId],
     ) -> Result<Vec<AccountRow>, ApiError> {
         let total_rank_units = decode_summary(summary)?.content.total_rank_units;
@@ -80,7 +80,7 @@ impl SocialApi {
     /// Returns one page of neighbors, from the same source as the previous page.
     async fn list_neighbors(
         &self,
-        summary: &Summary,
+        summary: &EncodedSummary,
         account: AccountId,
         direction: Direction,
         page: &PageParameters,
@@ -136,7 +136,7 @@ pub(super) async fn get_account(
     epoch: EpochRequest,
 ) -> CompleteReply<AccountRow> {
     let social = &*social;
-    let read = |summary: Summary| async move {
+    let read = |summary: EncodedSummary| async move {
         let mut rows = social.get_account_rows(&summary, &[id]).await?;
         label_complete(&summary, rows.swap_remove(0))
     };

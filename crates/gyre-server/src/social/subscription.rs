@@ -10,7 +10,7 @@ use futures::stream::BoxStream;
 use gyre_model::api::{CompleteEvent, ProvisionalEvent, ProvisionalReply};
 use gyre_model::text_format::parse_account_id;
 use gyre_model::{AccountId, Epoch};
-use gyre_service::control::Summary;
+use gyre_service::control::EncodedSummary;
 
 use super::{SocialApi, decode_summary};
 use crate::history::ReplayPolicy;
@@ -40,7 +40,7 @@ impl SocialSubscription {
 
     pub async fn create_complete_event(
         &self,
-        summary: &Summary,
+        summary: &EncodedSummary,
     ) -> Result<CompleteEvent, ApiError> {
         let mut event = CompleteEvent {
             summary: decode_summary(summary)?,

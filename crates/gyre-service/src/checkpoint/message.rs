@@ -80,7 +80,7 @@ pub enum StoreEvent {
         /// The session.
         session: u64,
     },
-    /// The disk has no room for some worker's checkpoint, which retained batches may be the cause
+    /// The disk has no space for some worker's checkpoint, which retained batches may be the cause
     /// of: they are released only when that checkpoint has been committed.
     DiskFull,
     /// A run of the session was corrupt, so its deltas no longer add up to a checkpoint. The

@@ -17,7 +17,7 @@ pub const MAX_SUMMARIES_PER_REPLY: usize = 256;
 /// The payload bytes of the summaries in one message or one cache, unless it holds only one.
 pub const MAX_SUMMARY_LIST_BYTES: usize = 8 << 20;
 
-/// The longest payload of a summary. It leaves room for a view in the same record of the transport.
+/// The longest payload of a summary. It leaves space for a view in the same record of the transport.
 pub const MAX_SUMMARY_BYTES: usize = 60 << 20;
 
 /// Returns the first of `summaries`, and the following ones within [`MAX_SUMMARY_LIST_BYTES`].
@@ -80,7 +80,7 @@ pub struct SummaryOffer {
 
 /// The result of one complete epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Summary {
+pub struct EncodedSummary {
     /// The epoch.
     pub epoch: Epoch,
     /// When the epoch was sealed, in milliseconds since the Unix epoch, by the
@@ -190,9 +190,9 @@ pub type ControlResult = Result<ControlReply, ControlError>;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ControlReply {
     /// The last complete epoch's summary; `None` before epoch 0 is complete.
-    Latest(Option<Summary>),
+    Latest(Option<EncodedSummary>),
     /// Summaries by ascending epoch.
-    Summaries(Vec<Summary>),
+    Summaries(Vec<EncodedSummary>),
     /// The cluster's health.
     Status(Box<ClusterStatus>),
     /// The newest settings that this node knows, if the cluster has any yet.

@@ -29,8 +29,8 @@ pub use layout::{
 pub use memory_usage::MemoryUsage;
 pub use message::{
     AdminCommand, ControlError, ControlMessage, ControlReply, ControlRequest, ControlResult,
-    MAX_SUMMARIES_PER_REPLY, MAX_SUMMARY_BYTES, MAX_SUMMARY_LIST_BYTES, Summary, SummaryOffer,
-    limit_summaries,
+    EncodedSummary, MAX_SUMMARIES_PER_REPLY, MAX_SUMMARY_BYTES, MAX_SUMMARY_LIST_BYTES,
+    SummaryOffer, limit_summaries,
 };
 pub use protocol::{
     ClockRequest, ControlPeerMessage, FeedPosition, LeaderPath, Update, send_to_peer,

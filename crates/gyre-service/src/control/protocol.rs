@@ -7,8 +7,8 @@ use gyre_log::GroupMessage;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ClusterView, ControlMessage, ControlRequest, ControlResult, NodeReport, Summary, SummaryOffer,
-    ViewDelta,
+    ClusterView, ControlMessage, ControlRequest, ControlResult, EncodedSummary, NodeReport,
+    SummaryOffer, ViewDelta,
 };
 use crate::{Address, Epoch, NodeId, Outbox};
 
@@ -138,7 +138,7 @@ pub struct Update {
     /// The version of the sender's view.
     pub view_version: u64,
     /// Consecutive summaries that end with the latest.
-    pub summaries: Vec<Summary>,
+    pub summaries: Vec<EncodedSummary>,
 }
 
 /// Queues `message` for the Control service of `node`.

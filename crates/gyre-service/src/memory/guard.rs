@@ -22,7 +22,7 @@ pub const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The percentage of the limit that no guarded allocation may exceed.
 const BLOCK_PERCENT: u64 = 96;
 
-/// A thread measures again after allocating this fraction of the headroom, which leaves room for
+/// A thread measures again after allocating this fraction of the headroom, which leaves space for
 /// the node's other threads.
 const HEADROOM_DIVISOR: u64 = 8;
 const MIN_BUDGET_BYTES: u64 = 1 << 20;

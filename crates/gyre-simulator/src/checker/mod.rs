@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use gyre_dataflow::Epoch;
 use gyre_service::control::{
-    ClusterView, ControlMessage, RebuildError, RebuildStage, StoreReport, Summary, WorkerReport,
+    ClusterView, ControlMessage, EncodedSummary, RebuildError, RebuildStage, StoreReport,
+    WorkerReport,
 };
 use gyre_service::execution::{ExchangeMessage, Fragment, WorkerMessage};
 use gyre_service::input::LogMessage;
@@ -206,7 +207,11 @@ impl Checker {
     }
 
     /// Checks a summary that a node has served as complete.
-    pub fn check_summary(&mut self, now: Duration, summary: &Summary) -> Result<(), Violation> {
+    pub fn check_summary(
+        &mut self,
+        now: Duration,
+        summary: &EncodedSummary,
+    ) -> Result<(), Violation> {
         self.announced_epoch = self.announced_epoch.max(Some(summary.epoch));
         self.results
             .check_payload(&self.input, summary.epoch, &summary.payload)?;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gyre_dataflow::Epoch;
-use gyre_service::control::Summary;
+use gyre_service::control::EncodedSummary;
 
 use crate::world::{MAX_CLOCK_SKEW, START_TIME};
 use crate::{Profile, Scenario, Violation};
@@ -47,8 +47,12 @@ impl TimeHistory {
 
     /// Checks that the `sealed_at` of a summary that is served at `now` never changes, never
     /// decreases, and lies between the seal and `now`.
-    pub fn check_seal_time(&mut self, now: Duration, summary: &Summary) -> Result<(), Violation> {
-        let Summary {
+    pub fn check_seal_time(
+        &mut self,
+        now: Duration,
+        summary: &EncodedSummary,
+    ) -> Result<(), Violation> {
+        let EncodedSummary {
             epoch, sealed_at, ..
         } = *summary;
         let earlier = self.served_times.range(..=epoch).next_back();

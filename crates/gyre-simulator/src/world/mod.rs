@@ -13,7 +13,7 @@ use std::time::Duration;
 use gyre_archive::Archive;
 use gyre_cluster::PERMANENT_SERVICES;
 use gyre_dataflow::Job;
-use gyre_service::control::Summary;
+use gyre_service::control::EncodedSummary;
 use gyre_service::{
     Clock, ClusterConfig, ClusterId, Fatal, Instant, NodeDescriptor, NodeId, ServiceContext,
     ServiceId, Settings,
@@ -308,7 +308,7 @@ impl World {
     }
 
     /// Checks a summary that a node has just served as complete.
-    pub fn check_summary(&mut self, summary: &Summary) -> Result<(), Violation> {
+    pub fn check_summary(&mut self, summary: &EncodedSummary) -> Result<(), Violation> {
         self.checker.check_summary(self.scheduler.now(), summary)
     }
 

@@ -198,7 +198,7 @@ impl Adjacency {
         self.advance_compaction(assignments.len());
     }
 
-    /// Makes room for about `list_count` lists with `neighbor_count` neighbors in all, for a restore.
+    /// Reserves capacity for about `list_count` lists with `neighbor_count` neighbors in all, for a restore.
     /// The usual growth by an eighth would copy the arrays nine times.
     pub fn reserve_totals(&mut self, list_count: usize, neighbor_count: usize) {
         fn reserve<T>(array: &mut Vec<T>, length: usize) {

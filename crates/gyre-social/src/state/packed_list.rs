@@ -9,7 +9,7 @@ use super::{Decoder, write_varint};
 
 const GROUP_LENGTH: usize = 32;
 
-/// The greatest length of a group's gaps, and room for a 64-bit access to the last one.
+/// The greatest length of a group's gaps, and padding for a 64-bit access to the last one.
 const PADDED_GROUP_BYTES: usize = 4 * GROUP_LENGTH + 8;
 
 /// Appends the ascending `list` to `buffer`.

@@ -76,7 +76,7 @@ pub(super) struct AuthorTable<L> {
 }
 
 impl<L> AuthorTable<L> {
-    /// Creates a table with room for about `author_count` authors.
+    /// Creates a table with capacity for about `author_count` authors.
     pub fn with_capacity(author_count: usize) -> Self {
         let slot_count = author_count / SHARD_COUNT * 7 / 4 + 1;
         let create_shard = |_| TableShard {

@@ -206,7 +206,7 @@ impl Reactor {
         }
         if pending.encoder.pending_byte_count() > 0 {
             return Err(io::Error::other(
-                "a new socket had no room for the handshake",
+                "a new socket had no buffer space for the handshake",
             ));
         }
         self.establish(token, pending, &hello, handler);

@@ -12,7 +12,7 @@ const MAX_WARNINGS_PER_WINDOW: usize = 16;
 pub(super) struct WarningFilter(VecDeque<(Instant, String)>);
 
 impl WarningFilter {
-    /// Returns whether to log `error`: if it is new in this window, and the window has room.
+    /// Returns whether to log `error`: if it is new in this window, and the window is below its limit.
     pub fn admit_warning(&mut self, now: Instant, error: &io::Error) -> bool {
         self.0.retain(|(time, _)| now - *time < WINDOW);
         let message = error.to_string();

@@ -11,7 +11,7 @@ use gyre_client::{Client, ClientError, Method};
 use gyre_log::partition::{CapturedState, PartitionCopy};
 use gyre_model::api::ErrorCode;
 use gyre_server::{ClusterDescription, HistoryDescription};
-use gyre_service::control::Summary;
+use gyre_service::control::EncodedSummary;
 use indicatif::ProgressBar;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, Semaphore};
@@ -134,7 +134,7 @@ impl Download<'_> {
         );
         while epoch <= last_epoch {
             let path = format!("/v1/backup/summaries?from_epoch={epoch}&to_epoch={last_epoch}");
-            let summaries: Vec<Summary> = self.fetch_value(self.client, &path).await?;
+            let summaries: Vec<EncodedSummary> = self.fetch_value(self.client, &path).await?;
             ensure!(
                 !summaries.is_empty(),
                 "the cluster lacks the summary of the complete epoch {epoch}"

@@ -8,7 +8,7 @@ use gyre_cluster::DataDirectory;
 use gyre_control::NodeImporter;
 use gyre_job::{Application, ConfiguredJob};
 use gyre_model::JobSettings;
-use gyre_service::control::{ClusterSettings, Summary};
+use gyre_service::control::{ClusterSettings, EncodedSummary};
 use serde::{Deserialize, Serialize};
 
 use super::files::{Backup, BackupStream};
@@ -104,7 +104,7 @@ impl Backup {
         if let Some(mut summaries) = importer.start_summaries() {
             let append_summary = |item: Bytes| {
                 let (epoch, sealed_at, payload) = postcard::from_bytes(&item)?;
-                Ok(summaries.append_summary(Summary {
+                Ok(summaries.append_summary(EncodedSummary {
                     epoch,
                     sealed_at,
                     payload,

@@ -62,7 +62,7 @@ fn hostile_traffic_completes_within_the_memory_limit() {
     );
     let mut epochs = Vec::new();
     for seed in first_seed.parse::<u64>().unwrap()..end_seed.parse().unwrap() {
-        wait_until("room for input", || {
+        wait_until("accepted input", || {
             send_events(&api, &[Event::AddSeed { source: 0 }]) == 1
         });
         let episode = HostileEpisode::new(seed, EPISODE_SIZE);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gyre_service::control::{ControlReply, NodeState, Summary};
+use gyre_service::control::{ControlReply, EncodedSummary, NodeState};
 use gyre_service::{Epoch, NodeId};
 
 use super::cluster::{Cluster, build_summary};
@@ -19,7 +19,7 @@ const ROUND_TRIP_MILLIS: u64 = 2;
 /// Seals `epoch` now unless it is sealed, completes it, and returns its `sealed_at`.
 fn complete_epoch(cluster: &mut Cluster, epoch: Epoch) -> u64 {
     let node = *cluster.processes.keys().next().unwrap();
-    let summary = Summary {
+    let summary = EncodedSummary {
         sealed_at: cluster.get_true_time(),
         ..build_summary(epoch, 1)
     };

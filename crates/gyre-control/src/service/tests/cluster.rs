@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gyre_service::control::{
     AdminCommand, ClusterView, ControlMessage, ControlReply, ControlRequest, ControlResult,
-    SettingsProposal, Summary, SummaryOffer,
+    EncodedSummary, SettingsProposal, SummaryOffer,
 };
 use gyre_service::testing::{
     BlockingMode, ManualClock, Network, ServiceHost, build_cluster, create_context,
@@ -55,9 +55,9 @@ pub struct Cluster {
 }
 
 /// Returns a summary whose payload changes every `run_length` epochs.
-pub fn build_summary(epoch: Epoch, run_length: u64) -> Summary {
+pub fn build_summary(epoch: Epoch, run_length: u64) -> EncodedSummary {
     let payload = Bytes::from(format!("{:0>500}", epoch / run_length));
-    Summary {
+    EncodedSummary {
         epoch,
         sealed_at: START_TIME + 1000 + epoch * 100,
         payload,
@@ -202,9 +202,9 @@ impl Cluster {
     }
 
     /// Seals the epoch of `summary`, unless it is sealed, and offers its payload to `node`.
-    pub fn offer_summary(&mut self, node: NodeId, summary: Summary) {
+    pub fn offer_summary(&mut self, node: NodeId, summary: EncodedSummary) {
         self.seal_epoch(summary.epoch, summary.sealed_at);
-        let Summary { epoch, payload, .. } = summary;
+        let EncodedSummary { epoch, payload, .. } = summary;
         let message = ControlMessage::OfferSummary(SummaryOffer {
             job_version: 0,
             epoch,

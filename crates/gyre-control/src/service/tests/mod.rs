@@ -10,7 +10,8 @@ mod settings;
 use std::time::Duration;
 
 use gyre_service::control::{
-    AdminCommand, BlockReason, ControlError, ControlReply, ControlRequest, Redundancy, Summary,
+    AdminCommand, BlockReason, ControlError, ControlReply, ControlRequest, EncodedSummary,
+    Redundancy,
 };
 use gyre_service::{Epoch, NodeId};
 
@@ -40,7 +41,7 @@ fn summaries_are_committed_in_order_with_non_decreasing_times() {
         cluster.seal_epoch(1, START_TIME + 1100);
         cluster.offer_summary(
             node,
-            Summary {
+            EncodedSummary {
                 sealed_at: START_TIME + 5,
                 ..build_summary(2, 1)
             },
@@ -53,7 +54,7 @@ fn summaries_are_committed_in_order_with_non_decreasing_times() {
 
         cluster.offer_summary(NodeId(0), build_summary(1, 1));
         cluster.run_until_announced(2);
-        let expected = Summary {
+        let expected = EncodedSummary {
             sealed_at: START_TIME + 1100,
             ..build_summary(2, 1)
         };

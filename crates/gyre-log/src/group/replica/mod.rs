@@ -288,7 +288,7 @@ impl<S: StateMachine> Replica<S> {
         self.suspect_leader(node, shared);
     }
 
-    pub fn tick(&mut self, shared: &mut Shared<S::Output>) -> io::Result<()> {
+    pub fn advance_timers(&mut self, shared: &mut Shared<S::Output>) -> io::Result<()> {
         self.tick_count += 1;
         if self.term_start.0 != self.raw_node.raft.term {
             self.term_start = (self.raw_node.raft.term, self.tick_count);

@@ -61,7 +61,7 @@ impl TransactionWriter {
         self.producer.begin_transaction()
     }
 
-    /// Queues a record with `value`, as soon as the queue has room.
+    /// Queues a record with `value`, as soon as the queue has capacity.
     pub async fn send_record(&self, value: &str) -> KafkaResult<()> {
         let SinkDestination { topic, partition } = &self.destination;
         loop {
