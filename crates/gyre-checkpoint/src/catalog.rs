@@ -131,6 +131,15 @@ impl Catalog {
         path
     }
 
+    /// Returns the end of the path `runs` from the last checkpoint that can be restored.
+    pub fn find_missing_runs<'a>(&self, runs: &'a [RunInfo]) -> &'a [RunInfo] {
+        let is_stored = |run: &RunInfo| self.is_restorable(Some(run.id.checkpoint));
+        &runs[runs
+            .iter()
+            .rposition(is_stored)
+            .map_or(0, |index| index + 1)..]
+    }
+
     /// Returns the runs that are needed neither for `pinned` nor from `committed_epoch` on.
     ///
     /// Runs after `committed_epoch` are kept even if no path leads to them, because the repair of
@@ -169,12 +178,12 @@ impl Catalog {
 
     /// Returns consecutive runs that should be merged, oldest first.
     ///
-    /// They end at `committed_epoch`. Later deltas stay separate, because any of their checkpoints
+    /// They end at `last_epoch`. Later deltas stay separate, because any of their checkpoints
     /// can be the next to be committed, and other nodes may still have to copy them.
-    pub fn choose_compaction(&self, committed_epoch: Epoch) -> Option<Vec<RunInfo>> {
+    pub fn choose_compaction(&self, last_epoch: Epoch) -> Option<Vec<RunInfo>> {
         let current = self
             .iterate_checkpoints()
-            .filter(|id| id.epoch == committed_epoch);
+            .filter(|id| id.epoch == last_epoch);
         current
             .map(|checkpoint| self.find_path(checkpoint))
             .find_map(|mut path| {

@@ -15,6 +15,7 @@ mod download;
 mod file_closer;
 mod generations;
 mod metrics;
+mod mirror_lookup;
 mod pacing;
 mod replication;
 mod run;

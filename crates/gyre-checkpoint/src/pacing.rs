@@ -41,6 +41,10 @@ const REPAIR_RATE_DOUBLING_PERIOD: Duration = Duration::from_secs(90);
 /// reads from queue behind them, and a busy twin lowers the rate by answering later.
 const REPAIR_WINDOW: u64 = 2 * CHUNK_LENGTH;
 
+/// The outstanding bytes of [`TransferMode::FromMirror`]. They fill a link of 87 MB/s at a round trip
+/// of 9 ms, and delay the mirror's other messages by no more than that.
+const MIRROR_WINDOW: u64 = 3 * URGENT_CHUNK_LENGTH;
+
 /// The greatest result of [`select_save_delay`]. Senders retain their batches for that much longer.
 const MAX_SAVE_DELAY: Duration = Duration::from_secs(2);
 
@@ -65,6 +69,10 @@ pub enum TransferMode {
     /// It prepares a missing second copy, and has to outpace the deltas that accumulate meanwhile.
     /// No epoch waits for that copy, but every epoch waits for the twin that it reads from.
     Repair,
+    /// It keeps a mirror current. A delta is spread like a backup's, within the limits of a repair.
+    ToMirror,
+    /// It prepares a missing second copy from a node that no epoch waits for, so it does not pause.
+    FromMirror,
     /// Epochs are waiting for it, so it runs at full speed.
     Urgent,
 }
@@ -113,9 +121,11 @@ impl TransferPacer {
     /// Returns when the next read is due, or `None` if `outstanding_bytes` fill the window.
     pub fn get_read_time(&self, now: Instant, outstanding_bytes: u64) -> Option<Instant> {
         let read_time = match self.mode {
-            TransferMode::Background => self.next_read_time.max(self.rate_limit_time),
+            TransferMode::Background | TransferMode::ToMirror => {
+                self.next_read_time.max(self.rate_limit_time)
+            }
             TransferMode::Repair => self.rate_limit_time,
-            TransferMode::Urgent => now,
+            TransferMode::FromMirror | TransferMode::Urgent => now,
         };
         (outstanding_bytes < self.get_window(now)).then_some(read_time)
     }
@@ -125,15 +135,15 @@ impl TransferPacer {
         if self.get_read_time(now, outstanding_bytes)? > now {
             return None;
         }
-        if self.mode == TransferMode::Urgent {
+        if matches!(self.mode, TransferMode::FromMirror | TransferMode::Urgent) {
             return Some(URGENT_CHUNK_LENGTH);
         }
         self.next_read_time += self.read_interval;
         // A late poll is made up for by a few milliseconds at most, which bounds a burst.
         let delay = (now - self.rate_limit_time).saturating_sub(MIN_READ_INTERVAL);
         let (interval, period) = match self.mode {
-            TransferMode::Repair => (REPAIR_READ_INTERVAL, REPAIR_RATE_DOUBLING_PERIOD),
-            _ => (MIN_READ_INTERVAL, RATE_DOUBLING_PERIOD),
+            TransferMode::Background => (MIN_READ_INTERVAL, RATE_DOUBLING_PERIOD),
+            _ => (REPAIR_READ_INTERVAL, REPAIR_RATE_DOUBLING_PERIOD),
         };
         self.rate_limit_time +=
             delay + interval / 2_u32.saturating_pow(self.count_periods(now, period));
@@ -143,7 +153,10 @@ impl TransferPacer {
     fn get_window(&self, now: Instant) -> u64 {
         let (initial_window, period) = match self.mode {
             TransferMode::Background => (CHUNK_LENGTH, self.duration),
-            TransferMode::Repair => (REPAIR_WINDOW, REPAIR_RATE_DOUBLING_PERIOD),
+            TransferMode::Repair | TransferMode::ToMirror => {
+                (REPAIR_WINDOW, REPAIR_RATE_DOUBLING_PERIOD)
+            }
+            TransferMode::FromMirror => return MIRROR_WINDOW,
             TransferMode::Urgent => return RESTORE_WINDOW,
         };
         initial_window << self.count_periods(now, period).min(MAX_WINDOW_DOUBLINGS)

@@ -89,8 +89,7 @@ impl StoreService {
                 false => Vec::new(),
             };
             for (worker, placement) in view.workers.iter().enumerate() {
-                if stored_workers.contains(&worker)
-                    || placement.checkpoint_holders.contains(&self.context.node_id)
+                if stored_workers.contains(&worker) || placement.is_stored_on(self.context.node_id)
                 {
                     self.open_store(&view, worker)?;
                 }
@@ -134,11 +133,14 @@ impl StoreService {
             return Ok(false);
         }
         let is_compacting = self.stores.values().any(WorkerStore::is_compacting);
+        let has_backlog = self.stores.values().any(WorkerStore::has_merge_backlog);
         for (store, view) in self.iterate_stores() {
-            if let Some(committed_epoch) = view.checkpoint_epoch()
+            // Between a successor's lookups, no lease protects the runs that the merge replaces.
+            let may_continue = is_compacting && (has_backlog || !store.has_mirror(view));
+            if view.committed_checkpoint.is_some()
                 && store.is_compacting() == is_compacting
-                && (is_compacting || store.has_merge_backlog() || !store.has_lagging_holder(view))
-                && store.compact_slice(now, committed_epoch)?
+                && (may_continue || store.has_merge_backlog() || !store.has_lagging_holder(view))
+                && store.compact_slice(now, view)?
             {
                 return Ok(true);
             }

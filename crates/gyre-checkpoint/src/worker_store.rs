@@ -75,12 +75,7 @@ impl WorkerStore {
             pending_session: None,
             session: None,
             is_following: false,
-            replicator: Replicator::new(
-                context.node_id,
-                worker,
-                generation,
-                context.settings.checkpoint_interval,
-            ),
+            replicator: Replicator::new(context.node_id, worker, generation, &context.settings),
             compaction: None,
             scrubber: Scrubber::new(context.settings.checkpoint_scrub_interval),
             file_closer: FileCloser::default(),
@@ -113,6 +108,25 @@ impl WorkerStore {
         let mut holders = view.workers[self.worker].checkpoint_holders.iter();
         holders
             .any(|node| view.is_live(*node) && !view.committed_holders(self.worker).contains(node))
+    }
+
+    /// Returns whether the worker has a mirror.
+    pub fn has_mirror(&self, view: &ClusterView) -> bool {
+        view.workers[self.worker].mirror.is_some()
+    }
+
+    /// Returns the epoch at which a merge ends: that of the committed checkpoint, unless the mirror
+    /// is behind it and the merge would remove the last checkpoint that the two have in common.
+    fn find_last_mergeable_epoch(&self, view: &ClusterView) -> Option<Epoch> {
+        let placement = &view.workers[self.worker];
+        let mirrored = match placement.mirror {
+            Some(mirror) if mirror == self.node => self.catalog.iterate_checkpoints().next_back(),
+            Some(mirror) if placement.primary == self.node && !self.has_merge_backlog() => {
+                self.replicator.get_acknowledged(mirror)
+            }
+            _ => return view.checkpoint_epoch(),
+        };
+        view.checkpoint_epoch().min(mirrored.map(|it| it.epoch))
     }
 
     /// Returns whether writing is paused because the disk was full.
@@ -239,21 +253,23 @@ impl WorkerStore {
     }
 
     /// Merges a slice if a compaction is due, and returns whether it did.
-    pub fn compact_slice(&mut self, now: Instant, committed_epoch: Epoch) -> io::Result<bool> {
+    pub fn compact_slice(&mut self, now: Instant, view: &ClusterView) -> io::Result<bool> {
         if now < self.write_time {
             return Ok(false);
         }
-        match self.try_compact_slice(committed_epoch) {
+        match self.try_compact_slice(view) {
             Ok(has_merged) => Ok(has_merged),
             Err(error) => self.recover_from_error(now, Err(error)).map(|()| true),
         }
     }
 
-    fn try_compact_slice(&mut self, committed_epoch: Epoch) -> Result<bool, RunError> {
+    fn try_compact_slice(&mut self, view: &ClusterView) -> Result<bool, RunError> {
         let mut compaction = match self.compaction.take() {
             Some(compaction) => compaction,
             None => {
-                let Some(runs) = self.catalog.choose_compaction(committed_epoch) else {
+                let last_epoch = self.find_last_mergeable_epoch(view);
+                let Some(runs) = last_epoch.and_then(|it| self.catalog.choose_compaction(it))
+                else {
                     return Ok(false);
                 };
                 match Compaction::new(&self.directory, &runs, self.min_free_disk_bytes) {
@@ -296,9 +312,22 @@ impl WorkerStore {
             let session = session.id();
             self.send_event(StoreEvent::Saved { session }, outbox);
         }
-        let is_masked = self.has_twin && view.workers[self.worker].primary != self.node;
+        let placement = &view.workers[self.worker];
+        let is_mirror = placement.mirror == Some(self.node);
+        // A whole checkpoint would compete with the successor for the only copy's bandwidth.
+        if is_mirror
+            && !placement.copy.is_some_and(|copy| view.is_live(copy))
+            && self.catalog.iterate_checkpoints().next().is_none()
+        {
+            self.replicator.handle_unreachable_node(placement.primary);
+        }
+        let is_successor = self.session.is_none() && !is_mirror;
+        (self.replicator).set_mirror(placement.mirror.filter(|_| is_successor));
+        let is_masked = self.has_twin && placement.primary != self.node;
         let mode = if self.is_restoring() && !is_masked {
             TransferMode::Urgent
+        } else if is_mirror {
+            TransferMode::ToMirror
         } else if self.has_twin {
             TransferMode::Repair
         } else {
@@ -335,7 +364,8 @@ impl WorkerStore {
             });
             // A new copy shares its runs with its twin, so it can be the second holder at little cost.
             let is_needed = self.is_following && view.committed_holders(self.worker).len() == 1;
-            if self.is_assigned(view) && (!is_lagging || is_needed) {
+            let is_mirror = view.workers[self.worker].mirror == Some(self.node);
+            if self.is_assigned(view) && !is_mirror && (!is_lagging || is_needed) {
                 request_deadline =
                     self.replicator
                         .request_checkpoint(now, epoch, self.has_twin, view, outbox);
@@ -414,10 +444,7 @@ impl WorkerStore {
     }
 
     fn is_assigned(&self, view: &ClusterView) -> bool {
-        self.is_restoring()
-            || view.workers[self.worker]
-                .checkpoint_holders
-                .contains(&self.node)
+        self.is_restoring() || view.workers[self.worker].is_stored_on(self.node)
     }
 
     /// Handles corruption and a full disk. Any other error stops the node.

@@ -69,6 +69,9 @@ pub struct Settings {
     /// If it is 0, a node of a cluster of several machines derives it from its cores at its start,
     /// and otherwise there is no limit.
     pub rebuild_bytes_per_second: u64,
+    /// The bytes of checkpoints from which a worker with two copies has a mirror, if the cluster has
+    /// dedicated roles. A busy copy supplies a smaller one to its successor in under 40 s.
+    pub min_mirrored_bytes: u64,
     /// The pause between background verifications of the stored checkpoints.
     pub checkpoint_scrub_interval: Duration,
     /// Whether a node without credentials may listen on an address other than loopback.
@@ -138,6 +141,7 @@ impl Default for Settings {
             min_large_batch_bytes: 64 << 10,
             max_rebuild_bytes: 0,
             rebuild_bytes_per_second: 0,
+            min_mirrored_bytes: 768 << 20,
             checkpoint_scrub_interval: Duration::from_secs(600),
             allow_plaintext_peers: false,
             is_new_cluster: false,

@@ -11,6 +11,7 @@ use gyre_service::{Epoch, Instant, NodeId};
 
 use super::copies::choose_successor;
 use super::draft::Draft;
+use super::mirrors::place_mirrors;
 use super::workers::has_discarded_batches;
 
 /// How long to wait for a down node that holds the only copy of a checkpoint. Recomputing the
@@ -45,6 +46,7 @@ impl CheckpointPlanner {
         for worker in 0..draft.view.workers.len() {
             place_holders(draft, worker);
         }
+        place_mirrors(draft);
     }
 
     fn is_checkpoint_lost(&mut self, draft: &Draft) -> bool {

@@ -5,7 +5,7 @@
 //! holder, and starts an instance once it has the committed checkpoint. Senders therefore retain
 //! batches during the restore, but not during the longer transfer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use gyre_service::{Instant, NodeId};
@@ -147,6 +147,7 @@ fn choose_host(draft: &Draft, worker: usize) -> Option<NodeId> {
     if current_host.is_some() {
         return current_host;
     }
+    let mirrors = BTreeSet::from_iter(draft.view.workers.iter().filter_map(|it| it.mirror));
     draft.choose_live_host(&Vec::from_iter(placement.instances()), |node| {
         // Each checkpoint stands for an instance that the node runs or is about to run.
         let worker_count = draft.get_load(node).checkpoint_count;
@@ -160,6 +161,8 @@ fn choose_host(draft: &Draft, worker: usize) -> Option<NodeId> {
             get_fit(node),
             draft.view.metadata_replicas.contains(&node),
             draft.get_load(node).replica_count > 0,
+            // The worker's own mirror needs no transfer, and another's would have to be replaced.
+            (placement.mirror != Some(node), mirrors.contains(&node)),
             // With dedicated roles, few storage nodes should turn into compute nodes.
             draft.layout.has_dedicated_roles && worker_count == 0,
             (draft.get_slowdown(node) * 100.0) as u32,

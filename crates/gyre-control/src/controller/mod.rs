@@ -13,6 +13,7 @@
 //! | [`copies`] | which of a worker's two copies is evicted, and where it is replaced |
 //! | [`speeds`] | which machines compute, before epoch 0 |
 //! | [`checkpoints`] | checkpoint holders, the committed checkpoint, restart from the log |
+//! | [`mirrors`] | which storage nodes follow the checkpoints of large workers |
 //! | [`replicas`] | the members and leaders of the Raft groups |
 //! | [`memory`] | whether input must stop for lack of memory |
 //! | [`memory_rebalancer`] | which workers leave a node that has run out of memory |
@@ -29,6 +30,7 @@ mod draft;
 mod liveness;
 mod memory;
 mod memory_rebalancer;
+mod mirrors;
 mod observations;
 mod rebuild_hosts;
 mod rebuilds;

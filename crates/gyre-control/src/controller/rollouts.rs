@@ -264,6 +264,7 @@ fn place_candidate(draft: &mut Draft, start: Option<SnapshotStart>) {
             primary,
             copy,
             checkpoint_holders,
+            mirror: None,
         }
     };
     let mut rollout = rollout.clone();

@@ -255,6 +255,7 @@ impl From<WorkerPlacement> for control::WorkerPlacement {
             primary,
             copy,
             checkpoint_holders,
+            mirror: None,
         }
     }
 }

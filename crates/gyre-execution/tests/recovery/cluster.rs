@@ -7,6 +7,7 @@ use std::time::Duration;
 use gyre_checkpoint::StoreService;
 use gyre_dataflow::{Epoch, codec};
 use gyre_execution::WorkerService;
+use gyre_service::checkpoint::{StoreBody, StorePeerMessage};
 use gyre_service::control::{
     ClusterView, CommittedCheckpoint, ControlMessage, ControlReply, NodeState, StoreReport,
     WorkerPlacement, build_initial_view,
@@ -38,7 +39,7 @@ struct InputSubscription {
     through_epoch: Epoch,
 }
 
-/// One node per worker, and one spare.
+/// One node per instance, and by default one spare.
 pub struct Cluster {
     pub random: SmallRng,
     pub view: ClusterView,
@@ -50,6 +51,10 @@ pub struct Cluster {
     pub epoch_count: Epoch,
     /// The number of times that a service flushed messages for another node.
     pub write_count: u64,
+    /// A node that ignores all messages, although the view lists it as up.
+    pub silent_node: Option<NodeId>,
+    /// The bytes of runs that have been delivered, by sender and receiver.
+    chunk_bytes: BTreeMap<(NodeId, NodeId), u64>,
     workload: Workload,
     config: Arc<ClusterConfig>,
     settings: Arc<Settings>,
@@ -66,19 +71,38 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(worker_count: usize, workload: Workload, settings: Settings, seed: u64) -> Self {
-        let nodes = || (0..=worker_count as u32).map(NodeId);
+        Self::with_copies(worker_count, 1, 1, workload, settings, seed)
+    }
+
+    /// With a `copy_count` of 2, each worker's second holder runs its copy.
+    pub fn with_copies(
+        worker_count: usize,
+        copy_count: usize,
+        spare_count: u32,
+        workload: Workload,
+        settings: Settings,
+        seed: u64,
+    ) -> Self {
+        let active_count = (worker_count * copy_count) as u32;
+        let nodes = || (0..active_count + spare_count).map(NodeId);
         let config = ClusterConfig {
             cluster_id: ClusterId(0),
             seed,
-            ..build_cluster(worker_count as u32, 1, worker_count)
+            copy_count,
+            ..build_cluster(active_count, spare_count, worker_count)
         };
         let place_worker = |(primary, holder)| WorkerPlacement {
             primary,
-            copy: None,
+            copy: (copy_count > 1).then_some(holder),
             checkpoint_holders: vec![primary, holder],
+            mirror: None,
         };
         let view = ClusterView {
-            workers: nodes().zip(nodes().skip(1)).map(place_worker).collect(),
+            workers: nodes()
+                .zip(nodes().skip(1))
+                .take(worker_count)
+                .map(place_worker)
+                .collect(),
             ..build_initial_view(&config)
         };
         let mut cluster = Self {
@@ -91,6 +115,8 @@ impl Cluster {
             replies: Vec::new(),
             epoch_count: 0,
             write_count: 0,
+            silent_node: None,
+            chunk_bytes: BTreeMap::new(),
             workload,
             config: Arc::new(config),
             settings: Arc::new(settings),
@@ -110,6 +136,11 @@ impl Cluster {
     /// Returns the sum of all series of the metric `name` on `node`.
     pub fn get_metric(&self, node: u32, name: &str) -> u64 {
         self.metrics[node as usize].sum_series(name)
+    }
+
+    /// Returns the bytes of runs that `from` has sent to `to`.
+    pub fn count_chunk_bytes(&self, from: NodeId, to: NodeId) -> u64 {
+        self.chunk_bytes.get(&(from, to)).copied().unwrap_or(0)
     }
 
     /// Starts and stops services as `self.view` says, and delivers the view to all of them.
@@ -303,6 +334,11 @@ impl Cluster {
     }
 
     fn deliver_message(&mut self, from: Address, to: Address, message: Message) {
+        if let Message::Store(message) = &message
+            && let StoreBody::Peer(StorePeerMessage::Chunk { data, .. }) = &message.body
+        {
+            *self.chunk_bytes.entry((from.node, to.node)).or_default() += data.len() as u64;
+        }
         match message {
             Message::Log(message) => self.handle_log_message(from, message),
             // The job's earlier outputs are compared below, so none is reported as stored.
@@ -315,6 +351,7 @@ impl Cluster {
                 request_id,
                 reply: Reply::Worker(reply),
             } => self.replies.push((request_id, reply)),
+            _ if self.silent_node == Some(to.node) => {}
             _ if !self.view.is_live(to.node) => self.disconnect_nodes(from.node, to.node),
             _ if !self.services.contains_key(&to) => {
                 self.deliver_notice(from, Notice::Undeliverable(to))

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod job;
+mod mirrors;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;

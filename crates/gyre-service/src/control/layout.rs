@@ -162,6 +162,7 @@ pub fn build_initial_view(cluster: &ClusterConfig) -> ClusterView {
             checkpoint_holders: std::iter::once(primary)
                 .chain(copy.or(storage.backup))
                 .collect(),
+            mirror: None,
         }
     };
     let workers = storage.iter().enumerate().map(place_worker).collect();

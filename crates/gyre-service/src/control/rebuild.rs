@@ -305,5 +305,6 @@ pub(super) fn place_on_host(primary: NodeId) -> WorkerPlacement {
         primary,
         copy: None,
         checkpoint_holders: Vec::new(),
+        mirror: None,
     }
 }

@@ -149,6 +149,9 @@ pub struct WorkerPlacement {
     /// `copy` included. A node that is listed here but not among the holders
     /// of the committed checkpoint fetches that checkpoint from one of them.
     pub checkpoint_holders: Vec<NodeId>,
+    /// A node that follows the primary's checkpoints in order to supply them to a new copy. It is
+    /// not a holder: it may lag, and no commit counts on it.
+    pub mirror: Option<NodeId>,
 }
 
 /// Where one partition of the input log is stored.
@@ -248,7 +251,7 @@ impl ClusterView {
             || self.hosted_partitions(node).next().is_some()
             || self
                 .iterate_placements()
-                .any(|worker| worker.checkpoint_holders.contains(&node))
+                .any(|worker| worker.is_stored_on(node))
     }
 }
 
@@ -261,6 +264,11 @@ impl WorkerPlacement {
     /// Returns the node of the instance that is not on `node`.
     pub fn find_twin(&self, node: NodeId) -> Option<NodeId> {
         self.instances().find(|&twin| twin != node)
+    }
+
+    /// Returns whether `node` is a checkpoint holder or the mirror.
+    pub fn is_stored_on(&self, node: NodeId) -> bool {
+        self.checkpoint_holders.contains(&node) || self.mirror == Some(node)
     }
 
     /// Returns whether `node` runs the primary or the copy.

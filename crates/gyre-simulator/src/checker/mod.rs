@@ -376,7 +376,10 @@ pub fn describe_view(view: &ClusterView) -> String {
             list_ids(&worker.checkpoint_holders),
             list_ids(view.committed_holders(index)),
         );
-        format!("{}{copy}{holders:?}{committed:?}", worker.primary)
+        let mirror = worker
+            .mirror
+            .map_or(String::new(), |node| format!("~{node}"));
+        format!("{}{copy}{holders:?}{committed:?}{mirror}", worker.primary)
     });
     let partitions = view
         .partitions

@@ -325,6 +325,7 @@ impl Model {
             let holders = &placement.checkpoint_holders;
             let partition = &next.partitions[worker % next.partitions.len()];
             assert_ne!(placement.copy, Some(placement.primary));
+            assert!(placement.mirror.is_none_or(|it| !holders.contains(&it)));
             assert!(
                 next.committed_holders(worker)
                     .iter()
