@@ -9,7 +9,8 @@ use raft::eraftpb::MessageType;
 
 use super::directories::Directories;
 use super::message::{Body, ProbeReply};
-use super::replica::{COPY_BYTES_PER_SECOND, Replica};
+use super::pacing::CopyRate;
+use super::replica::Replica;
 use super::{GroupEvent, GroupMessage, GroupsConfig, HEARTBEAT_TICKS, Placement, StateMachine};
 use crate::storage::{DiskActivity, Wal, WalRecord};
 use crate::{GroupId, NodeId};
@@ -38,6 +39,8 @@ pub struct Groups<S: StateMachine> {
     /// Whether the last write to the write-ahead log failed for lack of space.
     is_out_of_space: bool,
     pub(super) tick_count: usize,
+    /// The rate of all appends to learners.
+    pub(super) copy_rate: CopyRate,
 }
 
 /// What the replicas of a node have in common.
@@ -47,7 +50,8 @@ pub(super) struct Shared<Output> {
     pub election_ticks: usize,
     /// See [`Groups::set_stable_election_timeout`].
     pub stable_election_ticks: usize,
-    pub copy_bytes_per_tick: u64,
+    /// See [`FollowerState`](super::message::FollowerState).
+    pub copy_rate_divisor: u32,
     pub wal: Wal,
     pub directories: Directories,
     /// The desired placement of each group, once known.
@@ -119,8 +123,7 @@ impl<S: StateMachine> Groups<S> {
                 incarnation: config.incarnation,
                 election_ticks,
                 stable_election_ticks: election_ticks,
-                copy_bytes_per_tick: (COPY_BYTES_PER_SECOND as f64 * tick_interval.as_secs_f64())
-                    .ceil() as u64,
+                copy_rate_divisor: 0,
                 wal,
                 directories,
                 placements: vec![None; placements.len()],
@@ -142,6 +145,7 @@ impl<S: StateMachine> Groups<S> {
             is_waiting_for_space: false,
             is_out_of_space: false,
             tick_count: 0,
+            copy_rate: CopyRate::default(),
         };
 
         let create_wal_error = || {
@@ -251,6 +255,7 @@ impl<S: StateMachine> Groups<S> {
             self.next_tick_at = now + self.tick_interval;
             self.is_waiting_for_space = false;
             self.tick_replicas()?;
+            self.update_copy_rates();
         }
         self.process_ready_replicas()?;
 
@@ -260,6 +265,7 @@ impl<S: StateMachine> Groups<S> {
             self.sync_wal(now)?;
             self.process_ready_replicas()?;
         }
+        self.send_paced_appends(now);
         self.is_sync_postponed = self.shared.wal.has_staged_records();
         self.is_maintenance_due = !self.is_sync_postponed
             && !self.is_waiting_for_space
@@ -283,7 +289,9 @@ impl<S: StateMachine> Groups<S> {
         } else if self.replicas.is_empty() {
             self.next_tick_at + self.tick_interval * SKIPPED_IDLE_TICKS
         } else {
-            self.next_tick_at
+            (self.find_next_paced_append()).map_or(self.next_tick_at, |(send_at, ..)| {
+                send_at.min(self.next_tick_at)
+            })
         }
     }
 

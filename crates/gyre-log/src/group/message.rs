@@ -110,12 +110,20 @@ pub(super) struct RaftMessage {
     context: Vec<u8>,
     /// The entries that follow `index`.
     entries: Vec<Entry>,
-    /// The sender's incarnation. Present in a response to an append or a heartbeat.
-    pub follower_incarnation: Option<u64>,
+    /// Present in a response to an append or a heartbeat.
+    pub follower: Option<FollowerState>,
+}
+
+/// What a follower tells its leader about its node.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct FollowerState {
+    pub incarnation: u64,
+    /// The number by which the rate of a copy to the node is divided.
+    pub copy_rate_divisor: u32,
 }
 
 impl RaftMessage {
-    pub fn from_raft(message: eraftpb::Message, incarnation: u64) -> Self {
+    pub fn from_raft(message: eraftpb::Message, follower: FollowerState) -> Self {
         let message_type = message.msg_type;
         let is_follower_response = matches!(
             message_type,
@@ -139,7 +147,7 @@ impl RaftMessage {
                 .iter()
                 .map(convert_from_raft_entry)
                 .collect(),
-            follower_incarnation: is_follower_response.then_some(incarnation),
+            follower: is_follower_response.then_some(follower),
         }
     }
 

@@ -6,6 +6,7 @@ mod driver;
 mod import;
 mod maintenance;
 mod message;
+mod pacing;
 mod raft_adapter;
 mod reconfiguration;
 mod recovery;

@@ -1,5 +1,6 @@
 //! Tests of one Raft group, with control over each message, poll and disk.
 
+mod copy_rate;
 mod disk_faults;
 mod network;
 mod protocol;

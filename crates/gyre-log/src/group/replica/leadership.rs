@@ -7,12 +7,12 @@ use raft::ProgressState;
 use raft::eraftpb::{self, MessageType};
 
 use super::Replica;
-use super::pacing::PacedAppends;
 use super::reads::PendingReads;
 use crate::NodeId;
 use crate::codec::encode;
 use crate::group::driver::Shared;
-use crate::group::message::Body;
+use crate::group::message::{Body, FollowerState};
+use crate::group::pacing::PacedAppends;
 use crate::group::raft_adapter::{convert_to_raft_entry, to_raft_id};
 use crate::group::reconfiguration::{ReconfigurationStep, choose_step};
 use crate::group::{GroupEvent, HEARTBEAT_TICKS, NotLeader, StateMachine};
@@ -35,11 +35,15 @@ pub(super) struct Leadership {
     followers: BTreeMap<NodeId, Follower>,
     /// The commit index at the previous tick. A follower that holds it is caught up.
     previous_commit_index: u64,
+    /// The last index at the previous tick.
+    previous_last_index: u64,
+    /// Whether an entry has stayed uncommitted from one tick to the next, as of the latest one.
+    is_commit_late: bool,
     transfer_started_tick: Option<usize>,
     queued_proposals: Vec<Entry>,
     /// The tick of the last heartbeat to each follower.
     heartbeat_ticks: BTreeMap<NodeId, usize>,
-    pub paced_appends: BTreeMap<NodeId, PacedAppends>,
+    paced_appends: BTreeMap<NodeId, PacedAppends>,
     pub reads: PendingReads,
 }
 
@@ -162,15 +166,20 @@ impl<S: StateMachine> Replica<S> {
     pub(super) fn record_response(
         &mut self,
         node: NodeId,
-        incarnation: u64,
+        state: FollowerState,
         message: &eraftpb::Message,
     ) {
+        if self.membership.learners.contains(&node)
+            && let Some(queue) = self.get_paced_appends(node)
+        {
+            queue.rate.divisor = state.copy_rate_divisor;
+        }
         if let Some(leadership) = &mut self.leadership
             && message.term == leadership.term
         {
             let follower = leadership.followers.entry(node).or_default();
             follower.last_response_tick = leadership.tick_count;
-            follower.incarnation = Some(incarnation);
+            follower.incarnation = Some(state.incarnation);
             if message.msg_type == MessageType::MsgAppendResponse {
                 follower.last_append_response_tick = Some(leadership.tick_count);
             }
@@ -197,23 +206,29 @@ impl<S: StateMachine> Replica<S> {
         is_due
     }
 
-    /// Sends the appends to learners that are within their rate.
-    pub(super) fn release_paced_appends(&mut self, shared: &mut Shared<S::Output>) {
+    /// Returns whether the replica leads, and has recently taken more than a tick to commit.
+    pub fn is_commit_late(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|it| it.is_commit_late)
+    }
+
+    pub fn iterate_paced_appends(&self) -> impl Iterator<Item = (&NodeId, &PacedAppends)> {
+        self.leadership.iter().flat_map(|it| &it.paced_appends)
+    }
+
+    /// Returns the queue of the appends to `learner`, if the replica leads.
+    pub fn get_paced_appends(&mut self, learner: NodeId) -> Option<&mut PacedAppends> {
+        let leadership = self.leadership.as_mut()?;
+        Some(leadership.paced_appends.entry(learner).or_default())
+    }
+
+    pub(super) fn release_appends_to_former_learners(&mut self, shared: &mut Shared<S::Output>) {
         let Some(leadership) = &mut self.leadership else {
             return;
         };
-        leadership.paced_appends.retain(|&node, appends| {
-            let is_learner = self.membership.learners.contains(&node);
-            let bytes_per_tick = if is_learner {
-                shared.copy_bytes_per_tick
-            } else {
-                u64::MAX
-            };
-            while let Some(append) = appends.pop_append(bytes_per_tick) {
-                shared.messages.push((node, append));
-            }
-            is_learner
-        });
+        let is_former = |node: &NodeId, _: &mut _| !self.membership.learners.contains(node);
+        for (node, queue) in leadership.paced_appends.extract_if(.., is_former) {
+            (shared.messages).extend(queue.into_appends().map(|append| (node, append)));
+        }
     }
 
     pub(super) fn list_healthy_voters(&self, shared: &Shared<S::Output>) -> BTreeMap<NodeId, u64> {
@@ -237,10 +252,9 @@ impl<S: StateMachine> Replica<S> {
         let Some(leadership) = &mut self.leadership else {
             return;
         };
-        for appends in leadership.paced_appends.values_mut() {
-            appends.advance_tick(shared.copy_bytes_per_tick);
-        }
         let raft = &mut self.raw_node.raft;
+        leadership.is_commit_late = raft.raft_log.committed < leadership.previous_last_index;
+        leadership.previous_last_index = raft.raft_log.last_index();
         leadership.tick_count += 1;
         let now = leadership.tick_count;
         leadership

@@ -3,7 +3,6 @@
 mod elections;
 mod leadership;
 mod lost_voter;
-mod pacing;
 mod probing;
 mod reads;
 mod ready;
@@ -29,7 +28,6 @@ use crate::storage::{
 };
 use crate::{GroupId, NodeId};
 use leadership::Leadership;
-pub(super) use pacing::COPY_BYTES_PER_SECOND;
 
 pub(super) struct Replica<S> {
     group: GroupId,
@@ -235,10 +233,10 @@ impl<S: StateMachine> Replica<S> {
             Body::Pruned { first_index } => self.log_mut().prune(first_index),
             _ if self.floor.is_none() => self.add_contact(from, shared),
             Body::Raft(message) => {
-                let follower_incarnation = message.follower_incarnation;
+                let follower = message.follower;
                 if let Some(message) = message.into_raft(from, self.node) {
-                    if let Some(incarnation) = follower_incarnation {
-                        self.record_response(from, incarnation, &message);
+                    if let Some(follower) = follower {
+                        self.record_response(from, follower, &message);
                     }
                     self.step_raft(message, shared);
                 }

@@ -6,11 +6,11 @@ use raft::eraftpb::{self, MessageType};
 use raft::{Ready, SnapshotStatus};
 
 use super::Replica;
-use super::pacing::estimate_cost;
 use crate::NodeId;
 use crate::codec::decode;
 use crate::group::driver::{Shared, tolerate_full_disk};
-use crate::group::message::{Body, RaftMessage};
+use crate::group::message::{Body, FollowerState, RaftMessage};
+use crate::group::pacing::AppendExtent;
 use crate::group::raft_adapter::{build_conf_change, convert_from_raft_entry, to_node_id};
 use crate::group::{GroupEvent, GroupMessage, StateMachine};
 use crate::storage::{Entry, EntryId, HardState, Membership, Snapshot, WalRecord};
@@ -55,7 +55,7 @@ impl<S: StateMachine> Replica<S> {
                 self.apply_entry(&entry, shared)?;
             }
         }
-        self.release_paced_appends(shared);
+        self.release_appends_to_former_learners(shared);
         self.finish_rejoin_if_caught_up();
         self.announce_leader(shared);
         self.release_reads(shared);
@@ -202,7 +202,7 @@ impl<S: StateMachine> Replica<S> {
         shared: &mut Shared<S::Output>,
     ) {
         let to: NodeId = to_node_id(message.to).expect("Raft addressed a message to id 0");
-        let (message_type, cost_bytes) = (message.msg_type, estimate_cost(&message));
+        let (message_type, extent) = (message.msg_type, AppendExtent::new(&message));
         let body = match message_type {
             MessageType::MsgHeartbeat if !self.admit_heartbeat(to, &message) => return,
             MessageType::MsgSnapshot => {
@@ -219,7 +219,13 @@ impl<S: StateMachine> Replica<S> {
                     snapshot: self.capture_snapshot(),
                 }
             }
-            _ => Body::Raft(RaftMessage::from_raft(message, shared.incarnation)),
+            _ => {
+                let follower = FollowerState {
+                    incarnation: shared.incarnation,
+                    copy_rate_divisor: shared.copy_rate_divisor,
+                };
+                Body::Raft(RaftMessage::from_raft(message, follower))
+            }
         };
         let message = GroupMessage {
             group: self.group,
@@ -229,9 +235,10 @@ impl<S: StateMachine> Replica<S> {
         };
         if must_wait {
             self.held_messages.push((to, message));
-        } else if let Some(leadership) = self.leadership.as_mut().filter(|_| message.is_bulk) {
-            let appends = leadership.paced_appends.entry(to).or_default();
-            appends.push_append(message, cost_bytes);
+        } else if message.is_bulk
+            && let Some(queue) = self.get_paced_appends(to)
+        {
+            queue.push_append(message, extent);
         } else {
             shared.messages.push((to, message));
         }

@@ -1,0 +1,118 @@
+//! Limits the rate at which a node copies logs to new members, and at which it receives them.
+//!
+//! Raft reads the next entries only when earlier ones are acknowledged. Delaying the appends therefore
+//! also limits the reads, and leaves the thread and the link to the voters. A leader keeps to the
+//! node's rate over all of its learners, and to the share of it that each learner states.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use raft::eraftpb;
+
+use super::{GroupMessage, Groups, StateMachine};
+use crate::{GroupId, NodeId};
+
+/// The rate of a node in each direction. It is about a quarter of what one core can send.
+const COPY_BYTES_PER_SECOND: f64 = (20 << 20) as f64;
+
+/// The rate is divided by this after a tick in which a group that the node leads was late to commit.
+const LATE_COMMIT_DIVISOR: u32 = 4;
+
+/// A late poll is made up for by at most this time's worth of bytes.
+const MAX_BURST_DURATION: Duration = Duration::from_millis(50);
+
+/// The bytes that cost about as much processor time as one more entry.
+const ENTRY_OVERHEAD_BYTES: u64 = 64;
+
+/// The position and the cost of an append.
+#[derive(Clone, Copy)]
+pub(super) struct AppendExtent {
+    previous_index: u64,
+    cost_bytes: u64,
+}
+
+impl AppendExtent {
+    pub fn new(append: &eraftpb::Message) -> Self {
+        let get_cost = |entry: &eraftpb::Entry| entry.data.len() as u64 + ENTRY_OVERHEAD_BYTES;
+        Self {
+            previous_index: append.index,
+            cost_bytes: append.entries.iter().map(get_cost).sum(),
+        }
+    }
+}
+
+/// A fraction of [`COPY_BYTES_PER_SECOND`].
+#[derive(Default)]
+pub(super) struct CopyRate {
+    /// The rate is divided by this, unless it is 0.
+    pub divisor: u32,
+    next_send_at: Duration,
+}
+
+impl CopyRate {
+    fn charge_bytes(&mut self, now: Duration, cost_bytes: u64) {
+        let seconds = cost_bytes as f64 * f64::from(self.divisor.max(1)) / COPY_BYTES_PER_SECOND;
+        let start_time = (self.next_send_at).max(now.saturating_sub(MAX_BURST_DURATION));
+        self.next_send_at = start_time + Duration::from_secs_f64(seconds);
+    }
+}
+
+/// The appends to one learner that wait for their turn.
+#[derive(Default)]
+pub(super) struct PacedAppends {
+    appends: VecDeque<(GroupMessage, AppendExtent)>,
+    pub rate: CopyRate,
+}
+
+impl PacedAppends {
+    /// Queues `append` instead of those that it supersedes. Raft takes a waiting append for a lost
+    /// one and repeats it, so duplicates could otherwise use up the rate.
+    pub fn push_append(&mut self, append: GroupMessage, extent: AppendExtent) {
+        (self.appends).retain(|(_, queued)| queued.previous_index < extent.previous_index);
+        self.appends.push_back((append, extent));
+    }
+
+    pub fn into_appends(self) -> impl Iterator<Item = GroupMessage> {
+        self.appends.into_iter().map(|(append, _)| append)
+    }
+}
+
+impl<S: StateMachine> Groups<S> {
+    /// Sets the rate of this node as a sender, and the share that it asks of each leader.
+    pub(super) fn update_copy_rates(&mut self) {
+        let replicas = self.replicas.values();
+        let divisor = match replicas.clone().any(|replica| replica.is_commit_late()) {
+            true => LATE_COMMIT_DIVISOR,
+            false => 1,
+        };
+        let node = self.shared.node;
+        let learners = replicas.filter(|replica| !replica.membership().voters.contains(&node));
+        self.copy_rate.divisor = divisor;
+        self.shared.copy_rate_divisor = divisor * learners.count() as u32;
+    }
+
+    /// Returns when the next paced append may leave, and its group and learner.
+    pub(super) fn find_next_paced_append(&self) -> Option<(Duration, GroupId, NodeId)> {
+        let queues = self.replicas.iter().flat_map(|(&group, replica)| {
+            (replica.iterate_paced_appends())
+                .filter(|(_, queue)| !queue.appends.is_empty())
+                .map(move |(&node, queue)| (queue.rate.next_send_at, group, node))
+        });
+        let (send_at, group, node) = queues.min()?;
+        Some((send_at.max(self.copy_rate.next_send_at), group, node))
+    }
+
+    /// Sends the appends to learners that are due.
+    pub(super) fn send_paced_appends(&mut self, now: Duration) {
+        while let Some((send_at, group, node)) = self.find_next_paced_append()
+            && send_at <= now
+            && let Some(replica) = self.replicas.get_mut(&group)
+            && let Some(queue) = replica.get_paced_appends(node)
+            && let Some((append, AppendExtent { cost_bytes, .. })) = queue.appends.pop_front()
+        {
+            queue.rate.charge_bytes(now, cost_bytes);
+            self.copy_rate.charge_bytes(now, cost_bytes);
+            self.shared.messages.push((node, append));
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! The rate at which several groups are copied to new members at once.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gyre_log::{GroupMessage, Groups, GroupsConfig, NodeId, Placement};
+use gyre_storage::SimulatedFileSystem;
+
+use crate::network::{BLOCK_BYTES, HistoryHash, TICK};
+
+const NODE_COUNT: NodeId = 8;
+const STEP: Duration = Duration::from_millis(5);
+
+/// Each group's log takes one second at a node's full rate.
+const COMMAND_COUNT: usize = 40;
+
+/// Nodes on which group `i` starts on `leaders[i]` and on node 7.
+struct Nodes {
+    now: Duration,
+    nodes: Vec<Groups<HistoryHash>>,
+    leaders: Vec<NodeId>,
+    /// The delay of the messages to node 7, and so of every commit.
+    commit_delay: Duration,
+    packets: Vec<(Duration, NodeId, NodeId, GroupMessage)>,
+}
+
+fn build_placement(leader: NodeId, learner: Option<NodeId>) -> Placement {
+    Placement {
+        replicas: [leader, 7].into_iter().chain(learner).collect(),
+        preferred_leader: leader,
+    }
+}
+
+impl Nodes {
+    fn start(leaders: &[NodeId]) -> Self {
+        let placements = Vec::from_iter(leaders.iter().map(|&it| build_placement(it, None)));
+        let open_node = |node| {
+            let config = GroupsConfig {
+                node,
+                incarnation: 1,
+                file_system: Arc::new(SimulatedFileSystem::new(node.into())),
+                directory: "log".into(),
+                initial_placements: placements.clone(),
+                heartbeat_interval: 4 * TICK,
+                election_timeout: 16 * TICK,
+                random_seed: u64::from(node) << 32,
+            };
+            let mut groups = Groups::open(config, Duration::ZERO).unwrap();
+            (placements.iter().enumerate()).for_each(|(i, it)| groups.set_placement(i, it.clone()));
+            groups
+        };
+        let mut nodes = Self {
+            now: Duration::ZERO,
+            nodes: (0..NODE_COUNT).map(open_node).collect(),
+            leaders: leaders.to_vec(),
+            commit_delay: Duration::ZERO,
+            packets: Vec::new(),
+        };
+        (0..400).for_each(|_| nodes.run_step(0));
+        (0..COMMAND_COUNT).for_each(|_| nodes.run_step(BLOCK_BYTES));
+        (0..100).for_each(|_| nodes.run_step(0));
+        nodes
+    }
+
+    /// Proposes a command of `command_bytes` to each group, unless that is 0, and polls every node.
+    fn run_step(&mut self, command_bytes: usize) {
+        self.now += STEP;
+        for (group, &leader) in self.leaders.iter().enumerate() {
+            if command_bytes > 0 {
+                let command = vec![0; command_bytes].into();
+                self.nodes[leader as usize].propose(group, command).unwrap();
+            }
+        }
+        for (_, from, to, message) in self.packets.extract_if(.., |it| it.0 <= self.now) {
+            self.nodes[to as usize].handle_message(from, message);
+        }
+        for (from, groups) in (0..).zip(&mut self.nodes) {
+            groups.poll(self.now).unwrap();
+            groups.drain_events();
+            for (to, message) in groups.drain_messages() {
+                let delay = self.commit_delay * u32::from(to == 7);
+                self.packets.push((self.now + delay, from, to, message));
+            }
+        }
+    }
+
+    /// Adds `learners[i]` to group `i`, and returns the seconds until each has the initial commands.
+    fn measure_copies(&mut self, learners: &[NodeId]) -> Vec<f64> {
+        for (group, (&leader, &learner)) in self.leaders.iter().zip(learners).enumerate() {
+            for groups in &mut self.nodes {
+                groups.set_placement(group, build_placement(leader, Some(learner)));
+            }
+        }
+        let (start_time, mut seconds) = (self.now, vec![None; learners.len()]);
+        while seconds.contains(&None) {
+            assert!(self.now < Duration::from_secs(60), "timeout: {seconds:?}");
+            self.run_step(8 * usize::from(self.now.as_millis().is_multiple_of(20)));
+            for (group, &learner) in learners.iter().enumerate() {
+                let status = self.nodes[learner as usize].get_status(group);
+                if status.is_some_and(|it| it.applied_index > COMMAND_COUNT as u64) {
+                    seconds[group].get_or_insert((self.now - start_time).as_secs_f64());
+                }
+            }
+        }
+        seconds.into_iter().flatten().collect()
+    }
+}
+
+#[track_caller]
+fn assert_durations(seconds: &[f64], min_seconds: f64) {
+    let expected = min_seconds - 0.2..min_seconds + 1.0;
+    assert!(
+        seconds.iter().all(|it| expected.contains(it)),
+        "{seconds:?}"
+    );
+}
+
+#[test]
+fn copies_share_the_rate_of_a_common_sender_or_receiver() {
+    for (leaders, learners, min_seconds) in [
+        ([0, 1, 2], [3, 4, 5], 1.0),
+        ([0, 0, 0], [3, 4, 5], 3.0),
+        ([0, 1, 2], [3, 3, 3], 3.0),
+    ] {
+        assert_durations(
+            &Nodes::start(&leaders).measure_copies(&learners),
+            min_seconds,
+        );
+    }
+}
+
+#[test]
+fn copy_slows_down_while_commits_are_late() {
+    let mut nodes = Nodes::start(&[0]);
+    nodes.commit_delay = Duration::from_millis(80);
+    assert_durations(&nodes.measure_copies(&[3]), 4.0);
+}
