@@ -55,7 +55,7 @@ pub(super) struct Draft<'a> {
     pub is_catching_up: bool,
     loads: BTreeMap<NodeId, NodeLoad>,
     /// Whether the cluster has dedicated roles, and enough storage nodes are left to keep them.
-    enforces_roles: bool,
+    pub enforces_roles: bool,
     has_several_zones: bool,
     /// The reference time of the median worker's node, or 0 if none is known.
     median_reference_seconds: f32,

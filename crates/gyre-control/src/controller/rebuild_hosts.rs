@@ -3,16 +3,27 @@
 use std::cmp::Reverse;
 
 use gyre_service::NodeId;
-use gyre_service::control::MemoryUsage;
+use gyre_service::control::{MemoryRemedy, MemoryUsage, Rebuild, RebuildGoal};
 
 use super::draft::Draft;
 
-/// Returns the hosts of `job_version`, or `None` until every possible one has reported its memory.
-/// See [`choose_hosts`] for `avoids_critical`.
+/// Returns whether a rebuild for `goal` with `job_version` may use only storage nodes.
+///
+/// A reader is refused rather than allowed to delay epochs. A snapshot may use any node, because the
+/// log cannot be pruned without one.
+pub(super) fn is_confined(draft: &Draft, goal: RebuildGoal, job_version: usize) -> bool {
+    matches!(goal, RebuildGoal::Replica { .. } | RebuildGoal::Replay(_))
+        && draft.enforces_roles
+        && (draft.view.iterate_job_nodes(job_version))
+            .any(|node| draft.view.is_up(node) && !draft.is_compute_only(node))
+}
+
+/// Returns the hosts of `rebuild` with `job_version`, or `None` until every possible one has
+/// reported its memory.
 pub(super) fn place_workers(
     draft: &Draft,
+    rebuild: &Rebuild,
     job_version: usize,
-    avoids_critical: bool,
 ) -> Option<Vec<NodeId>> {
     let view = &draft.view;
     let describe_node = |node| {
@@ -28,7 +39,10 @@ pub(super) fn place_workers(
                 || draft.get_load(node).instance_count() > 0,
         })
     };
-    let nodes = (view.iterate_job_nodes(job_version)).filter(|&node| view.is_up(node));
+    let is_confined = is_confined(draft, rebuild.goal, job_version);
+    let avoids_critical = rebuild.memory_remedy != Some(MemoryRemedy::UseAllNodes);
+    let nodes = (view.iterate_job_nodes(job_version))
+        .filter(|&node| view.is_up(node) && !(is_confined && draft.is_compute_only(node)));
     let candidates = nodes.map(describe_node).collect::<Option<_>>()?;
     Some(choose_hosts(candidates, avoids_critical))
 }

@@ -13,7 +13,7 @@ use gyre_service::control::{
 use super::Controller;
 use super::draft::Draft;
 use super::observations::Observations;
-use super::rebuild_hosts::place_workers;
+use super::rebuild_hosts::{is_confined, place_workers};
 
 const MAX_UNPINNED_REPLICAS: usize = 16;
 
@@ -59,8 +59,11 @@ impl RebuildPlanner {
             self.stages
                 .entry(number)
                 .or_insert((rebuild.stage.clone(), now));
-            let report = (rebuild.attempt.as_ref())
-                .and_then(|it| merge_reports(draft.observations, now, &draft.view, rebuild, it));
+            let report = rebuild.attempt.as_ref().and_then(|attempt| {
+                (find_misplaced_host(draft, rebuild, attempt).map(RebuildReport::Failed)).or_else(
+                    || merge_reports(draft.observations, now, &draft.view, rebuild, attempt),
+                )
+            });
             is_stalled |= matches!(report, Some(RebuildReport::Stalled(_)));
             match (&rebuild.stage, report) {
                 _ if self.has_expired(draft, number, rebuild) => {
@@ -153,7 +156,13 @@ impl RebuildPlanner {
             }
             (RebuildReport::Failed(error), goal) => {
                 self.next_start_time = Some(now + RETRY_DELAY);
-                if prepare_retry(&mut rebuild, &error, has_evictable) {
+                let is_confined = (rebuild.attempt.as_ref())
+                    .is_some_and(|it| is_confined(draft, goal, it.job_version));
+                let remedy = match has_evictable {
+                    true => Some(MemoryRemedy::EvictReplicas),
+                    false => (!is_confined).then_some(MemoryRemedy::UseAllNodes),
+                };
+                if prepare_retry(&mut rebuild, &error, remedy) {
                     tracing::info!(?goal, %error, "a rebuild starts again");
                     RebuildStage::Queued
                 } else {
@@ -202,10 +211,9 @@ impl RebuildPlanner {
             _ => view.input_snapshot,
         };
         let generation = (view.version + 1) | REBUILD_GENERATION_FLAG;
-        let avoids_critical = rebuild.memory_remedy != Some(MemoryRemedy::UseAllNodes);
         let is_outdated = matches!(rebuild.goal, RebuildGoal::VerifySnapshot(snapshot)
             if snapshot.next_epoch > view.get_first_window_epoch());
-        match place_workers(draft, job_version, avoids_critical) {
+        match place_workers(draft, &rebuild, job_version) {
             None => return,
             Some(_) if is_outdated => {
                 let message = "a deployment has extended the job's window beyond the snapshot";
@@ -243,6 +251,18 @@ impl Controller {
     }
 }
 
+/// Returns an error if a host has taken a worker over while `attempt` is running and confined.
+fn find_misplaced_host(
+    draft: &Draft,
+    rebuild: &Rebuild,
+    attempt: &RebuildAttempt,
+) -> Option<RebuildError> {
+    let host = (attempt.hosts.iter()).find(|&&host| draft.is_compute_only(host))?;
+    (rebuild.stage == RebuildStage::Running
+        && is_confined(draft, rebuild.goal, attempt.job_version))
+    .then(|| RebuildError::Interrupted(format!("node {host} has become a compute node")))
+}
+
 /// Returns the state of all workers of `attempt`, or `None` while a host has yet to report.
 fn merge_reports(
     observations: &Observations,
@@ -277,17 +297,18 @@ fn is_pinned(view: &ClusterView, rebuild: &Rebuild) -> bool {
     view.pins.iter().any(|&pin| rebuild.goal.covers(pin))
 }
 
-/// Records `error` in `rebuild`, and returns whether another attempt may succeed.
-fn prepare_retry(rebuild: &mut Rebuild, error: &RebuildError, has_evictable: bool) -> bool {
+/// Records `error` in `rebuild`, and returns whether another attempt may succeed, given the
+/// `remedy` for a lack of memory.
+fn prepare_retry(
+    rebuild: &mut Rebuild,
+    error: &RebuildError,
+    remedy: Option<MemoryRemedy>,
+) -> bool {
     match error {
         RebuildError::Permanent(_) => false,
-        RebuildError::InsufficientMemory(_) => {
-            let remedy = match has_evictable {
-                true => MemoryRemedy::EvictReplicas,
-                false => MemoryRemedy::UseAllNodes,
-            };
+        RebuildError::InsufficientMemory(_) => remedy.is_some_and(|remedy| {
             rebuild.memory_remedy.replace(remedy) != Some(MemoryRemedy::UseAllNodes)
-        }
+        }),
         RebuildError::Interrupted(_) => {
             rebuild.interruption_count += 1;
             rebuild.interruption_count < MAX_INTERRUPTION_COUNT

@@ -36,7 +36,10 @@ fn end_attempt(model: &mut Model, epoch: Epoch, report: RebuildReport) -> Rebuil
 
 #[test]
 fn lack_of_memory_evicts_unpinned_replicas_and_then_uses_all_nodes() {
-    let mut model = Model::start(4, 6, 4);
+    // These are too few spares for dedicated roles.
+    let mut model = Model::start(16, 7, 16);
+    // The spares have enough of the free memory to be preferred.
+    model.resident_bytes = (0..16).map(|id| (NodeId(id), 400 << 20)).collect();
     model.administer(AdminCommand::Pin(1)).unwrap();
     end_attempt(
         &mut model,
@@ -48,7 +51,7 @@ fn lack_of_memory_evicts_unpinned_replicas_and_then_uses_all_nodes() {
     let error = RebuildError::InsufficientMemory("too large".to_owned());
     let fail_attempt =
         |model: &mut Model| end_attempt(model, 3, RebuildReport::Failed(error.clone()));
-    let spares = (4..10).map(NodeId);
+    let spares = (16..23).map(NodeId);
     let idle_nodes = Vec::from_iter(spares.filter(|it| !model.view.metadata_replicas.contains(it)));
     assert_eq!(fail_attempt(&mut model).hosts, idle_nodes);
 
@@ -58,7 +61,7 @@ fn lack_of_memory_evicts_unpinned_replicas_and_then_uses_all_nodes() {
     let idle_report = RebuildReport::Ready(Duration::from_secs(5));
     (model.rebuild_reports).insert(replica.generation, idle_report);
     assert_eq!(fail_attempt(&mut model).hosts, idle_nodes);
-    assert_eq!(fail_attempt(&mut model).hosts.len(), 10);
+    assert_eq!(fail_attempt(&mut model).hosts.len(), 23);
     let expected = [
         Some(&RebuildStage::Ready),
         None,
@@ -98,4 +101,33 @@ fn rebuild_that_keeps_being_interrupted_makes_way_for_the_next() {
     }
     end_attempt(&mut model, 2, RebuildReport::Ready(Duration::ZERO));
     model.run_until(|model| get_stage(model, 1).is_none());
+}
+
+#[test]
+fn reader_is_refused_rather_than_placed_on_compute_nodes() {
+    let mut model = Model::start(4, 6, 4);
+    // The compute nodes have most of the free memory.
+    model.resident_bytes = (4..10).map(|id| (NodeId(id), 700 << 20)).collect();
+    request_replica(&mut model, 1);
+    let error = RebuildError::InsufficientMemory("too large".to_owned());
+    let attempt = end_attempt(&mut model, 1, RebuildReport::Failed(error.clone()));
+    assert_eq!(attempt.hosts, [7, 8, 9].map(NodeId));
+    assert_eq!(get_stage(&model, 1), Some(&RebuildStage::Failed(error)));
+}
+
+#[test]
+fn running_rebuild_leaves_a_host_that_takes_a_worker_over() {
+    let mut model = Model::start(4, 10, 4);
+    request_replica(&mut model, 1);
+    let list_hosts = |model: &Model| {
+        let rebuild = model.view.find_rebuild(create_goal(1), 0).unwrap();
+        rebuild.attempt.clone().map_or(Vec::new(), |it| it.hosts)
+    };
+    model.run_for_seconds(1);
+    let mut expected_hosts = list_hosts(&model);
+    model.stopped_nodes.insert(NodeId(2));
+    model.run_for_seconds(10);
+    let index = expected_hosts.binary_search(&model.view.workers[2].primary);
+    expected_hosts.remove(index.unwrap());
+    assert_eq!(list_hosts(&model), expected_hosts);
 }
