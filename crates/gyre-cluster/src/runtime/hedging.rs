@@ -1,15 +1,23 @@
 //! Repeats a late query on a second route, and takes the first answer.
 
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use gyre_dataflow::QueryError;
 use gyre_service::execution::WorkerReply;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 
-/// The time without an answer after which a query is hedged, if the budget allows it.
-const EARLY_HEDGE_DELAY: Duration = Duration::from_millis(20);
+/// The bounds of the time without an answer after which a query is hedged, if the budget allows it.
+const MIN_EARLY_HEDGE_DELAY: Duration = Duration::from_millis(2);
+const MAX_EARLY_HEDGE_DELAY: Duration = Duration::from_millis(20);
+
+/// That time settles where one query in this many is late, which is within the budget.
+const QUERIES_PER_LATE_QUERY: u32 = 12;
+
+/// The factor by which a late query raises it. A node that serves few queries still adapts in seconds.
+const DELAY_GROWTH_FACTOR: f64 = 1.2;
 
 /// The time after which every query is hedged.
 const LATE_HEDGE_DELAY: Duration = Duration::from_millis(200);
@@ -20,11 +28,20 @@ const QUERIES_PER_EARLY_HEDGE: u32 = 10;
 /// The number of early hedges by which a burst may exceed that ratio.
 const MAX_BURST_HEDGE_COUNT: u32 = 100;
 
-/// Limits the early hedges of one node.
-#[derive(Default)]
+/// Times and limits the early hedges of one node.
 pub struct HedgeBudget {
     /// The number of further queries that would make up for the early hedges so far.
     deficit_query_count: Mutex<u32>,
+    early_delay: Mutex<Duration>,
+}
+
+impl Default for HedgeBudget {
+    fn default() -> Self {
+        Self {
+            deficit_query_count: Mutex::new(0),
+            early_delay: Mutex::new(MAX_EARLY_HEDGE_DELAY),
+        }
+    }
 }
 
 impl HedgeBudget {
@@ -37,10 +54,16 @@ impl HedgeBudget {
         query: impl Fn(bool) -> F,
     ) -> Option<WorkerReply> {
         self.record_query();
+        let (start_time, early_delay) = (Instant::now(), *self.early_delay.lock());
+        let is_late = AtomicBool::new(false);
         let run_hedge = async {
-            sleep(EARLY_HEDGE_DELAY).await;
+            sleep_until(start_time + early_delay).await;
+            if may_hedge_early {
+                is_late.store(true, Ordering::Relaxed);
+                self.scale_delay(DELAY_GROWTH_FACTOR);
+            }
             if !(may_hedge_early && self.reserve_hedge()) {
-                sleep(LATE_HEDGE_DELAY - EARLY_HEDGE_DELAY).await;
+                sleep_until(start_time + LATE_HEDGE_DELAY).await;
             }
             query(true).await.filter(Result::is_ok)
         };
@@ -49,13 +72,24 @@ impl HedgeBudget {
             biased;
             reply = &mut first => match reply {
                 Some(Err(QueryError::Unavailable(_))) => hedge.await.or(reply),
-                _ => reply,
+                _ => {
+                    if may_hedge_early && !is_late.load(Ordering::Relaxed) {
+                        let exponent = -1.0 / f64::from(QUERIES_PER_LATE_QUERY - 1);
+                        self.scale_delay(DELAY_GROWTH_FACTOR.powf(exponent));
+                    }
+                    reply
+                }
             },
             reply = &mut hedge => match reply {
                 Some(_) => reply,
                 None => first.await,
             },
         }
+    }
+
+    fn scale_delay(&self, factor: f64) {
+        let mut delay = self.early_delay.lock();
+        *delay = (delay.mul_f64(factor)).clamp(MIN_EARLY_HEDGE_DELAY, MAX_EARLY_HEDGE_DELAY);
     }
 
     fn record_query(&self) {
@@ -73,6 +107,8 @@ impl HedgeBudget {
 
 #[cfg(test)]
 mod tests {
+    use tokio::time::sleep;
+
     use super::*;
 
     /// Returns the reply and its latency in milliseconds, given those of the two routes.
@@ -80,7 +116,7 @@ mod tests {
         budget: &HedgeBudget,
         routes: [(bool, u64); 2],
     ) -> (Option<Vec<u8>>, u128) {
-        let start_time = tokio::time::Instant::now();
+        let start_time = Instant::now();
         let query = |is_hedge| async move {
             let (is_available, milliseconds) = routes[usize::from(is_hedge)];
             sleep(Duration::from_millis(milliseconds)).await;
@@ -101,6 +137,24 @@ mod tests {
             ([(false, 1), (false, 5)], (None, 25)),
         ] {
             assert_eq!(race_routes(&HedgeBudget::default(), routes).await, expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn hedge_delay_follows_the_usual_latency() {
+        let budget = HedgeBudget::default();
+        for usual_ms in [4, 12, 1] {
+            let mut slow_latencies = Vec::new();
+            for index in 0..400 {
+                let first_ms = if index % 25 == 0 { 9000 } else { usual_ms };
+                let (_, latency) = race_routes(&budget, [(true, first_ms), (true, 5)]).await;
+                slow_latencies.extend((first_ms > usual_ms && index > 200).then_some(latency));
+            }
+            let expected = u128::from(usual_ms) + 4..u128::from(usual_ms) * 5 / 4 + 7;
+            assert!(
+                slow_latencies.iter().all(|it| expected.contains(it)),
+                "{slow_latencies:?}"
+            );
         }
     }
 
