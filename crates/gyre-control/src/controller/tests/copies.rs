@@ -19,7 +19,15 @@ fn build_grouped_cluster() -> ClusterConfig {
 }
 
 fn start_model(cluster: &ClusterConfig) -> Model {
-    let mut model = Model::from_cluster(cluster, Settings::default());
+    start_model_with_mirrors(cluster, u64::MAX)
+}
+
+fn start_model_with_mirrors(cluster: &ClusterConfig, min_mirrored_bytes: u64) -> Model {
+    let settings = Settings {
+        min_mirrored_bytes,
+        ..Settings::default()
+    };
+    let mut model = Model::from_cluster(cluster, settings);
     model.checkpoint_bytes = 1500 << 20;
     model.run_for_seconds(7);
     model.transfer_time = Duration::from_secs(25);
@@ -209,7 +217,7 @@ fn failed_mirror_is_replaced_only_while_both_copies_run() {
 
 #[test]
 fn mirror_without_a_log_becomes_the_successor() {
-    let mut model = start_model(&build_grouped_cluster());
+    let mut model = start_model_with_mirrors(&build_grouped_cluster(), 1);
     let is_empty = |node| model.view.hosted_partitions(node).next().is_none();
     let (worker, mirror) = (list_mirrors(&model).into_iter().enumerate())
         .find_map(|(worker, mirror)| Some((worker, mirror.filter(|&it| is_empty(it))?)))
