@@ -9,6 +9,7 @@ use gyre_cluster::NodeHandle;
 use gyre_model::Epoch;
 use gyre_service::NodeId;
 use gyre_service::input::{ReadRequest, SavedBatch};
+use gyre_social::rank::SeedHint;
 
 use crate::{ApiError, JobContext};
 
@@ -46,7 +47,9 @@ impl PartitionScan {
                 .read_epochs(request)
                 .await
                 .map_err(ApiError::from_log_read)?;
-            page.batches.retain(|batch| !batch.is_snapshot_part());
+            page.batches.retain(|batch| {
+                !batch.is_snapshot_part() && SeedHint::decode(&batch.payload).is_none()
+            });
             self.batches = page.batches.into_iter();
             self.next_request = page.next_cursor.map(|cursor| ReadRequest {
                 cursor: Some(cursor),

@@ -18,6 +18,7 @@ use gyre_service::control::EncodedSummary;
 use serde::Serialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
+use tokio::sync::MutexGuard;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -105,6 +106,11 @@ impl JobApi {
         }
         let event_count = events.count_events(&body).map_err(reject_event)?;
         Ok(EncodedBatch::from_json_lines(body, event_count))
+    }
+
+    /// See [`Social::prepare_seeds`].
+    pub async fn prepare_seeds(&self, payload: &[u8]) -> Option<MutexGuard<'_, ()>> {
+        self.social.as_ref()?.prepare_seeds(payload).await
     }
 
     /// Converts the job's output for a complete epoch to JSON on one line.

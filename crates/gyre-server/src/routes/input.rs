@@ -108,6 +108,13 @@ pub(super) async fn append_events(
         is_removal,
     } = encode_batch(&server, media_type, body.bytes).await?;
     scope.require(required_scope, "an event of this batch")?;
+    // Only seed events require that scope.
+    let _guard = match required_scope {
+        Scope::Admin if !is_initial && seal_epoch.is_none() => {
+            server.job.prepare_seeds(&payload).await
+        }
+        _ => None,
+    };
     let receipt = server
         .node
         .append(AppendRequest {

@@ -7,6 +7,7 @@ mod export_copies;
 mod export_leases;
 mod provisional;
 mod queries;
+mod seed_preparation;
 mod subscription;
 
 use std::sync::Arc;
@@ -37,6 +38,8 @@ pub(crate) struct SocialApi {
     context: JobContext,
     first_top_k: usize,
     provisional_feed: ProvisionalFeed,
+    /// Serializes the preparations of seeds that this node requests.
+    seed_lock: tokio::sync::Mutex<()>,
 }
 
 impl SocialApi {
@@ -86,6 +89,7 @@ impl SocialApi {
                 .unwrap_or_default()
                 .trending)
                 .top_k,
+            seed_lock: Default::default(),
             context,
         })
     }

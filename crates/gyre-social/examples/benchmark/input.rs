@@ -3,11 +3,13 @@
 use std::ops::Range;
 
 use gyre_dataflow::InputBatch;
-use gyre_model::{BatchWriter, Event};
+use gyre_model::{BatchWriter, Event, EventBatch};
+use gyre_social::rank::SeedHint;
 use gyre_workload::Workload;
 use rayon::prelude::*;
 
 const INITIAL_BATCH_LENGTH: u64 = 50_000;
+const SEED_INTERVAL: u64 = 100;
 
 fn encode_batch(events: impl IntoIterator<Item = Event>) -> InputBatch {
     let mut writer = BatchWriter::new();
@@ -55,4 +57,28 @@ pub fn encode_epochs(
             .collect()
     };
     epochs.into_par_iter().map(encode_epoch).collect()
+}
+
+/// Returns the event that `--seed-steps` adds to `epoch`.
+pub fn generate_seed_event(workload: &Workload, epoch: u64) -> Option<Event> {
+    let (source, _) = workload.get_initial_edge(workload.initial_edge_count() / 2);
+    match epoch % (2 * SEED_INTERVAL) {
+        0 => Some(Event::RemoveSeed { source }),
+        SEED_INTERVAL => Some(Event::AddSeed { source }),
+        _ => None,
+    }
+}
+
+/// Returns the seed event of `epoch`, or the hint if it is one of the `step_count` up to that event.
+pub fn encode_seed_step(workload: &Workload, epoch: u64, step_count: u64) -> Option<InputBatch> {
+    let event_epoch = epoch.next_multiple_of(SEED_INTERVAL);
+    let batch = encode_batch(generate_seed_event(workload, event_epoch));
+    match event_epoch - epoch + 1 {
+        1 => Some(batch),
+        count if count <= step_count => {
+            let hint = SeedHint::new(&EventBatch::new(&batch.payload).ok()?, count as u32)?;
+            Some(InputBatch::new(0, 0, hint.encode()))
+        }
+        _ => None,
+    }
 }

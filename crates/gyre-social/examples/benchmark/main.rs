@@ -47,6 +47,9 @@ struct Arguments {
     /// Traffic on top of the standard load, from epoch 101.
     #[arg(long)]
     scenario: Option<Scenario>,
+    /// Adds a seed in epoch 100, removes it in epoch 200, and so on, each in this many steps.
+    #[arg(long, value_parser = 1..=100, conflicts_with_all = ["lockstep", "restore"])]
+    seed_steps: Option<i64>,
     /// The number of epochs in flight.
     #[arg(long, default_value_t = 8)]
     in_flight: usize,
@@ -109,7 +112,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let mut reference = Reference::new(&settings);
         reference.apply_epoch(workload.initial_events());
         for epoch in 1..=arguments.epochs {
-            reference.apply_epoch(workload.generate_epoch(epoch));
+            let seed_event =
+                (arguments.seed_steps).and(input::generate_seed_event(&workload, epoch));
+            reference.apply_epoch(workload.generate_epoch(epoch).into_iter().chain(seed_event));
         }
         let expected = reference.compute_summary().content;
         assert_eq!(summary.digests.rank, expected.digests.rank);
@@ -142,7 +147,13 @@ fn measure_stream(
     let row_length = arguments.report_interval.unwrap_or(arguments.epochs).max(1);
     for first_epoch in (1..=arguments.epochs).step_by(row_length as usize) {
         let end_epoch = (first_epoch + row_length).min(arguments.epochs + 1);
-        let epochs = input::encode_epochs(workload, first_epoch..end_epoch, grid.worker_count());
+        let mut epochs =
+            input::encode_epochs(workload, first_epoch..end_epoch, grid.worker_count());
+        if let Some(step_count) = arguments.seed_steps {
+            for (epoch, batches) in (first_epoch..).zip(&mut epochs) {
+                batches[0].extend(input::encode_seed_step(workload, epoch, step_count as u64));
+            }
+        }
         summary = run_epochs(&mut cluster, &job, epochs, first_epoch, arguments)?;
     }
     let held_bytes = job.measure_held_bytes(cluster);

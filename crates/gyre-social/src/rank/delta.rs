@@ -6,7 +6,7 @@ use gyre_model::AccountId;
 use serde::{Deserialize, Serialize};
 
 use super::placement::{Placement, WorkerSet};
-use super::plan::{MassSet, RankPlan, Slot};
+use super::plan::{MassSet, RankPlan, SeedRamp, Slot};
 use super::units::Units;
 use crate::graph::{Direction, Graph, ListChange, SharedGraph, Vertex};
 use crate::state::{Decoder, Lookahead, append_list, write_list, write_varint};
@@ -84,7 +84,7 @@ pub(super) fn build(
             }
             let seed_masses = plan
                 .iterate_sets()
-                .flat_map(|set| encoder.list_seed_masses(set));
+                .flat_map(|set| encoder.list_seed_masses(set, &plan));
             delta.seed_masses = seed_masses.collect();
             delta.plan = Some(plan);
         }
@@ -116,7 +116,9 @@ impl Encoder<'_> {
     }
 
     /// Returns the masses of the seeds that changed, or of all seeds if the units of the set did.
-    fn list_seed_masses(&self, &MassSet { slot, units, .. }: &MassSet) -> Vec<SeedMass> {
+    /// Those of the ramp of `plan` follow, and take precedence.
+    fn list_seed_masses(&self, set: &MassSet, plan: &RankPlan) -> Vec<SeedMass> {
+        let MassSet { slot, units, .. } = *set;
         let mut masses = Vec::new();
         if let Some(changes) = self.graph.changes(self.epoch) {
             masses.extend(changes.removed_seeds.iter().map(|&index| (index, 0)));
@@ -135,9 +137,37 @@ impl Encoder<'_> {
                     .map(|&index| (index, units.current)),
             );
         }
+        if let Some(ramp) = plan.seed_ramp.as_ref().filter(|_| set.cursor.is_some()) {
+            masses.extend(self.list_ramp_masses(ramp, units.current));
+        }
         (masses.into_iter())
             .map(|(index, mass)| (slot, (self.get_rank_index(index), mass)))
             .collect()
+    }
+
+    /// Returns the masses of the local accounts of `ramp`, in a set with `units` per seed.
+    ///
+    /// An account without out-edges keeps or regains its exact mass, because it may have no index.
+    fn list_ramp_masses(&self, ramp: &SeedRamp, units: u64) -> Vec<(u32, u64)> {
+        let (graph, epoch) = (self.graph, self.epoch);
+        let seeds = graph.seeds(epoch);
+        let moved_units = units.min((units as f64 * ramp.progress) as u64);
+        let compute_mass = |&(account, is_added)| {
+            let index = graph.find_index(account)?;
+            let has_targets = |epoch| graph.degree(Direction::Out, index, epoch) > 0;
+            let moved_units = match has_targets(epoch) {
+                true => moved_units,
+                false => has_targets(epoch - 1).then_some(0)?,
+            };
+            let mass = match (seeds.contains(&index), is_added) {
+                (false, false) => 0,
+                (false, true) => moved_units,
+                (true, false) => units - moved_units,
+                (true, true) => units,
+            };
+            Some((index, mass))
+        };
+        ramp.changes.iter().filter_map(compute_mass).collect()
     }
 
     /// Encodes the changed lists of `direction` from `position` on, and advances `position`.

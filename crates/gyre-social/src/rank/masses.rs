@@ -340,6 +340,21 @@ impl MassColumns {
         &mut self.0[usize::from(slot)]
     }
 
+    /// Copies the masses and the slack of `source` to the empty column `target`.
+    pub fn copy_column(&mut self, source: Slot, target: Slot) {
+        let source = &self.get_or_create(source).cells;
+        let (mut cells, large_masses) = (Vec::new(), source.large_masses.clone());
+        reserve_array(&mut cells, source.cells.capacity());
+        cells.extend_from_slice(&source.cells);
+        let target = self.get_or_create(target);
+        target.cells = Cells {
+            cells,
+            large_masses,
+        };
+        // The next checkpoint then writes the whole column.
+        target.count_changes(target.index_count());
+    }
+
     /// Clears the columns that are not in `slots`.
     pub fn retain_slots(&mut self, slots: impl Iterator<Item = Slot> + Clone) {
         for (slot, column) in (0..).zip(&mut self.0) {

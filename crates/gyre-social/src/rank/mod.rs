@@ -28,6 +28,8 @@ mod radix_sort;
 mod rank_snapshot;
 mod report_writer;
 mod results;
+mod seed_activity;
+mod seed_hint;
 mod shadow_ranks;
 mod share;
 mod share_writer;
@@ -46,10 +48,12 @@ use gyre_model::RankSettings;
 
 pub use provisional::{Estimate, Estimates};
 pub use results::{RankResults, RankSummary};
+pub use seed_hint::SeedHint;
 pub use top::RankedAccount;
 pub use units::ResumedUnits;
 
 use self::placement::Placement;
+use self::seed_activity::SeedActivity;
 use crate::graph::GraphOutput;
 
 /// The region of the loop. Its groups must not be wider than the base group.
@@ -59,9 +63,9 @@ pub const REGION_NAME: &str = "rank";
 pub struct RankOutput {
     /// The ranks of this worker's accounts.
     pub results: Rc<RefCell<RankResults>>,
-    /// The new `units_per_seed`, on every worker, in each epoch that changes the graph.
+    /// The new `units_per_seed`, on every worker, in each epoch that runs the loop.
     pub units_per_seed: Stream<u64>,
-    /// The summary of all ranks, on worker 0, in each epoch that changes the graph.
+    /// The summary of all ranks, on worker 0, in each epoch that runs the loop.
     pub summary: Stream<RankSummary>,
     /// The summary of this worker's ranks, once `results` has applied an epoch that changes them.
     pub local_summary: Stream<RankSummary>,
@@ -75,10 +79,13 @@ pub fn build(
     resumed_units: Option<ResumedUnits>,
     top_k: usize,
 ) -> RankOutput {
-    let plans = units::build(&graph.totals, settings, resumed_units);
+    let local_activity = seed_activity::build(dataflow, graph);
+    let activity = local_activity.all_reduce(SeedActivity::merge);
+    let plans = units::build(&graph.totals, &activity, settings, resumed_units);
+    let trigger = graph.changes.map(drop).concat(&local_activity.map(drop));
     let region = dataflow.new_region(REGION_NAME);
     let placement = Placement::new(dataflow, &region);
-    let rank_loop = region.new_bounded_loop("rank", settings.iterations + 1, &graph.changes);
+    let rank_loop = region.new_bounded_loop("rank", settings.iterations + 1, &trigger);
     let rank_worker = placement.get_rank_worker(dataflow.worker_index());
     let deltas = delta::build(&graph.graph, &plans, placement)
         .link_to(&region, Route::nested(move |_| rank_worker));

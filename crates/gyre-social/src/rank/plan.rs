@@ -1,7 +1,9 @@
-//! The sets of masses that an epoch maintains: the live one, and shadows for the next rescale.
+//! The sets of masses that an epoch maintains: the live one, and shadows for a rescale or a seed.
 //!
 //! A shadow *admits* its masses in a fixed order, by iteration and then by slice of the accounts. Only
 //! an admitted mass has a share and counts in a rank. See `journal/background-rescale.md`.
+
+mod seeds;
 
 use std::ops::Range;
 
@@ -9,6 +11,8 @@ use gyre_dataflow::Epoch;
 use gyre_model::RankSettings;
 use serde::{Deserialize, Serialize};
 
+use self::seeds::SeedPreparation;
+pub(super) use self::seeds::SeedRamp;
 use super::trend::EdgeTrend;
 use super::units::{NextUnits, Units};
 
@@ -88,11 +92,14 @@ impl MassSet {
 }
 
 /// The sets that one epoch maintains. Every other slot is cleared.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct RankPlan {
     /// The set that defines the epoch's ranks. If it is a shadow, the epoch promotes it.
     pub live: MassSet,
     pub shadows: Vec<MassSet>,
+    /// The shadow that starts as a copy of the previous epoch's live set.
+    pub copy_slot: Option<Slot>,
+    pub seed_ramp: Option<SeedRamp>,
 }
 
 impl RankPlan {
@@ -137,6 +144,7 @@ pub(super) struct Planner {
     live_units: u64,
     trend: EdgeTrend,
     shadows: Vec<Shadow>,
+    seed_preparation: Option<SeedPreparation>,
 }
 
 impl Planner {
@@ -145,8 +153,8 @@ impl Planner {
         self.live_units
     }
 
-    /// Plans `epoch`, which ends with `edge_count` edges and `units` per seed. An epoch that does not
-    /// change the graph has no plan.
+    /// Plans `epoch`, which ends with `edge_count` edges and `units` per seed. An epoch that neither
+    /// changes the graph nor has a seed hint has no plan.
     pub fn plan_epoch(
         &mut self,
         settings: RankSettings,
@@ -182,8 +190,11 @@ impl Planner {
         (self.live_slot, self.live_units, self.trend) = (live.slot, units, previous.trend);
         self.trend.record_epoch(epoch, edge_count);
 
+        let seed_slot = previous.seed_preparation.as_ref().map(|it| it.slot);
         let mut free_slots = (0..).filter(|&slot| {
-            slot != previous.live_slot && previous.shadows.iter().all(|it| it.slot != slot)
+            slot != previous.live_slot
+                && Some(slot) != seed_slot
+                && previous.shadows.iter().all(|it| it.slot != slot)
         });
         let mut shadows = Vec::new();
         for next in (next_units.iter()).filter(|next| next.distance < DISCARD_DISTANCE) {
@@ -213,7 +224,13 @@ impl Planner {
             }
             self.shadows.push(shadow);
         }
-        RankPlan { live, shadows }
+        self.seed_preparation = previous.seed_preparation;
+        RankPlan {
+            live,
+            shadows,
+            copy_slot: None,
+            seed_ramp: None,
+        }
     }
 }
 

@@ -251,11 +251,15 @@ impl Operator for Propagate {
         }
         let shared_graph = self.graph.clone();
         let graph = &*shared_graph.borrow();
-        let sets = graph.plans[&epoch].iterate_sets();
+        let plan = &graph.plans[&epoch];
         let stage = (self.stages.get_mut(&iteration)).expect("the group runs this iteration");
-        stage.masses.retain_slots(sets.clone().map(|set| set.slot));
+        let slots = plan.iterate_sets().map(|set| set.slot);
+        (stage.masses).retain_slots(slots.filter(|&slot| Some(slot) != plan.copy_slot));
+        if let Some(slot) = plan.copy_slot {
+            stage.masses.copy_column(plan.live.slot, slot);
+        }
         let (seed_masses, mut shares) = (self.seed_masses.take(context), self.shares.take(context));
-        for set in sets {
+        for set in plan.iterate_sets() {
             let seed_masses = seed_masses.iter().filter(|it| it.0 == set.slot);
             let seed_masses = Vec::from_iter(seed_masses.map(|it| it.1));
             let shares = Vec::from_iter(shares.extract_if(.., |batch| batch.slot == set.slot));

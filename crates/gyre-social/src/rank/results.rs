@@ -208,7 +208,7 @@ impl RankResults {
             finished.apply_changes(changes, graph);
             packer.extend(changes);
         };
-        match self.shadows.finish_epoch(epoch, plan) {
+        match self.shadows.finish_epoch(epoch, plan, &self.finished) {
             Some(promoted) => visit_differences(&mut self.finished, promoted, apply_changes),
             None => pending.consolidate(|changes| apply_changes(&mut self.finished, changes)),
         }

@@ -18,9 +18,23 @@ pub(super) struct ShadowRanks {
 
 impl ShadowRanks {
     /// Applies the changes of `epoch`, and returns the ranks of the shadow that it promotes, if any.
-    pub fn finish_epoch(&mut self, epoch: Epoch, plan: &RankPlan) -> Option<&MassColumn> {
+    ///
+    /// `finished` holds the live ranks of the previous epoch.
+    pub fn finish_epoch(
+        &mut self,
+        epoch: Epoch,
+        plan: &RankPlan,
+        finished: &FinishedRanks,
+    ) -> Option<&MassColumn> {
         let slots = || plan.iterate_sets().filter_map(|set| set.get_shadow_slot());
-        self.ranks.retain_slots(slots());
+        (self.ranks).retain_slots(slots().filter(|&slot| Some(slot) != plan.copy_slot));
+        if let Some(slot) = plan.copy_slot {
+            let changes = (0..finished.index_count() as u32).map(|index| Change {
+                index,
+                difference: finished.get(index) as i64,
+            });
+            (self.ranks.get_or_create(slot)).add_changes(&Vec::from_iter(changes));
+        }
         for slot in slots() {
             if let Some(pending) = self.pending_epochs.remove(&(epoch, slot)) {
                 let ranks = self.ranks.get_or_create(slot);

@@ -5,6 +5,7 @@ use gyre_model::RankSettings;
 use serde::{Deserialize, Serialize};
 
 use super::plan::{Planner, RankPlan};
+use super::seed_activity::SeedActivity;
 use crate::graph::GraphTotals;
 use crate::state::scan;
 
@@ -38,26 +39,31 @@ pub struct ResumedUnits {
     pub units_per_seed: u64,
 }
 
-/// Returns the plan for each record of `totals`. A pinned value and `resumed_units` override the rule.
+/// Returns the plan for each epoch that has `totals` or `activity`. A pinned value and `resumed_units`
+/// override the rule.
 pub(super) fn build(
     totals: &Stream<GraphTotals>,
+    activity: &Stream<SeedActivity>,
     settings: RankSettings,
     resumed_units: Option<ResumedUnits>,
 ) -> Stream<RankPlan> {
     // A smaller graph, of up to a million edges by default, is recomputed quickly enough.
     let min_prepared_edge_count = totals.scope().part_bytes() as u64 / 2;
     let mut builder = totals.scope().new_operator("rank.epoch_totals");
-    let input = builder.new_input(totals);
-    let (output, totals) = builder.new_output();
+    let (totals, activity) = (builder.new_input(totals), builder.new_input(activity));
+    let (output, epochs) = builder.new_output();
     builder.build_stateless(move |context: &mut Context| {
-        for totals in input.take(context) {
-            output.send((context.epoch(), totals));
+        let (totals, activity) = (totals.take(context).pop(), activity.take(context).pop());
+        if totals.is_some() || activity.is_some() {
+            output.send((context.epoch(), totals, activity.unwrap_or_default()));
         }
     });
     scan(
-        &totals,
+        &epochs,
         "rank.units",
-        move |planner: &mut Planner, (epoch, totals): (Epoch, GraphTotals)| {
+        move |(planner, last_totals): &mut (Planner, GraphTotals), (epoch, totals, activity)| {
+            let totals = totals.unwrap_or(*last_totals);
+            *last_totals = totals;
             let resumed_units = resumed_units.filter(|resumed| epoch <= resumed.last_epoch);
             let pinned_units = settings
                 .limit_pinned_units(totals.seed_count)
@@ -65,13 +71,15 @@ pub(super) fn build(
             let units = select_units(planner.live_units(), totals, pinned_units);
             let is_prepared = pinned_units.is_none() && totals.edge_count > min_prepared_edge_count;
             let next_units = is_prepared.then(|| list_next_units(units, totals));
-            planner.plan_epoch(
+            let mut plan = planner.plan_epoch(
                 settings,
                 epoch,
                 totals.edge_count,
                 units,
                 &next_units.unwrap_or_default(),
-            )
+            );
+            planner.prepare_seeds(settings, epoch, &activity, &mut plan);
+            plan
         },
     )
 }

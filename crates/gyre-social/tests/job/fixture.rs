@@ -11,6 +11,7 @@ use gyre_dataflow::{Epoch, Grid, InputBatch, WorkerLayout};
 use gyre_model::api::{AccountRow, CommunitySize, ExportLine};
 use gyre_model::{AccountId, BatchWriter, Event, JobSettings, SummaryContent, normalize_rank};
 use gyre_reference::{Reference, Results};
+use gyre_social::rank::SeedHint;
 use gyre_social::{Direction, Reader, SocialJob};
 
 /// The number of events per input batch. A large epoch then has many batches per partition.
@@ -40,6 +41,8 @@ pub struct Fixture {
     pub worker_count: usize,
     /// The number of partitions that receive events; by default, all.
     pub used_partition_count: usize,
+    /// The hints that the next epoch holds.
+    pub seed_hints: Vec<SeedHint>,
     reference: Reference,
     pub expected_results: BTreeMap<Epoch, Results>,
 }
@@ -68,6 +71,7 @@ impl Fixture {
                 layout,
                 schedule_seed,
             ),
+            seed_hints: Vec::new(),
             reference: Reference::new(settings),
             expected_results: BTreeMap::new(),
         }
@@ -85,7 +89,12 @@ impl Fixture {
         let partitions = events.chunks(events.len().div_ceil(self.used_partition_count).max(1));
         let batches =
             partitions.map(|events| events.chunks(BATCH_LENGTH).map(encode_batch).collect());
-        self.cluster.push_epoch(batches.collect());
+        let mut batches: Vec<Vec<_>> = batches.collect();
+        for (index, hint) in self.seed_hints.drain(..).enumerate() {
+            batches.resize(self.used_partition_count, Vec::new());
+            batches[index % self.used_partition_count].push(InputBatch::new(0, 0, hint.encode()));
+        }
+        self.cluster.push_epoch(batches);
         self.reference.apply_epoch(events)
     }
 

@@ -11,3 +11,4 @@ mod provisional;
 mod random_streams;
 mod rescales;
 mod restores;
+mod seed_hints;

@@ -44,7 +44,12 @@ fn replace_seeds(previous_count: u64, count: u64) -> impl Iterator<Item = Event>
 }
 
 /// Returns how many sets of masses or of shadow ranks the checkpoint of `operator` has on `worker`.
-fn count_stored_sets(fixture: &Fixture, worker: usize, operator: &str, first_table: u8) -> usize {
+pub fn count_stored_sets(
+    fixture: &Fixture,
+    worker: usize,
+    operator: &str,
+    first_table: u8,
+) -> usize {
     let mut checkpoint = fixture.cluster.committed_checkpoint(worker).clone();
     let mut tables = BTreeSet::new();
     for id in checkpoint.list_tables() {
@@ -62,7 +67,7 @@ fn count_stored_sets(fixture: &Fixture, worker: usize, operator: &str, first_tab
 /// Returns epochs whose seed counts wander around the thresholds of a small graph: 127 seeds double the
 /// units of 128, and 512 seeds divide them by four. The edge count mostly moves
 /// in the direction of the nearer threshold, which starts the shadows and drives their admission.
-fn generate_epochs(random: &mut StdRng) -> Vec<Vec<Event>> {
+pub fn generate_epochs(random: &mut StdRng) -> Vec<Vec<Event>> {
     let account_count = *[300, 4_000, 20_000].choose(random).unwrap();
     let (mut edges, mut seed_count) = (0..0, 0);
     let mut generate_epoch = |epoch| {

@@ -78,7 +78,7 @@ impl Simulation {
             for cursor in plan.iterate_sets().flat_map(|set| &set.cursor) {
                 max_slice_count = max_slice_count.max(cursor.end - cursor.start);
             }
-            let RankPlan { live, shadows } = plan;
+            let RankPlan { live, shadows, .. } = plan;
             if live.cursor.is_some() || live.units.previous != live.units.current {
                 return Preparation {
                     live,
