@@ -87,7 +87,7 @@ proptest! {
             fixture
         });
         prop_assert_eq!(fixture.cluster.hash_batches(), undisturbed.cluster.hash_batches());
-        for epoch in (1..epochs.len() as u64).sample(random, 8) {
+        for epoch in (1..epochs.len() as u64).choose_multiple(random, 8) {
             fixture.assert_whole_results(epoch);
             fixture.assert_changes(epoch, 1);
         }

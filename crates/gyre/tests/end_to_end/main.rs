@@ -27,6 +27,7 @@ mod producers;
 mod queries;
 mod recovery;
 mod scenarios;
+mod seeds;
 mod settings;
 mod stored_clusters;
 mod subscriptions;
