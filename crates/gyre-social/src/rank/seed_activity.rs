@@ -34,7 +34,7 @@ pub(super) fn build(dataflow: &Dataflow, graph: &GraphOutput) -> Stream<SeedActi
     let (hints, graph_changes) = (builder.new_input(&hints), builder.new_input(&graph.changes));
     let (output, activities) = builder.new_output();
     let graph = graph.graph.clone();
-    builder.build_stateless(move |context: &mut Context| {
+    builder.build(move |context: &mut Context| {
         let (graph, epoch) = (&*graph.borrow(), context.epoch());
         let mut hints = hints.take(context);
         hints.retain(|hint| moves_mass(hint, graph, epoch));

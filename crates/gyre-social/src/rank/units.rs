@@ -52,7 +52,7 @@ pub(super) fn build(
     let mut builder = totals.scope().new_operator("rank.epoch_totals");
     let (totals, activity) = (builder.new_input(totals), builder.new_input(activity));
     let (output, epochs) = builder.new_output();
-    builder.build_stateless(move |context: &mut Context| {
+    builder.build(move |context: &mut Context| {
         let (totals, activity) = (totals.take(context).pop(), activity.take(context).pop());
         if totals.is_some() || activity.is_some() {
             output.send((context.epoch(), totals, activity.unwrap_or_default()));

@@ -162,6 +162,15 @@ fn hint_without_an_effect_starts_no_shadow_and_one_without_its_event_expires() {
 }
 
 #[test]
+fn hint_sees_the_edges_of_its_own_epoch() {
+    let (mut fixture, hint) = (load_graph(1), create_hint(&[add_seed(FIRST_LEAF)], 2));
+    assert_eq!(
+        complete_epoch(&mut fixture, &[follow(FIRST_LEAF, 0)], hint),
+        2
+    );
+}
+
+#[test]
 fn estimates_never_include_the_mass_of_a_shadow() {
     let (mut fixture, events) = (load_graph(2), [add_seed(FIRST_LEAF)]);
     fixture.push_epoch(&[follow(FIRST_LEAF, 0)]);
