@@ -108,7 +108,7 @@ impl JobApi {
         Ok(EncodedBatch::from_json_lines(body, event_count))
     }
 
-    /// See [`Social::prepare_seeds`].
+    /// See [`SocialApi::prepare_seeds`].
     pub async fn prepare_seeds(&self, payload: &[u8]) -> Option<MutexGuard<'_, ()>> {
         self.social.as_ref()?.prepare_seeds(payload).await
     }

@@ -110,7 +110,7 @@ pub(super) async fn append_events(
     scope.require(required_scope, "an event of this batch")?;
     // Only seed events require that scope.
     let _guard = match required_scope {
-        Scope::Admin if !is_initial && seal_epoch.is_none() => {
+        TokenScope::Admin if !is_initial && seal_epoch.is_none() => {
             server.job.prepare_seeds(&payload).await
         }
         _ => None,

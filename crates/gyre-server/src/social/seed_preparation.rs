@@ -8,12 +8,12 @@ use gyre_social::rank::SeedHint;
 use tokio::sync::MutexGuard;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout_at};
 
-use super::Social;
+use super::SocialApi;
 
 /// The longest delay of a batch. The clients wait 10 s for a reply.
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(6);
 
-impl Social {
+impl SocialApi {
     /// Prepares the seed events of `payload` if that is worthwhile and possible. No result depends on it.
     ///
     /// The workers prepare one batch at a time, so the caller holds the guard until it has appended.

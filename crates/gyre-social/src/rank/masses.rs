@@ -340,11 +340,12 @@ impl MassColumns {
         &mut self.0[usize::from(slot)]
     }
 
-    /// Copies the masses and the slack of `source` to the empty column `target`.
-    pub fn copy_column(&mut self, source: Slot, target: Slot) {
+    /// Copies the masses and the slack of `source` to the empty column `target`, in the memory of `spare`.
+    pub fn copy_column(&mut self, source: Slot, target: Slot, spare: MassColumn) {
         let source = &self.get_or_create(source).cells;
-        let (mut cells, large_masses) = (Vec::new(), source.large_masses.clone());
-        reserve_array(&mut cells, source.cells.capacity());
+        let (mut cells, large_masses) = (spare.cells.cells, source.large_masses.clone());
+        cells.clear();
+        reserve_array(&mut cells, source.cells.len());
         cells.extend_from_slice(&source.cells);
         let target = self.get_or_create(target);
         target.cells = Cells {

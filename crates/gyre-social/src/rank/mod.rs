@@ -34,6 +34,7 @@ mod shadow_ranks;
 mod share;
 mod share_writer;
 mod sources;
+mod spare_columns;
 mod step;
 mod sum;
 mod top;
@@ -90,7 +91,15 @@ pub fn build(
     let deltas = delta::build(&graph.graph, &plans, placement)
         .link_to(&region, Route::nested(move |_| rank_worker));
     let edited = edit::build(&graph.graph, &deltas, placement);
-    let reports = propagate::build(&region, &rank_loop, edited, placement, settings);
+    let spare_columns = spare_columns::build(&deltas, &edited.0, rank_loop.iterations().count());
+    let reports = propagate::build(
+        &region,
+        &rank_loop,
+        edited,
+        spare_columns,
+        placement,
+        settings,
+    );
     let (results, summaries) = sum::build(dataflow, &graph.graph, &plans, &reports, top_k);
     RankOutput {
         results,

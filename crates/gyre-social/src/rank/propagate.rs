@@ -20,6 +20,7 @@ use super::plan::{MassSet, SLICE_COUNT, Slot};
 use super::report_writer::ReportWriter;
 use super::share_writer::ShareWriter;
 use super::sources::EpochEdits;
+use super::spare_columns::SpareColumns;
 use super::step::{Step, StepBuffers};
 
 /// A group of its own reports its mass changes once in this many of its iterations, because each
@@ -46,6 +47,7 @@ pub(super) fn build(
     region: &Scope,
     rank_loop: &BoundedLoop,
     (graph, seed_masses): (SharedRankGraph, Stream<SeedMass>),
+    spare_columns: SpareColumns,
     placement: Placement,
     settings: RankSettings,
 ) -> Stream<MassReport> {
@@ -91,6 +93,7 @@ pub(super) fn build(
         min_large_share_bytes: region.part_bytes().div_ceil(4),
         unreported_lists: BTreeMap::new(),
         buffers: StepBuffers::default(),
+        spare_columns,
         message_sums: None,
         newest_dense_epoch: 0,
         share_writer: ShareWriter::new(region.partitioner().worker_count()),
@@ -156,6 +159,7 @@ struct Propagate {
     min_large_share_bytes: usize,
     unreported_lists: BTreeMap<(Epoch, Slot), Vec<Arc<ChangeList>>>,
     buffers: StepBuffers,
+    spare_columns: SpareColumns,
     /// The working memory of dense iterations, which is kept through `newest_dense_epoch`.
     message_sums: Option<MessageSums>,
     newest_dense_epoch: Epoch,
@@ -256,7 +260,8 @@ impl Operator for Propagate {
         let slots = plan.iterate_sets().map(|set| set.slot);
         (stage.masses).retain_slots(slots.filter(|&slot| Some(slot) != plan.copy_slot));
         if let Some(slot) = plan.copy_slot {
-            stage.masses.copy_column(plan.live.slot, slot);
+            let spare = self.spare_columns.borrow_mut().pop().unwrap_or_default();
+            stage.masses.copy_column(plan.live.slot, slot, spare);
         }
         let (seed_masses, mut shares) = (self.seed_masses.take(context), self.shares.take(context));
         for set in plan.iterate_sets() {
