@@ -99,6 +99,9 @@ A rise of 30% does not fit, and it does not shrink with the size of the machines
 against 18 for the dense graph, so 1/1,024 gives 4%. Nothing changes from 32 base workers on. The forest's node took 120 bytes per degree more than the others.
 By arithmetic that still exceeds the margin where the forest shares a one-core machine with one of 20 or more base workers, which no planned layout with groups does.
 
+The pause itself was not reproduced. Under a limit of 640 MiB the old threshold took node 0 from 61% to 81% in one step, and input was refused; with the
+new one no late step added more than 34 MiB. Under 520 MiB, the dense graph had not loaded after 18 minutes on an overloaded machine.
+
 ## Not done
 
 - The contraction's maps are B-trees that sorted insertion leaves half full, and hash tables that all workers double at about the same time.
