@@ -299,6 +299,7 @@ impl Instance {
                         && position >= self.progress.get_position_for(from.0, &self.worker)
                     {
                         self.subscriber.record_large_batch(from);
+                        (self.progress).record_large_batch(position.epoch, self.context.clock.now());
                     }
                     if !self.is_rebuild {
                         self.received_digests
@@ -428,8 +429,10 @@ impl Instance {
     pub fn renew_stalled_subscriptions(&mut self, now: Instant) {
         if self.progress.is_stalled(now) {
             let waiting = self.worker.oldest_epoch_waiting();
-            for &sender in waiting.senders() {
-                self.subscriber.set_substitute(sender, true);
+            if self.progress.needs_substitutes(now) {
+                for &sender in waiting.senders() {
+                    self.subscriber.set_substitute(sender, true);
+                }
             }
             self.subscriber
                 .renew_subscriptions(|(worker, _)| waiting.senders().contains(&worker));

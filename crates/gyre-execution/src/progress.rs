@@ -11,6 +11,9 @@ use gyre_service::execution::RoundPosition;
 /// The time in one round after which the oldest epoch counts as stalled.
 const STALL_TIME: Duration = Duration::from_millis(200);
 
+/// The longest wait for a sender's preferred instance before the other one sends large batches too.
+const MAX_SUBSTITUTION_DELAY: Duration = Duration::from_secs(30);
+
 /// The time after which the status names the loop of an epoch that is still advancing.
 const MIN_REPORTED_LOOP_TIME: Duration = Duration::from_secs(2);
 
@@ -22,6 +25,8 @@ pub struct ProgressMonitor {
     position_reached_at: Instant,
     /// Whether the oldest epoch has sent one since the last update, which is progress without a round.
     has_sent_link_batch: bool,
+    /// When the position last changed, or the oldest epoch last sent a link batch or received a large one.
+    last_transfer_at: Instant,
     /// When the oldest epoch in flight became the oldest.
     epoch_started_at: Instant,
 }
@@ -34,6 +39,7 @@ impl ProgressMonitor {
             position: RoundPosition::start_of(first_epoch),
             position_reached_at: now,
             has_sent_link_batch: false,
+            last_transfer_at: now,
             epoch_started_at: now,
         }
     }
@@ -63,6 +69,13 @@ impl ProgressMonitor {
         }
     }
 
+    /// Records that a large batch of `epoch` has arrived at `now`.
+    pub fn record_large_batch(&mut self, epoch: Epoch, now: Instant) {
+        if epoch == self.position.epoch {
+            self.last_transfer_at = now;
+        }
+    }
+
     /// Forgets `epoch`.
     pub fn retire_epoch(&mut self, epoch: Epoch) {
         self.rounds.remove(&epoch);
@@ -80,6 +93,7 @@ impl ProgressMonitor {
         }
         if std::mem::take(&mut self.has_sent_link_batch) || position != self.position {
             (self.position, self.position_reached_at) = (position, now);
+            self.last_transfer_at = now;
         }
         position
     }
@@ -87,6 +101,15 @@ impl ProgressMonitor {
     /// Returns whether the position has not changed for [`STALL_TIME`].
     pub fn is_stalled(&self, now: Instant) -> bool {
         now - self.position_reached_at >= STALL_TIME
+    }
+
+    /// Returns whether the awaited senders' other instances should send large batches too.
+    ///
+    /// That doubles the bytes, and the ordinary waits of a bulk epoch exceed [`STALL_TIME`]. The
+    /// wait must therefore also exceed the time for which the epoch ran before it.
+    pub fn needs_substitutes(&self, now: Instant) -> bool {
+        let running_time = self.last_transfer_at.max(self.epoch_started_at) - self.epoch_started_at;
+        now - self.last_transfer_at >= running_time.clamp(STALL_TIME, MAX_SUBSTITUTION_DELAY)
     }
 
     /// Describes what `worker`, which has `worker_index`, waits for.
@@ -129,6 +152,28 @@ impl ProgressMonitor {
             explanation,
             cause,
             duration: now - self.position_reached_at,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn substitution_delay_grows_with_the_running_time_of_the_oldest_epoch() {
+        let get_time = |milliseconds| Instant::ZERO + Duration::from_millis(milliseconds);
+        for (epoch, arrival_ms, expected_ms) in [
+            (7, 50, 250),
+            (7, 4_000, 8_000),
+            (7, 100_000, 130_000),
+            (8, 150, 200),
+        ] {
+            let mut monitor = ProgressMonitor::new(7, get_time(0));
+            monitor.record_large_batch(epoch, get_time(arrival_ms));
+            let outcomes =
+                [expected_ms - 1, expected_ms].map(|it| monitor.needs_substitutes(get_time(it)));
+            assert_eq!(outcomes, [false, true], "arrival_ms {arrival_ms}");
         }
     }
 }
