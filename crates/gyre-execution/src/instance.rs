@@ -299,7 +299,8 @@ impl Instance {
                         && position >= self.progress.get_position_for(from.0, &self.worker)
                     {
                         self.subscriber.record_large_batch(from);
-                        (self.progress).record_large_batch(position.epoch, self.context.clock.now());
+                        (self.progress)
+                            .record_large_batch(position.epoch, self.context.clock.now());
                     }
                     if !self.is_rebuild {
                         self.received_digests

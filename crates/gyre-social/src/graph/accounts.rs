@@ -2,20 +2,32 @@
 
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
+use std::num::NonZeroU32;
 
 use foldhash::quality::RandomState;
-use hashbrown::HashTable;
 
 use super::account_order::AccountOrder;
-use crate::state::grow_to;
+use crate::state::{Lookahead, PREFETCH_DISTANCE, ProbeTable, grow_to, prefetch};
 
-/// The hash table grows one shard at a time, so that no epoch rehashes all accounts.
-const SHARD_COUNT: usize = 32;
+/// The order of ids is rebuilt by a sort if more than one in this many accounts is new.
+const MAX_ACCOUNTS_PER_REBUILT_ACCOUNT: usize = 8;
 
-/// Returns the shard of `hash`, from bits that a [`HashTable`] does not use.
+/// An element of the hash table. It holds enough of the hash to be moved without reading the id.
+#[derive(Clone, Copy, Debug)]
+struct Entry {
+    tag: NonZeroU32,
+    index: u32,
+}
+
+impl Entry {
+    fn get_hash(&self) -> u64 {
+        u64::from(self.tag.get()) << u32::BITS
+    }
+}
+
 #[inline]
-fn select_shard(hash: u64) -> usize {
-    (hash >> u32::BITS) as usize % SHARD_COUNT
+fn get_tag(hash: u64) -> NonZeroU32 {
+    NonZeroU32::new((hash >> u32::BITS) as u32).expect("hash_id sets a bit of the tag")
 }
 
 /// A bijection between the ids of one worker's accounts and their local indexes.
@@ -25,23 +37,20 @@ fn select_shard(hash: u64) -> usize {
 #[derive(Debug, Default)]
 pub(super) struct AccountDirectory {
     ids: Vec<u64>,
-    shards: [HashTable<u32>; SHARD_COUNT],
+    entries: ProbeTable<Entry>,
     /// Keyed per process, so that chosen ids cannot collide. Table order is never observed.
     hasher: RandomState,
     free_indexes: BTreeSet<u32>,
     order: AccountOrder,
+    /// The assigned indexes that `order` lacks.
+    unordered_indexes: Vec<u32>,
 }
 
 impl AccountDirectory {
     /// Creates the directory in which each index has the id at that position of `ids`, if any.
     pub fn from_ids(ids: &[Option<u64>]) -> Self {
-        let accounts = ids
-            .iter()
-            .zip(0..)
-            .filter_map(|(&id, index)| Some((id?, index)));
         let mut directory = Self {
-            order: AccountOrder::from_accounts(accounts.collect()),
-            shards: std::array::from_fn(|_| HashTable::with_capacity(ids.len() / SHARD_COUNT)),
+            entries: ProbeTable::with_capacity(ids.len()),
             ..Self::default()
         };
         grow_to(&mut directory.ids, ids.len());
@@ -51,6 +60,7 @@ impl AccountDirectory {
                 None => _ = directory.free_indexes.insert(index),
             }
         }
+        directory.rebuild_order();
         directory
     }
 
@@ -70,7 +80,8 @@ impl AccountDirectory {
         &self.ids
     }
 
-    /// Iterates over the indexes of the ids from `start_id`, in ascending order of id.
+    /// Iterates over the indexes of the ids from `start_id`, in ascending order of id. It omits
+    /// those assigned since [`Self::update_order`].
     pub fn iterate_by_id(&self, start_id: u64) -> impl Iterator<Item = u32> {
         self.order.iterate_from(start_id, &self.ids)
     }
@@ -80,11 +91,40 @@ impl AccountDirectory {
     }
 
     #[inline]
+    fn hash_id(&self, id: u64) -> u64 {
+        self.hasher.hash_one(id) | 1 << u32::BITS
+    }
+
+    #[inline]
     pub fn find_index(&self, id: u64) -> Option<u32> {
-        let hash = self.hasher.hash_one(id);
-        self.shards[select_shard(hash)]
-            .find(hash, |&index| self.ids[index as usize] == id)
-            .copied()
+        let hash = self.hash_id(id);
+        let is_match = |it: &Entry| it.tag == get_tag(hash) && self.has_id(it.index, id);
+        self.entries.find(hash, is_match).map(|entry| entry.index)
+    }
+
+    /// Returns the probable index of each of `ids`, which [`Self::has_id`] must confirm.
+    /// Unlike [`Self::find_index`], it waits for no cache miss.
+    #[inline(never)]
+    pub fn list_probable_indexes(&self, ids: &[u64]) -> Vec<Option<u32>> {
+        let hashes = Vec::from_iter(ids.iter().map(|&id| self.hash_id(id)));
+        let mut lookahead = Lookahead::with_distance(&hashes, 2 * PREFETCH_DISTANCE);
+        let find_index = |&hash| {
+            lookahead.advance(|&later| self.entries.prefetch(later));
+            let entry = self.entries.find(hash, |entry| entry.tag == get_tag(hash));
+            entry.map(|entry| entry.index)
+        };
+        hashes.iter().map(find_index).collect()
+    }
+
+    #[inline]
+    pub fn prefetch_id(&self, index: u32) {
+        prefetch(&self.ids, index as usize);
+    }
+
+    /// Returns whether the assigned `index` belongs to `id`.
+    #[inline]
+    pub fn has_id(&self, index: u32, id: u64) -> bool {
+        self.ids[index as usize] == id
     }
 
     /// Assigns the smallest unassigned index to `id`, which must not have one.
@@ -95,25 +135,71 @@ impl AccountDirectory {
             .unwrap_or(self.ids.len() as u32);
         grow_to(&mut self.ids, index as usize + 1);
         self.insert(index, id);
-        self.order.insert(index, &self.ids);
+        self.unordered_indexes.push(index);
         index
+    }
+
+    /// Adds the indexes that were assigned since the last call to [`Self::iterate_by_id`].
+    pub fn update_order(&mut self) {
+        let indexes = std::mem::take(&mut self.unordered_indexes);
+        if indexes.len() > self.ids.len() / MAX_ACCOUNTS_PER_REBUILT_ACCOUNT {
+            self.rebuild_order();
+        } else {
+            (indexes.into_iter()).for_each(|index| self.order.insert(index, &self.ids));
+        }
+    }
+
+    fn rebuild_order(&mut self) {
+        let mut accounts = Vec::with_capacity(self.account_count());
+        let all_accounts = self.ids.iter().copied().zip(0..);
+        accounts.extend(all_accounts.filter(|account| self.is_assigned(account.1)));
+        self.order = AccountOrder::from_accounts(accounts);
     }
 
     fn insert(&mut self, index: u32, id: u64) {
         self.ids[index as usize] = id;
-        let hash = self.hasher.hash_one(id);
-        let rehash = |&other: &u32| self.hasher.hash_one(self.ids[other as usize]);
-        self.shards[select_shard(hash)].insert_unique(hash, index, rehash);
+        let hash = self.hash_id(id);
+        let tag = get_tag(hash);
+        (self.entries).insert(hash, Entry { tag, index }, Entry::get_hash);
     }
 
     /// Makes `index`, which must be assigned, available to another account.
     pub fn release_index(&mut self, index: u32) {
-        let hash = self.hasher.hash_one(self.ids[index as usize]);
-        let entry = self.shards[select_shard(hash)].find_entry(hash, |&other| other == index);
-        entry
-            .unwrap_or_else(|_| panic!("index {index} is not assigned"))
-            .remove();
+        self.update_order();
+        let hash = self.hash_id(self.ids[index as usize]);
+        let entry = (self.entries).remove(hash, |entry| entry.index == index, Entry::get_hash);
+        assert!(entry.is_some(), "index {index} is not assigned");
         self.order.remove(index, &self.ids);
         self.free_indexes.insert(index);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn lookups_and_order_match_a_sorted_map_after_small_and_large_changes() {
+        let mut random = StdRng::seed_from_u64(1);
+        let (mut directory, mut expected) = (AccountDirectory::default(), BTreeMap::new());
+        for change_count in [5_000, 10, 0, 300, 20_000, 50, 20_000] {
+            let ids = Vec::from_iter((0..change_count).map(|_| random.random_range(0..10_000)));
+            for &id in &ids {
+                match expected.remove(&id) {
+                    Some(index) => directory.release_index(index),
+                    None => _ = expected.insert(id, directory.assign_index(id)),
+                }
+            }
+            directory.update_order();
+            assert!(directory.iterate_by_id(0).eq(expected.values().copied()));
+            for (id, index) in ids.iter().zip(directory.list_probable_indexes(&ids)) {
+                assert_eq!(directory.find_index(*id), expected.get(id).copied());
+                assert!(index.is_some() || !expected.contains_key(id));
+            }
+        }
     }
 }

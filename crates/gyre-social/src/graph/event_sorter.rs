@@ -3,6 +3,7 @@
 use super::Vertex;
 use super::adjacency::Assignment;
 use super::resolve::ResolvedEndpoint;
+use crate::state::sort_with_buffer;
 
 /// The number of low bits in which the local indexes of one bucket differ.
 const BUCKET_BITS: u32 = 12;
@@ -13,6 +14,8 @@ const DEFERRED_READER: u64 = 1 << u16::BITS;
 
 /// Buckets are passed on together until they have this many assignments.
 const MIN_GROUP_LENGTH: usize = 1 << 14;
+/// A shorter bucket is sorted faster by comparisons.
+const MIN_RADIX_SORT_LENGTH: usize = 1 << 10;
 /// The capacity that a bucket keeps between epochs.
 const RETAINED_CAPACITY: usize = 256;
 
@@ -76,12 +79,19 @@ impl EventSorter {
             self.push_to_bucket(resolved, neighbor, DEFERRED_READER);
         }
         let mut assignments = Vec::with_capacity(self.event_count.min(MIN_GROUP_LENGTH));
+        let mut sort_buffer = Vec::new();
         for (bucket, events) in (0..).zip(&mut self.buckets) {
-            // The sort is stable, so one reader's events stay in offset order.
-            events.sort_by_key(|event| event >> 1);
+            if events.len() < MIN_RADIX_SORT_LENGTH {
+                events.sort_by_key(|event| event >> NEIGHBOR_SHIFT);
+            } else {
+                sort_with_buffer(events, &mut sort_buffer, |it| (it >> NEIGHBOR_SHIFT) as u32);
+                sort_with_buffer(events, &mut sort_buffer, |it| (it >> INDEX_SHIFT) as u32);
+            }
             let edges = events.chunk_by(|left, right| (left ^ right) >> NEIGHBOR_SHIFT == 0);
             assignments.extend(edges.map(|events| {
-                let event = events[events.len() - 1];
+                // The sorts are stable, so one reader's events are still in offset order.
+                let event = events.iter().max_by_key(|&event| event >> 1);
+                let event = event.expect("a chunk is not empty");
                 Assignment {
                     index: bucket << BUCKET_BITS | (event >> INDEX_SHIFT) as u32,
                     neighbor: Vertex((event >> NEIGHBOR_SHIFT) as u32),

@@ -23,6 +23,9 @@ use crate::state::{
 const IDLE_EPOCHS: Epoch = 2 * HISTORY_EPOCHS;
 const _: () = assert!(IDLE_EPOCHS > HISTORY_EPOCHS + MAX_EPOCHS_IN_FLIGHT as Epoch);
 
+/// The number of endpoints whose hash table slots stay in the cache until new accounts are inserted.
+const CHUNK_LENGTH: usize = 2048;
+
 const ACCOUNTS_TABLE: u8 = 0;
 const BLOCK_LENGTH: usize = 1024;
 
@@ -113,6 +116,29 @@ impl Resolve {
         index
     }
 
+    /// Sets the index of each of `endpoints` to that of its element of `accounts`.
+    #[inline(never)]
+    fn resolve_indexes(
+        &mut self,
+        graph: &mut Graph,
+        accounts: &[AccountId],
+        endpoints: &mut [ResolvedEndpoint],
+        epoch: Epoch,
+    ) {
+        let indexes = graph.accounts.list_probable_indexes(accounts);
+        let mut lookahead = Lookahead::new(&indexes);
+        for ((resolved, &account), index) in endpoints.iter_mut().zip(accounts).zip(&indexes) {
+            lookahead.advance(|later| {
+                graph.accounts.prefetch_id(later.unwrap_or(0));
+                prefetch(&self.referenced_epochs, later.unwrap_or(0) as usize);
+            });
+            resolved.index = (index.filter(|&index| graph.accounts.has_id(index, account)))
+                .or_else(|| graph.find_index(account))
+                .unwrap_or_else(|| self.assign_index(graph, account));
+            self.referenced_epochs[resolved.index as usize] = epoch;
+        }
+    }
+
     /// Returns the packets that tell each peer the indexes of `endpoints`.
     fn encode_neighbors(&mut self, endpoints: &[ResolvedEndpoint]) -> Vec<Packet> {
         let buffers = &mut self.packet_buffers;
@@ -169,14 +195,12 @@ impl Operator for Resolve {
             };
             read_endpoints(&packet, push_endpoint).expect("graph.decode writes valid packets");
         }
-        // A loop that only looks up overlaps its cache misses.
-        let indexes: Vec<_> = accounts.iter().map(|&it| graph.find_index(it)).collect();
-        let mut lookahead = Lookahead::new(&indexes);
-        for ((resolved, account), index) in endpoints.iter_mut().zip(accounts).zip(&indexes) {
-            lookahead.advance(|it| prefetch(&self.referenced_epochs, it.unwrap_or(0) as usize));
-            let index = index.or_else(|| graph.find_index(account));
-            resolved.index = index.unwrap_or_else(|| self.assign_index(graph, account));
-            self.referenced_epochs[resolved.index as usize] = context.epoch();
+        let chunks = (accounts.chunks(CHUNK_LENGTH)).zip(endpoints.chunks_mut(CHUNK_LENGTH));
+        for (accounts, endpoints) in chunks {
+            self.resolve_indexes(graph, accounts, endpoints, context.epoch());
+        }
+        if context.is_complete() {
+            graph.accounts.update_order();
         }
         let packets = self.encode_neighbors(&endpoints);
         self.neighbor_output.send_all(packets);

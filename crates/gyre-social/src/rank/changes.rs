@@ -5,7 +5,7 @@ use std::hint::select_unpredictable;
 use gyre_dataflow::DecodeError;
 use gyre_dataflow::codec::{BitReader, BitWriter};
 
-use super::radix_sort::sort_by_radix;
+use crate::state::sort_by_radix;
 
 /// The greatest order of a code.
 pub(super) const MAX_ORDER: u32 = 32;

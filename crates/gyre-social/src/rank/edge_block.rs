@@ -1,5 +1,6 @@
 //! The targets of a range of consecutive sources, in one allocation.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use crate::state::{append_toggled, prefetch};
@@ -38,6 +39,31 @@ impl Default for EdgeBlock {
 }
 
 impl EdgeBlock {
+    /// Creates the block in which each slot has the part of `targets` from its element of `offsets` to
+    /// the next. It passes the lists that are too long to `store_long_list`, with their slots.
+    pub fn from_lists(
+        offsets: &[usize; SOURCES_PER_BLOCK + 1],
+        targets: &[u32],
+        mut store_long_list: impl FnMut(usize, &[u32]),
+    ) -> Self {
+        let get_length = |slot: usize| (offsets[slot + 1] - offsets[slot]).min(LONG.into()) as u8;
+        let lengths = std::array::from_fn(get_length);
+        let mut short_lists = Cow::Borrowed(&targets[offsets[0]..offsets[SOURCES_PER_BLOCK]]);
+        for slot in (0..SOURCES_PER_BLOCK)
+            .rev()
+            .filter(|&it| lengths[it] == LONG)
+        {
+            let (start, end) = (offsets[slot], offsets[slot + 1]);
+            store_long_list(slot, &targets[start..end]);
+            (short_lists.to_mut()).drain(start - offsets[0]..end - offsets[0]);
+        }
+        Self {
+            targets: allocate_targets(&short_lists, &[]),
+            lengths,
+            recent_edits: 0,
+        }
+    }
+
     #[inline]
     fn get_targets(&self) -> &[u32] {
         self.targets.as_deref().unwrap_or_default()
@@ -194,24 +220,26 @@ impl<'a> BlockEditor<'a> {
         block.lengths = self.new_lengths;
         let length = prefix_length + suffix.len();
         match block.targets.as_mut().and_then(Arc::get_mut) {
-            _ if length == 0 => block.targets = None,
-            Some(targets) if (length..2 * length + 8).contains(&targets.len()) => {
+            Some(targets) if length > 0 && (length..2 * length + 8).contains(&targets.len()) => {
                 targets[prefix_length..length].copy_from_slice(suffix);
             }
-            _ => {
-                let prefix = &block.get_targets()[..prefix_length];
-                let padding = std::iter::repeat_n(0, get_capacity(length) - length);
-                block.targets = Some(
-                    prefix
-                        .iter()
-                        .chain(&*suffix)
-                        .copied()
-                        .chain(padding)
-                        .collect(),
-                );
-            }
+            _ => block.targets = allocate_targets(&block.get_targets()[..prefix_length], suffix),
         }
     }
+}
+
+/// Returns [`EdgeBlock::targets`] for the concatenation of `prefix` and `suffix`.
+fn allocate_targets(prefix: &[u32], suffix: &[u32]) -> Option<Arc<[u32]>> {
+    let length = prefix.len() + suffix.len();
+    let padding = std::iter::repeat_n(0, get_capacity(length) - length);
+    (length > 0).then(|| {
+        prefix
+            .iter()
+            .chain(suffix)
+            .copied()
+            .chain(padding)
+            .collect()
+    })
 }
 
 /// Rounds `length` up so that the allocation, with its reference counts, fills one of four size

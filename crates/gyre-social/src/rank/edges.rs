@@ -9,19 +9,19 @@ use hashbrown::HashMap;
 
 use super::delta::read_toggled_edges;
 use super::edge_block::{BlockEditor, EdgeBlock, SOURCES_PER_BLOCK};
-use super::radix_sort::sort_with_buffer;
+use super::toggle_buckets::{ToggleBuckets, ToggleLists};
 use crate::graph::{Direction, Graph, Vertex};
 use crate::state::{
     Decoder, Lookahead, PREFETCH_DISTANCE, RollingSnapshot, SnapshotRecord, append_list,
-    apply_toggles, grow_to, prefetch, write_list, write_varint,
+    apply_toggles, grow_to, prefetch, sort_by_radix, write_list, write_varint,
 };
 
 /// The number of blocks in one checkpoint record.
 const BLOCKS_PER_RECORD: usize = 64;
 const SOURCES_PER_RECORD: usize = BLOCKS_PER_RECORD * SOURCES_PER_BLOCK;
 
-/// A large epoch is applied whenever it has this many toggles, which bounds their memory.
-const MAX_BUFFERED_TOGGLES: usize = 1 << 24;
+/// An epoch with this many toggles partitions them, which costs a scan of all sources.
+const MAX_BUFFERED_TOGGLES: usize = 1 << 20;
 
 /// An edge to add or remove: its source in the high half, and its target in the low half.
 type Toggle = u64;
@@ -34,8 +34,8 @@ fn get_source(toggle: Toggle) -> u32 {
     (toggle >> u32::BITS) as u32
 }
 
-fn sort_by_source(toggles: &mut Vec<Toggle>, buffer: &mut Vec<Toggle>) {
-    sort_with_buffer(toggles, buffer, |&toggle| get_source(toggle));
+fn sort_by_source(toggles: &mut Vec<Toggle>) {
+    sort_by_radix(toggles, |&toggle| get_source(toggle));
 }
 
 /// Returns the block and the slot of `source`.
@@ -52,10 +52,10 @@ pub(super) struct EdgeIndex {
     blocks: Vec<EdgeBlock>,
     /// The lists that are too long for their block, by source.
     long_lists: HashMap<u32, Arc<[u32]>>,
-    /// The toggles of the current epoch that have not been applied.
+    /// The latest toggles of the current epoch, which have not been applied.
     buffered_toggles: Vec<Toggle>,
-    /// Working memory that the parts of a large epoch reuse, because new pages are expensive.
-    sort_buffer: Vec<Toggle>,
+    /// The earlier ones, if the epoch is large.
+    toggle_buckets: ToggleBuckets,
     /// The toggles of each epoch after `oldest_epoch`, sorted by source. The oldest epoch is first.
     recent_toggles: VecDeque<(Epoch, Vec<Toggle>)>,
     /// The oldest epoch that may still be read.
@@ -70,7 +70,7 @@ impl EdgeIndex {
             blocks: Vec::new(),
             long_lists: HashMap::new(),
             buffered_toggles: Vec::new(),
-            sort_buffer: Vec::new(),
+            toggle_buckets: ToggleBuckets::default(),
             recent_toggles: VecDeque::new(),
             oldest_epoch: None,
             snapshot: is_checkpointed.then(|| RollingSnapshot::new(4)),
@@ -159,7 +159,7 @@ impl EdgeIndex {
     }
 
     /// Adds the `toggled_edges` of a delta. [`Self::apply_buffered_toggles`] must follow the last.
-    pub fn buffer_toggles(&mut self, epoch: Epoch, toggled_edges: &[u8]) {
+    pub fn buffer_toggles(&mut self, toggled_edges: &[u8]) {
         let toggles = &mut self.buffered_toggles;
         let previous_count = toggles.len();
         read_toggled_edges(toggled_edges, |source, target| {
@@ -174,43 +174,68 @@ impl EdgeIndex {
             );
         }
         if toggles.len() >= MAX_BUFFERED_TOGGLES {
-            self.apply_part(epoch);
+            self.partition_toggles();
+        }
+    }
+
+    #[inline(never)]
+    fn partition_toggles(&mut self) {
+        for toggle in self.buffered_toggles.drain(..) {
+            self.toggle_buckets.push(get_source(toggle), toggle as u32);
         }
     }
 
     pub fn apply_buffered_toggles(&mut self, epoch: Epoch) {
-        self.apply_part(epoch);
-        (self.buffered_toggles, self.sort_buffer) = (Vec::new(), Vec::new());
-    }
-
-    fn apply_part(&mut self, epoch: Epoch) {
-        let mut toggles = std::mem::take(&mut self.buffered_toggles);
-        sort_by_source(&mut toggles, &mut self.sort_buffer);
         let reader_count = epoch - *self.oldest_epoch.get_or_insert(epoch);
-        self.edit_blocks(&toggles, |block, slot| {
-            block.record_edit(slot, epoch, reader_count)
-        });
+        let record_edit =
+            |block: &mut EdgeBlock, slot| block.record_edit(slot, epoch, reader_count);
+        let mut toggles = Vec::new();
+        if self.toggle_buckets.is_empty() {
+            toggles = std::mem::take(&mut self.buffered_toggles);
+            sort_by_source(&mut toggles);
+            self.edit_blocks(&toggles, record_edit);
+        } else {
+            self.partition_toggles();
+            self.buffered_toggles = Vec::new();
+            std::mem::take(&mut self.toggle_buckets).drain(|lists| {
+                if reader_count == 0 && lists.first_source >= self.blocks.len() * SOURCES_PER_BLOCK
+                {
+                    return self.append_blocks(&lists);
+                }
+                let start = if reader_count > 0 { toggles.len() } else { 0 };
+                toggles.truncate(start);
+                toggles.extend(lists.iterate_toggles().map(|it| create_toggle(it.0, it.1)));
+                self.edit_blocks(&toggles[start..], record_edit);
+            });
+        }
         if reader_count > 0 {
             self.recent_toggles.push_back((epoch, toggles));
-        } else {
-            toggles.clear();
-            self.buffered_toggles = toggles;
         }
     }
 
     /// Fills the empty index from the in-edges of `graph` at `epoch`. Its local indexes must be this
     /// worker's rank indexes.
     pub fn load_graph(&mut self, graph: &Graph, epoch: Epoch) {
-        let (mut toggles, index_count) = (Vec::new(), graph.index_count() as u32);
-        let mut sort_buffer = Vec::new();
-        for target in 0..index_count {
+        let mut buckets = ToggleBuckets::default();
+        for target in 0..graph.index_count() as u32 {
             let sources = graph.neighbors(Direction::In, target, epoch);
-            toggles.extend(sources.iter().map(|source| create_toggle(source.0, target)));
-            if toggles.len() >= MAX_BUFFERED_TOGGLES || target + 1 == index_count {
-                sort_by_source(&mut toggles, &mut sort_buffer);
-                self.edit_blocks(&toggles, |_, _| {});
-                toggles.clear();
-            }
+            (sources.iter()).for_each(|source| buckets.push(source.0, target));
+        }
+        buckets.drain(|lists| self.append_blocks(&lists));
+    }
+
+    /// Adds the edges of `lists`, whose sources must follow all blocks.
+    #[inline(never)]
+    fn append_blocks(&mut self, lists: &ToggleLists) {
+        let first_block = lists.first_source / SOURCES_PER_BLOCK;
+        let block_count = lists.offsets.len() / SOURCES_PER_BLOCK;
+        grow_to(&mut self.blocks, first_block + block_count);
+        let block_offsets = lists.offsets.array_windows().step_by(SOURCES_PER_BLOCK);
+        for (number, offsets) in (first_block..).zip(block_offsets) {
+            self.blocks[number] = EdgeBlock::from_lists(offsets, lists.targets, |slot, list| {
+                let source = number * SOURCES_PER_BLOCK + slot;
+                self.long_lists.insert(source as u32, list.into());
+            });
         }
     }
 
@@ -310,7 +335,7 @@ impl EdgeIndex {
                         toggles.push(create_toggle(source.0, target));
                     }
                 })?;
-                sort_by_source(&mut toggles, &mut Vec::new());
+                sort_by_source(&mut toggles);
             }
         }
         self.edit_blocks(&toggles, |_, _| {});
@@ -332,4 +357,60 @@ fn encode_record(blocks: &[EdgeBlock], long_lists: &[Arc<[u32]>]) -> Vec<u8> {
         }
     }
     bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn large_and_small_epochs_match_ordered_sets_with_and_without_overlap() {
+        const SOURCE_COUNT: u32 = 300_000;
+        for has_overlap in [false, true] {
+            let mut random = StdRng::seed_from_u64(1);
+            let (mut edges, mut versions) = (EdgeIndex::new(false), vec![BTreeSet::new()]);
+            // The second large epoch edits existing blocks, and adds others.
+            let epochs = [(110_000, 100_000), (50, 100_000), (110_000, SOURCE_COUNT)];
+            for (epoch, (target_count, source_count)) in (0..).zip(epochs) {
+                let mut toggled = BTreeSet::new();
+                for target in 0..target_count {
+                    let mut sources = BTreeSet::from([7 + target % 3 * 13, 50 + target % 431]);
+                    sources.extend((0..9).map(|_| random.random_range(0..source_count)));
+                    toggled.extend(sources.iter().map(|&source| (source, target)));
+                    let mut bytes = Vec::new();
+                    write_varint(&mut bytes, target.into());
+                    write_list(&Vec::from_iter(sources), &mut bytes);
+                    write_list::<u32>(&[], &mut bytes);
+                    edges.buffer_toggles(&bytes);
+                }
+                assert_eq!(edges.toggle_buckets.is_empty(), epoch == 1);
+                edges.apply_buffered_toggles(epoch);
+                versions.push(&versions[epoch as usize] ^ &toggled);
+                let first_epoch = if has_overlap { 0 } else { epoch };
+                for read_epoch in first_epoch..=epoch {
+                    let actual = (0..SOURCE_COUNT).flat_map(|source| {
+                        let (list, needs_undo) =
+                            edges.get_newest_targets(Vertex(source), read_epoch);
+                        let list = match needs_undo {
+                            true => edges.undo_later_toggles(Vertex(source), list, read_epoch),
+                            false => list.into(),
+                        };
+                        Vec::from_iter(list.iter().map(|&target| (source, target)))
+                    });
+                    let expected = versions[read_epoch as usize + 1].iter().copied();
+                    assert!(
+                        actual.eq(expected),
+                        "epoch {epoch}, read_epoch {read_epoch}"
+                    );
+                }
+                if !has_overlap {
+                    edges.retire_epoch(epoch);
+                }
+            }
+        }
+    }
 }

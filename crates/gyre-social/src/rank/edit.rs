@@ -75,7 +75,7 @@ impl Operator for Edit {
     fn run(&mut self, context: &mut Context) {
         let (graph, epoch) = (&mut *self.graph.borrow_mut(), context.epoch());
         for delta in self.deltas.take(context) {
-            graph.edges.buffer_toggles(epoch, &delta.toggled_edges);
+            graph.edges.buffer_toggles(&delta.toggled_edges);
             if self.has_run {
                 self.source_changes.extend_from_slice(&delta.source_changes);
             } else {

@@ -19,12 +19,11 @@ use super::masses::{MAX_CHUNK_LENGTH, MassColumn};
 use super::messages::ShareBatch;
 use super::placement::Placement;
 use super::plan::{Slot, get_slice};
-use super::radix_sort::sort_by_radix;
 use super::share::{ShareFunction, Slack};
 use super::share_writer::ShareWriter;
 use super::sources::EpochEdits;
 use crate::graph::Vertex;
-use crate::state::{Bitmap, Lookahead, prefetch};
+use crate::state::{Bitmap, Lookahead, prefetch, sort_by_radix};
 
 /// The number of changed shares whose lists are fetched together.
 const SHARE_CHUNK_LENGTH: usize = 16;

@@ -36,7 +36,7 @@ fn edit_graph(graph: &mut RankGraph, epoch: Epoch, placement: Placement, random:
         write_varint(&mut bytes, target.into());
         write_lists(random, &mut bytes);
     }
-    graph.edges.buffer_toggles(epoch, &bytes);
+    graph.edges.buffer_toggles(&bytes);
     graph.edges.apply_buffered_toggles(epoch);
 
     bytes.clear();

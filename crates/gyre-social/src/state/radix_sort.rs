@@ -6,19 +6,19 @@ const MIN_LENGTH: usize = 192;
 /// The counters and the write positions of a digit of this width fit in the second-level cache.
 const MAX_DIGIT_BITS: u32 = 12;
 
-/// Sorts `elements` by `get_key`. The order of equal keys is unspecified.
-pub(super) fn sort_by_radix<T: Copy>(elements: &mut Vec<T>, get_key: impl Fn(&T) -> u32) {
+/// Sorts `elements` by `get_key`. Equal keys keep their order.
+pub fn sort_by_radix<T: Copy>(elements: &mut Vec<T>, get_key: impl Fn(&T) -> u32) {
     sort_with_buffer(elements, &mut Vec::new(), get_key);
 }
 
 /// Like [`sort_by_radix`], with `buffer` as working memory. The two may exchange their allocations.
-pub(super) fn sort_with_buffer<T: Copy>(
+pub fn sort_with_buffer<T: Copy>(
     elements: &mut Vec<T>,
     buffer: &mut Vec<T>,
     get_key: impl Fn(&T) -> u32,
 ) {
     if elements.len() < MIN_LENGTH {
-        return elements.sort_unstable_by_key(get_key);
+        return elements.sort_by_key(get_key);
     }
     if elements.is_sorted_by_key(&get_key) {
         return;
@@ -27,7 +27,7 @@ pub(super) fn sort_with_buffer<T: Copy>(
     let key_bits = key_union.ilog2() + 1;
     let pass_count = key_bits.div_ceil(MAX_DIGIT_BITS.min(elements.len().ilog2() + 1));
     let digit_bits = key_bits.div_ceil(pass_count);
-    buffer.clone_from(elements);
+    buffer.resize(elements.len(), elements[0]);
     let mut positions = vec![0_u32; 1 << digit_bits];
     let digit_mask = positions.len() - 1;
     for shift in (0..key_bits).step_by(digit_bits as usize) {
