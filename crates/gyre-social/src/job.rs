@@ -16,7 +16,7 @@ use crate::{ResultStreams, communities, graph, rank, summary, trending};
 
 /// The version of the operators' checkpoint tables and exchanged records, and of the thresholds
 /// that determine them. A cluster that stored another version recomputes its state.
-const STATE_FORMAT_VERSION: u32 = 9;
+const STATE_FORMAT_VERSION: u32 = 10;
 
 /// The job that keeps communities, rank and trending topics exact for every epoch.
 ///

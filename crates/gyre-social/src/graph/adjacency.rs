@@ -170,16 +170,20 @@ impl Adjacency {
             let previous_degree = self.header(index).degree;
             added.clear();
             removed.clear();
-            for &Assignment {
-                neighbor,
-                is_present,
-                ..
-            } in list
-            {
-                let was_present =
-                    seek_vertex(&mut slot, neighbor) != seek_vertex(&mut toggled, neighbor);
-                if was_present != is_present {
-                    if is_present { &mut added } else { &mut removed }.push(neighbor);
+            if previous_degree == 0 {
+                added.extend(list.iter().filter(|it| it.is_present).map(|it| it.neighbor));
+            } else {
+                for &Assignment {
+                    neighbor,
+                    is_present,
+                    ..
+                } in list
+                {
+                    let was_present =
+                        seek_vertex(&mut slot, neighbor) != seek_vertex(&mut toggled, neighbor);
+                    if was_present != is_present {
+                        if is_present { &mut added } else { &mut removed }.push(neighbor);
+                    }
                 }
             }
             if !added.is_empty() || !removed.is_empty() {

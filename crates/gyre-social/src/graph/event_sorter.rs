@@ -3,7 +3,7 @@
 use super::Vertex;
 use super::adjacency::Assignment;
 use super::resolve::ResolvedEndpoint;
-use crate::state::sort_with_buffer;
+use crate::state::{prefetch, sort_with_buffer};
 
 /// The number of low bits in which the local indexes of one bucket differ.
 const BUCKET_BITS: u32 = 12;
@@ -62,7 +62,10 @@ impl EventSorter {
         if bucket >= self.buckets.len() {
             self.buckets.resize(bucket + 1, Vec::new());
         }
-        self.buckets[bucket].push(
+        let events = &mut self.buckets[bucket];
+        // A load appends to more buckets than the hardware prefetcher follows.
+        prefetch(events, events.len() + 16);
+        events.push(
             u64::from(index) << INDEX_SHIFT
                 | u64::from(neighbor.0) << NEIGHBOR_SHIFT
                 | reader << 1

@@ -18,6 +18,8 @@ pub(super) struct MessageSums {
     buffered_indexes: Box<[u32; BUFFER_LENGTH + COPY_LENGTH]>,
     buffered_differences: Box<[i16; BUFFER_LENGTH + COPY_LENGTH]>,
     buffered_count: usize,
+    /// While the sums are drained: the remaining `overflows`, in descending order of index.
+    sorted_overflows: Vec<(u32, i64)>,
 }
 
 impl MessageSums {
@@ -31,6 +33,7 @@ impl MessageSums {
             buffered_indexes: Box::new([0; _]),
             buffered_differences: Box::new([0; _]),
             buffered_count: 0,
+            sorted_overflows: Vec::new(),
         }
     }
 
@@ -105,27 +108,33 @@ impl MessageSums {
         self.sums.iter().filter(|&&sum| sum != 0).count() + self.overflows.len()
     }
 
-    /// Resets the sums, and passes the nonzero ones to `visit` in chunks, in ascending order of index.
-    pub fn drain_changes(&mut self, mut visit: impl FnMut(&[Change])) {
-        let mut overflows = Vec::from_iter(self.overflows.drain());
-        overflows.sort_unstable();
-        let mut overflows = &overflows[..];
-        let mut changes = vec![Change::default(); CHUNK_LENGTH];
-        for (number, sums) in self.sums.chunks_mut(CHUNK_LENGTH).enumerate() {
-            let mut count = 0;
-            for (offset, sum) in sums.iter_mut().enumerate() {
-                let index = (number * CHUNK_LENGTH + offset) as u32;
-                let mut difference = i64::from(std::mem::take(sum));
-                if let [(overflow_index, overflow), remainder @ ..] = overflows
-                    && *overflow_index == index
-                {
-                    (difference, overflows) = (difference.wrapping_add(*overflow), remainder);
-                }
-                changes[count] = Change { index, difference };
-                count += usize::from(difference != 0);
+    /// Prepares the calls of [`Self::drain_chunk`]. No message may follow until the last one.
+    pub fn start_drain(&mut self) {
+        self.sorted_overflows = Vec::from_iter(self.overflows.drain());
+        self.sorted_overflows
+            .sort_unstable_by(|left, right| right.cmp(left));
+    }
+
+    /// Resets the sums of the chunk `number`, and returns the nonzero ones in ascending order of index,
+    /// or `None` beyond the last chunk. The numbers must be consecutive from 0.
+    #[inline(never)]
+    pub fn drain_chunk<'a>(
+        &mut self,
+        number: usize,
+        changes: &'a mut [Change; CHUNK_LENGTH],
+    ) -> Option<&'a [Change]> {
+        let mut count = 0;
+        let sums = self.sums.chunks_mut(CHUNK_LENGTH).nth(number)?;
+        for (offset, sum) in sums.iter_mut().enumerate() {
+            let index = (number * CHUNK_LENGTH + offset) as u32;
+            let mut difference = i64::from(std::mem::take(sum));
+            if let Some((_, overflow)) = self.sorted_overflows.pop_if(|it| it.0 == index) {
+                difference = difference.wrapping_add(overflow);
             }
-            visit(&changes[..count]);
+            changes[count] = Change { index, difference };
+            count += usize::from(difference != 0);
         }
+        Some(&changes[..count])
     }
 }
 

@@ -16,12 +16,12 @@ use super::masses::MassColumns;
 use super::message_sums::MessageSums;
 use super::messages::{MassReport, ReportedChanges, ShareBatch};
 use super::placement::Placement;
-use super::plan::{MassSet, SLICE_COUNT, Slot};
+use super::plan::{MassSet, RankPlan, SLICE_COUNT, Slot};
 use super::report_writer::ReportWriter;
 use super::share_writer::ShareWriter;
 use super::sources::EpochEdits;
 use super::spare_columns::SpareColumns;
-use super::step::{Step, StepBuffers};
+use super::step::{DenseIteration, Step, StepBuffers};
 
 /// A group of its own reports its mass changes once in this many of its iterations, because each
 /// report costs a packet per base worker.
@@ -69,12 +69,16 @@ pub(super) fn build(
         (
             iteration,
             Stage {
-                masses: MassColumns::default(),
                 is_reported,
+                ..Stage::default()
             },
         )
     };
     let worker = region.worker_index();
+    let has_other_groups = rank_loop.iterations().count() <= settings.iterations as usize;
+    if has_other_groups {
+        builder.run_eagerly();
+    }
     let operator = Propagate {
         settings,
         graph,
@@ -91,6 +95,7 @@ pub(super) fn build(
             .map(create_stage)
             .collect(),
         min_large_share_bytes: region.part_bytes().div_ceil(4),
+        min_split_share_bytes: has_other_groups.then(|| region.part_bytes()),
         unreported_lists: BTreeMap::new(),
         buffers: StepBuffers::default(),
         spare_columns,
@@ -137,10 +142,20 @@ pub(super) fn split_report(
 }
 
 /// The state of one iteration.
+#[derive(Default)]
 struct Stage {
     masses: MassColumns,
     /// Whether a report follows the iteration in every epoch.
     is_reported: bool,
+    /// The input of the current epoch that early runs have not processed.
+    seed_masses: Vec<SeedMass>,
+    shares: Vec<ShareBatch>,
+    /// Present between the runs of a split iteration.
+    dense: Option<DenseIteration>,
+}
+
+fn count_share_bytes(shares: &[ShareBatch]) -> usize {
+    shares.iter().map(|batch| batch.bytes.len()).sum()
 }
 
 struct Propagate {
@@ -157,6 +172,9 @@ struct Propagate {
     /// An iteration that receives this many bytes of shares is *large*. It is reported at once, to bound
     /// the memory, and by itself, so that the reports do not depend on whether it is dense.
     min_large_share_bytes: usize,
+    /// An iteration that receives this many bytes of shares is *split*: it is dense, sums its input as it
+    /// arrives, and sends its output in parts of half that size. Consecutive groups then work at the same time.
+    min_split_share_bytes: Option<usize>,
     unreported_lists: BTreeMap<(Epoch, Slot), Vec<Arc<ChangeList>>>,
     buffers: StepBuffers,
     spare_columns: SpareColumns,
@@ -167,10 +185,22 @@ struct Propagate {
 }
 
 impl Propagate {
-    /// Runs the iteration of `context` for `set`.
+    /// Returns the size of the parts of `iteration`, if the input so far makes it split.
+    fn get_part_bytes(&self, plan: &RankPlan, iteration: u32) -> Option<usize> {
+        let (stage, min_bytes) = (&self.stages[&iteration], self.min_split_share_bytes?);
+        let is_split = stage.dense.is_some()
+            || count_share_bytes(&stage.shares) >= min_bytes
+                && plan.shadows.is_empty()
+                && plan.copy_slot.is_none()
+                && plan.live.get_admitted_slices(iteration).is_none();
+        is_split.then(|| min_bytes.div_ceil(2))
+    }
+
+    /// Runs the iteration of `context` for `set`, or only a part of it if it has `part_bytes`.
     fn run_set(
         &mut self,
-        context: &Context,
+        context: &mut Context,
+        part_bytes: Option<usize>,
         graph: &RankGraph,
         set: &MassSet,
         seed_masses: &[(u32, u64)],
@@ -211,8 +241,8 @@ impl Propagate {
                 });
             }
         };
-        let share_byte_count: usize = shares.iter().map(|batch| batch.bytes.len()).sum();
-        let is_large = share_byte_count >= self.min_large_share_bytes;
+        let share_byte_count = count_share_bytes(shares);
+        let is_large = part_bytes.is_some() || share_byte_count >= self.min_large_share_bytes;
         let mut lists = self
             .unreported_lists
             .remove(&(epoch, set.slot))
@@ -225,12 +255,27 @@ impl Propagate {
             let is_admitted = slices.end > 0;
             let changes = step.run_admission(seed_masses, shares, slices);
             lists.extend(is_admitted.then_some(changes));
-        } else if is_large && share_byte_count >= index_count / MAX_DENSE_ACCOUNTS_PER_BYTE {
+        } else if part_bytes.is_some()
+            || is_large && share_byte_count >= index_count / MAX_DENSE_ACCOUNTS_PER_BYTE
+        {
             // Only iteration 0 has seed masses, and it has no shares.
             self.newest_dense_epoch = self.newest_dense_epoch.max(epoch);
-            let sums = (self.message_sums).get_or_insert_with(|| MessageSums::new(index_count));
-            self.report_output
-                .send(Report::Split(step.run_dense(shares, sums)));
+            let mut dense = stage.dense.take().unwrap_or_else(|| {
+                let sums = self.message_sums.take();
+                DenseIteration::new(sums.unwrap_or_else(|| MessageSums::new(index_count)))
+            });
+            step.receive_dense(shares, &mut dense);
+            if !context.is_complete() {
+                stage.dense = Some(dense);
+            } else if let Some(reports) =
+                step.advance_dense(&mut dense, part_bytes.unwrap_or(usize::MAX))
+            {
+                self.report_output.send(Report::Split(reports));
+                self.message_sums = Some(dense.sums);
+            } else {
+                stage.dense = Some(dense);
+                context.resume_next_round();
+            }
         } else {
             lists.push(step.run_sparse(seed_masses, shares));
         }
@@ -247,6 +292,14 @@ impl Propagate {
 impl Operator for Propagate {
     fn run(&mut self, context: &mut Context) {
         let (epoch, iteration) = (context.epoch(), context.iteration().counter());
+        let stage = (self.stages.get_mut(&iteration)).expect("the group runs this iteration");
+        stage.seed_masses.extend(self.seed_masses.take(context));
+        stage.shares.extend(self.shares.take(context));
+        let part_bytes = (self.graph.borrow().plans.get(&epoch))
+            .and_then(|plan| self.get_part_bytes(plan, iteration));
+        if part_bytes.is_none() && !context.is_complete() {
+            return;
+        }
         if self.message_sums.is_some()
             && epoch > self.newest_dense_epoch
             && self.stages.keys().next_back() == Some(&iteration)
@@ -263,12 +316,13 @@ impl Operator for Propagate {
             let spare = self.spare_columns.borrow_mut().pop().unwrap_or_default();
             stage.masses.copy_column(plan.live.slot, slot, spare);
         }
-        let (seed_masses, mut shares) = (self.seed_masses.take(context), self.shares.take(context));
+        let seed_masses = std::mem::take(&mut stage.seed_masses);
+        let mut shares = std::mem::take(&mut stage.shares);
         for set in plan.iterate_sets() {
             let seed_masses = seed_masses.iter().filter(|it| it.0 == set.slot);
             let seed_masses = Vec::from_iter(seed_masses.map(|it| it.1));
             let shares = Vec::from_iter(shares.extract_if(.., |batch| batch.slot == set.slot));
-            self.run_set(context, graph, set, &seed_masses, &shares);
+            self.run_set(context, part_bytes, graph, set, &seed_masses, &shares);
         }
     }
 

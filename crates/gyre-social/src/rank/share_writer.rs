@@ -65,6 +65,11 @@ impl ShareWriter {
         self.shares.clear();
     }
 
+    /// Returns the bytes of the shares that are encoded so far, each counted once per class.
+    pub fn count_share_bytes(&self) -> usize {
+        self.encoded_shares.iter().map(Vec::len).sum()
+    }
+
     /// Removes the output, and returns a batch for each worker that has any. They share one allocation.
     pub fn take_batches(&mut self, slot: Slot) -> Vec<ShareBatch> {
         self.encode_shares();

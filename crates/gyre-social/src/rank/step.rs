@@ -12,6 +12,7 @@ use std::sync::Arc;
 use gyre_dataflow::Epoch;
 use gyre_model::AccountId;
 
+pub(super) use self::dense::DenseIteration;
 use super::changes::{ChangeList, SmallChange};
 use super::delta::FanOut;
 use super::edit::RankGraph;

@@ -3,7 +3,7 @@
 //! Each range of sources is then sorted within the cache, and each edge block is written once.
 
 use super::edge_block::SOURCES_PER_BLOCK;
-use crate::state::grow_to;
+use crate::state::{grow_to, prefetch};
 
 /// The number of low bits of the target that an element holds. The others hold the source's offset.
 const TARGET_BITS: u32 = 15;
@@ -67,6 +67,7 @@ impl ToggleBuckets {
             // Doubling would raise the peak memory of a load.
             elements.reserve_exact(elements.len() / 4 + MIN_BUCKET_GROWTH);
         }
+        prefetch(elements, elements.len() + 32);
         elements.push(offset << TARGET_BITS | target & TARGET_MASK);
     }
 

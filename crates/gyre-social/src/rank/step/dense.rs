@@ -3,6 +3,8 @@
 //! It reads the edges once in the order of their sources and sums the messages in an array. One
 //! ascending scan of that array then updates the masses and encodes the output, so nothing is sorted.
 //! The output has the same bytes as that of a sparse iteration.
+//!
+//! Both halves can run in parts, so that one group scans while the next group sums its output.
 
 use std::sync::Arc;
 
@@ -82,16 +84,67 @@ impl<'a> ShareCursor<'a> {
     }
 }
 
+/// A dense iteration that has started.
+pub(in crate::rank) struct DenseIteration {
+    /// All are 0 before and after the iteration.
+    pub sums: MessageSums,
+    /// Present once all input has been summed.
+    scan: Option<Scan>,
+}
+
+impl DenseIteration {
+    pub fn new(sums: MessageSums) -> Self {
+        Self { sums, scan: None }
+    }
+}
+
+/// The progress of the scan of the sums.
+struct Scan {
+    chunk_number: usize,
+    /// The number of edited accounts that the scan has passed.
+    edit_count: usize,
+    report_writer: ReportWriter,
+    /// `None` if the next checkpoint writes all masses.
+    logged_changes: Option<ChangeList>,
+}
+
 impl Step<'_> {
-    /// Runs the whole iteration on `batches`, logs its mass changes, and returns their reports.
-    /// All `sums` are 0 before and after.
-    pub fn run_dense(&mut self, batches: &[ShareBatch], sums: &mut MessageSums) -> Vec<MassReport> {
+    /// Adds `batches` to the input of `dense`.
+    pub fn receive_dense(&self, batches: &[ShareBatch], dense: &mut DenseIteration) {
+        let sums = &mut dense.sums;
         for batch in batches {
             batch
                 .read_corrections(|index, difference| sums.push_messages(&[index], 1, difference))
                 .expect("rank.propagate writes valid corrections");
         }
         self.sum_shares(batches, sums);
+    }
+
+    /// Continues `dense`, which has all of its input, until the share writer holds `max_share_bytes`.
+    /// If it ends before that, it logs its mass changes and returns their reports.
+    pub fn advance_dense(
+        &mut self,
+        dense: &mut DenseIteration,
+        max_share_bytes: usize,
+    ) -> Option<Vec<MassReport>> {
+        let mut scan = (dense.scan.take()).unwrap_or_else(|| self.start_scan(&mut dense.sums));
+        let mut buffer = Box::new([Change::default(); CHUNK_LENGTH]);
+        // The number of chunks depends on later epochs, so it must not affect where a part ends.
+        while self.share_writer.count_share_bytes() < max_share_bytes {
+            let Some(changes) = dense.sums.drain_chunk(scan.chunk_number, &mut buffer) else {
+                if let Some(list) = scan.logged_changes {
+                    self.masses.append_to_log(Arc::new(list));
+                }
+                return Some(scan.report_writer.finish(self.shadow_slot, self.iteration));
+            };
+            self.apply_sums(changes, &mut scan);
+        }
+        dense.scan = Some(scan);
+        None
+    }
+
+    /// Finishes the accounts whose out-edges changed.
+    fn start_scan(&mut self, sums: &mut MessageSums) -> Scan {
         sums.flush_messages();
         self.masses.grow_to(sums.index_count());
 
@@ -102,7 +155,16 @@ impl Step<'_> {
         self.compare_shares();
         // `sums` still has the changes of the edited accounts.
         self.buffers.mass_changes.clear();
-        self.apply_sums(sums)
+
+        let change_count = sums.count_changes();
+        sums.start_drain();
+        Scan {
+            chunk_number: 0,
+            edit_count: 0,
+            report_writer: ReportWriter::new(self.placement, self.worker, change_count),
+            logged_changes: (self.masses.count_changes(change_count))
+                .then(|| ChangeList::with_capacity(change_count)),
+        }
     }
 
     /// Adds each changed share of `batches` to the `sums` of the accounts that its source follows.
@@ -142,32 +204,27 @@ impl Step<'_> {
         }
     }
 
-    /// Finishes the accounts whose out-edges did not change, and logs and reports all `sums`.
+    /// Finishes the accounts of the next chunk whose out-edges did not change, and logs and reports
+    /// all of its `changes`.
     #[inline(never)]
-    fn apply_sums(&mut self, sums: &mut MessageSums) -> Vec<MassReport> {
-        let change_count = sums.count_changes();
-        let mut report_writer = ReportWriter::new(self.placement, self.worker, change_count);
-        let mut logged_changes = (self.masses.count_changes(change_count))
-            .then(|| ChangeList::with_capacity(change_count));
-        let mut edited_indexes = self.edits.sources.iter().map(|edit| edit.index).peekable();
-        sums.drain_changes(|changes| {
-            let mut lookahead = Lookahead::new(changes);
-            for &change in changes {
-                lookahead.advance(|later| self.graph.sources.prefetch(later.index));
-                while edited_indexes.next_if(|&it| it < change.index).is_some() {}
-                if edited_indexes.peek() != Some(&change.index) {
-                    self.apply_sum(change);
-                }
+    fn apply_sums(&mut self, changes: &[Change], scan: &mut Scan) {
+        let mut edits = &self.edits.sources[scan.edit_count..];
+        let mut lookahead = Lookahead::new(changes);
+        for &change in changes {
+            lookahead.advance(|later| self.graph.sources.prefetch(later.index));
+            while edits.first().is_some_and(|edit| edit.index < change.index) {
+                edits = &edits[1..];
             }
-            report_writer.extend(changes);
-            if let Some(list) = &mut logged_changes {
-                (changes.iter()).for_each(|change| list.push(change.index, change.difference));
+            if edits.first().is_none_or(|edit| edit.index != change.index) {
+                self.apply_sum(change);
             }
-        });
-        if let Some(list) = logged_changes {
-            self.masses.append_to_log(Arc::new(list));
         }
-        report_writer.finish(self.shadow_slot, self.iteration)
+        scan.chunk_number += 1;
+        scan.edit_count = self.edits.sources.len() - edits.len();
+        scan.report_writer.extend(changes);
+        if let Some(list) = &mut scan.logged_changes {
+            (changes.iter()).for_each(|change| list.push(change.index, change.difference));
+        }
     }
 
     #[inline(always)]

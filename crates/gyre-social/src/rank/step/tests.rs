@@ -101,7 +101,10 @@ fn dense_and_sparse_iterations_write_the_same_bytes_with_overlap_and_restores() 
         let inputs = probabilities.map(|probability| generate_batches(random, probability));
         let run_epochs = |is_dense: fn(Epoch) -> bool, is_restored: bool| {
             let (mut masses, mut buffers, mut records) = Default::default();
-            let (mut share_writer, mut sums) = (ShareWriter::new(WIDTH), MessageSums::new(0));
+            let (mut share_writer, mut dense) = (
+                ShareWriter::new(WIDTH),
+                DenseIteration::new(MessageSums::new(0)),
+            );
             let mut output = Vec::new();
             for (epoch, batches) in (0..).zip(&inputs) {
                 let mut step = Step {
@@ -119,7 +122,8 @@ fn dense_and_sparse_iterations_write_the_same_bytes_with_overlap_and_restores() 
                     share_writer: &mut share_writer,
                 };
                 let reports = if is_dense(epoch) {
-                    step.run_dense(batches, &mut sums)
+                    (batches.chunks(1)).for_each(|part| step.receive_dense(part, &mut dense));
+                    step.advance_dense(&mut dense, usize::MAX).unwrap()
                 } else {
                     split_report(None, 3, &[step.run_sparse(&[], batches)], placement, 1)
                 };
