@@ -11,6 +11,7 @@ mod restore;
 mod usage;
 
 use std::collections::VecDeque;
+use std::num::NonZero;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -62,6 +63,9 @@ struct Arguments {
     /// The length of the trending window.
     #[arg(long, default_value_t = JobSettings::default().trending.window_epochs)]
     window_epochs: u64,
+    /// The size at which a round's work is split; by default, the product's. Scale it down with the graph.
+    #[arg(long)]
+    part_bytes: Option<NonZero<usize>>,
     /// Advances all workers hop by hop, and measures the slowest of each hop.
     #[arg(long)]
     lockstep: bool,
@@ -90,9 +94,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut settings = JobSettings::default();
     settings.trending.window_epochs = arguments.window_epochs;
     let job = if arguments.only_rank {
-        create_rank_job()
+        create_rank_job(arguments.part_bytes)
     } else {
-        Arc::new(SocialJob::new(settings.clone()))
+        Arc::new(SocialJob::new(settings.clone()).with_part_bytes(arguments.part_bytes))
     };
     if arguments.restore {
         restore::measure_restore(
@@ -166,8 +170,11 @@ fn measure_stream(
 }
 
 /// Returns a job whose summaries hold only the rank digest.
-fn create_rank_job() -> Arc<dyn Job> {
-    job_from_fn(|dataflow| {
+fn create_rank_job(part_bytes: Option<NonZero<usize>>) -> Arc<dyn Job> {
+    job_from_fn(move |dataflow| {
+        if let Some(part_bytes) = part_bytes {
+            dataflow.set_part_bytes(part_bytes);
+        }
         let settings = JobSettings::default();
         let graph = graph::build(dataflow, &dataflow.input());
         let rank = rank::build(

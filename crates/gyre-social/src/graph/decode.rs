@@ -1,29 +1,37 @@
 //! Decoding of edge and seed events, and their delivery to the accounts that they concern.
 //!
-//! An event has one [`Endpoint`] per account. In a packet, an endpoint is a varint of its peer and
-//! its flags, and then its account's id in 8 bytes unless that repeats the previous endpoint's. A
-//! varint with the flags [`SECTION_MARKER`] instead sets the section of the endpoints after it.
+//! An event has one [`Endpoint`] per account. A packet has a [column](super::column) of headers,
+//! one of ids, and for each change of the section the varints of its position and its value. A header
+//! has the direction in its lowest bit, then the peer, and then the flags, so that those that no
+//! endpoint of the packet has take no space.
 
 use std::collections::VecDeque;
 
-use gyre_dataflow::{Context, Dataflow, DecodeError, InputBatch, Partitioner, Stream, codec};
+use gyre_dataflow::{Context, Dataflow, DecodeError, InputBatch, Partitioner, Stream};
 use gyre_model::{AccountId, EventBatch, GraphEvent};
 
+use super::column::{read_column, write_column};
 use super::packet::Packet;
+use super::resolve::ResolvedEndpoint;
 use super::{Direction, VertexSpace};
-use crate::state::write_varint;
+use crate::state::{Decoder, write_varint};
 
 /// The bytes that an event counts as. A round takes no further batch once it has
 /// [`VertexSpace::get_round_scale`] times [`gyre_dataflow::Scope::part_bytes`], which bounds a load's memory.
 const BYTES_PER_EVENT: usize = 32;
 
-const ADDITION: u32 = 1;
-const INCOMING: u32 = 2;
+/// The id is that of the previous endpoint, and is omitted.
+const REPEATED_ACCOUNT: u32 = 1;
+const REMOVAL: u32 = 2;
 const SEED: u32 = 4;
-const REPEATED_ACCOUNT: u32 = 8;
-/// No endpoint has both flags.
-const SECTION_MARKER: u32 = SEED | INCOMING;
-const PEER_SHIFT: u32 = 4;
+
+/// The capacity that the buffers of each receiver keep between epochs.
+pub(super) const RETAINED_CAPACITY: usize = 256;
+
+/// Returns the position of the flags in a header.
+fn get_flag_shift(worker_count: usize) -> u32 {
+    worker_count.next_power_of_two().trailing_zeros() + 1
+}
 
 /// What an event does to one of its accounts.
 #[derive(Clone, Copy, Debug)]
@@ -62,7 +70,9 @@ pub(super) fn build(dataflow: &Dataflow, input: &Stream<InputBatch>) -> Stream<P
             event_count += write_batch(&batch, &partitioner, &mut writer);
         }
         output.send_all(writer.take_packets(worker));
-        if !pending_batches.is_empty() {
+        if pending_batches.is_empty() {
+            writer.shrink_buffers();
+        } else {
             context.resume_next_round();
         }
     });
@@ -87,25 +97,34 @@ fn write_batch(
             {
                 continue;
             }
-            GraphEvent::Follow { source, target } => (source, target, ADDITION),
-            GraphEvent::Unfollow { source, target } => (source, target, 0),
-            GraphEvent::AddSeed { source } => (source, source, SEED | ADDITION),
-            GraphEvent::RemoveSeed { source } => (source, source, SEED),
+            GraphEvent::Follow { source, target } => (source, target, 0),
+            GraphEvent::Unfollow { source, target } => (source, target, REMOVAL),
+            GraphEvent::AddSeed { source } => (source, source, SEED),
+            GraphEvent::RemoveSeed { source } => (source, source, SEED | REMOVAL),
         };
         let [source_worker, target_worker] = [source, target].map(|it| partitioner.worker_for(it));
-        writer.write_endpoint(source_worker, source, target_worker, flags);
+        writer.write_endpoint(source_worker, source, target_worker, Direction::Out, flags);
         if source != target {
-            writer.write_endpoint(target_worker, target, source_worker, flags | INCOMING);
+            writer.write_endpoint(target_worker, target, source_worker, Direction::In, flags);
         }
     }
     event_count
 }
 
-/// The packets of one round. The vectors are indexed by receiver.
+/// The endpoints of one round for one receiver.
+#[derive(Clone, Default)]
+struct PacketContent {
+    headers: Vec<u32>,
+    accounts: Vec<AccountId>,
+    /// Each section that differs from its predecessor or from 0, after its position in `headers`.
+    sections: Vec<(usize, u16)>,
+}
+
+/// The packets of one round.
 struct EndpointWriter {
-    buffers: Vec<Vec<u8>>,
-    previous_accounts: Vec<AccountId>,
-    previous_sections: Vec<u16>,
+    /// By receiver.
+    contents: Vec<PacketContent>,
+    flag_shift: u32,
     /// The section of the current batch.
     section: u16,
 }
@@ -113,64 +132,95 @@ struct EndpointWriter {
 impl EndpointWriter {
     fn new(worker_count: usize) -> Self {
         Self {
-            buffers: vec![Vec::new(); worker_count],
-            previous_accounts: vec![AccountId::default(); worker_count],
-            previous_sections: vec![0; worker_count],
+            contents: vec![PacketContent::default(); worker_count],
+            flag_shift: get_flag_shift(worker_count),
             section: 0,
         }
     }
 
-    #[inline]
-    fn write_endpoint(&mut self, receiver: usize, account: AccountId, peer: usize, flags: u32) {
-        let (bytes, header) = (
-            &mut self.buffers[receiver],
-            (peer as u32) << PEER_SHIFT | flags,
-        );
-        if std::mem::replace(&mut self.previous_sections[receiver], self.section) != self.section {
-            let marker = u32::from(self.section) << PEER_SHIFT | SECTION_MARKER;
-            write_varint(bytes, marker.into());
+    #[inline(always)]
+    fn write_endpoint(
+        &mut self,
+        receiver: usize,
+        account: AccountId,
+        peer: usize,
+        direction: Direction,
+        mut flags: u32,
+    ) {
+        let content = &mut self.contents[receiver];
+        if content.sections.last().map_or(0, |it| it.1) != self.section {
+            (content.sections).push((content.headers.len(), self.section));
         }
-        if std::mem::replace(&mut self.previous_accounts[receiver], account) == account {
-            write_varint(bytes, (header | REPEATED_ACCOUNT).into());
+        if content.accounts.last() == Some(&account) {
+            flags |= REPEATED_ACCOUNT;
         } else {
-            write_varint(bytes, header.into());
-            bytes.extend_from_slice(&account.to_le_bytes());
+            content.accounts.push(account);
         }
+        (content.headers).push(flags << self.flag_shift | (peer as u32) << 1 | direction as u32);
     }
 
     fn take_packets(&mut self, sender: usize) -> Vec<Packet> {
-        self.previous_accounts.fill(AccountId::default());
-        self.previous_sections.fill(0);
-        Packet::from_buffers(sender, &mut self.buffers)
+        Packet::encode_all(sender, &mut self.contents, |content, bytes| {
+            if content.headers.is_empty() {
+                return;
+            }
+            write_column(&content.headers, bytes);
+            write_column(&content.accounts, bytes);
+            for (position, section) in content.sections.drain(..) {
+                write_varint(bytes, position as u64);
+                write_varint(bytes, section.into());
+            }
+            content.headers.clear();
+            content.accounts.clear();
+        })
+    }
+
+    fn shrink_buffers(&mut self) {
+        for content in &mut self.contents {
+            content.headers.shrink_to(RETAINED_CAPACITY);
+            content.accounts.shrink_to(RETAINED_CAPACITY);
+        }
     }
 }
 
-/// Passes each endpoint of `packet` to `visit` with its account, in the order of the log.
-#[inline]
+/// Appends each endpoint of `packet` to `endpoints` with the index 0, and its account to `accounts`, in
+/// the order of the log.
 pub(super) fn read_endpoints(
     packet: &Packet,
-    mut visit: impl FnMut(AccountId, Endpoint),
+    worker_count: usize,
+    accounts: &mut Vec<AccountId>,
+    endpoints: &mut Vec<ResolvedEndpoint>,
 ) -> Result<(), DecodeError> {
-    let (mut bytes, mut account) = (&packet.bytes[..], AccountId::default());
-    let mut section = 0;
-    while !bytes.is_empty() {
-        let header: u32 = codec::decode_next(&mut bytes)?;
-        if header & SECTION_MARKER == SECTION_MARKER {
-            section = (header >> PEER_SHIFT) as u16;
-            continue;
+    let (mut decoder, flag_shift) = (Decoder::new(&packet.bytes), get_flag_shift(worker_count));
+    let (headers, mut ids) = (read_column(&mut decoder)?, read_column(&mut decoder)?);
+    let (start, mut account) = (endpoints.len(), AccountId::default());
+    accounts.reserve(headers.len());
+    endpoints.reserve(headers.len());
+    for header in headers {
+        let flags = (header >> flag_shift) as u32;
+        if flags & REPEATED_ACCOUNT == 0 {
+            account = (ids.next()).ok_or_else(|| DecodeError::new("an endpoint has no id"))?;
         }
-        if header & REPEATED_ACCOUNT == 0 {
-            account = AccountId::from_le_bytes(codec::take_array(&mut bytes)?);
-        }
-        let direction = Direction::BOTH[usize::from(header & INCOMING != 0)];
         let endpoint = Endpoint {
-            peer: (header >> PEER_SHIFT) as u16,
+            peer: ((header & !(u64::MAX << flag_shift)) >> 1) as u16,
             reader: packet.sender as u16,
-            section,
-            direction: (header & SEED == 0).then_some(direction),
-            is_addition: header & ADDITION != 0,
+            section: 0,
+            direction: (flags & SEED == 0).then_some(Direction::BOTH[header as usize & 1]),
+            is_addition: flags & REMOVAL == 0,
         };
-        visit(account, endpoint);
+        accounts.push(account);
+        endpoints.push(ResolvedEndpoint { index: 0, endpoint });
+    }
+    let mut sections = Vec::new();
+    while !decoder.is_empty() {
+        sections.push((decoder.read_u32()? as usize, decoder.read_u32()? as u16));
+    }
+    let mut remainder = &mut endpoints[start..];
+    for (position, section) in sections.into_iter().rev() {
+        let run = (remainder.split_off_mut(position..)).ok_or_else(|| {
+            DecodeError::new(format!("section position {position} exceeds the endpoints"))
+        })?;
+        run.iter_mut().for_each(|it| it.endpoint.section = section);
     }
     Ok(())
 }

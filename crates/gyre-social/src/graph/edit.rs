@@ -10,6 +10,8 @@ use gyre_dataflow::{
 
 use super::adjacency::{Adjacency, Assignment};
 use super::checkpoint::{ListSnapshot, decode_changes, encode_changes};
+use super::column::read_column;
+use super::decode::RETAINED_CAPACITY;
 use super::event_sorter::EventSorter;
 use super::packet::Packet;
 use super::resolve::{ResolvedEndpoint, ResolvedStreams};
@@ -21,9 +23,6 @@ const IN_LISTS_TABLE: u8 = Direction::In as u8;
 const SEEDS_TABLE: u8 = 2;
 const IDLE_TABLE: u8 = 3;
 const HISTORY_TABLE: u8 = 4;
-
-/// The capacity that each peer's queue keeps between epochs.
-const RETAINED_ENDPOINT_CAPACITY: usize = 256;
 
 /// Applies the `resolved` events to `graph`, and returns the changes of each epoch that has any.
 pub(super) fn build(
@@ -98,17 +97,14 @@ impl Edit {
             }
         }
         for Packet { sender, bytes, .. } in self.neighbors.take(context) {
-            let (mut decoder, endpoints) =
-                (Decoder::new(&bytes), &mut self.unpaired_endpoints[sender]);
-            while !decoder.is_empty() {
-                let index = decoder
-                    .read_u32()
-                    .expect("graph.resolve writes valid packets");
+            let indexes = read_column(&mut Decoder::new(&bytes));
+            let endpoints = &mut self.unpaired_endpoints[sender];
+            for index in indexes.expect("graph.resolve writes valid packets") {
                 let resolved = endpoints
                     .pop_front()
                     .expect("an endpoint precedes its neighbor");
                 let side = usize::from(resolved.endpoint.direction == Some(Direction::In));
-                self.edge_events[side].push(resolved, graph.space().vertex(sender, index));
+                self.edge_events[side].push(resolved, graph.space().vertex(sender, index as u32));
             }
         }
     }
@@ -119,7 +115,7 @@ impl Edit {
                 endpoints.is_empty(),
                 "peer {peer} sent too few neighbors in epoch {epoch}"
             );
-            endpoints.shrink_to(RETAINED_ENDPOINT_CAPACITY);
+            endpoints.shrink_to(RETAINED_CAPACITY);
         }
         let mut changes = GraphChanges::default();
         let mut referenced_indexes = Vec::new();

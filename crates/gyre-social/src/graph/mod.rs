@@ -11,6 +11,7 @@ mod adjacency;
 mod capacity;
 mod changes;
 mod checkpoint;
+mod column;
 mod compaction;
 mod decode;
 mod edit;

@@ -17,21 +17,23 @@ pub(super) struct Packet {
 }
 
 impl Packet {
-    /// Moves each nonempty element of `buffers`, which is indexed by receiver, into a packet.
-    pub fn from_buffers(sender: usize, buffers: &mut [Vec<u8>]) -> Vec<Self> {
-        let mut packets = Vec::with_capacity(buffers.iter().filter(|it| !it.is_empty()).count());
-        for (receiver, buffer) in buffers.iter_mut().enumerate() {
-            let bytes = match buffer.len() {
-                0 => continue,
-                1..=INLINE_BYTES => SmallVec::from_slice(buffer),
-                _ => std::mem::take(buffer).into(),
-            };
-            buffer.clear();
-            packets.push(Self {
-                sender,
-                receiver,
-                bytes,
-            });
+    /// Returns a packet for each receiver for whose element of `contents` `encode` appends any bytes.
+    pub fn encode_all<T>(
+        sender: usize,
+        contents: &mut [T],
+        mut encode: impl FnMut(&mut T, &mut Vec<u8>),
+    ) -> Vec<Self> {
+        let (mut packets, mut buffer) = (Vec::new(), Vec::new());
+        for (receiver, content) in contents.iter_mut().enumerate() {
+            encode(content, &mut buffer);
+            if !buffer.is_empty() {
+                packets.push(Self {
+                    sender,
+                    receiver,
+                    bytes: SmallVec::from_slice(&buffer),
+                });
+                buffer.clear();
+            }
         }
         packets
     }

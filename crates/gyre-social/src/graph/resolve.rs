@@ -9,7 +9,8 @@ use gyre_model::AccountId;
 use super::accounts::AccountDirectory;
 use super::adjacency::Adjacency;
 use super::capacity::check_capacity;
-use super::decode::{Endpoint, read_endpoints};
+use super::column::write_column;
+use super::decode::{Endpoint, RETAINED_CAPACITY, read_endpoints};
 use super::packet::Packet;
 use super::{Graph, SharedGraph};
 use crate::state::{
@@ -41,8 +42,8 @@ pub(super) struct ResolvedEndpoint {
 /// Two workers receive the events that they share in the same order, so a neighbor needs no key.
 pub(super) struct ResolvedStreams {
     pub endpoints: Stream<ResolvedEndpoint>,
-    /// One round later, from each peer, one varint per edge endpoint with that peer and in their
-    /// order: the local index of the neighbor.
+    /// One round later, from each peer, a column with one value per edge endpoint with that peer and
+    /// in their order: the local index of the neighbor.
     pub neighbors: Stream<Packet>,
 }
 
@@ -62,7 +63,7 @@ pub(super) fn build(
         endpoint_output,
         neighbor_output,
         worker: dataflow.worker_index(),
-        packet_buffers: vec![Vec::new(); dataflow.worker_count()],
+        neighbor_indexes: vec![Vec::new(); dataflow.worker_count()],
         graph: graph.clone(),
         referenced_epochs: Vec::new(),
         snapshot: RollingSnapshot::new(2),
@@ -81,7 +82,7 @@ struct Resolve {
     neighbor_output: Output<Packet>,
     worker: usize,
     /// By peer; empty between runs.
-    packet_buffers: Vec<Vec<u8>>,
+    neighbor_indexes: Vec<Vec<u32>>,
     graph: SharedGraph,
     /// The newest epoch with an event for each account; 0 if that precedes the last restore.
     referenced_epochs: Vec<Epoch>,
@@ -141,7 +142,7 @@ impl Resolve {
 
     /// Returns the packets that tell each peer the indexes of `endpoints`.
     fn encode_neighbors(&mut self, endpoints: &[ResolvedEndpoint]) -> Vec<Packet> {
-        let buffers = &mut self.packet_buffers;
+        let buffers = &mut self.neighbor_indexes;
         let mut endpoints = endpoints
             .iter()
             .filter(|it| it.endpoint.direction.is_some());
@@ -150,11 +151,16 @@ impl Resolve {
             // Both endpoints of an edge within this worker are here, and each needs the other.
             if peer == self.worker {
                 let target = endpoints.next().expect("a target follows its source");
-                write_varint(&mut buffers[peer], target.index.into());
+                buffers[peer].push(target.index);
             }
-            write_varint(&mut buffers[peer], resolved.index.into());
+            buffers[peer].push(resolved.index);
         }
-        Packet::from_buffers(self.worker, buffers)
+        Packet::encode_all(self.worker, buffers, |indexes, bytes| {
+            if !indexes.is_empty() {
+                write_column(indexes, bytes);
+                indexes.clear();
+            }
+        })
     }
 
     fn record_change(&mut self, accounts: &AccountDirectory, index: u32) {
@@ -189,20 +195,23 @@ impl Operator for Resolve {
 
         let (mut accounts, mut endpoints) = (Vec::new(), Vec::new());
         for packet in self.input.take(context) {
-            let push_endpoint = |account, endpoint| {
-                accounts.push(account);
-                endpoints.push(ResolvedEndpoint { index: 0, endpoint });
-            };
-            read_endpoints(&packet, push_endpoint).expect("graph.decode writes valid packets");
+            read_endpoints(
+                &packet,
+                self.neighbor_indexes.len(),
+                &mut accounts,
+                &mut endpoints,
+            )
+            .expect("graph.decode writes valid packets");
         }
         let chunks = (accounts.chunks(CHUNK_LENGTH)).zip(endpoints.chunks_mut(CHUNK_LENGTH));
         for (accounts, endpoints) in chunks {
             self.resolve_indexes(graph, accounts, endpoints, context.epoch());
         }
+        let packets = self.encode_neighbors(&endpoints);
         if context.is_complete() {
             graph.accounts.update_order();
+            (self.neighbor_indexes.iter_mut()).for_each(|it| it.shrink_to(RETAINED_CAPACITY));
         }
-        let packets = self.encode_neighbors(&endpoints);
         self.neighbor_output.send_all(packets);
         self.endpoint_output.send_all(endpoints);
 

@@ -7,7 +7,7 @@ use crate::state::{PREFETCH_DISTANCE, grow_to, prefetch};
 
 /// A list of up to this many targets is buffered by one copy of fixed length, without a loop.
 const COPY_LENGTH: usize = 16;
-const BUFFER_LENGTH: usize = 2048;
+const BUFFER_LENGTH: usize = 4096;
 
 /// Wrapping sums by rank index. Two bytes per account keep much of the array in the cache.
 #[derive(Debug)]
@@ -78,16 +78,18 @@ impl MessageSums {
     /// Adds the buffered messages to the sums.
     #[inline(never)]
     pub fn flush_messages(&mut self) {
-        const DISTANCE: usize = 4 * PREFETCH_DISTANCE;
+        const DISTANCE: usize = 8 * PREFETCH_DISTANCE;
         let indexes = &self.buffered_indexes[..std::mem::take(&mut self.buffered_count)];
-        let max_index = indexes.iter().fold(0, |max, &index| index.max(max));
-        grow_to(&mut self.sums, max_index as usize + 1);
-        let sums = &mut self.sums[..];
+        let mut sums = &mut self.sums[..];
         (indexes.iter().take(DISTANCE)).for_each(|&index| prefetch(sums, index as usize));
         let messages = indexes.iter().zip(&*self.buffered_differences);
         for (position, (&index, &difference)) in messages.enumerate() {
             if let Some(&later_index) = indexes.get(position + DISTANCE) {
                 prefetch(sums, later_index as usize);
+            }
+            if index as usize >= sums.len() {
+                grow_to(&mut self.sums, index as usize + 1);
+                sums = &mut self.sums[..];
             }
             let sum = &mut sums[index as usize];
             *sum = sum.checked_add(difference).unwrap_or_else(|| {

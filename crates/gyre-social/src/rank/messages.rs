@@ -17,7 +17,35 @@ pub(super) struct ShareBatch {
     pub slot: Slot,
     /// Where the corrections end in `bytes`, and the changed shares start.
     pub share_offset: usize,
+    pub source_suffix: SourceSuffix,
     pub bytes: bytes::Bytes,
+}
+
+/// The low bits that all handles of one rank worker have in common, which the encoded shares omit.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct SourceSuffix {
+    bit_count: u32,
+    bits: u32,
+}
+
+impl SourceSuffix {
+    /// Returns the suffix of `worker` in a group of `width`.
+    pub fn new(worker: usize, width: usize) -> Self {
+        let bit_count = width.trailing_zeros();
+        let bits = (worker % (1 << bit_count)) as u32;
+        Self { bit_count, bits }
+    }
+
+    #[inline]
+    pub fn remove_from(self, source: Vertex) -> u32 {
+        debug_assert_eq!(self.append_to(source.0 >> self.bit_count), source);
+        source.0 >> self.bit_count
+    }
+
+    #[inline]
+    pub fn append_to(self, prefix: u32) -> Vertex {
+        Vertex(prefix << self.bit_count | self.bits)
+    }
 }
 
 impl ShareBatch {
@@ -39,7 +67,7 @@ impl ShareBatch {
     #[inline]
     pub fn read_shares(&self, mut visit: impl FnMut(Vertex, i64)) -> Result<(), DecodeError> {
         decode_changes(&self.bytes[self.share_offset..], |source, difference| {
-            visit(Vertex(source), difference)
+            visit(self.source_suffix.append_to(source), difference)
         })
     }
 }

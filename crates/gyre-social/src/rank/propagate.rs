@@ -28,7 +28,7 @@ use super::step::{DenseIteration, Step, StepBuffers};
 const REPORT_INTERVAL: usize = 4;
 
 /// A large iteration is dense if it receives a byte of shares for this many accounts, or more.
-const MAX_DENSE_ACCOUNTS_PER_BYTE: usize = 8;
+const MAX_DENSE_ACCOUNTS_PER_BYTE: usize = 16;
 
 /// The mass changes of one worker that it has not reported before.
 #[derive(Clone)]
@@ -101,7 +101,7 @@ pub(super) fn build(
         spare_columns,
         message_sums: None,
         newest_dense_epoch: 0,
-        share_writer: ShareWriter::new(region.partitioner().worker_count()),
+        share_writer: ShareWriter::new(worker, region.partitioner().worker_count()),
     };
     builder.build(operator);
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::changes::{CHUNK_LENGTH, Change, encode_chunk};
-use super::messages::ShareBatch;
+use super::messages::{ShareBatch, SourceSuffix};
 use super::placement::WorkerSet;
 use super::plan::Slot;
 use crate::graph::Vertex;
@@ -12,6 +12,7 @@ use crate::state::write_signed;
 /// Collects the output of an iteration, in buffers that it reuses.
 #[derive(Debug)]
 pub(super) struct ShareWriter {
+    source_suffix: SourceSuffix,
     /// The changed shares that are not encoded yet, each with its receivers.
     shares: Vec<(Change, WorkerSet)>,
     /// Working memory for those of `shares` that one class of workers receives.
@@ -23,8 +24,10 @@ pub(super) struct ShareWriter {
 }
 
 impl ShareWriter {
-    pub fn new(worker_count: usize) -> Self {
+    /// Creates the writer of `worker` in a group of `worker_count`.
+    pub fn new(worker: usize, worker_count: usize) -> Self {
         Self {
+            source_suffix: SourceSuffix::new(worker, worker_count),
             shares: Vec::new(),
             selected_shares: vec![Change::default(); CHUNK_LENGTH],
             encoded_shares: vec![Vec::new(); worker_count.min(WorkerSet::CLASS_COUNT)],
@@ -44,7 +47,7 @@ impl ShareWriter {
     /// ascend between two calls of [`Self::encode_shares`].
     #[inline]
     pub fn push_share(&mut self, source: Vertex, difference: i64, workers: WorkerSet) {
-        let index = source.0;
+        let index = self.source_suffix.remove_from(source);
         self.shares.push((Change { index, difference }, workers));
         if self.shares.len() == CHUNK_LENGTH {
             self.encode_shares();
@@ -87,6 +90,7 @@ impl ShareWriter {
             batches.extend((length > 0).then(|| ShareBatch {
                 worker,
                 slot,
+                source_suffix: self.source_suffix,
                 share_offset: corrections.len(),
                 bytes: bytes.split_to(length),
             }));

@@ -185,7 +185,7 @@ fn growth_across_a_threshold_promotes_a_shadow_and_restores_repeat_every_batch()
 /// Later epochs add accounts while the earlier ones still run, and one of them is not split.
 #[test]
 fn split_iterations_of_overlapping_epochs_are_exact_and_independent_of_the_schedule() {
-    const ACCOUNT_COUNT: u64 = 30_000;
+    const ACCOUNT_COUNT: u64 = 60_000;
     let mut settings = JobSettings::default();
     settings.rank.iterations = 7;
     let run_epochs = |group_count, schedule_seed| {
@@ -194,12 +194,12 @@ fn split_iterations_of_overlapping_epochs_are_exact_and_independent_of_the_sched
         let part_bytes = NonZero::new(1_000);
         let mut fixture = Fixture::with_part_bytes(&settings, layout, schedule_seed, part_bytes);
         fixture.cluster.set_checkpoint_interval(2);
-        let mut events = replace_edges(&(0..0), &(0..90_000), ACCOUNT_COUNT);
-        events.extend(replace_seeds(0, 200));
+        let mut events = replace_edges(&(0..0), &(0..300_000), ACCOUNT_COUNT);
+        events.extend(replace_seeds(0, 1_000));
         fixture.push_epoch(&events);
-        fixture.push_epoch(&Vec::from_iter(replace_seeds(200, 500)));
+        fixture.push_epoch(&Vec::from_iter(replace_seeds(1_000, 2_500)));
         fixture.push_epoch(&[follow(ACCOUNT_COUNT, 1)]);
-        let mut events = replace_edges(&(0..90_000), &(10_000..100_000), ACCOUNT_COUNT);
+        let mut events = replace_edges(&(0..300_000), &(10_000..310_000), ACCOUNT_COUNT);
         events.extend((0..20_000).map(|number| follow(number, ACCOUNT_COUNT + number)));
         fixture.push_epoch(&events);
         if schedule_seed > 0 {
@@ -217,7 +217,7 @@ fn split_iterations_of_overlapping_epochs_are_exact_and_independent_of_the_sched
         let (expected_hash, batch_count) = run_epochs(group_count, 0);
         // Without parts, an iteration has two batches of shares and at most two reports per receiver.
         assert!(batch_count > 4 * 4 * 6, "batch_count {batch_count}");
-        for schedule_seed in 1..4 {
+        for schedule_seed in 1..3 {
             assert_eq!(run_epochs(group_count, schedule_seed).0, expected_hash);
         }
     }

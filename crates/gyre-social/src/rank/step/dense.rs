@@ -11,10 +11,11 @@ use std::sync::Arc;
 use gyre_dataflow::codec::BitReader;
 
 use super::Step;
+use crate::graph::Vertex;
 use crate::rank::changes::{CHUNK_LENGTH, Change, ChangeList, decode_chunk};
 use crate::rank::edge_block::SOURCES_PER_BLOCK;
 use crate::rank::message_sums::MessageSums;
-use crate::rank::messages::{MassReport, ShareBatch};
+use crate::rank::messages::{MassReport, ShareBatch, SourceSuffix};
 use crate::rank::report_writer::ReportWriter;
 use crate::state::Lookahead;
 
@@ -28,6 +29,7 @@ const BLOCK_PREFETCH_DISTANCE: usize = 6;
 /// A position in the changed shares of a batch.
 struct ShareCursor<'a> {
     reader: BitReader<'a>,
+    source_suffix: SourceSuffix,
     chunk: Vec<Change>,
     position: usize,
 }
@@ -36,6 +38,7 @@ impl<'a> ShareCursor<'a> {
     fn new(batch: &'a ShareBatch) -> Self {
         Self {
             reader: BitReader::new(&batch.bytes[batch.share_offset..]),
+            source_suffix: batch.source_suffix,
             chunk: Vec::new(),
             position: 0,
         }
@@ -72,8 +75,9 @@ impl<'a> ShareCursor<'a> {
         let (mut reader, mut length) = (self.reader.clone(), 0);
         if !reader.is_empty() {
             self.chunk.resize(CHUNK_LENGTH, Change::default());
-            let chunk = &mut self.chunk[..];
-            let push_share = |index, difference| {
+            let (chunk, source_suffix) = (&mut self.chunk[..], self.source_suffix);
+            let push_share = |prefix, difference| {
+                let Vertex(index) = source_suffix.append_to(prefix);
                 chunk[length] = Change { index, difference };
                 length += 1;
             };

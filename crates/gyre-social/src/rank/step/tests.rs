@@ -65,7 +65,7 @@ fn generate_batches(random: &mut StdRng, probability: f64) -> Vec<ShareBatch> {
     let differences = [1, 1, 1, -1, 3, 40, 32_767, -32_768, 1 << 40, i64::MIN];
     let sources = sample_indexes(random, SOURCE_COUNT + 100, probability);
     let generate_batch = |worker| {
-        let mut writer = ShareWriter::new(1);
+        let mut writer = ShareWriter::new(worker, WIDTH);
         for index in sample_indexes(random, INDEX_COUNT, 0.01) {
             writer.push_correction(0, index, *differences.choose(random).unwrap());
         }
@@ -102,7 +102,7 @@ fn dense_and_sparse_iterations_write_the_same_bytes_with_overlap_and_restores() 
         let run_epochs = |is_dense: fn(Epoch) -> bool, is_restored: bool| {
             let (mut masses, mut buffers, mut records) = Default::default();
             let (mut share_writer, mut dense) = (
-                ShareWriter::new(WIDTH),
+                ShareWriter::new(1, WIDTH),
                 DenseIteration::new(MessageSums::new(0)),
             );
             let mut output = Vec::new();
