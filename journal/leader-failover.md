@@ -18,6 +18,7 @@ The gains were not measured separately.
 | A node that received nothing reported every peer, and the leader's first connection to that peer could be slow | Such a node is no witness. The simulator found this one, after all the others were fixed. |
 | Elections took 0.8 and 1 s | 0.4 s in a term that has lasted a few seconds |
 | Routers and children found a new leader by polling, every 150 and 500 ms | The leader tells them |
+| Nodes that had bypassed an inner node were attached to the old leader, and the new one did not know them. A simulated gap was 706 ms. | The inner node tells them |
 | A requested seal searched for every partition's leader every 10 to 80 ms | One search per 6 ms |
 
 Halving `failure_timeout` was rejected by reasoning: a needless election costs a few round trips, but a needless verdict costs a

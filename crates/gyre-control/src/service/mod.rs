@@ -432,6 +432,7 @@ impl Service for ControlService {
         if let Some(root) = root {
             self.history_guard
                 .check_history(&self.context, root.history_id)?;
+            (self.children).relay_new_leader(self.context.node_id, &self.feed, root, outbox);
         }
         self.children.send_updates(now, &self.feed, root, outbox);
         self.answer_readers(now, outbox);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use gyre_service::control::{ControlPeerMessage, FeedPosition, LeaderPath, Update, send_to_peer};
 use gyre_service::{Instant, NodeId, Outbox, Settings};
 
-use super::get_max_silence;
+use super::{Tree, get_max_silence};
 use crate::feed::MetadataFeed;
 use crate::peer_monitor::PeerMonitor;
 
@@ -26,6 +26,8 @@ pub(crate) struct Children {
     max_silence: Duration,
     failure_timeout: Duration,
     children: BTreeMap<NodeId, Child>,
+    /// The highest term of any root so far.
+    root_term: Option<u64>,
 }
 
 impl Children {
@@ -35,6 +37,7 @@ impl Children {
             max_silence: get_max_silence(settings),
             failure_timeout: settings.failure_timeout,
             children: BTreeMap::new(),
+            root_term: None,
         }
     }
 
@@ -88,6 +91,24 @@ impl Children {
             }
             silence < self.failure_timeout * 2
         });
+    }
+
+    /// Passes the `root` of a new term on to the nodes below `own_node` that have bypassed it. They
+    /// are attached to the former leader, and its successor does not know them.
+    pub fn relay_new_leader(
+        &mut self,
+        own_node: NodeId,
+        feed: &MetadataFeed,
+        root: LeaderPath,
+        outbox: &mut Outbox,
+    ) {
+        if Some(root.term) > self.root_term && self.root_term.replace(root.term).is_some() {
+            let tree = Tree::new(feed.view());
+            for node in (tree.list_children(own_node)).filter(|it| !self.children.contains_key(it))
+            {
+                send_to_peer(outbox, node, ControlPeerMessage::NewLeader(root));
+            }
+        }
     }
 
     /// Sends each child what it lacks of `feed` and `root`.

@@ -72,6 +72,16 @@ impl<'a> Tree<'a> {
         ancestors
     }
 
+    /// Returns the live nodes directly below `node` in the tree, if they prefer it as their parent.
+    pub fn list_children(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        let index = self.members.iter().position(|member| member.1 == node);
+        let start = index.map_or(self.members.len(), |index| (index + 1) * FAN_OUT);
+        let children = self.members.iter().skip(start).take(FAN_OUT);
+        children.map(|member| member.1).filter(move |&child| {
+            self.view.is_live(child) && self.list_ancestors(child).first() == Some(&node)
+        })
+    }
+
     /// Returns the live nodes that attach to the leader.
     pub fn list_top_nodes(&self) -> impl Iterator<Item = NodeId> {
         (self.view.nodes.keys().copied())
@@ -85,6 +95,25 @@ mod tests {
     use gyre_service::testing::build_cluster;
 
     use super::*;
+
+    #[test]
+    fn children_of_a_node_are_those_whose_nearest_ancestor_it_is() {
+        let view = build_initial_view(&build_cluster(200, 200, 200));
+        let (tree, nodes) = (Tree::new(&view), (0..400).map(NodeId));
+        let parents = Vec::from_iter(
+            nodes
+                .clone()
+                .map(|it| tree.list_ancestors(it).first().copied()),
+        );
+        for node in nodes.clone() {
+            let mut children = Vec::from_iter(tree.list_children(node));
+            children.sort_unstable();
+            let expected = nodes
+                .clone()
+                .filter(|it| parents[it.0 as usize] == Some(node));
+            assert_eq!(children, Vec::from_iter(expected), "node {node}");
+        }
+    }
 
     #[test]
     fn replacing_a_metadata_replica_moves_no_other_node() {

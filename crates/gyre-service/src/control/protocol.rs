@@ -31,7 +31,8 @@ pub enum ControlPeerMessage {
         /// As in a ping.
         history_id: Option<u64>,
     },
-    /// A new leader tells the nodes that attach to it, which may not miss the old one yet.
+    /// A new leader tells the nodes that attach to it, which may not miss the old one yet. An inner
+    /// node tells those that have bypassed it.
     NewLeader(LeaderPath),
     /// Child to parent. It starts or renews the child's subscription.
     Heartbeat {
