@@ -12,9 +12,13 @@ const MIN_EFFECTIVE_RUN_BYTES: u64 = 64 << 10;
 /// A delta is merged with the newer ones once they are this many times as long in total.
 const DELTA_MERGE_RATIO: u64 = 23;
 
-/// All runs are merged once the deltas reach this percentage of the oldest run's length. That
-/// bounds the disk space and the restore time, and costs a constant amount per changed byte.
-const BASE_MERGE_PERCENT: u64 = 50;
+/// The deltas are merged once they reach this percentage of the oldest run's length. That bounds
+/// the disk space and the restore time, and costs a constant amount per changed byte.
+const MAX_DELTA_PERCENT: u64 = 50;
+
+/// That merge includes the oldest run only if the first delta has this percentage of its length.
+/// Until then, merging the deltas alone may free enough, because most of their records are short-lived.
+const BASE_MERGE_PERCENT: u64 = 30;
 
 /// The fewest runs that a compaction merges.
 const MIN_MERGED_RUN_COUNT: usize = 4;
@@ -217,17 +221,18 @@ fn find_compaction_start(path: &[RunInfo]) -> Option<usize> {
     let get_length = |run: &RunInfo| run.byte_count.max(MIN_EFFECTIVE_RUN_BYTES);
     let mut newer_length: u64 = path.iter().map(get_length).sum();
     let candidate_count = (path.len() + 1).saturating_sub(MIN_MERGED_RUN_COUNT);
-    path[..candidate_count]
-        .iter()
-        .enumerate()
-        .position(|(index, run)| {
-            let length = get_length(run);
-            newer_length -= length;
-            match index {
-                0 => 100 * newer_length >= BASE_MERGE_PERCENT * length,
-                _ => newer_length >= DELTA_MERGE_RATIO * length,
-            }
-        })
+    for (index, run) in path[..candidate_count].iter().enumerate() {
+        let length = get_length(run);
+        newer_length -= length;
+        if index == 0 && 100 * newer_length >= MAX_DELTA_PERCENT * length {
+            let includes_base = 100 * get_length(&path[1]) >= BASE_MERGE_PERCENT * length;
+            return Some(usize::from(!includes_base));
+        }
+        if index > 0 && newer_length >= DELTA_MERGE_RATIO * length {
+            return Some(index);
+        }
+    }
+    None
 }
 
 #[cfg(test)]
@@ -294,36 +299,46 @@ mod tests {
         assert_eq!(catalog.find_checkpoint(1), None);
     }
 
-    /// Deltas that only overwrite keys, so a merged run is at most as long as the state.
+    /// Returns the bytes that merges write per byte of deltas. The deltas overwrite keys that take
+    /// `changing_bytes`, so a merged delta is at most that long.
+    fn simulate_compactions(state_bytes: u64, changing_bytes: u64, delta_bytes: u64) -> f64 {
+        let mut catalog = create_catalog(&[create_run(None, 0, state_bytes)]);
+        let mut rewritten_bytes = 0;
+        let delta_count = 3000;
+        for epoch in 1..=delta_count {
+            catalog.insert(create_run(Some(epoch - 1), epoch, delta_bytes));
+            while let Some(runs) = catalog.choose_compaction(epoch) {
+                let parent = runs[0].id.parent.map(|parent| parent.epoch);
+                let max_length = parent.map_or(state_bytes, |_| changing_bytes);
+                let length = runs
+                    .iter()
+                    .map(|run| run.byte_count)
+                    .sum::<u64>()
+                    .min(max_length);
+                rewritten_bytes += length;
+                catalog.insert(create_run(parent, epoch, length));
+            }
+            for run in catalog.find_garbage(epoch, []) {
+                catalog.remove(run);
+            }
+            assert!(!catalog.has_merge_backlog());
+            let stored_bytes: u64 = catalog.iterate_runs().map(|run| run.byte_count).sum();
+            assert!(stored_bytes <= state_bytes * 15 / 10 + 3 * delta_bytes);
+        }
+        rewritten_bytes as f64 / (delta_count * delta_bytes) as f64
+    }
+
     #[test]
     fn compaction_bounds_run_count_space_and_rewritten_bytes() {
         for (state_bytes, delta_bytes) in [(150 << 20, 6 << 20), (7500 << 20, 6 << 20), (99, 99)] {
-            let mut catalog = create_catalog(&[create_run(None, 0, state_bytes)]);
-            let mut rewritten_bytes = 0;
-            let delta_count = 3000;
-            for epoch in 1..=delta_count {
-                catalog.insert(create_run(Some(epoch - 1), epoch, delta_bytes));
-                while let Some(runs) = catalog.choose_compaction(epoch) {
-                    let length = runs
-                        .iter()
-                        .map(|run| run.byte_count)
-                        .sum::<u64>()
-                        .min(state_bytes);
-                    rewritten_bytes += length;
-                    let parent = runs[0].id.parent.map(|parent| parent.epoch);
-                    catalog.insert(create_run(parent, epoch, length));
-                }
-                for run in catalog.find_garbage(epoch, []) {
-                    catalog.remove(run);
-                }
-                assert!(!catalog.has_merge_backlog());
-                let stored_bytes: u64 = catalog.iterate_runs().map(|run| run.byte_count).sum();
-                assert!(stored_bytes <= state_bytes * 15 / 10 + 3 * delta_bytes);
-            }
-            assert!(
-                rewritten_bytes <= 5 * delta_count * delta_bytes,
-                "{rewritten_bytes}"
-            );
+            let amplification = simulate_compactions(state_bytes, state_bytes, delta_bytes);
+            assert!(amplification <= 5.0, "{state_bytes} bytes: {amplification}");
         }
+    }
+
+    #[test]
+    fn short_lived_records_do_not_cause_rewrites_of_the_whole_state() {
+        let amplification = simulate_compactions(1000 << 20, 150 << 20, 9 << 20);
+        assert!(amplification <= 1.0, "{amplification}");
     }
 }

@@ -105,9 +105,13 @@ impl RunDirectory {
 
     /// Returns `length` bytes of the file of the run `id`, without verifying them.
     pub fn read_range(&self, id: RunId, offset: u64, length: usize) -> Result<Vec<u8>, RunError> {
-        let file = self.file_system.open_file(&id.build_path(&self.path));
-        file.and_then(|file| file.read_range(offset, length))
-            .map_err(|error| RunError::new(id, error))
+        let read = || {
+            let file = self.file_system.open_file(&id.build_path(&self.path))?;
+            let bytes = file.read_range(offset, length)?;
+            file.evict_passed_pages(offset..offset + length as u64);
+            Ok(bytes)
+        };
+        read().map_err(|error| RunError::new(id, error))
     }
 
     /// Removes the run `id`. The removal is not synced: a run that reappears is still valid.

@@ -157,7 +157,7 @@ impl SpillFiles {
             // The end of the previous segment was still dirty at its last eviction.
             let uncached_segments = self.segments.values().skip(CACHED_SEGMENT_COUNT);
             for segment in uncached_segments.rev().take(2) {
-                segment.file.evict_cached_pages();
+                segment.file.evict_cached_pages(0..segment.length);
             }
         }
         Ok(locations)

@@ -2,7 +2,11 @@
 
 use std::fmt::{Debug, Display};
 use std::io;
+use std::ops::Range;
 use std::path::Path;
+
+/// The step of [`File::evict_passed_pages`], which is the length of the largest cached page.
+const EVICTION_LENGTH: u64 = 2 << 20;
 
 /// One node's data directory. Paths are relative to it; the empty path is the directory itself.
 ///
@@ -78,8 +82,20 @@ pub trait File: Debug + Send + Sync {
     /// [`io::ErrorKind::StorageFull`], which marks a write that can be retried.
     fn sync(&self) -> io::Result<()>;
 
-    /// Advises the system to start writing the file's dirty pages, and to free its clean ones.
-    fn evict_cached_pages(&self) {}
+    /// Advises the system to start writing the dirty pages in `range`, and to free the clean ones.
+    ///
+    /// A long transfer that evicts what it has passed reuses a few pages. On a virtual machine, that
+    /// is several times cheaper than touching new ones. See `journal/checkpoint-cost.md`.
+    fn evict_cached_pages(&self, _range: Range<u64>) {}
+
+    /// Evicts the aligned steps of [`EVICTION_LENGTH`] bytes that a sequential transfer has passed
+    /// with `range`. A shorter file stays cached.
+    fn evict_passed_pages(&self, range: Range<u64>) {
+        let [start, end] = [range.start, range.end].map(|it| it - it % EVICTION_LENGTH);
+        if start < end {
+            self.evict_cached_pages(start..end);
+        }
+    }
 
     /// Returns the `length` bytes at `offset`.
     fn read_range(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {

@@ -133,8 +133,14 @@ impl File for OsFile {
     }
 
     #[cfg(target_os = "linux")]
-    fn evict_cached_pages(&self) {
-        _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
+    fn evict_cached_pages(&self, range: std::ops::Range<u64>) {
+        let length = std::num::NonZero::new(range.end - range.start);
+        _ = rustix::fs::fadvise(
+            &self.file,
+            range.start,
+            length,
+            rustix::fs::Advice::DontNeed,
+        );
     }
 
     fn sync(&self) -> io::Result<()> {

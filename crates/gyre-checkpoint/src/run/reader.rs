@@ -109,7 +109,10 @@ impl RunReader {
             extent.end_offset,
         )
         .map_err(|error| RunError::new(self.directory.id, error))?;
-        extent.start_offset += (HEADER_LENGTH + payload.len()) as u64;
+        let end_offset = extent.start_offset + (HEADER_LENGTH + payload.len()) as u64;
+        self.file
+            .evict_passed_pages(extent.start_offset..end_offset);
+        extent.start_offset = end_offset;
         Ok(payload)
     }
 }

@@ -101,8 +101,11 @@ impl PendingFile {
     /// The error's kind is erased, because a failed sync must stop the node even if the cause is
     /// a full disk.
     fn sync(&mut self) -> io::Result<()> {
+        self.file.sync().map_err(io::Error::other)?;
+        self.file
+            .evict_passed_pages(self.synced_length..self.length);
         self.synced_length = self.length;
-        self.file.sync().map_err(io::Error::other)
+        Ok(())
     }
 }
 

@@ -160,6 +160,7 @@ impl SegmentStore {
         block.encode_into(&mut buffer);
         file.write_all_at(&buffer, segment.length)?;
         file.sync()?;
+        file.evict_passed_pages(segment.length..segment.length + buffer.len() as u64);
 
         self.segments
             .extend(open_segment.is_none().then_some(segment.first_index));
