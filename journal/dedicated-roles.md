@@ -43,7 +43,9 @@ and the ranking by the 90th percentile of a fixed computation was stable for min
 - **Choose among all nodes?** Only among those without a log, so that a choice copies nothing and the URLs that
   clients use never become compute nodes. That is the best half of 264 instead of the best third of 400.
 - **When?** Before epoch 0 is sealed, a swap is free, so a margin of 10% suffices. Later it costs a restore and a new
-  second copy, so it takes a factor of 1.6 for 30 s.
+  second copy, so it took a factor of 1.6 for 30 s. That rule is deleted. With 484 million edges on 48 machines it moved two rank workers
+  whose nodes were half idle. Each move took 85 to 95 s, displaced four or five log replicas, and raised the greatest freshness from 0.7 to
+  2 or 3 s. It also compared groups that run different iterations.
 
 The price is that the holders of the second copies are the slower half, so a failover tends to land on a slow
 machine. That made an old rule wrong: a worker that also straggled on its next machine was declared a heavy key. It

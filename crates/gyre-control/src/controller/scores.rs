@@ -1,4 +1,4 @@
-//! Scores each node that runs workers by its slowdown, from the loads of the last second.
+//! Finds the nodes that delay the others, from the loads of the last second.
 //!
 //! An instance is compared only with those of its own region, which run the same operators.
 //!
@@ -14,9 +14,6 @@ use gyre_service::control::{BlockReason, WorkerLoad};
 
 use super::blocked_on::list_failed_instances;
 use super::draft::Draft;
-
-/// The least score of a node that delays the others, or that does not keep up with them.
-const STRAGGLER_SLOWDOWN: f32 = 3.0;
 
 /// While fewer sealed epochs are incomplete, results are fresh and nothing is a straggler.
 const MIN_BACKLOG_EPOCH_COUNT: u64 = 2;
@@ -47,35 +44,15 @@ const OVERLOAD_FACTOR: f32 = 1.5;
 /// A worker with this many times the median's traffic, at a similar cost per byte, has a heavy key.
 const HEAVY_KEY_RATIO: f32 = 1.5;
 
-/// How slow a node is at running its workers.
+/// Why a node delays the others, or does not keep up with them.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct NodeScore {
-    /// How many times as long as a typical node it takes, up to [`STRAGGLER_SLOWDOWN`]. It is
-    /// comparable with [`Draft::get_slowdown`], which scores an idle node.
-    pub slowdown: f32,
-    /// The worker that shows the slowdown.
+    /// The worker that shows it.
     pub worker: usize,
     /// [`BlockReason::SlowMachine`], or [`BlockReason::HeavyKey`] if that worker is the cause.
     pub reason: BlockReason,
-}
-
-impl NodeScore {
-    pub fn is_straggler(self) -> bool {
-        self.slowdown >= STRAGGLER_SLOWDOWN
-    }
-
-    /// Combines the scores of two workers on one node. One straggler suffices, but otherwise the
-    /// node is only as slow as its fastest worker.
-    fn merge_score(&mut self, other: Self) {
-        let is_decisive = match (self.is_straggler(), other.is_straggler()) {
-            (true, true) => other.reason == BlockReason::SlowMachine,
-            (false, false) => other.slowdown < self.slowdown,
-            (_, is_straggler) => is_straggler,
-        };
-        if is_decisive {
-            *self = other;
-        }
-    }
+    /// The observation, for the log.
+    pub sign: &'static str,
 }
 
 /// The medians of the instances of one region.
@@ -94,14 +71,18 @@ struct Baseline<'a> {
     has_capacity: bool,
 }
 
-/// Returns the scores of the nodes. While results are fresh, only a lagging copy gives one.
+/// Returns the scores of the stragglers. While results are fresh, only a lagging copy is one.
 pub(super) fn score_nodes(draft: &Draft) -> BTreeMap<NodeId, NodeScore> {
     let mut scores = BTreeMap::<NodeId, NodeScore>::new();
     // A worker that the job has stopped would stop on any other machine too.
     if !list_failed_instances(draft.state.now, &draft.view, draft.observations).is_empty() {
         return scores;
     }
-    let mut add_score = |node, score| scores.entry(node).or_insert(score).merge_score(score);
+    let mut add_score = |node, score: NodeScore| {
+        if score.reason == BlockReason::SlowMachine || !scores.contains_key(&node) {
+            scores.insert(node, score);
+        }
+    };
 
     let mut loads_by_region = vec![Vec::new(); draft.layout.workers.regions().len()];
     let mut waited_fractions = vec![0.0_f32; draft.view.workers.len()];
@@ -115,13 +96,12 @@ pub(super) fn score_nodes(draft: &Draft) -> BTreeMap<NodeId, NodeScore> {
                 }
             // At full speed, the slower of any two copies falls behind.
             } else if instance.has_fallen_behind && !draft.is_backlogged() {
-                let (slowdown, reason) = (STRAGGLER_SLOWDOWN, BlockReason::SlowMachine);
                 add_score(
                     node,
                     NodeScore {
-                        slowdown,
                         worker,
-                        reason,
+                        reason: BlockReason::SlowMachine,
+                        sign: "its copy has fallen behind",
                     },
                 );
             }
@@ -152,7 +132,9 @@ pub(super) fn score_nodes(draft: &Draft) -> BTreeMap<NodeId, NodeScore> {
                     waited_fraction: waited_fractions[worker],
                     has_capacity,
                 };
-                add_score(node, score_instance(draft, node, worker, load, &baseline));
+                if let Some(score) = score_instance(draft, node, worker, load, &baseline) {
+                    add_score(node, score);
+                }
             }
         }
     }
@@ -165,7 +147,7 @@ fn score_instance(
     worker: usize,
     load: &WorkerLoad,
     baseline: &Baseline,
-) -> NodeScore {
+) -> Option<NodeScore> {
     let typical = baseline.typical;
     let twin = (draft.iterate_instances(worker))
         .find(|&(other, instance)| other != node && instance.is_caught_up);
@@ -192,7 +174,16 @@ fn score_instance(
     let is_starved = !has_temporary_load
         && load.run_queue_fraction >= MIN_RUN_QUEUE_FRACTION
         && load.get_contention() >= min_contention;
-    let is_outlier = is_starved || is_busier(MIN_OUTLIER_BUSY_FRACTION, MIN_OUTLIER_BUSY_RATIO);
+    let sign = if is_starved {
+        "other threads take its core"
+    } else if is_busier(MIN_OUTLIER_BUSY_FRACTION, MIN_OUTLIER_BUSY_RATIO) {
+        "it is much slower than the other nodes"
+    // During a catch-up the slowest machine is the bottleneck even if it keeps up with the input.
+    } else if is_bottleneck && !draft.is_catching_up {
+        "the other nodes wait for it"
+    } else {
+        return None;
+    };
     let is_heavy = match twin {
         // The twin does the same work.
         Some((_, twin)) => {
@@ -200,18 +191,15 @@ fn score_instance(
         }
         None => byte_ratio >= HEAVY_KEY_RATIO && busy_ratio <= byte_ratio * HEAVY_KEY_RATIO,
     };
-    NodeScore {
-        // During a catch-up the slowest machine is the bottleneck even if it keeps up with the input.
-        slowdown: match is_outlier || (is_bottleneck && !draft.is_catching_up) {
-            true => STRAGGLER_SLOWDOWN,
-            false => (busy_ratio / byte_ratio.max(1.0)).min(STRAGGLER_SLOWDOWN.next_down()),
-        },
+    let reason = match is_heavy {
+        true => BlockReason::HeavyKey,
+        false => BlockReason::SlowMachine,
+    };
+    Some(NodeScore {
         worker,
-        reason: match is_heavy {
-            true => BlockReason::HeavyKey,
-            false => BlockReason::SlowMachine,
-        },
-    }
+        reason,
+        sign,
+    })
 }
 
 /// Returns the lower median of `values`, or 0 if there are none.

@@ -16,13 +16,6 @@ use super::scores::{NodeScore, score_nodes};
 /// The time spent as a straggler, less the time not, after which a machine is marked slow.
 const MIN_EVIDENCE: Duration = Duration::from_secs(3);
 
-/// A node that is no straggler is marked slow too, if its score is this many times that of an idle
-/// node, and no second copy masks it.
-const MIN_SLOWDOWN_RATIO: f32 = 1.6;
-
-/// Such a node needs this many times the evidence.
-const MILD_EVIDENCE_FACTOR: u32 = 10;
-
 /// Loads are ignored for this time after a recovery or a move. They are averages that are reported
 /// late, and the new instance still has the epochs in flight to catch up on.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
@@ -82,9 +75,7 @@ impl StragglerPlanner {
     /// Returns the stragglers that have lasted long enough to be named in the status.
     pub fn list_stragglers(&self) -> impl Iterator<Item = (NodeId, Straggler)> {
         (self.stragglers.iter())
-            .filter(|(_, straggler)| {
-                straggler.score.is_straggler() && straggler.evidence >= MIN_EVIDENCE / 4
-            })
+            .filter(|(_, straggler)| straggler.evidence >= MIN_EVIDENCE / 4)
             .map(|(&node, &straggler)| (node, straggler))
     }
 
@@ -116,16 +107,10 @@ impl StragglerPlanner {
             return;
         }
 
-        let scores = list_bad_scores(draft);
-        let weigh_time = |score: NodeScore| match score.is_straggler() {
-            true => elapsed,
-            false => elapsed / MILD_EVIDENCE_FACTOR,
-        };
+        let scores = score_nodes(draft);
         self.stragglers.retain(|node, straggler| {
             if !scores.contains_key(node) {
-                straggler.evidence = straggler
-                    .evidence
-                    .saturating_sub(weigh_time(straggler.score));
+                straggler.evidence = straggler.evidence.saturating_sub(elapsed);
             }
             !straggler.evidence.is_zero()
         });
@@ -143,10 +128,10 @@ impl StragglerPlanner {
                 since: now,
             });
             straggler.score = score;
-            straggler.evidence = MIN_EVIDENCE.min(straggler.evidence + weigh_time(score));
+            straggler.evidence = MIN_EVIDENCE.min(straggler.evidence + elapsed);
             if straggler.evidence == MIN_EVIDENCE
                 && score.reason == BlockReason::SlowMachine
-                && self.quarantine_node(draft, node, "it is much slower than the other nodes")
+                && self.quarantine_node(draft, node, score.sign)
             {
                 self.moves.insert(score.worker, (now, node));
             }
@@ -266,20 +251,6 @@ impl StragglerPlanner {
             }
         }
     }
-}
-
-/// Returns the scores of the stragglers, and of the nodes that an idle one would clearly outperform.
-fn list_bad_scores(draft: &Draft) -> BTreeMap<NodeId, NodeScore> {
-    let idle_slowdown = (draft.iterate_idle_nodes())
-        .filter(|_| draft.may_choose_compute_nodes() && !draft.has_permanent_copies())
-        .filter(|&node| draft.observations.get_reference_time(node).is_some())
-        .map(|node| draft.get_slowdown(node).max(1.0))
-        .fold(f32::INFINITY, f32::min);
-    let mut scores = score_nodes(draft);
-    scores.retain(|_, score| {
-        score.is_straggler() || score.slowdown >= idle_slowdown * MIN_SLOWDOWN_RATIO
-    });
-    scores
 }
 
 /// Returns the only node that stores no newer checkpoint than the committed one for some worker.

@@ -112,18 +112,10 @@ fn fastest_machines_get_the_workers_before_epoch_0() {
 }
 
 #[test]
-fn lastingly_slower_machine_is_replaced_only_by_a_faster_one() {
-    for (busy_fraction, idle_milliseconds, is_moved) in
-        [(0.35, 20, true), (0.25, 20, false), (0.35, 30, false)]
-    {
-        let mut model = create_measured_model(|id| if id < 9 { 20 } else { idle_milliseconds });
-        model.awaits_load = false;
-        model.busy_fractions.insert(NodeId(4), busy_fraction);
-        model.run_for_seconds(20);
-        assert_eq!(model.started_instances, []);
-        model.run_for_seconds(100);
-        assert_eq!(model.started_instances.len(), usize::from(is_moved));
-        assert_eq!(model.count_primaries(NodeId(4)), usize::from(!is_moved));
-        assert!(are_roles_separate(&model.view));
-    }
+fn somewhat_slower_machine_keeps_its_worker() {
+    let mut model = create_measured_model(|_| 20);
+    model.awaits_load = false;
+    model.busy_fractions.insert(NodeId(4), 0.35);
+    model.run_for_seconds(120);
+    assert_eq!(model.started_instances, []);
 }
