@@ -104,3 +104,20 @@ allocator's purge are a second cause on those machines ([memory](memory.md)). Th
 The load's spill fell from about 180 to 29 bytes per edge on one hop, through the shorter graph and rank
 messages, and its peak memory to 70. Discarding a load's batches would save the rest, but every worker would
 then restart after a failure, so I left it.
+
+## Merges on a rank worker
+
+A profile of a one-core machine with a full-size rank worker (484 million edges, 8 groups of 2, one copy, during a rescale's preparation) gave
+the store 14% of the core and the kernel's writeback 6%, against 15% for the worker. **Wrong guess:** that sorting and encoding the masses was
+the cost. It was 4%. Most of the rest was the page cache, which touched a new page for every page that a merge read or wrote.
+
+| Processor seconds for 210 MB on such a machine, two runs | Cached | Evicted every 2 MiB | `O_DIRECT` |
+|---|---|---|---|
+| Write and sync | 0.66, 0.34 | 0.14, 0.12 | 0.15, 0.13 |
+| Read from the disk | 1.01, 0.74 | 0.10, 0.08 | 0.10, 0.10 |
+
+Eviction is as cheap as `O_DIRECT` and needs no alignment, so runs and log segments now evict what they have passed. The price is that a restore
+after a process crash reads the disk.
+
+A merge also rewrote the 1 GB of edges after each 500 MB of deltas, although most of those were mass logs that a later delta had deleted. The deltas are
+now merged alone first.
