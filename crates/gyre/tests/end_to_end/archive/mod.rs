@@ -240,3 +240,43 @@ fn deleted_object_fails_only_the_reads_that_need_it() {
     store.move_object("/buckets/logs/backup", &path);
     assert_eq!(count_saved_events(&api, 0), 30 * EVENTS_PER_EPOCH);
 }
+
+#[test]
+fn backup_in_the_store_is_verified_and_restored() {
+    let Some(store) = ObjectStore::start() else {
+        return;
+    };
+    let (cluster, variables) = (start_cluster(&store, ""), store.format_variables());
+    let api = cluster.get_api(0);
+    // Partition 0 needs several files, and some of its input is only in the archive.
+    let last_epoch = complete_epochs(&api, 20);
+    wait_until_archived(&cluster);
+    let run_backup = |options: &str| {
+        let arguments = format!("backup s3://logs/backup {variables} {options}");
+        run_gyre(cluster.path(), &arguments)
+    };
+    let url_option = format!("--url {}", api.url);
+    let assert_refused = |options: &str, expected_text: &str| {
+        let message = run_backup(options).unwrap_err();
+        assert!(message.contains(expected_text), "{message}");
+    };
+    assert_refused("--verify", "an unfinished one");
+    run_backup(&url_option).unwrap();
+    assert_refused(&url_option, "already holds a backup");
+
+    let path = "/buckets/logs/backup/partition-0/records-00000001";
+    store.move_object(path, "/buckets/logs/moved");
+    assert_refused("--verify", "records-00000001 is missing");
+    store.move_object("/buckets/logs/moved", path);
+    run_backup("--verify").unwrap();
+
+    let expected_summary = api.wait_for_summary(last_epoch);
+    drop(cluster);
+    let command = format!("restore s3://logs/backup {variables}");
+    let restored = Deployment::start_with_command(3, &command, &variables);
+    let api = restored.get_api(0);
+    assert_eq!(api.wait_for_summary(last_epoch), expected_summary);
+    let epoch = complete_epochs(&api, 1);
+    assert_eq!(count_saved_events(&api, 0), 21 * EVENTS_PER_EPOCH);
+    (restored.run_client(&format!("verify --epoch {last_epoch},{epoch}"))).unwrap();
+}

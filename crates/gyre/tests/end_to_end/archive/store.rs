@@ -115,7 +115,15 @@ impl ObjectStore {
     pub fn format_options(&self) -> String {
         format!(
             "--set archive_url=s3://logs/prefix --set archive_object_bytes=300000 \
-             --set checkpoint_interval=1ms AWS_ENDPOINT_URL=http://{} AWS_ALLOW_HTTP=true \
+             --set checkpoint_interval=1ms {}",
+            self.format_variables()
+        )
+    }
+
+    /// Returns the environment variables that lead `s3://logs` to this store.
+    pub fn format_variables(&self) -> String {
+        format!(
+            "AWS_ENDPOINT_URL=http://{} AWS_ALLOW_HTTP=true \
              AWS_ACCESS_KEY_ID={ACCESS_KEY_ID} AWS_SECRET_ACCESS_KEY={SECRET_ACCESS_KEY}",
             self.ports.get_address(0)
         )
