@@ -221,7 +221,7 @@ impl InputBatch {
     /// The bit that is set in the `offset` of a deferred batch, whose other bits are its section.
     const DEFERRED_FLAG: u64 = 1 << 63;
 
-    /// Creates a batch of [lasting events](crate::EventFilters) that arrives after its own epoch.
+    /// Creates a batch of [lasting events](crate::EventFilters) that is moved out of its own epoch.
     /// Its events follow those of every lower `section` on all workers, and are not counted.
     pub fn new_deferred(section: u16, payload: impl Into<Bytes>) -> Self {
         Self::new(Self::DEFERRED_FLAG | u64::from(section), 0, payload)

@@ -1,12 +1,13 @@
-//! Defers the lasting events of the epochs whose results nobody needs.
+//! Moves the lasting events of the epochs whose results nobody needs into one of them.
 //!
-//! Such an epoch keeps only its expiring events, so it costs a fraction of the rounds. The job then
-//! applies the deferred events of many epochs in one.
+//! The other epochs keep only their expiring events, so each costs a fraction of the rounds. The
+//! lasting events come first, because a message costs several times as much while its author has no
+//! community. See `journal/catching-up-in-passes.md`.
 
 use gyre_dataflow::{Epoch, EpochInput, EventFilters, InputBatch, SnapshotRule};
 
-/// The most epochs whose events are applied together, which bounds their memory.
-const MAX_COALESCED_EPOCHS: Epoch = 1 << 14;
+/// The most epochs in a **segment**, whose events are applied together. It bounds their memory.
+const MAX_SEGMENT_EPOCHS: Epoch = 1 << 14;
 
 /// Rewrites one worker's input through the first exact epoch. All workers must start at one epoch.
 pub struct Coalescer {
@@ -14,9 +15,8 @@ pub struct Coalescer {
     /// The first epoch in the window of `last_epoch`.
     window_start: Epoch,
     last_epoch: Epoch,
-    /// The number of epochs in `deferred_batches`, including those without a batch.
-    section_count: u16,
-    deferred_batches: Vec<InputBatch>,
+    /// The epochs of the current segment that have been read.
+    inputs: Vec<EpochInput>,
 }
 
 impl Coalescer {
@@ -26,30 +26,33 @@ impl Coalescer {
             filters: rule.filters?,
             window_start: (last_epoch + 1).saturating_sub(rule.window_epochs),
             last_epoch,
-            section_count: 0,
-            deferred_batches: Vec::new(),
+            inputs: Vec::new(),
         })
     }
 
-    /// Returns what the job receives instead of `input`, which must be that of the next epoch.
-    pub fn rewrite_input(&mut self, mut input: EpochInput) -> EpochInput {
-        let Some(remaining_count) = self.last_epoch.checked_sub(input.epoch) else {
-            return input;
-        };
-        for batch in std::mem::take(&mut input.batches) {
-            if input.epoch >= self.window_start {
-                (input.batches).push((self.filters.select_expiring_events)(&batch));
-            }
-            let payload = (self.filters.select_lasting_events)(&batch.payload);
-            (self.deferred_batches)
-                .extend(payload.map(|it| InputBatch::new_deferred(self.section_count, it)));
+    /// Returns the last epoch that must be read before the job can receive `epoch`.
+    pub fn get_segment_end(&self, epoch: Epoch) -> Epoch {
+        epoch + self.last_epoch.saturating_sub(epoch) % MAX_SEGMENT_EPOCHS
+    }
+
+    /// Takes the `input` of the next epoch, and returns the epochs that the job can now receive.
+    pub fn rewrite_input(&mut self, mut input: EpochInput) -> Vec<EpochInput> {
+        let epoch = input.epoch;
+        if epoch > self.last_epoch {
+            return vec![input];
         }
-        self.section_count += 1;
-        if remaining_count.is_multiple_of(MAX_COALESCED_EPOCHS) {
-            (input.batches).extend(std::mem::take(&mut self.deferred_batches));
-            self.section_count = 0;
+        let (batches, section) = (std::mem::take(&mut input.batches), self.inputs.len() as u16);
+        if epoch >= self.window_start {
+            (input.batches).extend(batches.iter().map(self.filters.select_expiring_events));
         }
-        input
+        self.inputs.push(input);
+        let payloads = (batches.into_iter())
+            .filter_map(|it| (self.filters.select_lasting_events)(&it.payload));
+        (self.inputs[0].batches).extend(payloads.map(|it| InputBatch::new_deferred(section, it)));
+        match epoch == self.get_segment_end(epoch) {
+            true => std::mem::take(&mut self.inputs),
+            false => Vec::new(),
+        }
     }
 }
 
@@ -58,8 +61,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn lasting_events_arrive_once_in_order_and_expiring_ones_only_in_the_window() {
-        let last_epoch = MAX_COALESCED_EPOCHS + 2;
+    fn lasting_events_start_their_segment_and_expiring_ones_stay_in_the_window() {
+        let last_epoch = MAX_SEGMENT_EPOCHS + 2;
         let mut coalescer = Coalescer {
             filters: EventFilters {
                 select_expiring_events: |batch| InputBatch::new(0, batch.event_count, "expiring"),
@@ -67,34 +70,37 @@ mod tests {
             },
             window_start: last_epoch - 1,
             last_epoch,
-            section_count: 0,
-            deferred_batches: Vec::new(),
+            inputs: Vec::new(),
         };
-        let create_deferred = |epochs: std::ops::RangeInclusive<Epoch>| {
+        let create_batches = |epoch: Epoch| vec![InputBatch::new(epoch, 7, epoch.to_string())];
+        let create_lasting = |epochs: std::ops::RangeInclusive<Epoch>| {
             ((0..).zip(epochs))
                 .map(|(section, it)| InputBatch::new_deferred(section, it.to_string()))
+                .collect()
         };
+        let mut next_epoch = 1;
         for epoch in 1..=last_epoch + 1 {
-            let batches = vec![InputBatch::new(epoch, 7, epoch.to_string())];
-            let expiring_batch = InputBatch::new(0, 7, "expiring");
-            let expected_batches = match last_epoch + 1 - epoch {
-                0 => batches.clone(),
-                1 => Vec::from_iter(
-                    [expiring_batch]
-                        .into_iter()
-                        .chain(create_deferred(3..=epoch)),
-                ),
-                2 => vec![expiring_batch],
-                _ if epoch == 2 => create_deferred(1..=2).collect(),
-                _ => Vec::new(),
-            };
             let input = EpochInput {
                 epoch,
-                batches,
-                checkpoint: false,
+                batches: create_batches(epoch),
+                checkpoint: epoch == last_epoch,
             };
-            let batches = coalescer.rewrite_input(input).batches;
-            assert_eq!(batches, expected_batches, "epoch {epoch}");
+            for input in coalescer.rewrite_input(input) {
+                let expected_batches = match next_epoch {
+                    1 => create_lasting(1..=2),
+                    3 => create_lasting(3..=last_epoch),
+                    _ if next_epoch > last_epoch => create_batches(next_epoch),
+                    _ if next_epoch >= last_epoch - 1 => vec![InputBatch::new(0, 7, "expiring")],
+                    _ => Vec::new(),
+                };
+                assert_eq!(coalescer.get_segment_end(next_epoch), epoch);
+                assert_eq!(
+                    (input.epoch, input.checkpoint, input.batches),
+                    (next_epoch, next_epoch == last_epoch, expected_batches)
+                );
+                next_epoch += 1;
+            }
         }
+        assert_eq!(next_epoch, last_epoch + 2);
     }
 }

@@ -228,10 +228,11 @@ impl Instance {
             .as_mut()
             .and_then(|feed| feed.accept_delivery(delivery))
         {
-            self.worker.push_input(match &mut self.coalescer {
-                Some(coalescer) => coalescer.rewrite_input(input),
-                None => input,
-            });
+            match &mut self.coalescer {
+                Some(coalescer) => (coalescer.rewrite_input(input).into_iter())
+                    .for_each(|input| self.worker.push_input(input)),
+                None => self.worker.push_input(input),
+            }
         }
     }
 
@@ -399,7 +400,9 @@ impl Instance {
         if self.unsaved_checkpoint_count < MAX_UNSAVED_CHECKPOINTS
             && let Some(feed) = &mut self.feed
         {
-            feed.grant_credit(position.epoch, outbox);
+            let segment_end =
+                (self.coalescer.as_ref()).map(|it| it.get_segment_end(position.epoch));
+            feed.grant_credit(segment_end.unwrap_or(position.epoch), outbox);
         }
         let get_position = |sender| self.progress.get_position_for(sender, &self.worker);
         self.subscriber

@@ -130,12 +130,12 @@ impl WorkerService {
     /// Returns the first epoch that an instance may not run.
     fn get_end_epoch(&self) -> Epoch {
         let end_epoch = (self.failures.get_end_epoch()).min(self.view.get_job_epochs().end);
-        (self.view.get_last_coalesced_epoch()).map_or(end_epoch, |it| end_epoch.min(it + 1))
+        (self.view.get_stop_epoch()).map_or(end_epoch, |it| end_epoch.min(it + 1))
     }
 
     fn adopt_view(&mut self, view: Arc<ClusterView>, outbox: &mut Outbox) -> Result<(), Fatal> {
         let was_hosted = self.is_hosted();
-        let coalesced_epoch = self.view.get_last_coalesced_epoch();
+        let stop_epoch = self.view.get_stop_epoch();
         // After a restart with another binary, the view may still place workers here.
         let build = self.context.settings.get_job_build();
         self.view = (view.project(self.generation))
@@ -153,9 +153,9 @@ impl WorkerService {
             }
             self.discard_instance(outbox);
         } else if let Some(deployment) = &self.view.deployments.current
-            && coalesced_epoch.is_some_and(|it| it != deployment.first_exact_epoch)
+            && stop_epoch.is_some_and(|it| it != deployment.first_exact_epoch)
         {
-            // A later pass has started, and may have ended. It needs another variant of the job.
+            // The second pass has started. It needs another variant of the job.
             self.discard_instance(outbox);
         }
         let end_epoch = self.get_end_epoch();

@@ -72,6 +72,8 @@ pub struct Settings {
     /// The bytes of checkpoints from which a worker with two copies has a mirror, if the cluster has
     /// dedicated roles. A busy copy supplies a smaller one to its successor in under 40 s.
     pub min_mirrored_bytes: u64,
+    /// The time after which a deployment is aborted if its workers have not reduced their lag.
+    pub catch_up_timeout: Duration,
     /// The pause between background verifications of the stored checkpoints.
     pub checkpoint_scrub_interval: Duration,
     /// Whether a node without credentials may listen on an address other than loopback.
@@ -142,6 +144,7 @@ impl Default for Settings {
             max_rebuild_bytes: 0,
             rebuild_bytes_per_second: 0,
             min_mirrored_bytes: 768 << 20,
+            catch_up_timeout: Duration::from_secs(600),
             checkpoint_scrub_interval: Duration::from_secs(600),
             allow_plaintext_peers: false,
             is_new_cluster: false,

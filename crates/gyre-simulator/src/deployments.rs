@@ -1,6 +1,7 @@
 //! An operator who keeps replacing the layout and the job's settings.
 
 use std::convert::Infallible;
+use std::time::Duration;
 
 use gyre_dataflow::Job;
 use gyre_dataflow::testing::draw_layout;
@@ -13,6 +14,13 @@ use crate::handle::WorldHandle;
 use crate::operator::{administer, wait_for_health, wait_until};
 use crate::rebuilds::get_view;
 use crate::scenario::choose;
+
+/// A layout keeps up only if an epoch takes less than the interval times the epochs in flight. The hops of
+/// a random layout can exceed this product.
+const MAX_SHORT_PIPELINE_TIME: Duration = Duration::from_millis(40);
+
+/// The random layouts of which one must keep up.
+const MAX_ATTEMPT_COUNT: usize = 4;
 
 fn count_deployments(view: &ClusterView) -> u64 {
     view.deployments
@@ -36,9 +44,22 @@ pub async fn run_deployer(handle: &WorldHandle) -> Result<Infallible, Violation>
 }
 
 /// Expects the pending deployment of a healthy cluster to end, and a further one to take over.
+///
+/// Only a scenario with a short [pipeline](MAX_SHORT_PIPELINE_TIME) may have a layout that is too slow.
 pub async fn finish_deployments(handle: &WorldHandle) -> Result<(), Violation> {
-    wait_for_outcome(handle).await?;
-    start_deployment(handle).await?;
+    let settings = handle.world().scenario.settings.clone();
+    let pipeline_time = settings.epoch_interval * settings.max_epochs_in_flight as u32;
+    for attempt in 0..=MAX_ATTEMPT_COUNT {
+        if attempt > 0 {
+            start_deployment(handle).await?;
+        }
+        wait_for_outcome(handle).await?;
+        match is_too_slow(&get_view(handle)) {
+            true if pipeline_time > MAX_SHORT_PIPELINE_TIME => break,
+            false if attempt > 0 => break,
+            _ => {}
+        }
+    }
     expect_takeover(handle).await?;
     wait_for_health(handle).await
 }
@@ -87,6 +108,20 @@ fn check_deployment(handle: &WorldHandle) -> Result<bool, Violation> {
     Ok(view.get_pending_rollout().is_some())
 }
 
+/// Returns whether the latest deployment was aborted because it could not keep up with the input.
+fn is_too_slow(view: &ClusterView) -> bool {
+    let phase = view.deployments.rollout.as_ref().map(|it| &it.phase);
+    matches!(phase, Some(RolloutPhase::Aborted(reason)) if reason.starts_with("it cannot keep up"))
+}
+
+fn describe_job(job: &JobSettings) -> NewJob {
+    NewJob {
+        job_file: job.to_toml(),
+        identity: SocialJob::new(job.clone()).identity(),
+        build: None,
+    }
+}
+
 fn draw_request(handle: &WorldHandle) -> DeploymentRequest {
     let (view, scenario) = (get_view(handle), handle.world().scenario.clone());
     let mut job = view.get_current_job().map_or(scenario.job, |it| {
@@ -95,11 +130,7 @@ fn draw_request(handle: &WorldHandle) -> DeploymentRequest {
     let new_job = handle.draw_bool(0.4).then(|| {
         job.rank.iterations = handle.draw_number(1..7) as u32;
         job.trending.window_epochs = choose(&mut handle.random(), &[1, 4, 30]);
-        NewJob {
-            job_file: job.to_toml(),
-            identity: SocialJob::new(job.clone()).identity(),
-            build: None,
-        }
+        describe_job(&job)
     });
     let base_worker_count = handle.draw_number(1..7) as usize;
     DeploymentRequest {
@@ -119,7 +150,7 @@ fn draw_request(handle: &WorldHandle) -> DeploymentRequest {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use std::time::Duration;
+    use gyre_dataflow::Grid;
 
     use super::*;
     use crate::faults::record_fault;
@@ -248,6 +279,38 @@ pub(crate) mod tests {
                 expect_takeover(handle).await
             });
         }
+    }
+
+    #[test]
+    fn candidate_that_is_slower_than_the_input_is_aborted() {
+        let mut scenario = create_scenario(0);
+        scenario.job.epochs.interval_ms = 10;
+        scenario.network_delay = Duration::from_millis(2);
+        scenario.settings.max_epochs_in_flight = 2;
+        scenario.settings.catch_up_timeout = Duration::from_secs(5);
+        let mut job = scenario.job.clone();
+        // Each iteration is a hop of at least 2 ms, so an epoch with a follow takes over 400 ms.
+        job.rank.iterations = 200;
+        run_scenario_script(scenario, None, async move |handle| {
+            let request = DeploymentRequest {
+                number: 1,
+                layout: Grid::new(&[3]).into(),
+                copy_count: 1,
+                node_count: 3,
+                job: Some(describe_job(&job)),
+                window_epochs: job.trending.window_epochs,
+                can_coalesce: true,
+            };
+            (administer(handle, AdminCommand::Deploy(request)).await).unwrap();
+            wait_until(handle, "a candidate", async || {
+                Ok(get_view(handle).project_other().map(drop))
+            })
+            .await?;
+            wait_for_outcome(handle).await?;
+            let view = get_view(handle);
+            assert!(is_too_slow(&view), "{:?}", view.deployments.rollout);
+            Ok(())
+        });
     }
 
     /// Requests other settings with the build `new`.

@@ -121,6 +121,7 @@ impl Scenario {
             max_resident_batch_bytes: choose(random, &[1 << 10, 64 << 10, 64 << 20]),
             checkpoint_scrub_interval: Duration::from_secs(choose(random, &[2, 5])),
             archive_object_bytes: 2 << 10,
+            catch_up_timeout: Duration::from_secs(25),
             ..settings
         };
         let mut scenario = Self {

@@ -338,7 +338,7 @@ impl<'a> Draft<'a> {
 
     pub fn is_caught_up(&self, node: NodeId, worker: usize) -> bool {
         // A candidate waits at the end of a pass for a checkpoint, which may need a move to finish.
-        let end_epoch = self.view.get_last_coalesced_epoch();
+        let end_epoch = self.view.get_stop_epoch();
         self.get_instance(node, worker).is_some_and(|instance| {
             instance.is_caught_up || (end_epoch.is_some() && instance.retired_epoch >= end_epoch)
         })

@@ -37,10 +37,20 @@ pub(super) struct RolloutPlanner {
     checkpoints: CheckpointPlanner,
     /// The complete epoch and the active checkpoint at the moment that the candidate first caught up.
     target_epochs: Option<(Option<Epoch>, Option<Epoch>)>,
+    /// The start of the period in which the candidate must reduce its lag.
+    period_start: Option<Progress>,
     short_of_memory_since: BTreeMap<NodeId, Instant>,
     superseded_since: Option<Instant>,
     /// Since when a base worker of the replaced deployment has been unable to answer queries.
     unavailable_since: Option<Instant>,
+}
+
+/// How far the slowest instance of a candidate had got at `time`.
+#[derive(Clone, Copy)]
+struct Progress {
+    time: Instant,
+    retired_epoch: Epoch,
+    complete_epoch: Epoch,
 }
 
 impl RolloutPlanner {
@@ -50,6 +60,7 @@ impl RolloutPlanner {
             workers: WorkerPlanner::new(now),
             checkpoints: CheckpointPlanner::default(),
             target_epochs: None,
+            period_start: None,
             short_of_memory_since: BTreeMap::new(),
             superseded_since: None,
             unavailable_since: None,
@@ -102,17 +113,17 @@ impl RolloutPlanner {
         if draft.view.generation != view.generation {
             return Err("one of its checkpoints is lost on all holders; deploy again".to_owned());
         }
-        let is_coalescing = view.get_last_coalesced_epoch().is_some();
-        let is_caught_up =
-            !is_coalescing && self.is_caught_up(&draft, active.view.checkpoint_epoch());
+        let is_caught_up = !is_coalescing(&draft.view)
+            && self.is_caught_up(&draft, active.view.checkpoint_epoch());
+        self.check_progress(&draft)?;
         let has_memory = self.check_memory(&draft, is_caught_up)?;
         let planned_view = draft
             .view
             .project_other()
             .expect("the active deployment runs");
         active.view.deployments = planned_view.deployments;
-        if is_coalescing {
-            (active.view.get_rollout_mut()).finish_pass(state.complete_epoch);
+        if view.get_stop_epoch().is_some() {
+            (active.view.get_rollout_mut()).finish_first_pass(state.complete_epoch);
         }
         Ok(is_caught_up && has_memory)
     }
@@ -120,12 +131,7 @@ impl RolloutPlanner {
     /// Returns whether the candidate keeps up with the input, has compared the complete epochs,
     /// and would recover from a failure as quickly as the deployment with `active_checkpoint_epoch`.
     fn is_caught_up(&mut self, draft: &Draft, active_checkpoint_epoch: Option<Epoch>) -> bool {
-        let interval =
-            (draft.view.settings.as_ref()).map_or(Duration::ZERO, |it| it.get_epoch_interval());
-        let epoch_count = MAX_TAKEOVER_DELAY
-            .as_millis()
-            .checked_div(interval.as_millis());
-        let max_lag = MAX_TAKEOVER_LAG.max(epoch_count.unwrap_or(0) as u64);
+        let max_lag = get_max_takeover_lag(&draft.view);
         let instances = iterate_instances(draft).map(|(node, instance)| {
             instance
                 .filter(|it| draft.is_usable_host(node) && !it.is_restoring && it.lag <= max_lag)
@@ -140,6 +146,33 @@ impl RolloutPlanner {
             .iter()
             .all(|it| it.retired_epoch >= complete_epoch)
             && draft.view.checkpoint_epoch() >= checkpoint_epoch.or(first_checkpoint_epoch)
+    }
+
+    /// Fails if the candidate has run for `catch_up_timeout` without reducing its lag.
+    fn check_progress(&mut self, draft: &Draft) -> Result<(), String> {
+        let previous_start = self.period_start.take();
+        let Some(progress) = measure_progress(draft) else {
+            return Ok(());
+        };
+        let start = previous_start.filter(|it| it.retired_epoch <= progress.retired_epoch);
+        let start = self.period_start.insert(start.unwrap_or(progress));
+        let timeout = draft.settings.catch_up_timeout;
+        if progress.time - start.time < timeout {
+            return Ok(());
+        }
+        let retired_count = progress.retired_epoch - start.retired_epoch;
+        let complete_count = progress.complete_epoch - start.complete_epoch;
+        // A single epoch that takes this long is a load.
+        if (1..=complete_count).contains(&retired_count) {
+            return Err(format!(
+                "it cannot keep up with the input: within the catch_up_timeout of {timeout:?} it computed \
+                 {retired_count} epochs while {complete_count} were completed, and it is {} behind; \
+                 choose another layout, or give it nodes of its own",
+                progress.complete_epoch - progress.retired_epoch
+            ));
+        }
+        *start = progress;
+        Ok(())
     }
 
     /// Returns whether the candidate's nodes have enough memory, and fails if waiting cannot help.
@@ -212,6 +245,34 @@ impl Controller {
         });
         epochs.min()?
     }
+}
+
+/// Returns whether the candidate of `view` lacks a checkpoint from which it computes every epoch.
+fn is_coalescing(view: &ClusterView) -> bool {
+    view.get_stop_epoch().or(view.get_resume_epoch()).is_some()
+}
+
+/// Returns the number of epochs by which a candidate may trail at its takeover.
+fn get_max_takeover_lag(view: &ClusterView) -> u64 {
+    let interval = (view.settings.as_ref()).map_or(Duration::ZERO, |it| it.get_epoch_interval());
+    let epoch_count = (MAX_TAKEOVER_DELAY.as_millis()).checked_div(interval.as_millis());
+    MAX_TAKEOVER_LAG.max(epoch_count.unwrap_or(0) as u64)
+}
+
+/// Returns the progress of a candidate that computes every epoch on all instances, and trails too far
+/// to take over.
+fn measure_progress(draft: &Draft) -> Option<Progress> {
+    let epochs = iterate_instances(draft)
+        .map(|(_, instance)| instance.filter(|it| !it.is_restoring)?.retired_epoch);
+    let (retired_epoch, complete_epoch) = (epochs.min()??, draft.state.complete_epoch?);
+    let view = &draft.view;
+    (!is_coalescing(view) && retired_epoch + get_max_takeover_lag(view) < complete_epoch).then_some(
+        Progress {
+            time: draft.state.now,
+            retired_epoch,
+            complete_epoch,
+        },
+    )
 }
 
 /// Returns whether every base worker of `retired` has an instance that has finished its complete epochs.

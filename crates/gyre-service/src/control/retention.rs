@@ -106,10 +106,12 @@ impl ClusterView {
             return Err(ControlError::Postponed(message.to_owned()));
         }
         if let Some(rollout) = self.get_pending_rollout()
-            && (rollout.is_coalescing
-                || (rollout.other.as_ref()).is_none_or(|it| it.committed_checkpoint.is_none()))
             && (next.input_snapshot != self.input_snapshot
                 || next.get_first_stored_epoch() > rollout.first_exact_epoch)
+            && (rollout.is_coalescing
+                || self.project_other().is_none_or(|it| {
+                    it.committed_checkpoint.is_none() || it.get_resume_epoch().is_some()
+                }))
         {
             let message = "a deployment is loading the retained history, so nothing was pruned; \
                            retry once it is active";

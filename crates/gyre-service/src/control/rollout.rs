@@ -7,9 +7,9 @@
 //!
 //! Each step is one committed view, so any metadata leader can take the next.
 //!
-//! A candidate that can coalesce epochs catches up in **passes**. In each, it applies the lasting
-//! events through `first_exact_epoch` at once, checkpoints that epoch and stops. The controller then
-//! either raises that epoch for another pass, or lets it run every further epoch.
+//! A candidate that can coalesce epochs catches up in up to two **passes**. In each, it applies the
+//! lasting events through `first_exact_epoch` at once, and checkpoints that epoch. It stops after the
+//! first, so that the controller can raise that epoch for the second. It then runs every further epoch.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -25,6 +25,11 @@ use crate::{Epoch, NodeId};
 
 /// A shorter stretch of the log is replayed instead of being replaced by a snapshot.
 const MIN_SNAPSHOT_EPOCHS: Epoch = 100;
+
+/// The same for a candidate that coalesces, in windows and at most. It only reads those epochs, and
+/// applies them together with its window. That takes less time than to compact and write the graph.
+const MIN_SNAPSHOT_WINDOWS: Epoch = 4;
+const MAX_REPLAYED_EPOCHS: Epoch = 12_000;
 
 /// Fewer epochs are computed one by one, because a pass also costs a checkpoint and a restore.
 const MIN_PASS_EPOCHS: Epoch = 100;
@@ -72,9 +77,9 @@ pub struct Rollout {
     pub phase: RolloutPhase,
     /// The epoch from which the candidate's results must be exact.
     pub first_exact_epoch: Epoch,
-    /// Whether the candidate is in a pass that ends at `first_exact_epoch`.
+    /// Whether the candidate is in its first pass, and so stops at `first_exact_epoch`.
     pub is_coalescing: bool,
-    /// The number of epochs in that pass, unless it is the first.
+    /// The number of epochs in the second pass, if one has started.
     pub pass_epoch_count: Option<Epoch>,
     /// The candidate, or after the takeover its predecessor, as long as that runs.
     pub other: Option<Computation>,
@@ -114,6 +119,15 @@ impl DeploymentRequest {
         };
         complete_epoch.unwrap_or(0).saturating_sub(history_epochs)
     }
+
+    /// Returns the number of epochs before the window from which a snapshot saves time.
+    fn get_min_snapshot_epochs(&self) -> Epoch {
+        match self.can_coalesce {
+            true => (self.window_epochs.saturating_mul(MIN_SNAPSHOT_WINDOWS))
+                .clamp(MIN_SNAPSHOT_EPOCHS, MAX_REPLAYED_EPOCHS),
+            false => MIN_SNAPSHOT_EPOCHS,
+        }
+    }
 }
 
 impl Rollout {
@@ -126,8 +140,10 @@ impl Rollout {
         }
     }
 
-    /// Follows a pass whose checkpoint is committed with another, as long as they get shorter.
-    pub fn finish_pass(&mut self, complete_epoch: Option<Epoch>) {
+    /// Ends the first pass once its checkpoint is committed, and starts the second if that saves time.
+    ///
+    /// A third would leave about the backlog that it removes, because a pass recomputes most of rank.
+    pub fn finish_first_pass(&mut self, complete_epoch: Option<Epoch>) {
         let Some(candidate) = self.other.as_mut().filter(|_| self.is_coalescing) else {
             return;
         };
@@ -137,9 +153,8 @@ impl Rollout {
         }
         let epoch = self.request.get_max_first_exact_epoch(complete_epoch);
         let epoch_count = epoch.saturating_sub(self.first_exact_epoch);
-        let max_epoch_count = self.pass_epoch_count.map_or(Epoch::MAX, |it| it * 3 / 4);
-        self.is_coalescing = (MIN_PASS_EPOCHS..=max_epoch_count).contains(&epoch_count);
-        if self.is_coalescing {
+        self.is_coalescing = false;
+        if epoch_count >= MIN_PASS_EPOCHS {
             tracing::info!(epoch_count, "the new deployment coalesces further epochs");
             (self.first_exact_epoch, self.pass_epoch_count) = (epoch, Some(epoch_count));
             let deployment = candidate.deployment.as_mut();
@@ -172,10 +187,17 @@ impl ClusterView {
             .filter(|it| it.is_pending())
     }
 
-    /// Returns the last epoch of the current pass, if this view describes a candidate in one.
-    pub fn get_last_coalesced_epoch(&self) -> Option<Epoch> {
+    /// Returns the epoch at which the workers stop, if this view describes a candidate in its first pass.
+    pub fn get_stop_epoch(&self) -> Option<Epoch> {
+        (self.get_pending_rollout().filter(|it| it.is_coalescing))
+            .and(self.get_last_coalesced_epoch())
+    }
+
+    /// Returns the last epoch of the latest pass, if this view describes a candidate that has one.
+    pub(super) fn get_last_coalesced_epoch(&self) -> Option<Epoch> {
         (self.get_pending_rollout())
-            .filter(|it| it.is_coalescing && self.get_role() == DeploymentRole::Candidate)
+            .filter(|it| it.is_coalescing || it.pass_epoch_count.is_some())
+            .filter(|_| self.get_role() == DeploymentRole::Candidate)
             .map(|it| it.first_exact_epoch)
     }
 
@@ -229,7 +251,8 @@ impl ClusterView {
             other: None,
             failed_hosts: BTreeSet::new(),
         });
-        if !has_timer || next_epoch < self.get_first_log_epoch() + MIN_SNAPSHOT_EPOCHS {
+        if !has_timer || next_epoch < self.get_first_log_epoch() + request.get_min_snapshot_epochs()
+        {
             self.start_candidate(None);
         }
         Ok(())
