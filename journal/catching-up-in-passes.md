@@ -19,6 +19,8 @@ Only the chosen one was built.
 | Coalesce while the candidate is "far behind" | Depends on timing, but batches must be deterministic. `units_per_seed` also depends on the skipped epochs. |
 | **Passes whose last epoch is in the view** | Chosen |
 
+This was the first design; [real machines](#on-real-machines) changed its order and its number of passes.
+
 In a pass, epochs keep only their messages, so they skip rank and communities. The last one gets all graph events, takes
 `units_per_seed` from its stored summary, is compared with that summary, and is checkpointed. The workers then stop. If at
 least 100 further epochs can be skipped, and at most three quarters as many as in the previous pass, the controller raises
@@ -56,6 +58,46 @@ In the first two rows the old candidate ran at ten times real time, and a pass's
 ran at 1.4 times, like the large cluster. In the last two, the active workers could not always keep up either.
 
 I expected an epoch with only messages to be nearly free. It was only 1.1 to 2 times as fast in the first pass, probably because its remaining
-rounds wait for the scheduler here. Nothing was measured on an idle machine or on several, so the 15 minutes are not shown.
-The next steps would be several epochs of messages in one epoch of the dataflow, and no messages in a pass that is certain to
-have a successor.
+rounds wait for the scheduler here.
+
+## On real machines
+
+The machines had one core and 4 GiB, and their speed differs up to threefold. Each figure is one run under the standard load, with the default
+window, TLS and dedicated roles. An active worker had the share that it has at 2 billion edges: 31 million edges in the base group, and
+250 million in a rank group. The spares joined under load, and the candidate had them to itself.
+
+### The first design
+
+Commit `e0d0d78`, 250 million edges, 4 log nodes and one copy, from `base=8 rank=5x1` to `base=10 rank=8x1`. The request came at epoch 1,278, so
+there was no snapshot, and the window was a third full in the first pass. **The takeover came after 724 s**, and epoch 8,700 equals the reference.
+
+| Pass | Epochs | Read or restore | Messages | Graph | Checkpoint | Epochs behind at its end |
+|---|---|---|---|---|---|---|
+| 1 | 913 | 22 s | 46 s | 148 s | 56 s | 3,080 |
+| 2 | 2,695 | 10 s | 26 s | 52 s | 51 s | 1,780 |
+| 3 | 1,386 | 12 s | 14 s | 31 s | 46 s | 1,420 |
+| 4 | 1,035 | 14 s | 12 s | 21 s | 20 s | 1,060 |
+| 5 | 654 | 11 s | 10 s | 15 s | 15 s | 910 |
+
+It then ran 25 epochs a second for 62 s, and waited 30 s for a current checkpoint. Freshness p99 was 389 ms over the deployment, and 366 ms before the
+joins. No event was refused. But 7 s after the request, one second had a p99 of 1,221 ms, and completions paused for 982 ms.
+
+| Observation | Cause | Change |
+|---|---|---|
+| Messages ran at 20 epochs a second in the first pass, and at 105 in the second | Before the graph, every author is a community with its own counts and list. I had blamed the rounds. | A pass reads its whole backlog, applies the graph in its **first** epoch, and then the messages |
+| Passes 3 to 5 gained 870 epochs in 221 s. Ordinary epochs gain that in 58 s. | A pass recomputes most of rank, and every worker idles during its checkpoint | At most two passes. The second is known to be the last, so the workers do not stop after it. |
+| The pause after 7 s | Probably the candidate's reading of epoch 0 at about 26 MB/s per worker, which ran then | It reads at a rebuild's rate, 12 MiB/s per core |
+| A second deployment's snapshot was unfinished after 284 s, while a candidate had read epoch 0 in 22 s | The compaction moves the graph through three more rate limits | No snapshot unless the log before the window has four windows, or 12,000 epochs |
+| From 232 s into that snapshot, 120,536 events got 429 | By the code, not by a recorded reason: parts counted as pending input, whose limit is a few MB per partition on these machines | A batch without events is not charged |
+
+With one copy, a checkpoint is written in 10 s, and the rest of its time is the transfer to the storage nodes.
+
+Not built: several epochs of messages in one epoch of the dataflow, and no messages in the first pass. With the graph first, the whole window takes
+about 30 s, so neither would gain more than that.
+
+## A candidate that is too slow
+
+Seed 291 passes since other changes, but seed 287 has the same stall: epochs of 20 ms, 2 in flight, and hops of 1 ms. Its candidate stays 150 to 300
+epochs behind for 90 s, and the active workers too complete only 47 of the 50 epochs a second. So the layout is too slow, but `gyre deploy` waited for ever.
+A candidate that computes ordinary epochs for `catch_up_timeout` without reducing its lag is now aborted, with both rates in the reason. The simulator
+accepts that outcome only where the epochs in flight span at most 40 ms, and then requires another layout to take over.

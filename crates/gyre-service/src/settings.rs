@@ -65,9 +65,9 @@ pub struct Settings {
     /// quarters of the memory left before input is refused is a limit too, and the only one if this
     /// is 0.
     pub max_rebuild_bytes: u64,
-    /// The rate at which the node reads the log for rebuilds, and at which a rebuild's worker sends.
-    /// If it is 0, a node of a cluster of several machines derives it from its cores at its start,
-    /// and otherwise there is no limit.
+    /// The rate at which the node reads the log for rebuilds and candidates, and at which a rebuild's
+    /// worker sends. If it is 0, a node of a cluster of several machines derives it from its cores
+    /// at its start, and otherwise there is no limit.
     pub rebuild_bytes_per_second: u64,
     /// The bytes of checkpoints from which a worker with two copies has a mirror, if the cluster has
     /// dedicated roles. A busy copy supplies a smaller one to its successor in under 40 s.

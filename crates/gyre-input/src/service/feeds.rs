@@ -1,6 +1,7 @@
 //! The subscriptions of the node's workers to their input.
 
 use gyre_log::partition::{PartitionRequest, PartitionResponse};
+use gyre_service::control::ClusterView;
 use gyre_service::execution::WorkerMessage;
 use gyre_service::input::{LogError, LogMessage, REQUEST_TIMEOUT};
 use gyre_service::{Address, Instant, Outbox, ServiceId};
@@ -18,6 +19,12 @@ pub(super) struct FeedKey {
 impl FeedKey {
     fn is_rebuild(self) -> bool {
         matches!(self.worker, ServiceId::Worker(id) if id.is_rebuild())
+    }
+
+    /// Returns whether no completion waits for the worker. Its reads are then paced, because those of
+    /// a backlog would delay the seals of the partition's leader.
+    fn is_background(self, view: &ClusterView) -> bool {
+        matches!(self.worker, ServiceId::Worker(id) if id.generation != view.generation)
     }
 }
 
@@ -55,9 +62,9 @@ impl LogService {
     }
 
     pub(super) fn start_feed_reads(&mut self, now: Instant) {
-        let may_rebuild_read = self.rebuild_limiter.get_deadline(now).is_none();
+        let may_background_read = self.rebuild_limiter.get_deadline(now).is_none();
         for (&key, feed) in &mut self.feeds {
-            if key.is_rebuild() && !may_rebuild_read {
+            if key.is_background(&self.view) && !may_background_read {
                 continue;
             }
             let read_id = self.next_read_id;
@@ -92,7 +99,7 @@ impl LogService {
         }
         let deliveries = result.and_then(|response| match response {
             PartitionResponse::Records(page) => {
-                if key.is_rebuild() {
+                if key.is_background(&self.view) {
                     self.rebuild_limiter
                         .charge_bytes(now, count_payload_bytes(&page));
                 }

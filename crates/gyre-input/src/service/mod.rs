@@ -52,7 +52,7 @@ pub struct LogService {
     clients: Clients,
     reservations: Reservations,
     feeds: BTreeMap<FeedKey, PartitionFeed>,
-    /// Spaces the reads of rebuilds, which share this thread with acknowledgements.
+    /// Spaces the reads of rebuilds and candidates, which share this thread with acknowledgements.
     rebuild_limiter: RateLimiter,
     next_read_id: u64,
     sealer: Sealer,

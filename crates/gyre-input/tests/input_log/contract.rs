@@ -469,3 +469,27 @@ fn idle_cluster_sends_and_stores_little() {
     );
     assert!(bytes_per_seal < 8.0 && packets_per_epoch < 4.5 && syncs_per_epoch < 3.0);
 }
+
+#[test]
+fn only_the_active_generation_reads_its_backlog_without_a_rate_limit() {
+    let measure_replay = |active_generation| {
+        let settings = Settings {
+            rebuild_bytes_per_second: 1 << 20,
+            ..create_manual_settings()
+        };
+        let mut cluster = Cluster::start(1, 3, 1, settings);
+        for epoch in 1..=6 {
+            let batch = create_batch(None, vec![epoch as u8; 1 << 20]);
+            cluster.append(0, batch).unwrap();
+            cluster.seal(0, None).unwrap();
+            cluster.wait_until_complete(epoch);
+        }
+        // The subscriber has generation 0.
+        cluster.view.generation = active_generation;
+        cluster.publish_view();
+        cluster.subscribe(0, 1, 0);
+        cluster.run_until("the replay", Cluster::are_subscribers_current)
+    };
+    assert!(measure_replay(0) < Duration::from_secs(1));
+    assert!(measure_replay(1) > Duration::from_secs(3));
+}

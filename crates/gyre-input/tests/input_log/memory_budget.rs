@@ -1,7 +1,7 @@
 //! Admission while the workers have little free memory.
 
 use gyre_service::Settings;
-use gyre_service::input::{AppendRequest, LogError, LogRequest};
+use gyre_service::input::{AppendRequest, LogError, LogRequest, encode_snapshot_part};
 
 use crate::cluster::Cluster;
 use crate::workload::create_batch;
@@ -26,6 +26,26 @@ fn compactly_encoded_events_count_at_their_full_size() {
     });
     assert_eq!(accepted.unwrap().event_count, 200);
     assert!(matches!(refused, Err(LogError::Refused(_))), "{refused:?}");
+}
+
+#[test]
+fn snapshot_parts_leave_the_budget_to_events() {
+    let mut cluster = start_cluster();
+    cluster.is_completion_stalled = true;
+    for index in 0..3 {
+        let part = AppendRequest {
+            payload: encode_snapshot_part(1, 0, index, &[7; 900]),
+            ..AppendRequest::default()
+        };
+        cluster.append(0, part).unwrap();
+    }
+    cluster.append(0, create_batch(None, vec![1; 900])).unwrap();
+    cluster.append(0, create_batch(None, vec![2; 900])).unwrap();
+    let result = cluster.append(0, create_batch(None, vec![3; 900]));
+    assert!(
+        matches!(result, Err(LogError::Overloaded { .. })),
+        "{result:?}"
+    );
 }
 
 #[test]
