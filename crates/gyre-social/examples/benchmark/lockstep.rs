@@ -4,14 +4,16 @@
 //! when hundreds of workers share a few cores, and each then starts its hop with cold caches.
 
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::thread::Scope;
 use std::time::Duration;
 
 use gyre_dataflow::{
     Batch, EpochInput, Grid, InputBatch, Job, MAX_EPOCHS_IN_FLIGHT, Worker, WorkerConfig,
-    WorkerEvent,
+    WorkerEvent, WorkerLayout,
 };
 use gyre_workload::Workload;
 
+use crate::balance::compute_mean;
 use crate::usage::ThreadUsage;
 use crate::{Arguments, input};
 
@@ -30,6 +32,7 @@ struct HopInput {
 struct HopOutput {
     /// The processor time until its batches were ready, which excludes idle work.
     cpu_time: Duration,
+    idle_cpu_time: Duration,
     batches: Vec<Batch>,
     summaries: Vec<Vec<u8>>,
 }
@@ -37,14 +40,14 @@ struct HopOutput {
 /// Runs the worker at `index` for one hop per element of `inputs`.
 fn run_worker(
     job: &dyn Job,
-    grid: &Grid,
+    layout: WorkerLayout,
     index: usize,
     inputs: Receiver<HopInput>,
     outputs: Sender<HopOutput>,
 ) {
     let config = WorkerConfig {
         index,
-        layout: grid.clone().into(),
+        layout,
         seed: 1,
         max_epochs_in_flight: MAX_EPOCHS_IN_FLIGHT,
     };
@@ -73,6 +76,7 @@ fn run_hop(worker: &mut Worker, input: HopInput, usage: &ThreadUsage) -> HopOutp
         ..HopOutput::default()
     };
     while worker.do_idle_work() {}
+    output.idle_cpu_time = usage.get_cpu_time() - start_time - output.cpu_time;
     while let Some(event) = worker.poll_event() {
         match event {
             WorkerEvent::Send(batch) => output.batches.push(batch),
@@ -92,17 +96,52 @@ struct Sample {
     max_bytes: f64,
 }
 
-struct LockstepCluster {
+/// What one worker spent in a hop.
+pub struct HopCost {
+    /// Excludes `idle_milliseconds`, which are spent on checkpoints after the batches are ready.
+    pub milliseconds: f64,
+    pub idle_milliseconds: f64,
+    pub sent_bytes: f64,
+}
+
+pub struct LockstepCluster {
     /// By worker.
     threads: Vec<(Sender<HopInput>, Receiver<HopOutput>)>,
     /// By worker.
     inputs: Vec<HopInput>,
     hop_count: usize,
-    summaries: Vec<Vec<u8>>,
+    pub summaries: Vec<Vec<u8>>,
 }
 
 impl LockstepCluster {
-    fn push_epoch(&mut self, epoch: u64, partitions: Vec<Vec<InputBatch>>, checkpoint: bool) {
+    /// Starts the workers of `layout` in `scope`, and completes epoch 0 of `workload`.
+    pub fn load<'scope>(
+        scope: &'scope Scope<'scope, '_>,
+        job: &'scope dyn Job,
+        layout: &WorkerLayout,
+        workload: &Workload,
+        hop_count: usize,
+    ) -> Self {
+        let start_thread = |index| {
+            let ((input_sender, inputs), (outputs, output_receiver)) = (channel(), channel());
+            let layout = layout.clone();
+            scope.spawn(move || run_worker(job, layout, index, inputs, outputs));
+            (input_sender, output_receiver)
+        };
+        let workers = 0..layout.worker_count();
+        let mut cluster = Self {
+            threads: workers.clone().map(start_thread).collect(),
+            inputs: workers.map(|_| HopInput::default()).collect(),
+            hop_count,
+            summaries: Vec::new(),
+        };
+        let partitions = input::encode_initial_epoch(workload, layout.base_worker_count());
+        cluster.push_epoch(0, partitions, true);
+        cluster.run_until_complete(0);
+        cluster
+    }
+
+    pub fn push_epoch(&mut self, epoch: u64, partitions: Vec<Vec<InputBatch>>, checkpoint: bool) {
         for (input, batches) in self.inputs.iter_mut().zip(partitions) {
             input.epochs.push(EpochInput {
                 epoch,
@@ -112,29 +151,39 @@ impl LockstepCluster {
         }
     }
 
+    /// Runs one hop, and returns the cost of each worker.
+    pub fn run_hop(&mut self) -> Vec<HopCost> {
+        for (input, (sender, _)) in self.inputs.iter_mut().zip(&self.threads) {
+            (sender.send(std::mem::take(input))).expect("a worker has panicked");
+        }
+        let mut costs = Vec::new();
+        for (_, receiver) in &self.threads {
+            let output = receiver.recv().expect("a worker has panicked");
+            let bytes = (output.batches.iter()).map(|batch| batch.payload.len() as f64);
+            costs.push(HopCost {
+                milliseconds: output.cpu_time.as_secs_f64() * 1e3,
+                idle_milliseconds: output.idle_cpu_time.as_secs_f64() * 1e3,
+                sent_bytes: bytes.sum(),
+            });
+            self.summaries.extend(output.summaries);
+            for batch in output.batches {
+                self.inputs[batch.receiver].batches.push(batch);
+            }
+        }
+        costs
+    }
+
     /// Runs one hop per dimension, and returns the sums of their measurements.
     fn run_round(&mut self) -> Sample {
-        let (mut sample, worker_count) = (Sample::default(), self.inputs.len());
+        let mut sample = Sample::default();
         for _ in 0..self.hop_count {
-            for (input, (sender, _)) in self.inputs.iter_mut().zip(&self.threads) {
-                (sender.send(std::mem::take(input))).expect("a worker has panicked");
-            }
-            let (mut max_time, mut max_bytes) = (0.0_f64, 0.0_f64);
-            for (_, receiver) in &self.threads {
-                let output = receiver.recv().expect("a worker has panicked");
-                let time = output.cpu_time.as_secs_f64() * 1e3;
-                let bytes = (output.batches.iter()).map(|batch| batch.payload.len() as f64);
-                let bytes: f64 = bytes.sum();
-                sample.mean_time += time / worker_count as f64;
-                sample.mean_bytes += bytes / worker_count as f64;
-                (max_time, max_bytes) = (max_time.max(time), max_bytes.max(bytes));
-                self.summaries.extend(output.summaries);
-                for batch in output.batches {
-                    self.inputs[batch.receiver].batches.push(batch);
-                }
-            }
-            sample.max_time += max_time;
-            sample.max_bytes += max_bytes;
+            let costs = self.run_hop();
+            let times = Vec::from_iter(costs.iter().map(|cost| cost.milliseconds));
+            let bytes = Vec::from_iter(costs.iter().map(|cost| cost.sent_bytes));
+            sample.mean_time += compute_mean(&times);
+            sample.mean_bytes += compute_mean(&bytes);
+            sample.max_time += times.into_iter().fold(0.0, f64::max);
+            sample.max_bytes += bytes.into_iter().fold(0.0, f64::max);
         }
         sample
     }
@@ -149,23 +198,10 @@ impl LockstepCluster {
 /// Runs the stream, prints the costs of a round during the second half of the epochs, and
 /// returns the last summary.
 pub fn measure_rounds(job: &dyn Job, workload: &Workload, arguments: &Arguments) -> Vec<u8> {
-    let grid = &Grid::new(&arguments.grid);
-    let worker_count = grid.worker_count();
+    let grid = Grid::new(&arguments.grid);
+    let (worker_count, hop_count) = (grid.worker_count(), grid.hop_count());
     std::thread::scope(|scope| {
-        let start_thread = |index| {
-            let ((input_sender, inputs), (outputs, output_receiver)) = (channel(), channel());
-            scope.spawn(move || run_worker(job, grid, index, inputs, outputs));
-            (input_sender, output_receiver)
-        };
-        let mut cluster = LockstepCluster {
-            threads: (0..worker_count).map(start_thread).collect(),
-            inputs: (0..worker_count).map(|_| HopInput::default()).collect(),
-            hop_count: grid.hop_count(),
-            summaries: Vec::new(),
-        };
-        cluster.push_epoch(0, input::encode_initial_epoch(workload, worker_count), true);
-        cluster.run_until_complete(0);
-
+        let mut cluster = LockstepCluster::load(scope, job, &grid.into(), workload, hop_count);
         let (mut samples, mut round_count) = (Vec::new(), 0);
         let epochs = input::encode_epochs(workload, 1..arguments.epochs + 1, worker_count);
         for (epoch, partitions) in (1..).zip(epochs) {

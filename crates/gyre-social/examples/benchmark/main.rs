@@ -7,11 +7,13 @@
 mod balance;
 mod input;
 mod lockstep;
+mod peaks;
 mod restore;
 mod usage;
 
 use std::collections::VecDeque;
 use std::num::NonZero;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -20,7 +22,7 @@ use gyre_dataflow::testing::{ThreadedCluster, ThreadedReport, job_from_fn};
 use gyre_dataflow::{Grid, InputBatch, Job, WorkerLayout};
 use gyre_model::{JobSettings, SummaryContent};
 use gyre_reference::Reference;
-use gyre_social::{SocialJob, graph, rank};
+use gyre_social::{SocialJob, communities, graph, rank};
 use gyre_workload::{Mix, Scenario, Workload, WorkloadConfig};
 
 use self::balance::{ObservedJob, compute_imbalance, compute_mean, subtract_values};
@@ -36,6 +38,9 @@ struct Arguments {
     /// The number of separate rank groups and their width, such as 2,4.
     #[arg(long, value_delimiter = ',')]
     rank_groups: Vec<usize>,
+    /// Gives the communities' forest a worker of its own.
+    #[arg(long)]
+    forest_worker: bool,
     /// The number of stream epochs.
     #[arg(long, default_value_t = 600)]
     epochs: u64,
@@ -69,6 +74,9 @@ struct Arguments {
     /// Advances all workers hop by hop, and measures the slowest of each hop.
     #[arg(long)]
     lockstep: bool,
+    /// Like `--lockstep` with one epoch in flight, and prints each region's worst epochs.
+    #[arg(long)]
+    peaks: bool,
     /// Builds only the graph store and rank.
     #[arg(long)]
     only_rank: bool,
@@ -78,6 +86,27 @@ struct Arguments {
     /// Compares the last summary with the reference.
     #[arg(long)]
     verify: bool,
+}
+
+impl Arguments {
+    fn create_layout(&self) -> WorkerLayout {
+        let mut layout = WorkerLayout::from(Grid::new(&self.grid));
+        if let [group_count, width] = self.rank_groups[..] {
+            layout = layout.with_region(rank::REGION_NAME, group_count, width);
+        }
+        if self.forest_worker {
+            layout = layout.with_region(communities::REGION_NAME, 1, 1);
+        }
+        layout
+    }
+
+    /// Returns the stream epochs of each printed row.
+    fn list_report_epochs(&self) -> Vec<Range<u64>> {
+        let row_length = self.report_interval.unwrap_or(self.epochs).max(1);
+        ((1..=self.epochs).step_by(row_length as usize))
+            .map(|first_epoch| first_epoch..(first_epoch + row_length).min(self.epochs + 1))
+            .collect()
+    }
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -109,6 +138,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
     let summary = if arguments.lockstep {
         SummaryContent::decode(&lockstep::measure_rounds(&*job, &workload, &arguments))?
+    } else if arguments.peaks {
+        SummaryContent::decode(&peaks::measure_peaks(&*job, &workload, &arguments))?
     } else {
         measure_stream(job, &workload, &arguments)?
     };
@@ -137,22 +168,17 @@ fn measure_stream(
     workload: &Workload,
     arguments: &Arguments,
 ) -> Result<SummaryContent, Box<dyn std::error::Error>> {
-    let grid = Grid::new(&arguments.grid);
-    let mut layout = WorkerLayout::from(grid.clone());
-    if let [group_count, width] = arguments.rank_groups[..] {
-        layout = layout.with_region(rank::REGION_NAME, group_count, width);
-    }
+    let layout = arguments.create_layout();
+    let worker_count = layout.base_worker_count();
     let job = Arc::new(ObservedJob::new(job));
     let mut cluster = ThreadedCluster::new(job.clone(), layout, 1);
 
     println!("{ROW_HEADER}");
-    let initial_epoch = input::encode_initial_epoch(workload, grid.worker_count());
+    let initial_epoch = input::encode_initial_epoch(workload, worker_count);
     let mut summary = run_epochs(&mut cluster, &job, vec![initial_epoch], 0, arguments)?;
-    let row_length = arguments.report_interval.unwrap_or(arguments.epochs).max(1);
-    for first_epoch in (1..=arguments.epochs).step_by(row_length as usize) {
-        let end_epoch = (first_epoch + row_length).min(arguments.epochs + 1);
-        let mut epochs =
-            input::encode_epochs(workload, first_epoch..end_epoch, grid.worker_count());
+    for epochs in arguments.list_report_epochs() {
+        let first_epoch = epochs.start;
+        let mut epochs = input::encode_epochs(workload, epochs, worker_count);
         if let Some(step_count) = arguments.seed_steps {
             for (epoch, batches) in (first_epoch..).zip(&mut epochs) {
                 batches[0].extend(input::encode_seed_step(workload, epoch, step_count as u64));
