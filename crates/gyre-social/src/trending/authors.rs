@@ -8,12 +8,14 @@ use std::hash::BuildHasher;
 
 use gyre_dataflow::{
     Context, DecodeError, Epoch, Input, Iteration, Message, Operator, Output, StateWriter, Stream,
-    codec,
+    TableDelta, codec,
 };
+use gyre_model::AccountId;
 use hashbrown::hash_table::Entry;
 use hashbrown::{DefaultHashBuilder, HashTable};
 
-use super::mentions::Mention;
+use super::frequent::{PublishedGroups, publish_groups};
+use super::mentions::{Mention, MentionStreams, WindowInput};
 use super::topic::Topic;
 use super::window::{Window, WindowOffset};
 use crate::communities::{Communities, CommunityIndex, DEFAULT_GROUP, Group, GroupChange};
@@ -24,6 +26,9 @@ const MAX_ROUND_BYTES: usize = 4 << 20;
 
 /// The mentions per segment of the window. A segment is one checkpoint record, and expires at once.
 const MAX_SEGMENT_LENGTH: usize = 4096;
+
+const WINDOW_TABLE: u8 = 0;
+const GROUP_TABLE: u8 = 1;
 
 /// A change of the number of mentions of `topic` in `group`.
 #[derive(Clone, Debug)]
@@ -84,21 +89,77 @@ pub(super) fn combine_changes(changes: &mut Vec<CountChange>) {
     changes.retain(|change| change.difference != 0);
 }
 
-/// Returns the changes that new, expired and moved mentions make to the counts, at their authors.
+/// Supplies the groups of the authors of one window.
+pub(super) trait GroupSource: 'static {
+    /// Returns the changes of the epoch of `context`.
+    fn take_changes(&mut self, context: &Context) -> Vec<GroupChange>;
+
+    /// Returns the groups of `accounts` at `epoch`, which is that of the last changes.
+    fn list_groups(&self, accounts: &[AccountId], epoch: Epoch) -> Vec<Group>;
+
+    fn checkpoint(&mut self, _table: &mut TableDelta) {}
+
+    fn restore(&mut self, _key: &[u8], _value: &[u8]) -> Result<(), DecodeError> {
+        Err(DecodeError::new("the group source has no state"))
+    }
+}
+
+/// The groups of this worker's own accounts.
+struct OwnGroups {
+    changes: Input<GroupChange>,
+    index: CommunityIndex,
+}
+
+impl GroupSource for OwnGroups {
+    fn take_changes(&mut self, context: &Context) -> Vec<GroupChange> {
+        self.changes.take(context)
+    }
+
+    fn list_groups(&self, accounts: &[AccountId], epoch: Epoch) -> Vec<Group> {
+        self.index.list_groups(accounts, epoch)
+    }
+}
+
+/// Returns the changes that new, expired and moved mentions make to the counts.
 pub(super) fn build(
-    mentions: &Stream<Mention>,
-    expirations: &Stream<bool>,
+    mentions: &MentionStreams,
     communities: &Communities,
     window_epochs: u64,
 ) -> Stream<CountChange> {
-    let mut builder = mentions.scope().new_operator("trending.authors");
+    let changes = build_window(
+        "trending.authors",
+        &mentions.exchanged,
+        &communities.group_changes,
+        |changes| OwnGroups {
+            changes,
+            index: communities.index.clone(),
+        },
+        window_epochs,
+    );
+    changes.concat(&build_window(
+        "trending.frequent_authors",
+        &mentions.local,
+        &publish_groups(&mentions.subscriptions, communities),
+        PublishedGroups::new,
+        window_epochs,
+    ))
+}
+
+/// Builds the operator `name`, whose groups come from `create_source` given `group_updates`.
+fn build_window<T: Clone + 'static, S: GroupSource>(
+    name: &'static str,
+    input: &WindowInput,
+    group_updates: &Stream<T>,
+    create_source: impl FnOnce(Input<T>) -> S,
+    window_epochs: u64,
+) -> Stream<CountChange> {
+    let mut builder = input.mentions.scope().new_operator(name);
     let (changes, change_stream) = builder.new_output();
     let operator = Authors {
-        mentions: builder.new_input(mentions),
-        expirations: builder.new_input(expirations),
-        group_changes: builder.new_input(&communities.group_changes),
+        mentions: builder.new_input(&input.mentions),
+        expirations: builder.new_input(&input.expirations),
+        groups: create_source(builder.new_input(group_updates)),
         changes,
-        index: communities.index.clone(),
         window_epochs,
         window: Window::new(),
         backlog: Backlog::default(),
@@ -107,12 +168,11 @@ pub(super) fn build(
     change_stream
 }
 
-struct Authors {
+struct Authors<S> {
     mentions: Input<Mention>,
     expirations: Input<bool>,
-    group_changes: Input<GroupChange>,
+    groups: S,
     changes: Output<CountChange>,
-    index: CommunityIndex,
     window_epochs: u64,
     window: Window<Group>,
     backlog: Backlog,
@@ -129,12 +189,12 @@ struct Backlog {
     is_started: bool,
 }
 
-impl Operator for Authors {
+impl<S: GroupSource> Operator for Authors<S> {
     fn run(&mut self, context: &mut Context) {
         let (epoch, backlog, window) = (context.epoch(), &mut self.backlog, &mut self.window);
         if !std::mem::replace(&mut backlog.is_started, true) {
             self.expirations.take(context);
-            backlog.group_changes = self.group_changes.take(context).into_iter();
+            backlog.group_changes = self.groups.take_changes(context).into_iter();
             backlog.mentions = self.mentions.take(context);
         }
         let mut changes = self.changes.buffer();
@@ -170,7 +230,7 @@ impl Operator for Authors {
                 .next()
             {
                 backlog.appended_count += mentions.len();
-                let list_groups = |accounts: &[_]| self.index.list_groups(accounts, epoch);
+                let list_groups = |accounts: &[_]| self.groups.list_groups(accounts, epoch);
                 window.append_segment(epoch, mentions, list_groups, |group, topic| {
                     emit(group, topic, 1)
                 });
@@ -184,21 +244,25 @@ impl Operator for Authors {
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter<'_>) {
-        self.window.checkpoint(writer.table(0));
+        self.window.checkpoint(writer.table(WINDOW_TABLE));
+        self.groups.checkpoint(writer.table(GROUP_TABLE));
     }
 
     fn restore(
         &mut self,
         _: Iteration,
-        _: u8,
+        table: u8,
         key: &[u8],
         value: &[u8],
     ) -> Result<(), DecodeError> {
-        self.window.restore(key, value)
+        match table {
+            WINDOW_TABLE => self.window.restore(key, value),
+            _ => self.groups.restore(key, value),
+        }
     }
 
     fn finish_restore(&mut self, epoch: Epoch) {
         self.window
-            .finish_restore(|accounts| self.index.list_groups(accounts, epoch));
+            .finish_restore(|accounts| self.groups.list_groups(accounts, epoch));
     }
 }

@@ -6,7 +6,7 @@
 //! | Step | Partitioned by | State |
 //! |---|---|---|
 //! | `mentions` | input partition | the epochs that had messages |
-//! | `authors` | author | the window of mentions |
+//! | `authors` | author, or input partition for a `frequent` one | the window of mentions |
 //! | `counts` | topic | count per group and topic |
 //! | `lists` | community name | each community's top topics, with history |
 //! | `summary` | worker 0 | the digest and the largest communities' topics |
@@ -16,6 +16,7 @@ mod authors;
 mod changes;
 mod count_log;
 mod counts;
+mod frequent;
 mod lists;
 mod mentions;
 mod query;
@@ -46,8 +47,8 @@ pub fn build(
     communities: &Communities,
     settings: &TrendingSettings,
 ) -> Trending {
-    let (mentions, expirations) = mentions::build(dataflow, settings.window_epochs);
-    let changes = authors::build(&mentions, &expirations, communities, settings.window_epochs);
+    let mentions = mentions::build(dataflow, settings.window_epochs);
+    let changes = authors::build(&mentions, communities, settings.window_epochs);
     let (partial_lists, digest_changes) = counts::build(&changes, communities, settings.top_k);
     let (top_lists, store) = lists::build(&partial_lists, &communities.summary, settings.top_k);
     Trending {

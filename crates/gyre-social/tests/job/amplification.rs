@@ -4,8 +4,9 @@ use futures::TryStreamExt;
 use futures::executor::block_on;
 use gyre_model::{AccountId, Event, JobSettings};
 use gyre_workload::HostileEpisode;
+use rand::prelude::*;
 
-use crate::fixture::{Fixture, follow, unfollow};
+use crate::fixture::{Fixture, follow, post, unfollow};
 
 /// Returns the `index`th message of `source`, with 64 topics of 256 bytes that no other index has.
 fn post_long_topics(source: AccountId, index: u64) -> Event {
@@ -23,6 +24,7 @@ fn prolific_author_moves_and_expires_in_several_rounds() {
     settings.rank.iterations = 1;
     let [light_rounds, heavy_rounds] = [1, 1000].map(|message_count| {
         let mut fixture = Fixture::new(&settings, &[2, 2], 1);
+        fixture.used_partition_count = 1;
         fixture.cluster.set_checkpoint_interval(2);
         let messages = (0..message_count).map(|index| post_long_topics(9, index % 700));
         fixture.push_epoch(&Vec::from_iter(messages));
@@ -44,6 +46,54 @@ fn prolific_author_moves_and_expires_in_several_rounds() {
         heavy_rounds[0] >= light_rounds[0] + 8 && heavy_rounds[1] >= light_rounds[1] + 3,
         "heavy_rounds {heavy_rounds:?}, light_rounds {light_rounds:?}"
     );
+}
+
+#[test]
+fn mentions_of_a_dominant_author_are_stored_on_all_workers() {
+    let mut settings = JobSettings::default();
+    settings.rank.iterations = 1;
+    let mut fixture = Fixture::new(&settings, &[2, 2], 1);
+    fixture.cluster.set_checkpoint_interval(1);
+    fixture.push_epoch(&vec![post(9, &["topic"]); 40_000]);
+    fixture.complete_and_assert_summaries();
+    for worker in 0..fixture.worker_count {
+        let stored_bytes = fixture.cluster.committed_checkpoint(worker).byte_count();
+        let sent_bytes = fixture.cluster.statistics(worker).data_bytes;
+        // A mention takes 15 bytes.
+        assert!(
+            (150_000..200_000).contains(&stored_bytes) && sent_bytes < 10_000,
+            "worker {worker} stored {stored_bytes} bytes and sent {sent_bytes}"
+        );
+    }
+}
+
+#[test]
+fn frequent_authors_come_move_and_expire_across_failures() {
+    let mut settings = JobSettings::default();
+    settings.rank.iterations = 1;
+    settings.trending.window_epochs = 3;
+    for seed in 0..8 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut fixture = Fixture::new(&settings, &[3, 2], seed);
+        fixture.cluster.set_checkpoint_interval(2);
+        for epoch in 0..40 {
+            let mut events = Vec::new();
+            for _ in 0..random.random_range(0..4) {
+                let [author, other] = [0; 2].map(|_| random.random_range(0..6));
+                let message = post(author, &[&format!("topic{}", random.random_range(0..4))]);
+                events.extend(vec![message; [0, 1, 300, 2000][random.random_range(0..4)]]);
+                events.push([follow, unfollow, unfollow][random.random_range(0..3)](
+                    other, author,
+                ));
+            }
+            fixture.push_epoch(&events);
+            if epoch % 5 == 4 {
+                fixture.cluster.fail_worker(random.random_range(0..6));
+                fixture.complete_and_assert_summaries();
+                fixture.assert_whole_results(epoch);
+            }
+        }
+    }
 }
 
 #[test]
