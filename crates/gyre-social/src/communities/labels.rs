@@ -51,7 +51,7 @@ impl CoreSet {
 pub enum Group {
     /// A whole community of fewer than about two thousand accounts, by name. An account without
     /// edges is in the group of its own id.
-    Small(AccountId),
+    Small(#[serde(with = "postcard::fixint::le")] AccountId),
     /// A part of a large community.
     Large(ClusterId),
 }

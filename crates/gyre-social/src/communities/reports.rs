@@ -23,7 +23,8 @@ pub(super) enum ClusterFact {
 /// Changes to the result.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Reports {
-    /// The group of each account with edges, by account id.
+    /// The group of each account with edges, by account id. An addition replaces the account's
+    /// previous group even without its removal.
     pub groups: Vec<Change<Group>>,
     /// The level and the group of each contracted node, by vertex.
     pub node_groups: Vec<Change<(u8, Group)>>,
@@ -55,9 +56,8 @@ impl Reports {
             .push(Change::new(0, (cluster, fact), difference));
     }
 
-    /// Removes the changes that cancel.
+    /// Removes the changes that cancel, except from `groups`, which rarely has any.
     pub fn consolidate(&mut self) {
-        consolidate(&mut self.groups);
         consolidate(&mut self.node_groups);
         consolidate(&mut self.small_communities);
         consolidate(&mut self.cluster_facts);

@@ -11,6 +11,7 @@ use crate::graph::Vertex;
 /// One residual account at level 0, or some accounts of one community at a level of the contraction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Node {
+    #[serde(with = "postcard::fixint::le")]
     pub smallest_account: AccountId,
     // These two exclude `smallest_account`, so that they take a byte each on the wire at level 0.
     other_count: u32,

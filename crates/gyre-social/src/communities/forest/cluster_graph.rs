@@ -2,19 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gyre_model::AccountId;
-
+use super::min_multiset::MinMultiset;
 use crate::communities::aggregate::Aggregate;
-use crate::communities::labels::ClusterId;
+use crate::communities::labels::{ClusterId, MAX_CORE_COUNT};
 use crate::communities::reports::{ClusterFact, Reports};
 use crate::communities::residual::Node;
-use crate::graph::Vertex;
 
 #[derive(Default)]
 struct Cluster {
-    /// The smallest account of each node whose group is this cluster. An account can move between
-    /// two nodes in either order, so the vertex tells them apart.
-    members: BTreeSet<(AccountId, Vertex)>,
+    /// The smallest account of each node whose group is this cluster.
+    members: MinMultiset,
     aggregate: Aggregate,
     /// The number of reasons for which each other cluster is in the same community. A core with
     /// members has one for itself.
@@ -33,18 +30,26 @@ pub(super) struct ClusterGraph {
 }
 
 impl ClusterGraph {
-    /// Adds (`difference` 1) or removes (-1) the `node` at `vertex`.
-    pub fn count_member(&mut self, id: ClusterId, vertex: Vertex, node: Node, difference: i64) {
+    /// Adds (`difference` 1) or removes (-1) `nodes`, with their edges to cores.
+    pub fn count_members(
+        &mut self,
+        id: ClusterId,
+        nodes: impl Iterator<Item = Node>,
+        difference: i64,
+    ) {
         let cluster = self.clusters.entry(id).or_default();
-        cluster
-            .aggregate
-            .count_accounts(node.get_accounts(), difference);
-        if difference > 0 {
-            cluster.members.insert((node.smallest_account, vertex));
-        } else {
-            cluster.members.remove(&(node.smallest_account, vertex));
+        let mut contact_counts = [0; MAX_CORE_COUNT as usize];
+        for node in nodes {
+            (cluster.aggregate).count_accounts(node.get_accounts(), difference);
+            (cluster.members).count_account(node.smallest_account, difference);
+            for core in node.contacts.iter() {
+                contact_counts[usize::from(core)] += difference;
+            }
         }
         self.changed_clusters.insert(id);
+        for (core, count) in (0..).zip(contact_counts).filter(|it| it.1 != 0) {
+            self.count_edges(id, ClusterId::for_core(core), count);
+        }
     }
 
     /// Adds `difference` edges between two clusters.
@@ -94,10 +99,10 @@ impl ClusterGraph {
         reports: &mut Reports,
     ) {
         let cluster = self.clusters.entry(id).or_default();
-        cluster.aggregate.smallest_account = cluster.members.first().map(|it| it.0);
+        cluster.aggregate.smallest_account = cluster.members.find_min();
         let previous = cluster.reported;
         let representative = representative.or(previous.map(|it| it.0)).unwrap_or(id);
-        let exists = !cluster.members.is_empty() || !cluster.edge_counts.is_empty();
+        let exists = cluster.aggregate.size > 0 || !cluster.edge_counts.is_empty();
         cluster.reported = exists.then_some((representative, cluster.aggregate));
         for (facts, difference) in [(previous, -1), (cluster.reported, 1)] {
             if let Some((representative, accounts)) = facts {

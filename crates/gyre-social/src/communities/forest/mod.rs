@@ -8,7 +8,9 @@
 
 mod accounts;
 mod cluster_graph;
+mod min_multiset;
 mod parts;
+mod traversal;
 mod trees;
 
 use gyre_dataflow::{

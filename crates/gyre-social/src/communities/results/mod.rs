@@ -92,7 +92,7 @@ pub(super) fn build(
     reports: &ReportStreams,
     index: CommunityIndex,
 ) -> Communities {
-    let groups = exchange_changes(&reports.groups).concat(core_groups);
+    let groups = (reports.groups.exchange(|change| change.key)).concat(core_groups);
     let small_communities = exchange_changes(&reports.small_communities);
     let cluster_facts = reports.cluster_facts.broadcast();
 

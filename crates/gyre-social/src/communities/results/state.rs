@@ -127,11 +127,14 @@ impl ResultState {
         consolidate(&mut changes);
         let mut group_changes = Vec::new();
         for (account, old, new) in iterate_replacements(&changes) {
-            self.groups
-                .set(account, new.filter(|&group| group != DEFAULT_GROUP), epoch);
-            let [old, new] = [old, new].map(|group| group.unwrap_or(Group::Small(account)));
-            if old != new && epoch > 0 {
-                group_changes.push(GroupChange { account, old, new });
+            let stored = (self.groups).set(account, new.filter(|&it| it != DEFAULT_GROUP), epoch);
+            if let Some(previous_epoch) = epoch.checked_sub(1) {
+                let old = old.or(stored).unwrap_or_else(|| {
+                    let index = self.graph.borrow().find_index(account);
+                    self.get_unstored_group(account, index, previous_epoch)
+                });
+                let new = new.unwrap_or(Group::Small(account));
+                group_changes.extend((old != new).then_some(GroupChange { account, old, new }));
             }
         }
         self.groups.commit(epoch);
@@ -179,13 +182,17 @@ impl ResultState {
     }
 
     fn get_group_at_index(&self, account: AccountId, index: Option<u32>, epoch: Epoch) -> Group {
-        self.groups.get(account, epoch).unwrap_or_else(|| {
-            if index.is_some_and(|index| self.graph.borrow().has_edges(index, epoch)) {
-                DEFAULT_GROUP
-            } else {
-                Group::Small(account)
-            }
-        })
+        (self.groups.get(account, epoch))
+            .unwrap_or_else(|| self.get_unstored_group(account, index, epoch))
+    }
+
+    /// Returns the group of an `account` that `groups` does not have at `epoch`.
+    fn get_unstored_group(&self, account: AccountId, index: Option<u32>, epoch: Epoch) -> Group {
+        if index.is_some_and(|index| self.graph.borrow().has_edges(index, epoch)) {
+            DEFAULT_GROUP
+        } else {
+            Group::Small(account)
+        }
     }
 
     pub fn get_cluster_community(&self, cluster: ClusterId, epoch: Epoch) -> Option<AccountId> {

@@ -224,6 +224,23 @@ fn toggling_the_edge_of_a_tuned_tree_does_not_move_the_tree() {
 }
 
 #[test]
+fn cutting_a_tree_that_grew_gradually_relabels_a_small_part_of_it() {
+    let parameters = Parameters {
+        min_core_volume: u64::MAX,
+        min_cluster_volume: 32,
+        ..Parameters::default()
+    };
+    let mut fixture = Fixture::new(parameters, &[2], 1);
+    fixture.run_epoch(&Vec::from_iter((1..2000).map(|fan| (2 * fan, 0))), &[]);
+    let get_edge = |child: u64| (2 * child + 1, 2 * (child / 2) + 1);
+    let tree: Vec<Edge> = (2..4096).map(get_edge).collect();
+    let mut costs: Vec<_> = (tree.chunks(64).map(|it| fixture.run_epoch(it, &[]))).collect();
+    costs.extend((tree[..6].chunks(1)).map(|edges| fixture.run_epoch(&[], edges)));
+    let max_count = costs.iter().map(|cost| cost.relabeled_count).max().unwrap();
+    assert!(max_count < tree.len() / 8, "max_count is {max_count}");
+}
+
+#[test]
 fn larger_rival_does_not_replace_a_root_of_the_highest_class() {
     let parameters = Parameters {
         unsampled_score_class: 2,
