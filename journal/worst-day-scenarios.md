@@ -14,7 +14,7 @@ On 400 one-core machines, freshness p99 was 1,737 ms in `bot-tree` and 721 ms in
 
 The benchmark's `--peaks` ran the real layout (base 4×4×4, rank 8×8, a worker for the forest) on 40 million edges, with `max_forest_volume` raised to the 2 million that
 2 billion edges allow. Each figure sums the busiest worker of each hop, in the worst epoch. The machine had 32 cores and a load average of 100 to 380, so times are inflated; bytes and hops are exact.
-Each old figure is from one run, and the new ones are from two or three, during small changes of the encoding.
+Each old figure is from one run, and the new ones are from two, before and after small changes of the encoding.
 
 | Epoch | Forest ms | Base ms | MB sent by the forest, and in the base |
 |---|---|---|---|
