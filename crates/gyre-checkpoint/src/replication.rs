@@ -148,6 +148,13 @@ impl Replicator {
         self.deferred_offer.take_if(|(source, _)| *source == node);
     }
 
+    /// Interrupts a download and drops an offer if they start from the empty state.
+    pub fn postpone_whole_checkpoint(&mut self, catalog: &Catalog) {
+        self.interrupt_download_if(|download| download.get_parent().is_none());
+        (self.deferred_offer)
+            .take_if(|(_, runs)| catalog.find_missing_runs(runs).len() == runs.len());
+    }
+
     /// Handles every `message` except [`StorePeerMessage::Verify`].
     pub fn handle_message(
         &mut self,

@@ -315,11 +315,8 @@ impl WorkerStore {
         let placement = &view.workers[self.worker];
         let is_mirror = placement.mirror == Some(self.node);
         // A whole checkpoint would compete with the successor for the only copy's bandwidth.
-        if is_mirror
-            && !placement.copy.is_some_and(|copy| view.is_live(copy))
-            && self.catalog.iterate_checkpoints().next().is_none()
-        {
-            self.replicator.handle_unreachable_node(placement.primary);
+        if is_mirror && !placement.copy.is_some_and(|copy| view.is_live(copy)) {
+            self.replicator.postpone_whole_checkpoint(&self.catalog);
         }
         let is_successor = self.session.is_none() && !is_mirror;
         (self.replicator).set_mirror(placement.mirror.filter(|_| is_successor));

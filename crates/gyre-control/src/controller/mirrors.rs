@@ -66,7 +66,7 @@ pub(super) fn place_mirrors(draft: &mut Draft) {
 fn can_feed_new_mirror(draft: &Draft, worker: usize) -> bool {
     let placement = &draft.view.workers[worker];
     draft.view.get_role() == DeploymentRole::Active
-        && draft.view.committed_checkpoint.is_some()
+        && draft.view.committed_holders(worker).len() == placement.checkpoint_holders.len()
         && placement.copy.is_some()
         && (placement.checkpoint_holders.iter())
             .all(|&node| draft.view.is_up(node) && draft.is_healthy(node, worker))

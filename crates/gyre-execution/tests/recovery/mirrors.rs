@@ -84,3 +84,19 @@ fn twin_supplies_the_checkpoint_if_the_mirror_is_corrupt_or_silent() {
         assert!(replace_copy(&mut cluster, COPY)[0] > 0, "seed {seed}");
     }
 }
+
+#[test]
+fn lone_copy_sends_no_whole_checkpoint_to_a_mirror() {
+    let mut cluster = create_mirrored_cluster(0);
+    let new_mirror = NodeId(3);
+    let placement = &mut cluster.view.workers[0];
+    (placement.copy, placement.mirror) = (None, Some(new_mirror));
+    cluster.publish_view();
+    cluster.commit_epochs(8);
+    assert_eq!(cluster.count_chunk_bytes(PRIMARY, new_mirror), 0);
+
+    cluster.view.workers[0].copy = Some(COPY);
+    cluster.publish_view();
+    cluster.commit_epochs(8);
+    cluster.run_until(|it| it.is_stored(new_mirror, 0, it.view.checkpoint_epoch().unwrap()));
+}
