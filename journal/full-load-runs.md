@@ -50,7 +50,7 @@ The rebuild was absent from the second run too, so the last two gains are not ea
 the rebuild's hosts would end it. It started again, and 13 or more healthy nodes were marked slow.
 
 A third checkpoint holder on the idle storage nodes would spare the twin the transfer, and make `redundancy` full in about 25 s. It
-would cost one copy of each rank worker 4 MB/s at all times, with p99 only 20 ms under its target, and was not built.
+would cost one copy of each rank worker 4 MB/s at all times, with p99 only 20 ms under its target, and was [built later](checkpoint-mirrors.md).
 
 ## 168 machines, a rescale (`020a0ec`)
 
