@@ -12,7 +12,7 @@ use gyre_model::RankSettings;
 use serde::{Deserialize, Serialize};
 
 use self::seeds::SeedPreparation;
-pub(super) use self::seeds::SeedRamp;
+pub(super) use self::seeds::{SEED_EXPIRY_EPOCH_COUNT, SeedRamp};
 use super::trend::EdgeTrend;
 use super::units::{NextUnits, Units};
 
@@ -97,6 +97,8 @@ pub(super) struct RankPlan {
     /// The set that defines the epoch's ranks. If it is a shadow, the epoch promotes it.
     pub live: MassSet,
     pub shadows: Vec<MassSet>,
+    /// The fraction of the memory of a coming copy that the rank workers must have allocated.
+    pub spare_fraction: Option<f64>,
     /// The shadow that starts as a copy of the previous epoch's live set.
     pub copy_slot: Option<Slot>,
     pub seed_ramp: Option<SeedRamp>,
@@ -190,7 +192,7 @@ impl Planner {
         (self.live_slot, self.live_units, self.trend) = (live.slot, units, previous.trend);
         self.trend.record_epoch(epoch, edge_count);
 
-        let seed_slot = previous.seed_preparation.as_ref().map(|it| it.slot);
+        let seed_slot = previous.seed_preparation.as_ref().and_then(|it| it.slot);
         let mut free_slots = (0..).filter(|&slot| {
             slot != previous.live_slot
                 && Some(slot) != seed_slot
@@ -228,6 +230,7 @@ impl Planner {
         RankPlan {
             live,
             shadows,
+            spare_fraction: None,
             copy_slot: None,
             seed_ramp: None,
         }

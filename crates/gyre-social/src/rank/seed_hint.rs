@@ -17,7 +17,8 @@ const FORMAT_VERSION: u8 = 1;
 /// The most seed events in a batch that is prepared.
 pub(super) const MAX_CHANGE_COUNT: usize = 256;
 
-/// The initial mass that one step moves, per worker of a rank group. Each unit causes about 5 messages.
+/// A change gets one step for this much initial mass per worker of a rank group. Each unit causes about
+/// 5 messages.
 const STEP_UNITS_PER_WORKER: u64 = 1 << 19;
 
 /// A change that needs fewer steps completes in about a second without preparation.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use gyre_dataflow::{DecodeError, Epoch, StateWriter};
+use itertools::Itertools;
 
 use super::changes::{CHUNK_LENGTH, Change};
 use super::masses::{MassColumn, MassColumns};
@@ -29,11 +30,15 @@ impl ShadowRanks {
         let slots = || plan.iterate_sets().filter_map(|set| set.get_shadow_slot());
         (self.ranks).retain_slots(slots().filter(|&slot| Some(slot) != plan.copy_slot));
         if let Some(slot) = plan.copy_slot {
-            let changes = (0..finished.index_count() as u32).map(|index| Change {
-                index,
-                difference: finished.get(index) as i64,
-            });
-            (self.ranks.get_or_create(slot)).add_changes(&Vec::from_iter(changes));
+            let ranks = self.ranks.get_or_create(slot);
+            ranks.grow_to(finished.index_count());
+            for indexes in &(0..finished.index_count() as u32).chunks(CHUNK_LENGTH) {
+                let copy_rank = |index| Change {
+                    index,
+                    difference: finished.get(index) as i64,
+                };
+                ranks.add_changes(&Vec::from_iter(indexes.map(copy_rank)));
+            }
         }
         for slot in slots() {
             if let Some(pending) = self.pending_epochs.remove(&(epoch, slot)) {

@@ -131,7 +131,11 @@ fn steps_of_an_idle_graph_share_the_work_and_survive_restores() {
                     1 => complete_epoch(&mut fixture, &events, None),
                     _ => complete_epoch(&mut fixture, &[], create_hint(&events, remaining_count)),
                 };
-                assert_eq!(set_count, 2.min(remaining_count as usize));
+                // The first steps only allocate memory.
+                assert_eq!(
+                    set_count,
+                    1 + usize::from((2..12).contains(&remaining_count))
+                );
                 max_byte_count = max_byte_count.max(count_bytes(&fixture) - previous_byte_count);
             }
             fixture.assert_whole_results(step_count.into());

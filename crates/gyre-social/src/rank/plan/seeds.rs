@@ -9,7 +9,10 @@ use crate::rank::seed_activity::SeedActivity;
 use crate::rank::seed_hint::SeedChange;
 
 /// A preparation is discarded this many epochs after its last hint.
-const EXPIRY_EPOCH_COUNT: u64 = 32;
+pub(in crate::rank) const SEED_EXPIRY_EPOCH_COUNT: u64 = 32;
+
+/// This fraction of the steps allocates the shadow's memory, and the rest move the mass.
+const ALLOCATION_FRACTION: f64 = 0.35;
 
 /// The initial masses of the announced accounts in the shadows of one epoch.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,8 +25,11 @@ pub(in crate::rank) struct SeedRamp {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct SeedPreparation {
-    pub slot: Slot,
-    ramp: SeedRamp,
+    changes: Vec<SeedChange>,
+    /// The fraction of the steps that are done.
+    progress: f64,
+    /// Present once the shadow exists.
+    pub slot: Option<Slot>,
     expiry_epoch: Epoch,
 }
 
@@ -38,46 +44,55 @@ impl Planner {
         activity: &SeedActivity,
         plan: &mut RankPlan,
     ) {
+        let start_preparation = || {
+            activity.hints.first().map(|hint| SeedPreparation {
+                changes: hint.changes.clone(),
+                progress: 0.0,
+                slot: None,
+                expiry_epoch: epoch,
+            })
+        };
+        let Some(mut preparation) = self.seed_preparation.take().or_else(start_preparation) else {
+            return;
+        };
+        let changes = preparation.changes.clone();
+        if let Some(hint) = activity.hints.iter().find(|it| it.changes == changes) {
+            preparation.progress +=
+                (1.0 - preparation.progress) / f64::from(hint.step_count.max(1));
+            preparation.expiry_epoch = epoch + SEED_EXPIRY_EPOCH_COUNT;
+        }
         let units = plan.live.units;
         let is_rescale = units.previous != units.current || plan.live.cursor.is_some();
-        let is_valid = !is_rescale && units.current > 0 && activity.changes.is_empty();
-        let mut preparation = match (self.seed_preparation.take(), activity.hints.first()) {
-            (Some(preparation), _) => preparation,
-            (None, Some(hint)) if is_valid => {
-                let is_free = |&slot: &Slot| {
+        let is_continued = !is_rescale
+            && units.current > 0
+            && activity.changes.is_empty()
+            && epoch < preparation.expiry_epoch;
+        if is_continued && preparation.slot.is_none() {
+            plan.spare_fraction = Some((preparation.progress / ALLOCATION_FRACTION).min(1.0));
+            if preparation.progress >= ALLOCATION_FRACTION {
+                preparation.slot = (0..).find(|&slot| {
                     slot != self.live_slot && self.shadows.iter().all(|it| it.slot != slot)
-                };
-                SeedPreparation {
-                    slot: *(plan.copy_slot).insert((0..).find(is_free).expect("sets are few")),
-                    ramp: SeedRamp {
-                        changes: hint.changes.clone(),
-                        progress: 0.0,
-                    },
-                    expiry_epoch: epoch,
-                }
+                });
+                plan.copy_slot = preparation.slot;
             }
-            (None, _) => return,
-        };
-        let (ramp, end) = (&mut preparation.ramp, locate_cursor(settings, 1.0));
-        let shadow = MassSet {
-            slot: preparation.slot,
-            units,
-            cursor: Some(end..end),
-        };
-        if let Some(hint) = activity.hints.iter().find(|it| it.changes == ramp.changes) {
-            ramp.progress += (1.0 - ramp.progress) / f64::from(hint.step_count.max(1));
-            preparation.expiry_epoch = epoch + EXPIRY_EPOCH_COUNT;
         }
-        if is_valid && epoch < preparation.expiry_epoch {
-            plan.shadows.push(shadow);
-            plan.seed_ramp = Some(ramp.clone());
-            self.seed_preparation = Some(preparation);
-            return;
+        if let Some(slot) = preparation.slot {
+            let end = locate_cursor(settings, 1.0);
+            let shadow = MassSet {
+                slot,
+                units,
+                cursor: Some(end..end),
+            };
+            let mut progress = 0.0;
+            if is_continued {
+                progress =
+                    (preparation.progress - ALLOCATION_FRACTION) / (1.0 - ALLOCATION_FRACTION);
+                plan.shadows.push(shadow);
+            } else if !is_rescale && activity.changes.iter().any(|it| changes.contains(it)) {
+                (self.live_slot, plan.live) = (slot, shadow);
+            }
+            plan.seed_ramp = Some(SeedRamp { changes, progress });
         }
-        if !is_rescale && activity.changes.iter().any(|it| ramp.changes.contains(it)) {
-            (self.live_slot, plan.live) = (shadow.slot, shadow);
-        }
-        ramp.progress = 0.0;
-        plan.seed_ramp = Some(preparation.ramp);
+        self.seed_preparation = is_continued.then_some(preparation);
     }
 }
