@@ -174,7 +174,9 @@ pub fn wait_until_restored(directory: &Path, stored_directories: &[PathBuf], api
         let mut restored_bytes: BTreeMap<_, _> = (apis.iter())
             .flat_map(|api| api.get_metric("gyre_worker_restored_bytes_total"))
             .collect();
-        restored_bytes.retain(|_, byte_count| *byte_count > 0);
+        // A former deployment is restored too, until it has retired.
+        restored_bytes
+            .retain(|labels, byte_count| labels.contains("\"active\"") && *byte_count > 0);
         let status = apis[0].get_with_retries("/v1/status").expect_json();
         status["worker_count"] == restored_bytes.len()
     };
