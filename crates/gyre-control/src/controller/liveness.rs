@@ -97,6 +97,12 @@ impl LivenessPlanner {
             .map_or(Duration::ZERO, |history| now - history.changed_at)
     }
 
+    /// Returns when `node` last returned from being down, if that was during this term.
+    pub fn get_return_time(&self, node: NodeId) -> Option<Instant> {
+        let history = self.histories.get(&node)?;
+        history.has_returned.then_some(history.changed_at)
+    }
+
     pub fn plan_node_states(&mut self, draft: &mut Draft) -> LivenessPlan {
         let links = draft
             .observations

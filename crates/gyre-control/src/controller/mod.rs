@@ -184,7 +184,7 @@ impl Controller {
         replicas::place_groups(&mut draft, &self.liveness);
         memory::plan_input_limits(&mut draft, &mut self.shared_at);
         if self.liveness.has_started() {
-            self.rebuilds.plan_rebuilds(&mut draft);
+            self.rebuilds.plan_rebuilds(&mut draft, &self.liveness);
             self.rollouts.plan_rollout(&mut draft, &self.liveness);
         }
         if draft.view.deployments.current != state.view.deployments.current {

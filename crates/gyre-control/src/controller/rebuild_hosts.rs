@@ -1,11 +1,17 @@
 //! Which nodes run the workers of a rebuild.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
-use gyre_service::NodeId;
 use gyre_service::control::{MemoryRemedy, MemoryUsage, Rebuild, RebuildGoal};
+use gyre_service::{Instant, NodeId};
 
 use super::draft::Draft;
+use super::liveness::LivenessPlanner;
+
+/// A node that has returned from a failure within this time may fail again. A rebuild starts over
+/// if it loses any host, so one node that keeps failing would let none finish.
+const RECENT_FAILURE_WINDOW: Duration = Duration::from_secs(3600);
 
 /// Returns whether a rebuild for `goal` with `job_version` may use only storage nodes.
 ///
@@ -22,6 +28,7 @@ pub(super) fn is_confined(draft: &Draft, goal: RebuildGoal, job_version: usize) 
 /// reported its memory.
 pub(super) fn place_workers(
     draft: &Draft,
+    liveness: &LivenessPlanner,
     rebuild: &Rebuild,
     job_version: usize,
 ) -> Option<Vec<NodeId>> {
@@ -43,8 +50,23 @@ pub(super) fn place_workers(
     let avoids_critical = rebuild.memory_remedy != Some(MemoryRemedy::UseAllNodes);
     let nodes = (view.iterate_job_nodes(job_version))
         .filter(|&node| view.is_up(node) && !(is_confined && draft.is_compute_only(node)));
-    let candidates = nodes.map(describe_node).collect::<Option<_>>()?;
+    let mut candidates = nodes.map(describe_node).collect::<Option<_>>()?;
+    if avoids_critical {
+        omit_recent_failures(&mut candidates, liveness, draft.state.now);
+    }
     Some(choose_hosts(candidates, avoids_critical))
+}
+
+/// Removes up to a third of `candidates`, starting with the one that has returned last.
+fn omit_recent_failures(candidates: &mut Vec<Candidate>, liveness: &LivenessPlanner, now: Instant) {
+    let get_return_time = |candidate: &Candidate| {
+        (liveness.get_return_time(candidate.node))
+            .filter(|&time| now - time < RECENT_FAILURE_WINDOW)
+    };
+    candidates.sort_by_key(get_return_time);
+    for _ in 0..candidates.len() / 3 {
+        candidates.pop_if(|candidate| get_return_time(candidate).is_some());
+    }
 }
 
 /// A node that could host a worker.

@@ -12,6 +12,7 @@ use gyre_service::control::{
 
 use super::Controller;
 use super::draft::Draft;
+use super::liveness::LivenessPlanner;
 use super::observations::Observations;
 use super::rebuild_hosts::{is_confined, place_workers};
 
@@ -49,7 +50,7 @@ pub(super) struct RebuildPlanner {
 }
 
 impl RebuildPlanner {
-    pub fn plan_rebuilds(&mut self, draft: &mut Draft) {
+    pub fn plan_rebuilds(&mut self, draft: &mut Draft, liveness: &LivenessPlanner) {
         let (now, rebuilds) = (draft.state.now, &draft.state.view.rebuilds);
         (self.stages)
             .retain(|number, (stage, _)| rebuilds.get(number).is_some_and(|it| it.stage == *stage));
@@ -105,7 +106,7 @@ impl RebuildPlanner {
                 _ = view.request_rebuild(goal, 0, draft.state.complete_epoch);
             }
         }
-        self.start_attempt(draft, &unpinned);
+        self.start_attempt(draft, liveness, &unpinned);
     }
 
     /// Returns the time that the rebuild `number` has spent in the stage of the committed view.
@@ -178,7 +179,12 @@ impl RebuildPlanner {
     }
 
     /// Places the oldest pending rebuild if it is queued, after evicting `unpinned` if it needs that.
-    fn start_attempt(&mut self, draft: &mut Draft, unpinned: &[(Duration, u64)]) {
+    fn start_attempt(
+        &mut self,
+        draft: &mut Draft,
+        liveness: &LivenessPlanner,
+        unpinned: &[(Duration, u64)],
+    ) {
         let (now, view) = (draft.state.now, &mut draft.view);
         let Some((&number, rebuild)) = (view.rebuilds.iter().find(|(_, it)| it.is_pending()))
             .filter(|(_, it)| it.stage == RebuildStage::Queued)
@@ -213,7 +219,7 @@ impl RebuildPlanner {
         let generation = (view.version + 1) | REBUILD_GENERATION_FLAG;
         let is_outdated = matches!(rebuild.goal, RebuildGoal::VerifySnapshot(snapshot)
             if snapshot.next_epoch > view.get_first_window_epoch());
-        match place_workers(draft, &rebuild, job_version) {
+        match place_workers(draft, liveness, &rebuild, job_version) {
             None => return,
             Some(_) if is_outdated => {
                 let message = "a deployment has extended the job's window beyond the snapshot";

@@ -1,6 +1,6 @@
 //! Replacing the input of pruned epochs with a snapshot, which the first live metadata replica does.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -222,6 +222,7 @@ impl Snapshotter<'_> {
         let is_newer = |snapshot: &InputSnapshot| {
             (first_epoch + 1..=next_epoch).contains(&snapshot.next_epoch)
         };
+        self.adopt_rebuilds(view, first_epoch + 1..=next_epoch);
         let snapshot = match self.uncommitted_snapshot.filter(is_newer) {
             Some(snapshot) => snapshot,
             None if self.is_snapshot_due(view, next_epoch).await? => {
@@ -259,6 +260,26 @@ impl Snapshotter<'_> {
         let (next_epoch, byte_count) = (snapshot.next_epoch, snapshot.byte_count);
         tracing::info!(next_epoch, byte_count, "committed a snapshot of the input");
         Ok((SnapshotState::Running, None))
+    }
+
+    /// Continues a snapshot with its `next_epoch` in `next_epochs` that an earlier pruner has requested.
+    /// Otherwise each restart of the pruner would append another snapshot to the log, and commit none.
+    fn adopt_rebuilds(&mut self, view: &ClusterView, next_epochs: RangeInclusive<Epoch>) {
+        let rebuilds = view.rebuilds.values();
+        for rebuild in rebuilds.filter(|it| !matches!(it.stage, RebuildStage::Failed(_))) {
+            match rebuild.goal {
+                RebuildGoal::WriteSnapshot {
+                    next_epoch,
+                    is_for_rollout: false,
+                } if next_epochs.contains(&next_epoch) => self.requested_epoch = Some(next_epoch),
+                RebuildGoal::VerifySnapshot(snapshot)
+                    if next_epochs.contains(&snapshot.next_epoch) =>
+                {
+                    self.uncommitted_snapshot = Some(snapshot);
+                }
+                _ => {}
+            }
+        }
     }
 
     /// Returns whether the input before `next_epoch` amounts to half of the current snapshot, which

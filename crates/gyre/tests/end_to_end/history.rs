@@ -403,3 +403,29 @@ fn prune_frees_input_on_a_nearly_full_disk_or_fails_with_the_cause() {
 fn prune_without_a_checkpoint_frees_input_on_a_nearly_full_disk_or_fails_with_the_cause() {
     check_prune_on_full_disks(false, "free space on it for a checkpoint");
 }
+
+#[test]
+fn restarted_pruner_commits_the_snapshot_that_it_has_requested() {
+    let mut cluster = start_cluster("");
+    let api = cluster.get_api(0);
+    (1..=8).for_each(|epoch| complete_busy_epoch(&api, epoch));
+    let prune_until_snapshot_is_written = |before_epoch: u64| {
+        let path = format!("/v1/prune?before_epoch={before_epoch}");
+        api.send_with_retries(Method::POST, &path).expect_json();
+        wait_until("a written snapshot", || {
+            api.get_with_retries("/v1/prune").expect_json()["snapshot"] == "waiting"
+        });
+    };
+    prune_until_snapshot_is_written(6);
+    prune_until_snapshot_is_written(8);
+    restart_cluster(&mut cluster);
+    prune_until_snapshot_is_written(8);
+
+    let get_first_log_epoch = || {
+        let pins = api.get_with_retries("/v1/pins").expect_json();
+        pins["first_log_epoch"].as_u64().filter(|&epoch| epoch > 0)
+    };
+    api.complete_epoch();
+    // The next snapshot needs another seal, so this is the first.
+    assert_eq!(wait_for("a snapshot", get_first_log_epoch), 4);
+}

@@ -131,3 +131,20 @@ fn running_rebuild_leaves_a_host_that_takes_a_worker_over() {
     expected_hosts.remove(index.unwrap());
     assert_eq!(list_hosts(&model), expected_hosts);
 }
+
+#[test]
+fn rebuild_avoids_a_node_that_has_failed_recently_unless_it_needs_the_memory() {
+    let mut model = Model::start(4, 0, 4);
+    let node = NodeId(3);
+    model.stopped_nodes.insert(node);
+    model.run_until(|model| !model.view.is_live(node));
+    model.stopped_nodes.clear();
+    model.run_until_healed();
+
+    request_replica(&mut model, 1);
+    let error = RebuildError::InsufficientMemory("too large".to_owned());
+    let attempt = end_attempt(&mut model, 1, RebuildReport::Failed(error));
+    assert_eq!(attempt.hosts, [0, 1, 2].map(NodeId));
+    let attempt = end_attempt(&mut model, 1, RebuildReport::Ready(Duration::ZERO));
+    assert_eq!(attempt.hosts, [0, 1, 2, 3].map(NodeId));
+}
