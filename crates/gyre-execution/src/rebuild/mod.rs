@@ -56,11 +56,10 @@ impl Failure {
     }
 }
 
+/// Such an error concerns the host, as a failed write does, so another attempt may succeed.
 impl From<Fatal> for Failure {
     fn from(error: Fatal) -> Self {
-        Self(RebuildError::Permanent(format!(
-            "the rebuild failed: {error}"
-        )))
+        Self::interrupted(error)
     }
 }
 
@@ -99,7 +98,9 @@ impl RebuildService {
                 }
             }
         }
-        let result = result.unwrap_or_else(|panic| Err(panic.into()));
+        let result = result.unwrap_or_else(|panic| {
+            Err(Failure::permanent(format!("the rebuild failed: {panic}")))
+        });
         (result.map_err(|Failure(error)| self.drop_worker(error, outbox))).ok()
     }
 
