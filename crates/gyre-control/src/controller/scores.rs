@@ -1,6 +1,7 @@
 //! Finds the nodes that delay the others, from the loads of the last second.
 //!
-//! An instance is compared only with those of its own region, which run the same operators.
+//! An instance is compared only with those of its own region, which run the same operators. The groups
+//! of a region run different iterations, so it must also be busier than its own group.
 //!
 //! Waiting spreads: a slow worker delays its neighbors in one hop, and they delay theirs in the
 //! next. The origin is waited for much more than it waits itself. In a large cluster most of a round
@@ -56,6 +57,7 @@ pub(super) struct NodeScore {
 }
 
 /// The medians of the instances of one region.
+#[derive(Clone, Copy)]
 struct TypicalLoad {
     busy_fraction: f32,
     contention: f32,
@@ -63,8 +65,8 @@ struct TypicalLoad {
 }
 
 /// What an instance is compared with.
-struct Baseline<'a> {
-    typical: &'a TypicalLoad,
+struct Baseline {
+    typical: TypicalLoad,
     /// The greatest fraction of the time for which a neighbor waits for the worker.
     waited_fraction: f32,
     /// Whether some node could take the worker without being overloaded.
@@ -86,7 +88,9 @@ pub(super) fn score_nodes(draft: &Draft) -> BTreeMap<NodeId, NodeScore> {
 
     let mut loads_by_region = vec![Vec::new(); draft.layout.workers.regions().len()];
     let mut waited_fractions = vec![0.0_f32; draft.view.workers.len()];
+    let mut group_busy_fractions = vec![0.0; draft.view.workers.len()];
     for group in draft.layout.workers.groups() {
+        let first_index = loads_by_region[group.region_index].len();
         for (node, instance) in group.workers().flat_map(|it| draft.iterate_instances(it)) {
             let worker = instance.worker;
             if instance.is_caught_up {
@@ -105,6 +109,12 @@ pub(super) fn score_nodes(draft: &Draft) -> BTreeMap<NodeId, NodeScore> {
                     },
                 );
             }
+        }
+        let loads = &loads_by_region[group.region_index][first_index..];
+        // A group on one node is as slow as that node.
+        if loads.iter().any(|it| it.0 != loads[0].0) {
+            let median = compute_median(loads.iter().map(|it| it.2.busy_fraction));
+            group_busy_fractions[group.workers()].fill(median);
         }
     }
     if draft.backlog_epoch_count < MIN_BACKLOG_EPOCH_COUNT {
@@ -128,7 +138,10 @@ pub(super) fn score_nodes(draft: &Draft) -> BTreeMap<NodeId, NodeScore> {
             // A node that has adopted workers is overloaded, which rebalancing cures if anything does.
             if count_instances(node) <= nominal_count {
                 let baseline = Baseline {
-                    typical: &typical,
+                    typical: TypicalLoad {
+                        busy_fraction: typical.busy_fraction.max(group_busy_fractions[worker]),
+                        ..typical
+                    },
                     waited_fraction: waited_fractions[worker],
                     has_capacity,
                 };

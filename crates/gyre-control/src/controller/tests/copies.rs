@@ -125,6 +125,23 @@ fn busier_region_has_no_stragglers_and_both_copies_compute() {
 }
 
 #[test]
+fn group_with_heavier_iterations_has_no_stragglers() {
+    let mut cluster = build_cluster(12, 8, 4);
+    cluster.set_worker_layout(&cluster.worker_layout().with_region("rank", 4, 2));
+    for (busy_workers, moved_count) in [(6..8, 0), (6..7, 1)] {
+        let mut model = Model::from_cluster(&cluster, Settings::default());
+        model.backlog_epoch_count = 5;
+        model.busy_fractions = (0..20).map(|id| (NodeId(id), 0.08)).collect();
+        model.run_for_seconds(7);
+        for worker in busy_workers {
+            (model.busy_fractions).insert(model.view.workers[worker].primary, 0.4);
+        }
+        model.run_for_seconds(60);
+        assert_eq!(model.started_instances.len(), moved_count);
+    }
+}
+
+#[test]
 fn narrow_groups_and_worker_0_get_the_fastest_machines() {
     let mut model = Model::from_cluster(&build_grouped_cluster(), Settings::default());
     model.awaits_load = true;
