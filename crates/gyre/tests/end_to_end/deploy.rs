@@ -24,7 +24,10 @@ fn create_region(name: &str, width: u64) -> Value {
 
 #[test]
 fn layouts_replace_each_other_under_load_and_failures() {
-    let mut cluster = Cluster::start_with_files(4, &[], "");
+    // A candidate takes over only if it outruns the epochs. Two shared cores cannot run 28 instances at
+    // ten epochs per second.
+    let files = [("job.toml", "epochs.interval_ms = 400")];
+    let mut cluster = Cluster::start_with_files(4, &files, "--job job.toml");
     let apis = cluster.list_apis(4);
     let load = Load::start(apis.clone());
     let count_workers =
