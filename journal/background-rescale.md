@@ -94,7 +94,7 @@ additional work. It needs a second copy of the rank workers' edges, and was not 
 
 ## One added seed
 
-It is **not prepared**, and misses 2 s: on the idle full-size cluster above, one `add_seed` took 5.7 s, twice. Earlier, with `--scenario seed-churn`, an epoch that adds or removes one of 100 seeds took:
+Without preparation it misses 2 s: on the idle full-size cluster above, one `add_seed` took 5.7 s, twice. Earlier, with `--scenario seed-churn`, an epoch that adds or removes one of 100 seeds took:
 
 | Edges | Units per edge | Load average | Latency | Processor time of all workers |
 |---|---|---|---|---|
@@ -105,8 +105,36 @@ At 2 billion edges that is at least 18 s of processor time. About half lies on t
 estimated 1.5 to 3 s with the transfers, which was too low. A shadow that is present receives the seed too, and adds its own share. In a profile, finding targets had 14% of the
 samples, adding messages 12%, and sorting, encoding and decoding about 25%: no single loop offers a factor of two.
 
-A shadow could hold the seed in advance, but batches depend only on the log. That needs a new kind of event that announces the seed,
-and a request that waits until the shadow is complete. It was not built.
+### Hints
+
+The work is about proportional to the mass that moves, so a shadow can take a seed in steps. Batches depend only on the log, so the log must announce it:
+the receiving node appends hints before the batch ([manual](../docs/internals/graph-and-rank.md#seeds)).
+
+| Question | Chosen | Rejected, by reasoning only |
+|---|---|---|
+| What is the clock? | One hint per epoch, with the number of remaining steps. It renews the shadow's expiry, and the log's limit on epochs in flight slows it down. | With one hint, the planner must run in idle epochs, and the node must poll it. Waiting for each step's completion keeps the shadow three times as long, and uses one group at a time. |
+| Encoding | An empty batch with a trailer. Every reader of the log already skips it, and validation keeps clients from sending one. | A new kind of record changes the log, the archive and the backups. |
+| A seed that is already present | The workers ignore the hints, and the request still waits. | The node could read the seeds of the latest epoch, but would miss the removal of a seed that was just added. |
+| Concurrent batches | One shadow; a node serializes its own requests. | A second shadow would take the first seed in one epoch. |
+| A seed that causes a rescale | Not prepared | Admission takes 90 s at full size, which no request can wait for. |
+
+A cluster of 3 nodes with `--group base=4 --group rank=4x1` held 125 million edges and 50 seeds, under the standard load. A seed then has 2^24 units
+per rank worker and gets 32 steps, as at full size. Prepared and unprepared changes alternated, three additions and three removals each. The machine was shared.
+
+| Version | Load average | Longest gap, unprepared | Longest gap, prepared | Wait for the receipt |
+|---|---|---|---|---|
+| The first step allocates and copies | 220 to 380, and memory was short | 4.0, 2.7, 6.1, 2.5, 4.7, 2.7 s | 0.9, 3.7, 5.1, 3.6, 4.5, 4.9 s | 3.1 to 5.9 s |
+| The first 35% of the steps allocate | 75 to 100 | 2.0, 1.9, 3.1, 3.7, 1.9, 1.8 s | 0.58, 0.35, 0.60, 0.27, 0.31, 0.35 s | 3.1 s |
+
+Three epochs of each run equal the reference. The wrong guess was that copying 150 MB per worker is cheap. On the idle cluster, the first step took 1.4 to 3.3 s,
+and the later ones at most 0.3 s. Each rank worker spent up to 1.8 s of it in the kernel, with over 100,000 page faults, although all groups already allocated at the same time.
+The two rows ran under different loads, so they overstate the gain of spreading the allocation. The slowest step is now mostly the copy.
+
+In `benchmark --edges 125000000 --grid 4 --rank-groups 4,1 --in-flight 1 --only-rank --seed-steps 16`, with the first version, a seed took 2.4 and 4.4 s of
+processor time, against 1.4 s unprepared. That includes the maintenance of the shadow.
+
+**It has not run at full size.** There the shadow saturates the rank groups for a few seconds, so freshness will rise even if the gap is short. A seed is
+prepared only partly if another is being prepared, or if the cluster seals too few epochs in 6 s.
 
 ## Not done
 
