@@ -86,18 +86,57 @@ joins. No event was refused. But 7 s after the request, one second had a p99 of 
 |---|---|---|
 | Messages ran at 20 epochs a second in the first pass, and at 105 in the second | Before the graph, every author is a community with its own counts and list. I had blamed the rounds. | A pass reads its whole backlog, applies the graph in its **first** epoch, and then the messages |
 | Passes 3 to 5 gained 870 epochs in 221 s. Ordinary epochs gain that in 58 s. | A pass recomputes most of rank, and every worker idles during its checkpoint | At most two passes. The second is known to be the last, so the workers do not stop after it. |
-| The pause after 7 s | Probably the candidate's reading of epoch 0 at about 26 MB/s per worker, which ran then | It reads at a rebuild's rate, 12 MiB/s per core |
+| The pause after 7 s | Not isolated. The candidate was reading epoch 0 at about 26 MB/s per worker. | It reads at a rebuild's rate, 12 MiB/s per core |
 | A second deployment's snapshot was unfinished after 284 s, while a candidate had read epoch 0 in 22 s | The compaction moves the graph through three more rate limits | No snapshot unless the log before the window has four windows, or 12,000 epochs |
 | From 232 s into that snapshot, 120,536 events got 429 | By the code, not by a recorded reason: parts counted as pending input, whose limit is a few MB per partition on these machines | A batch without events is not charged |
 
 With one copy, a checkpoint is written in 10 s, and the rest of its time is the transfer to the storage nodes.
 
-Not built: several epochs of messages in one epoch of the dataflow, and no messages in the first pass. With the graph first, the whole window takes
-about 30 s, so neither would gain more than that.
+### After those changes
+
+500 million edges, 12 log nodes, from `base=4x4 rank=5x2` with one copy to `base=4x5 rank=5x3` with two, on 70 of 71 joined spares. The request came at
+epoch 4,270 with a full window, and needed no snapshot. The build was `e0d0d78` with the first four changes, so it lacked the faster cold load.
+**The takeover came after 762 s**, and epoch 12,500 equals the reference.
+
+| Step | Epochs | Time | Epochs behind at its end |
+|---|---|---|---|
+| Reading and loading the graph; the cluster's own epoch 0 had taken 208 s | | 235 s | |
+| Messages, at 80 epochs a second | 3,904 | 47 s | |
+| Checkpoint, which both copies write | | 12 s | 3,300 |
+| Restore, and the graph of the second pass | | 56 s | |
+| Its messages | 2,916 | 42 s | 1,360 |
+| Ordinary epochs, 15.4 a second | 3,900 | 255 s | 17 |
+| Waiting for the takeover | | 115 s | |
+
+| Interval | Freshness p50 | p99 | Worst second's p99 | Longest gap | Refused |
+|---|---|---|---|---|---|
+| The 6 minutes before the joins | 299 ms | 561 ms | 1,065 ms | 524 ms | 0 |
+| 71 joins in 15 s | 296 ms | 512 ms | 741 ms | 284 ms | 0 |
+| The deployment | 296 ms | 729 ms | 2,343 ms | 595 ms | 0 |
+| The 14 s after the takeover | 270 ms | 565 ms | 631 ms | 407 ms | 0 |
+
+Ten seconds of the deployment, in five groups, had a p99 above 1 s, and 91 s after the takeover it reached 5.6 s. Each group began within 7 s after I had
+run a command on the one-core load generator, and completions did not pause during those of the deployment. So I suspect the generator, but did not show it.
+In the first 7 s after epoch 0, long before the request, 368,754 events were refused.
+
+The last wait was a fault. The takeover needed **both** copies of every worker within 4 epochs at one moment, and three copies ran on machines without idle time.
+It came 1.4 s after one of them was evicted. With 322 machines it might never have come. One copy of each worker now suffices, which would have made this
+run about 650 s. That change, and the one for snapshot parts, ran only in tests. Nothing ran at 2 billion edges, and no deployment that began with a snapshot
+ran to its end on these machines.
+
+Not built: several epochs of messages in one epoch of the dataflow, and no messages in the first pass. Each would gain at most the 45 s of a window.
+A third pass would gain about as much per second as ordinary epochs do here. The ordinary epochs are the greatest risk: at 13 a second they take twice as long.
 
 ## A candidate that is too slow
 
-Seed 291 passes since other changes, but seed 287 has the same stall: epochs of 20 ms, 2 in flight, and hops of 1 ms. Its candidate stays 150 to 300
-epochs behind for 90 s, and the active workers too complete only 47 of the 50 epochs a second. So the layout is too slow, but `gyre deploy` waited for ever.
-A candidate that computes ordinary epochs for `catch_up_timeout` without reducing its lag is now aborted, with both rates in the reason. The simulator
-accepts that outcome only where the epochs in flight span at most 40 ms, and then requires another layout to take over.
+Seeds change with the code, so I swept them again: 3 of 160 stalled, and seed 287 of the earlier build. Each has limits that the simulator lowers on purpose.
+
+| Seed | Limit | Observation |
+|---|---|---|
+| 287, 346 | Epochs of 20 ms, 2 in flight, hops of 1 ms | In 287 the active workers complete 47 of 50 epochs a second, and the candidate stays 150 to 300 behind |
+| 291, 387 | `batch_window_bytes` of 256 | In 291 the active workers complete 189 of 250 epochs, and the candidate 185 |
+| 436 | 43 workers on one disk with an fsync of 5 ms, and a checkpoint every 300 ms | The active workers cannot save their checkpoints either |
+
+So those layouts are too slow, but `gyre deploy` waited for ever. A candidate that computes ordinary epochs for `catch_up_timeout` without reducing its lag is
+now aborted, with both counts in the reason. The simulator accepts that outcome only if the epochs in flight span at most 40 ms or the window is that small,
+and then requires another layout to take over.

@@ -45,17 +45,20 @@ pub async fn run_deployer(handle: &WorldHandle) -> Result<Infallible, Violation>
 
 /// Expects the pending deployment of a healthy cluster to end, and a further one to take over.
 ///
-/// Only a scenario with a short [pipeline](MAX_SHORT_PIPELINE_TIME) may have a layout that is too slow.
+/// A layout may be too slow only with a short [pipeline](MAX_SHORT_PIPELINE_TIME), or with a
+/// `batch_window_bytes` so small that its epochs cannot overlap.
 pub async fn finish_deployments(handle: &WorldHandle) -> Result<(), Violation> {
     let settings = handle.world().scenario.settings.clone();
     let pipeline_time = settings.epoch_interval * settings.max_epochs_in_flight as u32;
+    let may_be_slow =
+        pipeline_time <= MAX_SHORT_PIPELINE_TIME || settings.batch_window_bytes < 1 << 10;
     for attempt in 0..=MAX_ATTEMPT_COUNT {
         if attempt > 0 {
             start_deployment(handle).await?;
         }
         wait_for_outcome(handle).await?;
         match is_too_slow(&get_view(handle)) {
-            true if pipeline_time > MAX_SHORT_PIPELINE_TIME => break,
+            true if !may_be_slow => break,
             false if attempt > 0 => break,
             _ => {}
         }
@@ -309,6 +312,31 @@ pub(crate) mod tests {
             wait_for_outcome(handle).await?;
             let view = get_view(handle);
             assert!(is_too_slow(&view), "{:?}", view.deployments.rollout);
+            Ok(())
+        });
+    }
+
+    #[test]
+    fn takeover_does_not_wait_for_a_slow_copy() {
+        run_script(0, None, async |handle| {
+            let request = DeploymentRequest {
+                layout: Grid::new(&[1]).into(),
+                copy_count: 2,
+                node_count: 2,
+                job: None,
+                window_epochs: 3000,
+                ..draw_request(handle)
+            };
+            (administer(handle, AdminCommand::Deploy(request)).await).unwrap();
+            while get_view(handle).project_other().is_none() {
+                handle.sleep_millis(0..1).await;
+            }
+            let copy = get_view(handle).project_other().unwrap().workers[0].copy;
+            // It then computes fewer epochs than are sealed.
+            handle.world().machines[copy.unwrap().0 as usize].slowdown = 2000;
+            expect_takeover(handle).await?;
+            let instances = Vec::from_iter(get_view(handle).workers[0].instances());
+            assert!(instances.contains(&copy.unwrap()), "{instances:?}");
             Ok(())
         });
     }

@@ -45,7 +45,7 @@ pub(super) struct RolloutPlanner {
     unavailable_since: Option<Instant>,
 }
 
-/// How far the slowest instance of a candidate had got at `time`.
+/// How far the slowest worker of a candidate had got at `time`.
 #[derive(Clone, Copy)]
 struct Progress {
     time: Instant,
@@ -132,11 +132,8 @@ impl RolloutPlanner {
     /// and would recover from a failure as quickly as the deployment with `active_checkpoint_epoch`.
     fn is_caught_up(&mut self, draft: &Draft, active_checkpoint_epoch: Option<Epoch>) -> bool {
         let max_lag = get_max_takeover_lag(&draft.view);
-        let instances = iterate_instances(draft).map(|(node, instance)| {
-            instance
-                .filter(|it| draft.is_usable_host(node) && !it.is_restoring && it.lag <= max_lag)
-        });
-        let Some(instances) = instances.collect::<Option<Vec<_>>>() else {
+        let instances = list_leading_instances(draft);
+        let Some(instances) = instances.filter(|it| it.iter().all(|it| it.lag <= max_lag)) else {
             return false;
         };
         let (complete_epoch, checkpoint_epoch) = *(self.target_epochs)
@@ -259,11 +256,10 @@ fn get_max_takeover_lag(view: &ClusterView) -> u64 {
     MAX_TAKEOVER_LAG.max(epoch_count.unwrap_or(0) as u64)
 }
 
-/// Returns the progress of a candidate that computes every epoch on all instances, and trails too far
+/// Returns the progress of a candidate that computes every epoch, and trails too far
 /// to take over.
 fn measure_progress(draft: &Draft) -> Option<Progress> {
-    let epochs = iterate_instances(draft)
-        .map(|(_, instance)| instance.filter(|it| !it.is_restoring)?.retired_epoch);
+    let epochs = (list_leading_instances(draft)?.into_iter()).map(|it| it.retired_epoch);
     let (retired_epoch, complete_epoch) = (epochs.min()??, draft.state.complete_epoch?);
     let view = &draft.view;
     (!is_coalescing(view) && retired_epoch + get_max_takeover_lag(view) < complete_epoch).then_some(
@@ -350,6 +346,22 @@ fn place_candidate(draft: &mut Draft, start: Option<SnapshotStart>) {
     };
     (rollout.phase, rollout.other) = (RolloutPhase::CatchingUp, Some(candidate));
     *draft.view.get_rollout_mut() = rollout;
+}
+
+/// Returns the running instance of each worker that trails least, if each has one.
+///
+/// It masks a slower copy. Among hundreds of machines, some copy is always behind.
+fn list_leading_instances<'a>(draft: &Draft<'a>) -> Option<Vec<&'a InstanceReport>> {
+    let find_instance = |(worker, placement): (usize, &WorkerPlacement)| {
+        (placement.instances())
+            .filter(|&node| draft.is_usable_host(node))
+            .filter_map(|node| draft.get_instance(node, worker))
+            .filter(|it| !it.is_restoring)
+            .min_by_key(|it| it.lag)
+    };
+    (draft.view.workers.iter().enumerate())
+        .map(find_instance)
+        .collect()
 }
 
 /// Iterates over the node and the report of every instance.
