@@ -88,7 +88,7 @@ pub trait File: Debug + Send + Sync {
     /// is several times cheaper than touching new ones. See `journal/checkpoint-cost.md`.
     fn evict_cached_pages(&self, _range: Range<u64>) {}
 
-    /// Evicts the aligned steps of [`EVICTION_LENGTH`] bytes that a sequential transfer has passed
+    /// Evicts the aligned steps of `EVICTION_LENGTH` bytes that a sequential transfer has passed
     /// with `range`. A shorter file stays cached.
     fn evict_passed_pages(&self, range: Range<u64>) {
         let [start, end] = [range.start, range.end].map(|it| it - it % EVICTION_LENGTH);

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use gyre_storage::frame::{append_frame, split_frame};
 
-use crate::support::{Bucket, Cluster, StoredCluster, list_files};
+use crate::support::{Bucket, Cluster, StoredCluster, list_files, wait_until};
 
 /// Returns the version that a top-level constant declares, given the text after `const`.
 fn parse_version(declaration: &str) -> Option<u32> {
@@ -90,7 +90,11 @@ fn file_of_an_unknown_version_stops_the_node_and_is_kept() {
 fn checkpoint_run_of_an_unknown_version_stops_the_node_and_is_kept() {
     // A stored cluster's runs are never read if its job's state has another format.
     let mut cluster = Cluster::start_worked_example();
-    cluster.get_api(0).wait_until_healthy(3);
+    let api = cluster.get_api(0);
+    api.wait_until_healthy(3);
+    wait_until("a committed checkpoint", || {
+        api.get_with_retries("/v1/status").expect_json()["checkpoint_epoch"].is_u64()
+    });
     cluster.stop();
     let paths = write_unknown_versions(cluster.path(), "GYRE_RUN");
     cluster.respawn();
