@@ -24,6 +24,8 @@ pub(super) fn build(
 ) -> SpareColumns {
     let mut builder = deltas.scope().new_operator("rank.allocate");
     let (deltas, columns) = (builder.new_input(deltas), SpareColumns::default());
+    // Otherwise the input would hold all edges of a load until the last part arrives.
+    builder.run_eagerly();
     builder.build(Allocate {
         deltas,
         graph: graph.clone(),
@@ -58,5 +60,48 @@ impl Operator for Allocate {
         if epoch >= self.expiry_epoch {
             self.columns.borrow_mut().clear();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use gyre_dataflow::Grid;
+    use gyre_dataflow::testing::{TestCluster, job_from_fn};
+
+    use super::*;
+    use crate::rank::edges::EdgeIndex;
+    use crate::rank::edit::RankGraph;
+
+    #[test]
+    fn parts_of_a_load_are_released_before_the_epoch_ends() {
+        const PART_COUNT: u8 = 5;
+        let job = job_from_fn(|dataflow| {
+            let mut builder = dataflow.root().new_operator("parts");
+            let (output, deltas) = builder.new_output();
+            let (part, mut sent_count) = (Bytes::from(vec![0; 100]), 0);
+            builder.run_every_epoch();
+            builder.build(move |context: &mut Context| {
+                assert!(part.is_unique(), "{sent_count} parts are still buffered");
+                output.send(GraphDelta {
+                    toggled_edges: part.clone(),
+                    ..GraphDelta::default()
+                });
+                sent_count += 1;
+                if sent_count < PART_COUNT {
+                    context.resume_next_round();
+                }
+            });
+            let graph = RankGraph {
+                edges: EdgeIndex::new(false),
+                sources: Default::default(),
+                plans: Default::default(),
+            };
+            build(&deltas, &Rc::new(RefCell::new(graph)), 1);
+        });
+        let mut cluster = TestCluster::new(job, Grid::new(&[1]), 1);
+        cluster.push_epoch(Vec::new());
+        cluster.run_until_complete();
+        assert_eq!(cluster.outputs().len(), 1);
     }
 }
