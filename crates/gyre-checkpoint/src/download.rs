@@ -15,6 +15,10 @@ use super::run::{PendingFile, RunError, RunReader, RunVerifier};
 /// The silence after which a download is interrupted.
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The timeout doubles up to this value with each interruption. A store answers only between its
+/// syncs, so on slow disks every reply can be late although both nodes work.
+const MAX_TRANSFER_TIMEOUT: Duration = Duration::from_secs(32);
+
 /// A transfer of consecutive runs. The receiver paces it by delaying its reads.
 pub struct Download {
     source: NodeId,
@@ -24,6 +28,7 @@ pub struct Download {
     requested_length: u64,
     verifier: Option<RunVerifier>,
     pacer: TransferPacer,
+    timeout: Duration,
     deadline: Instant,
 }
 
@@ -40,6 +45,9 @@ impl Download {
         interrupted: Option<Self>,
     ) -> Self {
         let byte_count = runs.iter().map(|run| run.byte_count).sum();
+        let timeout = (interrupted.as_ref()).map_or(TRANSFER_TIMEOUT, |it| {
+            MAX_TRANSFER_TIMEOUT.min(2 * it.timeout)
+        });
         let resumed = interrupted.filter(|interrupted| interrupted.runs[0] == runs[0]);
         let file = resumed.and_then(|resumed| resumed.file);
         Self {
@@ -49,7 +57,8 @@ impl Download {
             file,
             verifier: None,
             pacer: TransferPacer::new(now, byte_count, checkpoint_interval),
-            deadline: now + TRANSFER_TIMEOUT,
+            timeout,
+            deadline: now + timeout,
         }
     }
 
@@ -69,7 +78,7 @@ impl Download {
             .map_or(self.deadline, |read_time| read_time.min(self.deadline))
     }
 
-    /// Returns whether the source has been silent for [`TRANSFER_TIMEOUT`].
+    /// Returns whether the source has been silent for the timeout.
     pub fn has_timed_out(&self, now: Instant) -> bool {
         self.is_waiting() && now >= self.deadline
     }
@@ -103,7 +112,7 @@ impl Download {
         {
             file.append(data)?;
             self.requested_length = self.requested_length.max(file.length());
-            self.deadline = now + TRANSFER_TIMEOUT;
+            self.deadline = now + self.timeout;
         }
         Ok(())
     }
@@ -126,7 +135,7 @@ impl Download {
         let file = match &mut self.file {
             Some(file) => file,
             None => {
-                self.deadline = now + TRANSFER_TIMEOUT;
+                self.deadline = now + self.timeout;
                 self.file
                     .insert(directory.create_file("download", run.byte_count)?)
             }

@@ -53,6 +53,10 @@ pub struct Cluster {
     pub write_count: u64,
     /// A node that ignores all messages, although the view lists it as up.
     pub silent_node: Option<NodeId>,
+    /// The time for which each poll blocks the store of a node, as the syncs of a slow disk do.
+    pub store_poll_times: BTreeMap<NodeId, Duration>,
+    /// The end and the unsent messages of each such poll.
+    blocked_stores: BTreeMap<Address, (Instant, Outbox)>,
     /// The bytes of runs that have been delivered, by sender and receiver.
     chunk_bytes: BTreeMap<(NodeId, NodeId), u64>,
     workload: Workload,
@@ -116,6 +120,8 @@ impl Cluster {
             epoch_count: 0,
             write_count: 0,
             silent_node: None,
+            store_poll_times: BTreeMap::new(),
+            blocked_stores: BTreeMap::new(),
             chunk_bytes: BTreeMap::new(),
             workload,
             config: Arc::new(config),
@@ -256,10 +262,13 @@ impl Cluster {
     /// Delivers the messages of one queue, or polls one service, or advances the time.
     pub fn run_step(&mut self) {
         self.deliver_inputs();
-        let due = self
-            .services
-            .iter()
-            .filter(|(_, host)| host.is_due(self.now));
+        let unblocked = (self.blocked_stores).extract_if(.., |_, (end, _)| *end <= self.now);
+        for (address, (_, outbox)) in Vec::from_iter(unblocked) {
+            self.flush_outbox(address, outbox);
+        }
+        let runnable =
+            (self.services.iter()).filter(|(it, _)| !self.blocked_stores.contains_key(it));
+        let due = runnable.clone().filter(|(_, host)| host.is_due(self.now));
         let due = due.map(|(&address, _)| address).choose(&mut self.random);
         let queue = self.network.list_queues().choose(&mut self.random);
         match (due, queue) {
@@ -274,8 +283,9 @@ impl Cluster {
                 }
             }
             _ => {
-                let deadlines = self.services.values().filter_map(|host| host.deadline);
-                self.now = deadlines.min().unwrap();
+                let deadlines = runnable.filter_map(|(_, host)| host.deadline);
+                let poll_ends = self.blocked_stores.values().map(|&(end, _)| end);
+                self.now = deadlines.chain(poll_ends).min().unwrap();
             }
         }
     }
@@ -307,8 +317,17 @@ impl Cluster {
         };
         let mut outbox = Outbox::default();
         host.mailbox.extend(delivery);
+        if self.blocked_stores.contains_key(&address) {
+            return;
+        }
         host.run_service(self.now, &mut outbox).unwrap();
-        self.flush_outbox(address, outbox);
+        match self.store_poll_times.get(&address.node) {
+            Some(&duration) if address.service == ServiceId::Store => {
+                self.blocked_stores
+                    .insert(address, (self.now + duration, outbox));
+            }
+            _ => self.flush_outbox(address, outbox),
+        }
     }
 
     fn flush_outbox(&mut self, address: Address, mut outbox: Outbox) {

@@ -103,6 +103,17 @@ fn failover_restores_only_the_failed_worker() {
 }
 
 #[test]
+fn checkpoints_are_copied_between_stores_that_answer_slowly() {
+    for (source_ms, holder_ms) in [(3000, 3000), (2500, 3500), (3500, 2500), (5000, 10)] {
+        let mut cluster = create_cluster(1, SMALL, 0);
+        cluster.commit_epochs(1);
+        let poll_times = [source_ms, holder_ms].map(Duration::from_millis);
+        cluster.store_poll_times = (0..).map(NodeId).zip(poll_times).collect();
+        cluster.commit_epochs(8);
+    }
+}
+
+#[test]
 fn replay_exceeds_the_window_and_reads_spilled_batches() {
     for seed in [5, 6] {
         let mut cluster = create_cluster(2, LARGE, seed);
