@@ -85,8 +85,8 @@ impl StoreClient {
 
     /// Loads `runs` into the new `worker`, and returns whether that succeeded.
     ///
-    /// It fails if a run is corrupt or has just been merged away. The store is then told, and the
-    /// caller must discard `worker` and ask again.
+    /// It fails if a run is corrupt. The store is then told, and the caller must discard `worker` and
+    /// ask again.
     ///
     /// # Errors
     ///

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 
 use gyre_dataflow::{StateDelta, TableDelta};
-use gyre_service::checkpoint::{CheckpointId, RunInfo};
+use gyre_service::checkpoint::{CheckpointId, RunId, RunInfo};
 
 use super::SLICE_LENGTH;
 use super::delta::DeltaWriter;
@@ -13,8 +13,8 @@ use super::directory::RunDirectory;
 /// The deltas of one worker instance, from the checkpoint that it restored.
 pub struct Session {
     id: u64,
-    /// Whether the instance is still loading its first `head`.
-    pub is_loading: bool,
+    /// The runs that the instance is loading, which must not be removed. Empty once it has finished.
+    pub loading_runs: Vec<RunId>,
     /// The checkpoint that the next delta applies to.
     head: Option<CheckpointId>,
     /// The unsaved deltas, oldest first. [`Self::take_credit`] limits them.
@@ -25,12 +25,12 @@ pub struct Session {
 }
 
 impl Session {
-    /// Starts the session `id` from the checkpoint `head`.
-    pub fn new(id: u64, head: Option<CheckpointId>) -> Self {
+    /// Starts the session `id` from the checkpoint that `runs` add up to.
+    pub fn new(id: u64, runs: &[RunInfo]) -> Self {
         Self {
             id,
-            is_loading: head.is_some(),
-            head,
+            loading_runs: runs.iter().map(|run| run.id).collect(),
+            head: runs.last().map(|run| run.id.checkpoint),
             deltas: VecDeque::new(),
             uncredited_count: 0,
             writer: None,
@@ -129,7 +129,7 @@ mod tests {
 
     /// Queues deltas of about `byte_counts` without saving any, and returns whether each got credit.
     fn list_credits(byte_counts: &[usize]) -> Vec<bool> {
-        let mut session = Session::new(1, None);
+        let mut session = Session::new(1, &[]);
         let push_delta = |(&byte_count, epoch): (&usize, u64)| {
             let mut table = TableDelta::new(TableId {
                 operator: String::new(),

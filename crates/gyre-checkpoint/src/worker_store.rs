@@ -196,7 +196,8 @@ impl WorkerStore {
                 self.session
                     .as_mut()
                     .expect("Restored follows Opened")
-                    .is_loading = false;
+                    .loading_runs
+                    .clear();
             }
             LocalRequest::Close { session } if current_id == Some(session) => {
                 (self.session, self.pending_session) = (None, None);
@@ -371,7 +372,7 @@ impl WorkerStore {
             let runs = committed
                 .map(|id| self.catalog.find_path(id))
                 .unwrap_or_default();
-            self.session = Some(Session::new(session, committed));
+            self.session = Some(Session::new(session, &runs));
             self.send_event(StoreEvent::Opened { session, runs }, outbox);
         } else if let Some(session) = self
             .session
@@ -418,9 +419,11 @@ impl WorkerStore {
                 .next_back()
                 .filter(|_| self.is_assigned(view)),
         ];
-        let garbage = self
+        let mut garbage = self
             .catalog
             .find_garbage(committed_epoch, pinned.into_iter().flatten());
+        // A merge may have replaced the runs that the instance was given and has yet to open.
+        garbage.retain(|run| !self.get_loading_runs().contains(run));
         if garbage.is_empty() {
             return Ok(None);
         }
@@ -434,10 +437,12 @@ impl WorkerStore {
         Ok(None)
     }
 
+    fn get_loading_runs(&self) -> &[RunId] {
+        (self.session.as_ref()).map_or(&[], |session| &session.loading_runs)
+    }
+
     fn is_loading(&self) -> bool {
-        self.session
-            .as_ref()
-            .is_some_and(|session| session.is_loading)
+        !self.get_loading_runs().is_empty()
     }
 
     fn is_assigned(&self, view: &ClusterView) -> bool {
@@ -475,5 +480,54 @@ impl WorkerStore {
             Address::worker(self.node, self.generation, self.worker),
             WorkerMessage::Store(event),
         );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use gyre_service::control::{CommittedCheckpoint, build_initial_view};
+    use gyre_service::testing::{build_cluster, create_context};
+    use gyre_storage::SimulatedFileSystem;
+
+    use super::*;
+    use crate::testing::{build_delta, save_delta};
+
+    #[test]
+    fn merged_runs_stay_until_the_instance_has_loaded_them() {
+        let (node, now, cluster) = (NodeId(0), Instant::ZERO, Arc::new(build_cluster(1, 0, 1)));
+        let context = create_context(
+            node,
+            &cluster,
+            &Arc::default(),
+            &SimulatedFileSystem::new(0),
+        );
+        let view = ClusterView {
+            committed_checkpoint: Some(CommittedCheckpoint {
+                epoch: 4,
+                holders: vec![vec![node]],
+            }),
+            ..build_initial_view(&cluster)
+        };
+        let directory = RunDirectory::for_worker(&context, view.generation, 0);
+        let mut runs = directory.recover_runs().unwrap();
+        for epoch in 0..=4 {
+            let delta = build_delta(epoch, [(0, vec![epoch as u8], Some(vec![1]))]);
+            save_delta(&directory, &mut runs, &delta, SLICE_LENGTH);
+        }
+        let metrics = StoreMetrics::new(&context.metrics);
+        let mut store = WorkerStore::open(&context, &view, 0, metrics).unwrap();
+        let mut send_request = |request| {
+            store.handle_request(now, request).unwrap();
+            store.poll(now, &view, &mut Outbox::default()).unwrap();
+            while store.compact_slice(now, &view).unwrap() {}
+            store.poll(now, &view, &mut Outbox::default()).unwrap();
+            directory.recover_runs().unwrap().len()
+        };
+
+        assert_eq!(send_request(LocalRequest::Open { session: 1 }), 6);
+        assert!(directory.open_runs(&runs).is_ok());
+        assert_eq!(send_request(LocalRequest::Restored { session: 1 }), 1);
     }
 }
