@@ -123,12 +123,17 @@ impl ControlService {
         let Some(leadership) = &mut self.leadership else {
             return Ok(self.replica.get_deadline());
         };
-        if self
-            .commit_latency
-            .record_commit(now, self.feed.position().next_epoch)
-        {
-            tracing::warn!("commits are slow; handing the metadata group over");
+        let next_epoch = self.feed.position().next_epoch;
+        if let Some(latency) = self.commit_latency.record_commit(now, next_epoch) {
+            tracing::warn!(
+                ?latency,
+                "commits are slow; handing the metadata group over"
+            );
             leadership.controller.request_handover();
+            let replicas = self.feed.view().metadata_replicas.iter();
+            for &node in replicas.filter(|&&node| node != self.context.node_id) {
+                send_to_peer(outbox, node, ControlPeerMessage::SlowCommits(latency));
+            }
         }
         let is_view_committed = self.feed.view().version >= leadership.proposed_view_version;
         let has_command = is_view_committed && self.requests.find_command().is_some();
@@ -193,7 +198,7 @@ impl ControlService {
             return None;
         }
         tracing::info!(term, "leading the metadata group");
-        self.commit_latency.discard_samples();
+        self.commit_latency.start_leadership(now);
         let (layout, settings) = (Arc::clone(&self.layout), Arc::clone(&self.context.settings));
         Some(Leadership {
             term,

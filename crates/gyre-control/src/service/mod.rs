@@ -78,6 +78,8 @@ pub struct ControlService {
     children: Children,
     /// The parent and the leader's term under which messages were last sent upward.
     path: Option<(NodeId, Option<u64>)>,
+    /// The last poll at which this node had a path to the leader.
+    leader_reached_at: Option<Instant>,
 
     reporter: Reporter,
     memory_monitor: MemoryMonitor,
@@ -131,6 +133,7 @@ impl ControlService {
             uplink: Uplink::new(node, settings),
             children: Children::new(settings),
             path: None,
+            leader_reached_at: None,
             reporter: Reporter::new(&context),
             memory_monitor: MemoryMonitor::new(&context),
             speed_monitor: SpeedMonitor::default(),
@@ -430,6 +433,7 @@ impl Service for ControlService {
 
         let root = self.get_root(now);
         if let Some(root) = root {
+            self.leader_reached_at = Some(now);
             self.history_guard
                 .check_history(&self.context, root.history_id)?;
             (self.children).relay_new_leader(self.context.node_id, &self.feed, root, outbox);

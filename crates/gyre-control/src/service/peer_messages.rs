@@ -134,6 +134,9 @@ impl ControlService {
                 unix_time_micros,
             ),
             ControlPeerMessage::Raft(message) => self.replica.handle_message(peer, message),
+            ControlPeerMessage::SlowCommits(latency) => {
+                self.commit_latency.record_peer_handover(now, latency)
+            }
         }
         Ok(())
     }

@@ -15,6 +15,9 @@ use gyre_service::{Address, Epoch, Instant, NodeId, Outbox, RequestId};
 use super::{ControlService, REQUEST_TIMEOUT_IN_TIMEOUTS};
 use crate::controller::build_local_status;
 
+/// A request for the status waits this many failure timeouts for a leader, which outlasts a handover.
+const STATUS_TIMEOUT_IN_TIMEOUTS: u32 = 2;
+
 /// Where the answer to a request goes.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Origin {
@@ -326,9 +329,11 @@ impl ControlService {
     }
 
     /// Returns the leader's status, or the local one if the leader does not answer a client soon.
+    /// The time for which this node has already been without a leader counts toward that timeout.
     fn try_build_status(&self, now: Instant, pending: &PendingRequest) -> Option<ControlReply> {
-        let is_overdue = self.get_root(now).is_none()
-            || now - pending.received_at >= self.context.settings.failure_timeout;
+        let timeout = self.context.settings.failure_timeout * STATUS_TIMEOUT_IN_TIMEOUTS;
+        let is_overdue = (self.leader_reached_at)
+            .is_none_or(|reached_at| now - reached_at.min(pending.received_at) >= timeout);
         let status = self.build_leader_status(now).or_else(|| {
             is_overdue.then(|| {
                 let (view, complete_epoch) = (self.feed.view(), self.feed.complete_epoch());

@@ -90,6 +90,8 @@ pub enum ControlPeerMessage {
     },
     /// A message between replicas of the metadata group.
     Raft(GroupMessage),
+    /// The leader tells the other replicas that it hands over because its commits take up to this long.
+    SlowCommits(Duration),
 }
 
 /// Identifies a request for a peer's clock. The reply repeats it.

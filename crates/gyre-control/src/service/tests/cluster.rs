@@ -1,4 +1,4 @@
-//! Runs Control services alone, in virtual time, on a network with a fixed delay.
+//! Runs Control services alone, in virtual time, on a network with fixed delays.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -40,6 +40,8 @@ pub struct Cluster {
     pub processes: BTreeMap<NodeId, Process>,
     pub disks: BTreeMap<NodeId, SimulatedFileSystem>,
     pub network: Network,
+    /// The time that a message takes, by sender, if it is longer than [`DELAY`].
+    pub send_delays: BTreeMap<NodeId, Duration>,
     /// Whether a message to a stopped node causes a disconnect notice, as a killed process does.
     pub refuses_connections: bool,
     /// What each node proposes from its next start on.
@@ -81,6 +83,7 @@ impl Cluster {
             processes: BTreeMap::new(),
             disks: BTreeMap::new(),
             network: Network::new(BlockingMode::Discard),
+            send_delays: BTreeMap::new(),
             refuses_connections: false,
             proposals: BTreeMap::new(),
             is_existing_cluster: false,
@@ -363,7 +366,7 @@ impl Cluster {
                     if (self.network).send_message(
                         Address::control(node),
                         envelope,
-                        self.now + DELAY,
+                        self.now + *self.send_delays.get(&node).unwrap_or(&DELAY),
                     ) {
                         receivers.insert(receiver);
                     }

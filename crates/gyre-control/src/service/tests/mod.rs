@@ -3,6 +3,7 @@
 mod clocks;
 mod cluster;
 mod formation;
+mod handovers;
 mod random_faults;
 mod reads;
 mod settings;
