@@ -8,7 +8,7 @@ use gyre_storage::SimulatedFileSystem;
 
 use crate::network::{BLOCK_BYTES, HistoryHash, TICK};
 
-const NODE_COUNT: NodeId = 8;
+const MEMBER_COUNT: NodeId = 8;
 const STEP: Duration = Duration::from_millis(5);
 
 /// Each group's log takes one second at a node's full rate.
@@ -51,7 +51,7 @@ impl Nodes {
         };
         let mut nodes = Self {
             now: Duration::ZERO,
-            nodes: (0..NODE_COUNT).map(open_node).collect(),
+            nodes: (0..MEMBER_COUNT).map(open_node).collect(),
             leaders: leaders.to_vec(),
             commit_delay: Duration::ZERO,
             packets: Vec::new(),

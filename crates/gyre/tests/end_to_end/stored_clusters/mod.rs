@@ -68,8 +68,8 @@ fn tls_cluster_of_every_release_and_of_this_build_is_restored_and_continues() {
     for stored in extract_all().chain(extract_all().map(StoredCluster::with_other_state_format)) {
         let stored_directories = list_checkpoint_directories(stored.path());
         let (directory, ports) = stored.replace_ports();
-        let mut deployment = Deployment::spawn_in(directory, ports, NODE_COUNT, "");
-        let apis = deployment.list_apis(NODE_COUNT);
+        let mut deployment = Deployment::spawn_in(directory, ports, MEMBER_COUNT, "");
+        let apis = deployment.list_apis(MEMBER_COUNT);
         apis.iter().for_each(Api::wait_until_ready);
         wait_until_restored(deployment.path(), &stored_directories, &apis);
         assert_recorded_replies(deployment.path(), &apis);

@@ -9,7 +9,7 @@ use super::batches::*;
 use crate::support::*;
 
 pub const STORED_TLS_DIRECTORY: &str = "tests/stored_tls";
-pub const NODE_COUNT: usize = 3;
+pub const MEMBER_COUNT: usize = 3;
 /// Holds the `layout` of the active deployment.
 pub const LAYOUT_FILE: &str = "layout.json";
 /// Holds the token that has replaced the bundle's read token.
@@ -23,7 +23,7 @@ pub fn store_tls_cluster(stored_directory: &Path) {
     fs::write(&first_job_path, format!("{job}4")).unwrap();
     let options = format!("--job {}", first_job_path.display());
     let node_options = "--set checkpoint_interval=1ms";
-    let mut deployment = Deployment::start_with_node_options(NODE_COUNT, &options, node_options);
+    let mut deployment = Deployment::start_with_node_options(MEMBER_COUNT, &options, node_options);
     let run_client = |arguments: &str| deployment.run_client(arguments).unwrap();
     let (api, mut batches) = (deployment.get_api(0), Batches::default());
     api.wait_for_summary(0);
@@ -54,7 +54,7 @@ pub fn store_tls_cluster(stored_directory: &Path) {
     write_json(&deployment.get_path(BATCHES_FILE), &batches);
     run_client(&format!("backup {BACKUP_DIRECTORY}"));
 
-    api.wait_until_healthy(NODE_COUNT);
+    api.wait_until_healthy(MEMBER_COUNT);
     let list_paths = |epoch| {
         let path = format!("/v1/epochs/{epoch}");
         [
