@@ -145,6 +145,9 @@ fn archived_cluster_under_load_is_backed_up_to_s3_although_a_node_dies() {
         cluster.sum_metric(4, "gyre_archive_read_pages_total") > 0
     });
     apis[0].wait_until_healthy(4);
+    // An epoch that a backup holds as incomplete gets the time of the restore as `sealed_at`.
+    let old_epoch = receipts[15]["epoch"].as_u64().unwrap();
+    let old_summary = apis[0].wait_for_summary(old_epoch);
 
     let arguments = format!(
         "backup s3://logs/backup --max-rate 1 --url {} {variables}",
@@ -169,11 +172,9 @@ fn archived_cluster_under_load_is_backed_up_to_s3_although_a_node_dies() {
         api.get("/v1/producers/test").expect_json(),
         json!({"next_sequence": 16, "cursor": "c15"})
     );
-    let old_epoch = receipts[15]["epoch"].as_u64().unwrap();
-    assert_eq!(
-        api.wait_for_summary(old_epoch),
-        apis[1].wait_for_summary(old_epoch)
-    );
+    for api in [&api, &apis[1]] {
+        assert_eq!(api.wait_for_summary(old_epoch), old_summary);
+    }
 
     // An initial member that imports the backup again is a member with an old disk.
     let epoch = send_batch(&api, 16)["epoch"].as_u64().unwrap();

@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use crate::queries::{EXAMPLE_EPOCH_1, assert_worked_example};
-use crate::support::{Cluster, Load, pause_process, send_signal, wait_until};
+use crate::support::{Cluster, Load, pause_process, send_signal, wait_for, wait_until};
 
 #[test]
 fn stopped_cluster_restarts_with_results_receipts_and_unsealed_input() {
@@ -64,10 +64,10 @@ fn killed_node_is_reported_and_returns_first_with_its_disk_then_wiped() {
         .up
         .wait_for_output("gyre node --data-dir data/node-1");
     load.wait_for_progress(&apis[0]);
-    assert_eq!(
-        apis[0].get("/v1/status").expect_json()["redundancy"],
-        "degraded"
-    );
+    let status = wait_for("a status from the metadata leader", || {
+        Some(apis[0].get("/v1/status").expect_json()).filter(|it| it["has_quorum"] == true)
+    });
+    assert_eq!(status["redundancy"], "degraded");
     let mut node = cluster.spawn_node(1, "");
     apis[0].wait_until_healthy(3);
     load.wait_for_progress(&apis[1]);
