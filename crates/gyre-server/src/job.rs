@@ -54,9 +54,10 @@ pub struct EncodedBatch {
 
 impl EncodedBatch {
     /// Describes `event_count` valid events of a job with its own event type.
-    pub(crate) fn from_json_lines(payload: Bytes, event_count: u32) -> Self {
+    pub(crate) fn from_json_lines(body: Bytes, event_count: u32) -> Self {
         Self {
-            payload,
+            // Admission does not count a batch without events, so its blank lines must not be saved.
+            payload: if event_count > 0 { body } else { Bytes::new() },
             event_count,
             required_scope: TokenScope::Write,
             is_removal: false,

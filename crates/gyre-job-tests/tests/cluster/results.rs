@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gyre_testing::{Cluster, MANUAL_SEAL_JOB, run_program, wait_for};
+use gyre_testing::{Cluster, MANUAL_SEAL_JOB, list_files, run_program, wait_for};
 use serde_json::{Value, json};
 
 use crate::{FAULTY_JOB, MUTUAL_FOLLOWS, set_value};
@@ -35,6 +35,25 @@ fn results_are_exact_in_every_epoch_while_a_node_is_killed() {
             summary["results"]["values"]["row_count"],
             expected_rows.len()
         );
+    }
+}
+
+/// Admission does not count a batch without events, so nothing else would bound these bytes.
+#[test]
+fn blank_lines_of_a_batch_without_events_are_not_saved() {
+    let cluster = Cluster::start_program(FAULTY_JOB, 1, MANUAL_SEAL_JOB);
+    let (api, body) = (cluster.get_api(0), " ".repeat(1 << 20) + "\n");
+    let path = "/v1/events?producer=blank&sequence=0";
+    let receipt = api.post(path, &body).expect_json();
+    assert_eq!(receipt["event_count"], 0);
+    assert_eq!(api.post(path, &body).expect_json(), receipt);
+    let epoch = api.send_epoch([set_value("a", 1)]);
+    assert_eq!(api.wait_for_summary(epoch)["event_count"], 1);
+    assert_eq!(api.get("/v1/events").expect_json_lines().len(), 1);
+    for path in list_files(&cluster.path().join("data")) {
+        let bytes = std::fs::read(&path).unwrap_or_default();
+        let mut runs = bytes.split(|&byte| byte != b' ');
+        assert!(runs.all(|run| run.len() < 1000), "{}", path.display());
     }
 }
 

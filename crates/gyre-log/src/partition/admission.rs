@@ -21,7 +21,7 @@ const MIN_EVENT_BYTES: u64 = 15;
 /// Returns the bytes that a batch counts as in all limits on pending input.
 pub(super) fn count_charged_bytes(payload_length: usize, event_count: u32) -> u64 {
     match event_count {
-        // No worker processes such a batch, which may be the part of a snapshot.
+        // Such a batch is either tiny, or the part of a snapshot, which no worker receives.
         0 => 0,
         _ => (payload_length as u64).max(u64::from(event_count) * MIN_EVENT_BYTES),
     }

@@ -198,3 +198,26 @@ fn estimates_never_include_the_mass_of_a_shadow() {
     fixture.complete_and_assert_summaries();
     assert!(estimate_count > 0);
 }
+
+/// The workers learn only the first 256 changes, which may or may not include the prepared one.
+#[test]
+fn prepared_seed_among_many_other_changes_is_exact() {
+    let mut settings = JobSettings::default();
+    (settings.rank.iterations, settings.rank.units_per_seed) = (4, Some(1 << 16));
+    let layout = WorkerLayout::from(Grid::new(&[2, 3])).with_region(rank::REGION_NAME, 2, 3);
+    let mut fixture = Fixture::with_layout(&settings, layout, 1);
+    let follows = (0..6_000).map(|number| follow(number % 2_000, mix(number) % 2_000));
+    fixture.push_epoch(&Vec::from_iter(follows.chain([add_seed(1_999)])));
+    for account in 0..12 {
+        let mut events = vec![add_seed(account)];
+        fixture.seed_hints.extend(create_hint(&events, 2));
+        fixture.push_epoch(&[]);
+        events.extend((100..700).map(|source| match account % 2 {
+            0 => add_seed(source),
+            _ => Event::RemoveSeed { source },
+        }));
+        let epoch = fixture.push_epoch(&events);
+        fixture.complete_and_assert_summaries();
+        fixture.assert_whole_results(epoch);
+    }
+}
