@@ -47,6 +47,7 @@ impl<S: StateMachine> Groups<S> {
     /// Panics if `command` is empty.
     pub fn propose(&mut self, group: GroupId, command: Bytes) -> Result<u64, NotLeader> {
         assert!(!command.is_empty(), "command for group {group} is empty");
+        self.credit_proposal(group, &command);
         let replica = self.replicas.get_mut(&group).ok_or(NotLeader)?;
         replica.propose(command)
     }

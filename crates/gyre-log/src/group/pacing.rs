@@ -3,6 +3,8 @@
 //! Raft reads the next entries only when earlier ones are acknowledged. Delaying the appends therefore
 //! also limits the reads, and leaves the thread and the link to the voters. A leader keeps to the
 //! node's rate over all of its learners, and to the share of it that each learner states.
+//!
+//! New entries come on top of the rate. Otherwise a log that grows faster would never be copied.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -24,6 +26,11 @@ const MAX_BURST_DURATION: Duration = Duration::from_millis(50);
 /// The bytes that cost about as much processor time as one more entry.
 const ENTRY_OVERHEAD_BYTES: u64 = 64;
 
+/// Returns the cost in bytes of the entry with `data`.
+fn get_cost(data: &[u8]) -> u64 {
+    data.len() as u64 + ENTRY_OVERHEAD_BYTES
+}
+
 /// The position and the cost of an append.
 #[derive(Clone, Copy)]
 pub(super) struct AppendExtent {
@@ -33,10 +40,9 @@ pub(super) struct AppendExtent {
 
 impl AppendExtent {
     pub fn new(append: &eraftpb::Message) -> Self {
-        let get_cost = |entry: &eraftpb::Entry| entry.data.len() as u64 + ENTRY_OVERHEAD_BYTES;
         Self {
             previous_index: append.index,
-            cost_bytes: append.entries.iter().map(get_cost).sum(),
+            cost_bytes: append.entries.iter().map(|it| get_cost(&it.data)).sum(),
         }
     }
 }
@@ -50,10 +56,18 @@ pub(super) struct CopyRate {
 }
 
 impl CopyRate {
-    fn charge_bytes(&mut self, now: Duration, cost_bytes: u64) {
+    fn get_duration(&self, cost_bytes: u64) -> Duration {
         let seconds = cost_bytes as f64 * f64::from(self.divisor.max(1)) / COPY_BYTES_PER_SECOND;
+        Duration::from_secs_f64(seconds)
+    }
+
+    fn credit_bytes(&mut self, cost_bytes: u64) {
+        self.next_send_at = (self.next_send_at).saturating_sub(self.get_duration(cost_bytes));
+    }
+
+    fn charge_bytes(&mut self, now: Duration, cost_bytes: u64) {
         let start_time = (self.next_send_at).max(now.saturating_sub(MAX_BURST_DURATION));
-        self.next_send_at = start_time + Duration::from_secs_f64(seconds);
+        self.next_send_at = start_time + self.get_duration(cost_bytes);
     }
 }
 
@@ -89,6 +103,15 @@ impl<S: StateMachine> Groups<S> {
         let learners = replicas.filter(|replica| !replica.membership().voters.contains(&node));
         self.copy_rate.divisor = divisor;
         self.shared.copy_rate_divisor = divisor * learners.count() as u32;
+    }
+
+    /// Raises the rates by `command`, which `group` is about to append, for each of its learners.
+    pub(super) fn credit_proposal(&mut self, group: GroupId, command: &[u8]) {
+        let replica = self.replicas.get_mut(&group).into_iter();
+        for queue in replica.flat_map(|replica| replica.iterate_paced_appends_mut()) {
+            queue.rate.credit_bytes(get_cost(command));
+            self.copy_rate.credit_bytes(get_cost(command));
+        }
     }
 
     /// Returns when the next paced append may leave, and its group and learner.

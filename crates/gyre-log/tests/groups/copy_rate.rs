@@ -84,13 +84,18 @@ impl Nodes {
         }
     }
 
-    /// Adds `learners[i]` to group `i`, and returns the seconds until each has the initial commands.
-    fn measure_copies(&mut self, learners: &[NodeId]) -> Vec<f64> {
+    /// Adds `learners[i]` to group `i`.
+    fn add_learners(&mut self, learners: &[NodeId]) {
         for (group, (&leader, &learner)) in self.leaders.iter().zip(learners).enumerate() {
             for groups in &mut self.nodes {
                 groups.set_placement(group, build_placement(leader, Some(learner)));
             }
         }
+    }
+
+    /// Adds `learners`, and returns the seconds until each has the initial commands.
+    fn measure_copies(&mut self, learners: &[NodeId]) -> Vec<f64> {
+        self.add_learners(learners);
         let (start_time, mut seconds) = (self.now, vec![None; learners.len()]);
         while seconds.contains(&None) {
             assert!(self.now < Duration::from_secs(60), "timeout: {seconds:?}");
@@ -134,4 +139,24 @@ fn copy_slows_down_while_commits_are_late() {
     let mut nodes = Nodes::start(&[0]);
     nodes.commit_delay = Duration::from_millis(80);
     assert_durations(&nodes.measure_copies(&[3]), 4.0);
+}
+
+#[test]
+fn copies_finish_while_the_logs_grow_faster_than_the_rate() {
+    // Each group grows by 8 MiB/s, and the receiver's rate is 20 or 5 MiB/s.
+    for (leaders, commit_delay_ms, min_seconds) in [(&[0, 1, 2][..], 0, 3.0), (&[0], 80, 4.0)] {
+        let mut nodes = Nodes::start(leaders);
+        nodes.commit_delay = Duration::from_millis(commit_delay_ms);
+        nodes.add_learners(&vec![3; leaders.len()]);
+        let start_time = nodes.now;
+        let is_voter = |nodes: &Nodes, group| {
+            (nodes.nodes[3].get_status(group)).is_some_and(|it| it.membership.voters.contains(&3))
+        };
+        while !(0..leaders.len()).all(|group| is_voter(&nodes, group)) {
+            let seconds = (nodes.now - start_time).as_secs_f64();
+            assert!(seconds < 2.0 * min_seconds, "timeout: leaders {leaders:?}");
+            nodes.run_step(42_000);
+        }
+        assert_durations(&[(nodes.now - start_time).as_secs_f64()], min_seconds);
+    }
 }

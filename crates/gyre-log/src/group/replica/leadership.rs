@@ -215,6 +215,10 @@ impl<S: StateMachine> Replica<S> {
         self.leadership.iter().flat_map(|it| &it.paced_appends)
     }
 
+    pub fn iterate_paced_appends_mut(&mut self) -> impl Iterator<Item = &mut PacedAppends> {
+        (self.leadership.iter_mut()).flat_map(|it| it.paced_appends.values_mut())
+    }
+
     /// Returns the queue of the appends to `learner`, if the replica leads.
     pub fn get_paced_appends(&mut self, learner: NodeId) -> Option<&mut PacedAppends> {
         let leadership = self.leadership.as_mut()?;
