@@ -155,3 +155,27 @@ The stored social cluster, with its archive on a local mock of S3, was upgraded 
 
 Partitions, power loss and real machines; the systemd step and tokens in the upgrade; the Kafka sink. The cases were sized to reach the contraction, a shadow, skipped
 batches and a returning relay, but nothing outside a node shows that they did. The logs do show the passes and the export copies.
+
+## Review of prepared seeds, split iterations and mirrors
+
+A third reviewer, who wrote none of the code, read the commits after `e0d0d78`, and ran development builds at a load average of 25 to 100.
+**No result was wrong, no batch was lost, and no restored worker sent other bytes.**
+
+| Case | Outcome |
+|---|---|
+| The simulator, patched to send hints before seed events: 400 seeds, and 15 minutes of others with deployments | One false alarm, below |
+| Further random schedules with restores: 1,000 of the whole job, and 120 with hints near rescales | Exact, with equal batches |
+| Six processes with two copies: three concurrent seed batches from two nodes, six times, with four crashes and a deployment; then pruning, a backup and its restore | 24 epochs match the reference, the exports are equal, and `/v1/events` has no hint |
+| Three loads of 12 million edges on 13 processes, each with one paused base or rank node | Complete in 7 to 13 s, and match the reference |
+
+| | Fault | Resolution |
+|---|---|---|
+| 11 | `rank.allocate` ran only at the end of an epoch, so its input held all encoded edges of a load on every rank worker. | It runs eagerly. The benchmark's peak for 40 million edges and eight rank groups fell from 5.21 GB in two runs to 4.68 and 4.77 GB. |
+| 12 | Log copies shared 20 MiB/s per node, or 5 MiB/s while commits were late. Logs that grew faster were never repaired. | New entries come on top of the rate. |
+| 13 | Admission no longer counted batches without events, which in a job with its own events could hold 16 MiB of blank lines. | Those are not saved. |
+| 14 | A test of hubs failed since packets have columns. It allowed the bytes of another epoch as slack, and those fell from 412 to 331 kB. | The slack is 399 kB, of which 372 are used. The fault that it guards against takes 5.9 MB. |
+
+In the false alarm, clients sealed 318 epochs while the metadata group had no quorum. The workers had then dropped an epoch that the checker still expected,
+because it counts from the last announcement. A node answers 503 in that case. The checker was not changed.
+
+Hints were not run with Kafka or with a job that extends the social job, and mirrors ran only in the simulator.

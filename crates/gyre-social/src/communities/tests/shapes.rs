@@ -296,9 +296,10 @@ fn isolated_hubs_do_not_push_a_social_graph_into_the_forest() {
     // Hubs that come first keep the first core, and the social graph gets a later one.
     let (mut fixture, _) = start_fixture(&stars);
     let cost = fixture.run_epoch(&graph, &[]);
+    // The stars are relabeled once. A graph in the forest would add 280 bytes per edge of the stars.
     assert!(
-        cost.byte_count < load.byte_count + star_cost.byte_count,
-        "{cost:?} against {load:?} and {star_cost:?}"
+        cost.byte_count < load.byte_count + 19 * stars.len() as u64,
+        "{cost:?} against {load:?}"
     );
     let relabeled_count = fixture.run_epoch(&[], &graph[..2000]).relabeled_count;
     assert!(
