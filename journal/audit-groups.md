@@ -167,6 +167,7 @@ A third reviewer, who wrote none of the code, read the commits after `e0d0d78`, 
 | Further random schedules with restores: 1,000 of the whole job, and 120 with hints near rescales | Exact, with equal batches |
 | Six processes with two copies: three concurrent seed batches from two nodes, six times, with four crashes and a deployment; then pruning, a backup and its restore | 24 epochs match the reference, the exports are equal, and `/v1/events` has no hint |
 | Three loads of 12 million edges on 13 processes, each with one paused base or rank node | Complete in 7 to 13 s, and match the reference |
+| A copy killed together with a pause, and then a crash, of its mirror | `full` after 7.0 and 5.7 s; matches the reference |
 
 | | Fault | Resolution |
 |---|---|---|
@@ -178,4 +179,4 @@ A third reviewer, who wrote none of the code, read the commits after `e0d0d78`, 
 In the false alarm, clients sealed 318 epochs while the metadata group had no quorum. The workers had then dropped an epoch that the checker still expected,
 because it counts from the last announcement. A node answers 503 in that case. The checker was not changed.
 
-Hints were not run with Kafka or with a job that extends the social job, and mirrors ran only in the simulator.
+Hints were not run with Kafka or with a job that extends the social job.
