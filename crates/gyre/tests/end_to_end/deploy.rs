@@ -1,5 +1,8 @@
 //! `gyre deploy`.
 
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
 use gyre_model::JobSettings;
 use gyre_reference::Reference;
 use reqwest::Method;
@@ -22,12 +25,35 @@ fn create_region(name: &str, width: u64) -> Value {
     json!({"name": name, "group_count": 1, "grid": [width]})
 }
 
+/// Runs `deploy` at the default epoch interval, which is quadrupled after 10 s and after 20 s.
+///
+/// A candidate takes over only if it outruns the epochs, which a busy machine may not allow.
+fn run_with_interval_backoff<T>(api: &Api, deploy: impl FnOnce() -> T) -> T {
+    let set_interval = |interval_ms: u64| {
+        let path = format!("/v1/settings/epochs.interval_ms?value={interval_ms}");
+        api.send_with_retries(Method::PUT, &path).expect_json();
+    };
+    std::thread::scope(|scope| {
+        let (_sender, receiver) = mpsc::channel::<()>();
+        scope.spawn(move || {
+            let default_ms = JobSettings::default().epochs.interval_ms;
+            let mut interval_ms = default_ms;
+            while receiver.recv_timeout(Duration::from_secs(10)) == Err(RecvTimeoutError::Timeout) {
+                interval_ms = (4 * interval_ms).min(16 * default_ms);
+                println!("setting epochs.interval_ms to {interval_ms}");
+                set_interval(interval_ms);
+            }
+            if interval_ms != default_ms {
+                set_interval(default_ms);
+            }
+        });
+        deploy()
+    })
+}
+
 #[test]
 fn layouts_replace_each_other_under_load_and_failures() {
-    // A candidate takes over only if it outruns the epochs. Two shared cores cannot run 28 instances at
-    // ten epochs per second.
-    let files = [("job.toml", "epochs.interval_ms = 400")];
-    let mut cluster = Cluster::start_with_files(4, &files, "--job job.toml");
+    let mut cluster = Cluster::start_with_files(4, &[], "");
     let apis = cluster.list_apis(4);
     let load = Load::start(apis.clone());
     let count_workers =
@@ -38,7 +64,8 @@ fn layouts_replace_each_other_under_load_and_failures() {
         ("--ungroup rank --copies 1 --workers-per-node 3", 12),
     ] {
         load.wait_for_progress(&apis[0]);
-        let output = cluster.run_client(0, &format!("deploy {options}"));
+        let deploy = || cluster.run_client(0, &format!("deploy {options}"));
+        let output = run_with_interval_backoff(&apis[1], deploy);
         assert!(output.contains("is active from epoch"), "{output}");
         assert_eq!(count_workers(), expected_count);
         apis[1].get("/v1/epochs/latest/accounts/1").expect_json();
@@ -47,9 +74,8 @@ fn layouts_replace_each_other_under_load_and_failures() {
     apis[0].wait_until_healthy(4);
     put_deployment(&apis[1], 4, json!([create_region("base", 5)]), Value::Null).expect_json();
     cluster.kill_node(0);
-    wait_until("the takeover", || {
-        get_deployments(&apis[1])["latest"]["phase"] == "active"
-    });
+    let is_active = || get_deployments(&apis[1])["latest"]["phase"] == "active";
+    run_with_interval_backoff(&apis[1], || wait_until("the takeover", is_active));
     load.wait_for_progress(&apis[1]);
 
     cluster.stop();
@@ -168,7 +194,7 @@ fn long_log_is_replaced_by_a_snapshot_although_a_node_fails() {
         .as_u64()
         < Some(500)
     {
-        std::thread::sleep(std::time::Duration::from_millis(20));
+        std::thread::sleep(Duration::from_millis(20));
     }
     api.wait_for_summary(500);
     api.wait_until_healthy(4);
