@@ -15,7 +15,7 @@ use super::draft::Draft;
 
 /// A copy that has not caught up for this time, plus its longest restore time, is evicted even if
 /// its node cannot be marked slow. That bounds the batches that its senders retain.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const COPY_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A node that restores a checkpoint at a lower rate is considered defective.
 const MIN_RESTORE_BYTES_PER_SECOND: u64 = 20 << 20;
@@ -55,7 +55,7 @@ impl CopyPlanner {
         }
         let (_, since) = (previous_lag.filter(|&(node, _)| node == copy)).unwrap_or((copy, now));
         let restore_seconds = draft.get_checkpoint_bytes(worker) / MIN_RESTORE_BYTES_PER_SECOND;
-        if now - since < CATCH_UP_TIMEOUT + Duration::from_secs(restore_seconds) {
+        if now - since < COPY_CATCH_UP_TIMEOUT + Duration::from_secs(restore_seconds) {
             self.lagging_since.insert(worker, (copy, since));
             return;
         }

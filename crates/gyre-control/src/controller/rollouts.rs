@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use gyre_service::control::{
-    ClusterView, Computation, Deployment, DeploymentRole, InstanceReport, MemoryUsage,
-    RolloutPhase, SnapshotStart, WaitCause, WorkerPlacement, count_epochs,
+    CHECKPOINT_COPY_COUNT, ClusterView, Computation, Deployment, DeploymentRole, InstanceReport,
+    MemoryUsage, RolloutPhase, SnapshotStart, WaitCause, WorkerPlacement, count_epochs,
 };
 use gyre_service::{Epoch, Instant, NodeId};
 
 use super::checkpoints::CheckpointPlanner;
+use super::copies::COPY_CATCH_UP_TIMEOUT;
 use super::crash_loops::MAX_FAILED_HOST_COUNT;
 use super::draft::Draft;
 use super::liveness::LivenessPlanner;
@@ -37,8 +38,9 @@ pub(super) struct RolloutPlanner {
     checkpoints: CheckpointPlanner,
     /// The complete epoch and the active checkpoint at the moment that the candidate first caught up.
     target_epochs: Option<(Option<Epoch>, Option<Epoch>)>,
-    /// The start of the period in which the candidate must reduce its lag.
-    period_start: Option<Progress>,
+    /// The workers that have been [redundant](is_redundant) at some time since that moment.
+    redundant_workers: BTreeSet<usize>,
+    progress_monitor: Option<ProgressMonitor>,
     short_of_memory_since: BTreeMap<NodeId, Instant>,
     superseded_since: Option<Instant>,
     /// Since when a base worker of the replaced deployment has been unable to answer queries.
@@ -53,6 +55,60 @@ struct Progress {
     complete_epoch: Epoch,
 }
 
+impl Progress {
+    fn get_lag(self) -> u64 {
+        self.complete_epoch - self.retired_epoch
+    }
+}
+
+/// Divides a candidate's time into periods, in each of which it should reduce its lag.
+///
+/// A period ends only when an epoch is retired, so a load or an outage of any length is within one.
+struct ProgressMonitor {
+    period_start: Progress,
+    /// The start of the previous period, if that did not reduce the lag.
+    failed_period_start: Option<Progress>,
+    retired_epoch: Epoch,
+}
+
+impl ProgressMonitor {
+    fn new(progress: Progress) -> Self {
+        Self {
+            period_start: progress,
+            failed_period_start: None,
+            retired_epoch: progress.retired_epoch,
+        }
+    }
+
+    /// Fails if two successive periods of at least half of `timeout` have not reduced the lag.
+    fn check_progress(&mut self, progress: Progress, timeout: Duration) -> Result<(), String> {
+        let previous_epoch = std::mem::replace(&mut self.retired_epoch, progress.retired_epoch);
+        if progress.retired_epoch < previous_epoch {
+            *self = Self::new(progress);
+        }
+        if progress.retired_epoch == previous_epoch
+            || progress.time - self.period_start.time < timeout / 2
+        {
+            return Ok(());
+        }
+        let start = std::mem::replace(&mut self.period_start, progress);
+        if progress.get_lag() < start.get_lag() {
+            self.failed_period_start = None;
+        } else if let Some(start) = self.failed_period_start.replace(start) {
+            return Err(format!(
+                "it cannot keep up with the input: it computed {} epochs in {:.1} s while {} were \
+                 completed, and is {} behind; choose another layout, give it nodes of its own, or \
+                 raise the catch_up_timeout of {timeout:?}",
+                progress.retired_epoch - start.retired_epoch,
+                (progress.time - start.time).as_secs_f64(),
+                progress.complete_epoch - start.complete_epoch,
+                progress.get_lag()
+            ));
+        }
+        Ok(())
+    }
+}
+
 impl RolloutPlanner {
     pub fn new(now: Instant, number: u64) -> Self {
         Self {
@@ -60,7 +116,8 @@ impl RolloutPlanner {
             workers: WorkerPlanner::new(now),
             checkpoints: CheckpointPlanner::default(),
             target_epochs: None,
-            period_start: None,
+            redundant_workers: BTreeSet::new(),
+            progress_monitor: None,
             short_of_memory_since: BTreeMap::new(),
             superseded_since: None,
             unavailable_since: None,
@@ -131,7 +188,7 @@ impl RolloutPlanner {
     /// Returns whether the candidate keeps up with the input, has compared the complete epochs,
     /// and would recover from a failure as quickly as the deployment with `active_checkpoint_epoch`.
     fn is_caught_up(&mut self, draft: &Draft, active_checkpoint_epoch: Option<Epoch>) -> bool {
-        let max_lag = get_max_takeover_lag(&draft.view);
+        let max_lag = get_max_lag(&draft.view, MAX_TAKEOVER_DELAY);
         let instances = list_leading_instances(draft);
         let Some(instances) = instances.filter(|it| it.iter().all(|it| it.lag <= max_lag)) else {
             return false;
@@ -139,37 +196,25 @@ impl RolloutPlanner {
         let (complete_epoch, checkpoint_epoch) = *(self.target_epochs)
             .get_or_insert((draft.state.complete_epoch, active_checkpoint_epoch));
         let first_checkpoint_epoch = draft.state.complete_epoch.and(Some(0));
-        instances
-            .iter()
-            .all(|it| it.retired_epoch >= complete_epoch)
-            && draft.view.checkpoint_epoch() >= checkpoint_epoch.or(first_checkpoint_epoch)
+        if draft.view.checkpoint_epoch() < checkpoint_epoch.or(first_checkpoint_epoch) {
+            return false;
+        }
+        // In a large cluster, some copy is being replaced at most times.
+        (self.redundant_workers).extend((0..instances.len()).filter(|&it| is_redundant(draft, it)));
+        self.redundant_workers.len() == instances.len()
+            && (instances.iter()).all(|it| it.retired_epoch >= complete_epoch)
     }
 
     /// Fails if the candidate has run for `catch_up_timeout` without reducing its lag.
     fn check_progress(&mut self, draft: &Draft) -> Result<(), String> {
-        let previous_start = self.period_start.take();
         let Some(progress) = measure_progress(draft) else {
+            self.progress_monitor = None;
             return Ok(());
         };
-        let start = previous_start.filter(|it| it.retired_epoch <= progress.retired_epoch);
-        let start = self.period_start.insert(start.unwrap_or(progress));
-        let timeout = draft.settings.catch_up_timeout;
-        if progress.time - start.time < timeout {
-            return Ok(());
-        }
-        let retired_count = progress.retired_epoch - start.retired_epoch;
-        let complete_count = progress.complete_epoch - start.complete_epoch;
-        // A single epoch that takes this long is a load.
-        if (1..=complete_count).contains(&retired_count) {
-            return Err(format!(
-                "it cannot keep up with the input: within the catch_up_timeout of {timeout:?} it computed \
-                 {retired_count} epochs while {complete_count} were completed, and it is {} behind; \
-                 choose another layout, or give it nodes of its own",
-                progress.complete_epoch - progress.retired_epoch
-            ));
-        }
-        *start = progress;
-        Ok(())
+        (self
+            .progress_monitor
+            .get_or_insert(ProgressMonitor::new(progress)))
+        .check_progress(progress, draft.settings.catch_up_timeout)
     }
 
     /// Returns whether the candidate's nodes have enough memory, and fails if waiting cannot help.
@@ -249,10 +294,10 @@ fn is_coalescing(view: &ClusterView) -> bool {
     view.get_stop_epoch().or(view.get_resume_epoch()).is_some()
 }
 
-/// Returns the number of epochs by which a candidate may trail at its takeover.
-fn get_max_takeover_lag(view: &ClusterView) -> u64 {
+/// Returns the number of epochs by which an instance may trail at a takeover, given its `max_delay`.
+fn get_max_lag(view: &ClusterView, max_delay: Duration) -> u64 {
     let interval = (view.settings.as_ref()).map_or(Duration::ZERO, |it| it.get_epoch_interval());
-    let epoch_count = (MAX_TAKEOVER_DELAY.as_millis()).checked_div(interval.as_millis());
+    let epoch_count = max_delay.as_millis().checked_div(interval.as_millis());
     MAX_TAKEOVER_LAG.max(epoch_count.unwrap_or(0) as u64)
 }
 
@@ -261,14 +306,12 @@ fn get_max_takeover_lag(view: &ClusterView) -> u64 {
 fn measure_progress(draft: &Draft) -> Option<Progress> {
     let epochs = (list_leading_instances(draft)?.into_iter()).map(|it| it.retired_epoch);
     let (retired_epoch, complete_epoch) = (epochs.min()??, draft.state.complete_epoch?);
-    let view = &draft.view;
-    (!is_coalescing(view) && retired_epoch + get_max_takeover_lag(view) < complete_epoch).then_some(
-        Progress {
-            time: draft.state.now,
-            retired_epoch,
-            complete_epoch,
-        },
-    )
+    let max_lag = get_max_lag(&draft.view, MAX_TAKEOVER_DELAY);
+    (!is_coalescing(&draft.view) && retired_epoch + max_lag < complete_epoch).then_some(Progress {
+        time: draft.state.now,
+        retired_epoch,
+        complete_epoch,
+    })
 }
 
 /// Returns whether every base worker of `retired` has an instance that has finished its complete epochs.
@@ -364,6 +407,25 @@ fn list_leading_instances<'a>(draft: &Draft<'a>) -> Option<Vec<&'a InstanceRepor
         .collect()
 }
 
+/// Returns whether `worker` would recover from the loss of any node as an active worker does.
+///
+/// With two copies, the faster one commits checkpoints alone. An active copy is evicted before it
+/// trails by much, but a candidate's may still be at the start of its backlog.
+fn is_redundant(draft: &Draft, worker: usize) -> bool {
+    let view = &draft.view;
+    let max_lag = get_max_lag(view, COPY_CATCH_UP_TIMEOUT);
+    let can_continue = |&node: &NodeId| {
+        view.committed_holders(worker).contains(&node)
+            || (draft.get_instance(node, worker))
+                .is_some_and(|it| it.retired_epoch.is_some() && it.lag <= max_lag)
+    };
+    let holders = (view.workers[worker].checkpoint_holders.iter().copied())
+        .filter(|&node| view.is_live(node));
+    !draft.has_permanent_copies()
+        || holders.clone().filter(can_continue).count()
+            >= CHECKPOINT_COPY_COUNT.min(holders.count())
+}
+
 /// Iterates over the node and the report of every instance.
 fn iterate_instances<'a>(
     draft: &Draft<'a>,
@@ -421,4 +483,43 @@ fn check_job(draft: &Draft) -> Result<(), String> {
         Some(format!("its worker {} failed: {reason}", instance.worker))
     };
     (iterate_instances(draft).find_map(|(_, instance)| find_reason(instance?))).map_or(Ok(()), Err)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the second at which a candidate is aborted that computes `get_rate(second)` epochs in
+    /// each second, while 10 are completed.
+    fn find_abort_second(get_rate: impl Fn(u64) -> u64) -> Option<u64> {
+        let mut progress = Progress {
+            time: Instant::ZERO,
+            retired_epoch: 0,
+            complete_epoch: 100_000,
+        };
+        let mut monitor = ProgressMonitor::new(progress);
+        (1..5000).find(|&second| {
+            progress.time = Instant::ZERO + Duration::from_secs(second);
+            progress.retired_epoch += get_rate(second);
+            progress.complete_epoch += 10;
+            (monitor.check_progress(progress, Duration::from_secs(600))).is_err()
+        })
+    }
+
+    #[test]
+    fn candidate_that_does_not_reduce_its_lag_is_aborted_after_the_timeout() {
+        assert_eq!(find_abort_second(|_| 11), None);
+        assert_eq!(find_abort_second(|_| 10), Some(600));
+        assert_eq!(find_abort_second(|it| u64::from(it % 400 == 0)), Some(800));
+    }
+
+    #[test]
+    fn outage_does_not_abort_a_candidate_that_is_otherwise_fast_enough() {
+        for start in (0..700).step_by(7) {
+            for duration in [20, 100, 290, 590, 2000] {
+                let get_rate = |it| 15 * u64::from(!(start..start + duration).contains(&it));
+                assert_eq!(find_abort_second(get_rate), None, "{duration} s at {start}");
+            }
+        }
+    }
 }
