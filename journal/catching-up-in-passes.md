@@ -138,8 +138,23 @@ Seeds change with the code, so I swept them again: 3 of 160 stalled, and seed 28
 | 436 | 43 workers on one disk with an fsync of 5 ms, and a checkpoint every 300 ms | The active workers cannot save their checkpoints either |
 
 So those layouts are too slow, but `gyre deploy` waited for ever. A candidate that computes ordinary epochs for `catch_up_timeout` without reducing its lag is
-now aborted, with both counts in the reason. The simulator accepts that outcome only if the epochs in flight span at most 40 ms or the window is that small,
-and then requires another layout to take over.
+now aborted, with both counts in the reason.
 
-A last sweep of seeds 280 to 359 was stopped before its end. Seed 323 fails it: with 2 epochs in flight and a `part_bytes` of 40, its candidate is aborted at
-227 of 258 epochs, which that rule does not accept. It looks like the same kind, but I did not trace it, and left the rule as it is.
+Seed 323 of `cb03af6` was aborted at 227 of 258 epochs, with epochs of 100 ms, 2 in flight and a network delay of 1 ms. Its `part_bytes` of 40 was a wrong guess.
+Its epochs had the same 35 rounds as those of the active workers, and worker 0 was busy 3% of the time. But its 6 base workers had a node
+each, so a round waited for the slowest of about 36 batches, and took 6 ms instead of 1.6. That allows under 10 epochs a second, so the abort was right.
+
+The simulator first accepted such an abort from the settings alone, and then drew another layout. It now also deploys the **same** request with longer epochs, which must take
+over, and then shortens them. If the layout is over 1.5 times as fast as it was as a candidate, the seed fails. My first limits, 1.2 and 1.1, were below the
+check's noise: two seeds with a `batch_window_bytes` of 256 had 1.33 and 1.13, and in the second, two candidates of one request differed by 1.18. An active layout also waits
+for its seals, and was 1.7 times slower in one test. So with those settings, a fault that makes a candidate 2.5 times slower could still pass.
+
+## An independent review
+
+| Question | Finding | Change |
+|---|---|---|
+| Can the only caught-up copy fail right after the takeover? | No. It commits checkpoints alone, while its twin can be a whole backlog behind. In the simulator, completions stopped for the 90 s that it waits. The former workers hid the first 5 s. | Each worker must once have had a second holder, or a twin within 30 s. That test's takeover comes 21 s later, and its longest gap is 110 ms. It was not run on real machines, where it may bring back part of the 115 s. |
+| Can an outage abort a healthy candidate? | By the code, yes: at 15 epochs a second, a stall of 200 s cancels the gain of the other 400. A backlog of the active workers cannot, because seals wait for them. | Two successive halves of the timeout must fail, and each ends only with a retired epoch. Restarting the period after a stall was tried first, but never aborted a very slow candidate. |
+| Can loading the graph first change a result? | None found | |
+| Why were 368,754 events refused after epoch 0? | Not because of the load, which no limit on pending input counts. Acknowledgements took up to 2.8 s and freshness 4 s, and refusals began once 3 s of input was pending. That is about 17 MB, so only the [memory budget](memory-limit.md) can have been reached. It implies about 0.2 to 0.4 GB of headroom on the fullest node, or under 0.8 GB on one that gathers input; no memory was recorded. | None. The budget is the bound for the worst input, and the delay is [known](checkpoint-cost.md#the-seconds-after-a-load). |
+| Did the end-to-end test of layouts need epochs of 400 ms? | Not on two free cores, where it passes in 20 s at 100 ms. It had failed on an overloaded machine. | It runs at 100 ms again, and quadruples the interval once a deployment has taken 10 s, and again at 20 s. Doubling it every 20 s timed out on a seventh of one core. |

@@ -9,18 +9,20 @@ use gyre_model::JobSettings;
 use gyre_service::control::{AdminCommand, ClusterView, DeploymentRequest, NewJob, RolloutPhase};
 use gyre_social::SocialJob;
 
-use crate::Violation;
 use crate::handle::WorldHandle;
 use crate::operator::{administer, wait_for_health, wait_until};
 use crate::rebuilds::get_view;
 use crate::scenario::choose;
+use crate::settings::change_epoch_interval;
+use crate::{Scenario, Violation};
 
-/// A layout keeps up only if an epoch takes less than the interval times the epochs in flight. The hops of
-/// a random layout can exceed this product.
-const MAX_SHORT_PIPELINE_TIME: Duration = Duration::from_millis(40);
+/// The longest epoch, in network delays. It has about 35 rounds, each of which waits for the slowest of
+/// about 36 batches.
+const MAX_DELAYS_PER_EPOCH: u32 = 300;
 
-/// The random layouts of which one must keep up.
-const MAX_ATTEMPT_COUNT: usize = 4;
+/// How many times as many epochs a layout may compute after its takeover as it did as a candidate.
+/// Its placement differs, and shorter epochs have fewer events.
+const MAX_SPEED_RATIO: f64 = 1.5;
 
 fn count_deployments(view: &ClusterView) -> u64 {
     view.deployments
@@ -45,37 +47,79 @@ pub async fn run_deployer(handle: &WorldHandle) -> Result<Infallible, Violation>
 
 /// Expects the pending deployment of a healthy cluster to end, and a further one to take over.
 ///
-/// A layout may be too slow only with a short [pipeline](MAX_SHORT_PIPELINE_TIME), or with a
-/// `batch_window_bytes` so small that its epochs cannot overlap.
+/// That repeats the last request if it was too slow, because a fault may have been the cause.
 pub async fn finish_deployments(handle: &WorldHandle) -> Result<(), Violation> {
-    let settings = handle.world().scenario.settings.clone();
-    let pipeline_time = settings.epoch_interval * settings.max_epochs_in_flight as u32;
-    let may_be_slow =
-        pipeline_time <= MAX_SHORT_PIPELINE_TIME || settings.batch_window_bytes < 1 << 10;
-    for attempt in 0..=MAX_ATTEMPT_COUNT {
-        if attempt > 0 {
-            start_deployment(handle).await?;
-        }
-        wait_for_outcome(handle).await?;
-        match is_too_slow(&get_view(handle)) {
-            true if !may_be_slow => break,
-            false if attempt > 0 => break,
-            _ => {}
-        }
+    wait_for_outcome(handle).await?;
+    match find_slow_epoch_time(&get_view(handle)) {
+        Some(_) => repeat_deployment(handle).await?,
+        None => start_deployment(handle).await?,
+    }
+    wait_for_outcome(handle).await?;
+    let can_be_slow = can_layout_be_slow(&handle.world().scenario);
+    if let Some(epoch_time) = find_slow_epoch_time(&get_view(handle)).filter(|_| can_be_slow) {
+        confirm_slow_layout(handle, epoch_time).await?;
     }
     expect_takeover(handle).await?;
     wait_for_health(handle).await
 }
 
+/// Returns whether the limits of `scenario` keep the rounds of successive epochs from overlapping enough.
+fn can_layout_be_slow(scenario: &Scenario) -> bool {
+    let settings = &scenario.settings;
+    let pipeline_time = settings.epoch_interval * settings.max_epochs_in_flight as u32;
+    !pipeline_time.is_zero()
+        && (pipeline_time <= scenario.network_delay * MAX_DELAYS_PER_EPOCH
+            || settings.batch_window_bytes < 1 << 10)
+}
+
+/// Checks that the aborted candidate, which needed `epoch_time` per epoch, takes over if epochs are
+/// much longer, and is then about as slow as the active deployment.
+async fn confirm_slow_layout(handle: &WorldHandle, epoch_time: Duration) -> Result<(), Violation> {
+    let settings = handle.world().scenario.settings.clone();
+    change_epoch_interval(handle, epoch_time * 3 + Duration::from_millis(300)).await?;
+    repeat_deployment(handle).await?;
+    expect_takeover(handle).await?;
+
+    change_epoch_interval(handle, epoch_time / 2).await?;
+    let get_epoch = || handle.world().checker.announced_epoch.unwrap_or(0);
+    let start_epoch = get_epoch();
+    handle.sleep(settings.catch_up_timeout).await;
+    let active_time = settings.catch_up_timeout / (get_epoch() - start_epoch).max(1) as u32;
+    let message = format!(
+        "an epoch took {epoch_time:?} on a candidate, and {active_time:?} after its takeover"
+    );
+    tracing::info!("{message}");
+    if epoch_time > active_time.mul_f64(MAX_SPEED_RATIO) {
+        return Err(Violation::Stall(message));
+    }
+    change_epoch_interval(handle, settings.epoch_interval).await
+}
+
 async fn start_deployment(handle: &WorldHandle) -> Result<(), Violation> {
+    send_request(handle, || draw_request(handle)).await
+}
+
+async fn repeat_deployment(handle: &WorldHandle) -> Result<(), Violation> {
+    let mut request = get_view(handle)
+        .deployments
+        .rollout
+        .clone()
+        .unwrap()
+        .request;
+    request.number += 1;
+    send_request(handle, || request.clone()).await
+}
+
+async fn send_request(
+    handle: &WorldHandle,
+    create_request: impl Fn() -> DeploymentRequest,
+) -> Result<(), Violation> {
     let count = count_deployments(&get_view(handle));
     wait_until(handle, "the start of a deployment", async || {
-        let request = draw_request(handle);
-        let has_started = request.number > count + 1
-            || administer(handle, AdminCommand::Deploy(request))
-                .await
-                .is_ok();
-        Ok(has_started.then_some(()))
+        if count_deployments(&get_view(handle)) == count {
+            _ = administer(handle, AdminCommand::Deploy(create_request())).await;
+        }
+        Ok((count_deployments(&get_view(handle)) > count).then_some(()))
     })
     .await
 }
@@ -111,10 +155,17 @@ fn check_deployment(handle: &WorldHandle) -> Result<bool, Violation> {
     Ok(view.get_pending_rollout().is_some())
 }
 
-/// Returns whether the latest deployment was aborted because it could not keep up with the input.
-fn is_too_slow(view: &ClusterView) -> bool {
-    let phase = view.deployments.rollout.as_ref().map(|it| &it.phase);
-    matches!(phase, Some(RolloutPhase::Aborted(reason)) if reason.starts_with("it cannot keep up"))
+/// Returns the mean time of an epoch in the latest deployment, if it was aborted as too slow.
+fn find_slow_epoch_time(view: &ClusterView) -> Option<Duration> {
+    let RolloutPhase::Aborted(reason) = &view.deployments.rollout.as_ref()?.phase else {
+        return None;
+    };
+    let figures = reason.strip_prefix("it cannot keep up with the input: it computed ")?;
+    let (epoch_count, seconds) = figures
+        .split_once(" s while")?
+        .0
+        .split_once(" epochs in ")?;
+    Some(Duration::from_secs_f64(seconds.parse().ok()?) / epoch_count.parse::<u32>().ok()?)
 }
 
 fn describe_job(job: &JobSettings) -> NewJob {
@@ -159,7 +210,7 @@ pub(crate) mod tests {
     use crate::faults::record_fault;
     use crate::operator::{replace_node, wait_for_progress};
     use crate::world::Shutdown;
-    use crate::{Report, Scenario, run_alongside, run_world, writers};
+    use crate::{Report, run_alongside, run_world, writers};
 
     /// Starts or restarts the node on `machine` with `job_build`.
     fn install_build(handle: &WorldHandle, machine: usize, job_build: Option<&str>) {
@@ -190,9 +241,9 @@ pub(crate) mod tests {
         job_build: Option<&'static str>,
         script: impl AsyncFnOnce(&WorldHandle) -> Result<(), Violation> + 'static,
     ) -> Report {
-        let seed = scenario.seed;
+        let (seed, node_count) = (scenario.seed, scenario.node_count);
         let report = run_world(&scenario, async move |handle| {
-            (0..6).for_each(|machine| install_build(&handle, machine, job_build));
+            (0..node_count).for_each(|machine| install_build(&handle, machine, job_build));
             writers::load_initial_graph(&handle).await?;
             let script = async {
                 wait_for_health(&handle).await?;
@@ -311,7 +362,37 @@ pub(crate) mod tests {
             .await?;
             wait_for_outcome(handle).await?;
             let view = get_view(handle);
-            assert!(is_too_slow(&view), "{:?}", view.deployments.rollout);
+            let rollout = &view.deployments.rollout;
+            assert!(find_slow_epoch_time(&view).is_some(), "{rollout:?}");
+            Ok(())
+        });
+    }
+
+    #[test]
+    fn abort_is_accepted_only_if_the_layout_is_as_slow_after_a_takeover() {
+        let mut scenario = create_scenario(0);
+        scenario.layout = Grid::new(&[1]).into();
+        scenario.job.epochs.interval_ms = 40;
+        scenario.network_delay = Duration::from_millis(4);
+        scenario.settings.max_epochs_in_flight = 2;
+        scenario.settings.catch_up_timeout = Duration::from_secs(20);
+        run_scenario_script(scenario, None, async |handle| {
+            let request = DeploymentRequest {
+                layout: Grid::new(&[6]).into(),
+                copy_count: 1,
+                node_count: 6,
+                job: None,
+                window_epochs: 3000,
+                ..draw_request(handle)
+            };
+            send_request(handle, || request.clone()).await?;
+            wait_for_outcome(handle).await?;
+            let view = get_view(handle);
+            let epoch_time = find_slow_epoch_time(&view)
+                .unwrap_or_else(|| panic!("{:?}", view.deployments.rollout));
+            confirm_slow_layout(handle, epoch_time).await?;
+            let error = (confirm_slow_layout(handle, epoch_time * 8).await).unwrap_err();
+            assert!(error.to_string().contains("after its takeover"), "{error}");
             Ok(())
         });
     }
@@ -341,19 +422,53 @@ pub(crate) mod tests {
         });
     }
 
+    #[test]
+    fn leading_copy_can_fail_right_after_the_takeover() {
+        let scenario = Scenario {
+            node_count: 10,
+            spare_count: 7,
+            ..create_scenario(0)
+        };
+        let report = run_scenario_script(scenario, None, async |handle| {
+            handle.sleep(Duration::from_secs(120)).await;
+            let request = DeploymentRequest {
+                layout: Grid::new(&[1]).into(),
+                copy_count: 2,
+                node_count: 2,
+                job: None,
+                window_epochs: 3000,
+                can_coalesce: false,
+                ..draw_request(handle)
+            };
+            (administer(handle, AdminCommand::Deploy(request)).await).unwrap();
+            while get_view(handle).project_other().is_none() {
+                handle.sleep_millis(0..1).await;
+            }
+            let copy = get_view(handle).project_other().unwrap().workers[0].copy;
+            // It stays near the start of the log, while its twin commits checkpoints alone.
+            handle.world().machines[copy.unwrap().0 as usize].slowdown = 5000;
+            while check_deployment(handle)? {
+                handle.sleep_millis(1..5).await;
+            }
+            let machine = get_view(handle).workers[0].primary.0 as usize;
+            record_fault(handle, "PowerLoss".to_owned(), machine);
+            handle.world().stop_process(machine, Shutdown::PowerLoss);
+            // The former workers complete epochs until their retirement.
+            handle.sleep(Duration::from_secs(10)).await;
+            expect_takeover(handle).await
+        });
+        let gap = report.faults[0].longest_gap;
+        println!("the longest gap is {gap:?} of virtual time");
+        assert!(gap < Duration::from_secs(3), "{gap:?}");
+    }
+
     /// Requests other settings with the build `new`.
     async fn start_upgrade(handle: &WorldHandle) -> Result<(), Violation> {
         let mut request = std::iter::repeat_with(|| draw_request(handle))
             .find(|it| it.job.is_some())
             .unwrap();
         request.job.as_mut().unwrap().build = Some("new".to_owned());
-        let send_request = async || {
-            Ok(administer(handle, AdminCommand::Deploy(request.clone()))
-                .await
-                .ok()
-                .map(drop))
-        };
-        wait_until(handle, "the start of an upgrade", send_request).await
+        send_request(handle, || request.clone()).await
     }
 
     #[test]

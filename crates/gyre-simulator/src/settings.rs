@@ -46,11 +46,26 @@ pub async fn change_max_age(handle: &WorldHandle) -> Result<(), Violation> {
     let max_age = choose(&mut handle.random(), &MAX_AGES);
     let former_max_age = handle.world().checker.times.max_age;
     handle.world().checker.times.max_age = max_age.into_iter().chain(former_max_age).min();
-    let view = wait_until(handle, "a change of max_age", async || {
+    change_setting(handle, ClusterSettings::MAX_AGE, format_max_age(max_age)).await?;
+    handle.world().checker.times.max_age = max_age;
+    Ok(())
+}
+
+/// Sets the cluster's time between seals, rounded down to milliseconds.
+pub async fn change_epoch_interval(
+    handle: &WorldHandle,
+    interval: Duration,
+) -> Result<(), Violation> {
+    let value = interval.as_millis().to_string();
+    change_setting(handle, ClusterSettings::EPOCH_INTERVAL, value).await
+}
+
+async fn change_setting(handle: &WorldHandle, key: &str, value: String) -> Result<(), Violation> {
+    let view = wait_until(handle, &format!("a change of {key}"), async || {
         let view = handle.world().checker.view.clone().unwrap_or_default();
         let command = AdminCommand::ChangeSetting {
-            key: ClusterSettings::MAX_AGE.to_owned(),
-            value: format_max_age(max_age),
+            key: key.to_owned(),
+            value: value.clone(),
             settings_version: view
                 .settings
                 .as_ref()
@@ -63,9 +78,7 @@ pub async fn change_max_age(handle: &WorldHandle) -> Result<(), Violation> {
     })
     .await?;
     let world = &mut *handle.world();
-    world.checker.observe_view(world.scheduler.now(), &view)?;
-    world.checker.times.max_age = max_age;
-    Ok(())
+    world.checker.observe_view(world.scheduler.now(), &view)
 }
 
 fn format_max_age(max_age: Option<Duration>) -> String {
