@@ -149,11 +149,14 @@ over, and then shortens them. If the layout is over 1.5 times as fast as it was 
 check's noise: two seeds with a `batch_window_bytes` of 256 had 1.33 and 1.13, and in the second, two candidates of one request differed by 1.18. An active layout also waits
 for its seals, and was 1.7 times slower in one test. So with those settings, a fault that makes a candidate 2.5 times slower could still pass.
 
+That second seed has 1.42 with the final check. Its candidate needed 45 ms per epoch beside active workers at 50 epochs a second, 29 ms beside the same workers at 2 a second,
+and 32 ms after its takeover. So the difference is the active workers' traffic on the shared connections, and another seed may exceed 1.5 for that reason.
+
 ## An independent review
 
 | Question | Finding | Change |
 |---|---|---|
-| Can the only caught-up copy fail right after the takeover? | No. It commits checkpoints alone, while its twin can be a whole backlog behind. In the simulator, completions stopped for the 90 s that it waits. The former workers hid the first 5 s. | Each worker must once have had a second holder, or a twin within 30 s. That test's takeover comes 21 s later, and its longest gap is 110 ms. It was not run on real machines, where it may bring back part of the 115 s. |
+| Can the only caught-up copy fail right after the takeover? | It could not. It commits checkpoints alone, while its twin can be a whole backlog behind. In the simulator, completions stopped for the 90 s that it waits. The former workers hid the first 5 s. | Each worker must once have had a second holder, or a twin within 30 s. That test's takeover comes 21 s later, and its longest gap is 110 ms. It was not run on real machines, where it may bring back part of the 115 s. |
 | Can an outage abort a healthy candidate? | By the code, yes: at 15 epochs a second, a stall of 200 s cancels the gain of the other 400. A backlog of the active workers cannot, because seals wait for them. | Two successive halves of the timeout must fail, and each ends only with a retired epoch. Restarting the period after a stall was tried first, but never aborted a very slow candidate. |
 | Can loading the graph first change a result? | None found | |
 | Why were 368,754 events refused after epoch 0? | Not because of the load, which no limit on pending input counts. Acknowledgements took up to 2.8 s and freshness 4 s, and refusals began once 3 s of input was pending. That is about 17 MB, so only the [memory budget](memory-limit.md) can have been reached. It implies about 0.2 to 0.4 GB of headroom on the fullest node, or under 0.8 GB on one that gathers input; no memory was recorded. | None. The budget is the bound for the worst input, and the delay is [known](checkpoint-cost.md#the-seconds-after-a-load). |
