@@ -16,6 +16,29 @@ data in tmpfs. All numbers are single runs at a load average of 25 to 110.
 Comparing the replicas' sync times would avoid the first handover too, but not those that a slow network or a common
 overload causes. An election that no handover caused still permits one more handover.
 
+## One slow log leader
+
+On 400 machines, one log leader's fsync took 400 to 500 ms for 30 s. It kept leading, acknowledgements took up to 1.3 s and
+freshness was 1.5 to 3.3 s. The straggler signs come from workers, which a storage node lacks, and the reports had no sync times.
+
+Each node now reports its disk as fast, degraded or slow, and the controller names another preferred leader if one replica is
+slow and the others are fast. Marking the node `slow` instead would also move its workers, for at least two minutes. The commit
+latency, which the metadata group uses, cannot tell the leader's disk from its followers'. Disks that slow down together are
+all degraded before one is slow, so nothing moves.
+
+Simulated with 32 nodes, six seeds and two faults each; syncs vary from 0.3 to 1.7 times the mean. The gaps are the longest between
+announcements, from 3 s after the fault began. The change has not been measured on real machines.
+
+| Mean sync | `failure_timeout` | Gap before | Gap after | New preferred leader after |
+|---|---|---|---|---|
+| 450 ms | 3 s | 714 to 1,206 ms | 122 to 164 ms | 1.2 to 2.2 s |
+| 450 ms | 1 s | 120 to 172 ms | 118 to 168 ms | 1.3 to 2.7 s |
+| 300 ms | 1 s | 123 to 362 ms | 117 to 159 ms | 1.1 to 2.7 s; over 3 s in 3 of 12 |
+| 200 ms | 1 s | 334 to 800 ms | 140 to 567 ms | 1.1 to 2.6 s; over 3 s in 7 of 12 |
+
+The first version of the test passed without the change, presumably because syncs beyond the 400 ms election timeout already
+cause an election. The test therefore triples the timeout.
+
 ## Faults of the tests
 
 The export test required 900 epochs within 60 s. The recovery test required that one status request reach the leader.

@@ -168,6 +168,7 @@ impl Reporter {
 
     pub fn record_log(&mut self, report: LogReport) {
         self.has_significant_change |= report.led_partitions != self.log.led_partitions
+            || report.disk_speed != self.log.disk_speed
             || report.pending_event_count / PENDING_EVENT_STEP
                 != self.log.pending_event_count / PENDING_EVENT_STEP;
         self.log = report;
@@ -230,6 +231,7 @@ impl Reporter {
                 .collect(),
             pending_event_count: self.log.pending_event_count,
             disk: self.log.disk,
+            disk_speed: self.log.disk_speed,
             rebuilds: self.rebuilds.clone(),
             max_rebuild_bytes: self.max_rebuild_bytes,
             stuck_workers: self.stuck_workers.clone(),

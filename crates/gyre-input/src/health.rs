@@ -2,13 +2,16 @@
 
 use gyre_log::DiskActivity;
 use gyre_log::partition::Partitions;
-use gyre_service::DiskForecaster;
 use gyre_service::control::{LogReport, PartitionReport};
 use gyre_service::input::{LogError, LogReply, LogResponse};
 use gyre_service::metrics::{Metric, Registry};
+use gyre_service::{DiskForecaster, Instant};
+
+use crate::sync_monitor::SyncMonitor;
 
 pub(super) struct Health {
     pub disk: DiskForecaster,
+    pub sync_monitor: SyncMonitor,
     last_report: Option<LogReport>,
     last_activity: DiskActivity,
     saved_events: Metric,
@@ -26,6 +29,7 @@ impl Health {
         let register_gauge = |name, help| registry.register_gauge(name, help, &[]);
         Self {
             disk: DiskForecaster::new(registry),
+            sync_monitor: SyncMonitor::default(),
             last_report: None,
             last_activity: DiskActivity::default(),
             saved_events: register_counter(
@@ -66,10 +70,15 @@ impl Health {
     }
 
     /// Updates the metrics, and returns the report if it has changed.
-    pub fn update_report<Ticket>(&mut self, partitions: &Partitions<Ticket>) -> Option<LogReport> {
+    pub fn update_report<Ticket>(
+        &mut self,
+        now: Instant,
+        partitions: &Partitions<Ticket>,
+    ) -> Option<LogReport> {
         let groups = partitions.groups();
         let mut report = LogReport {
             disk: self.disk.forecast(),
+            disk_speed: self.sync_monitor.get_speed(now),
             led_partitions: Vec::new(),
             open_epoch: partitions.get_highest_open_epoch(),
             pending_event_count: partitions.estimate_pending_event_count(),

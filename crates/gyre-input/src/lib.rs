@@ -13,5 +13,6 @@ mod router;
 mod sealer;
 mod searches;
 mod service;
+mod sync_monitor;
 
 pub use service::LogService;

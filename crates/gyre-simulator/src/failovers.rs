@@ -20,6 +20,9 @@ const OUTAGE_DURATION: Duration = Duration::from_secs(9);
 /// The time for the nodes to open the connections that the next failover needs.
 const SETTLING_DURATION: Duration = Duration::from_secs(8);
 
+/// Gaps within this time after a disk has slowed down are not measured.
+const SLOW_DISK_HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// The role of the node that fails, in a cluster with dedicated roles.
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum FailedRole {
@@ -48,6 +51,8 @@ pub enum Outage {
     InboundPartition,
     /// Nothing that it sends arrives.
     OutboundPartition,
+    /// Its syncs take 450 times as long.
+    SlowDisk,
 }
 
 /// Applies `failures` in turn. Returns for each the longest gap in the announcements of any other
@@ -99,8 +104,14 @@ async fn measure_failover(
     if outage == Outage::Kill {
         handle.world().stop_process(machine, Shutdown::Crash);
     }
+    if outage == Outage::SlowDisk {
+        handle.world().machines[machine].disk_slowdown = 450;
+        handle.sleep(SLOW_DISK_HANDOVER_TIMEOUT).await;
+        handle.world().checker.longest_node_gaps.clear();
+    }
     handle.sleep(OUTAGE_DURATION).await;
 
+    handle.world().restore_disk_speed(machine);
     set_blocked(handle, &blocked_pairs, false);
     handle.world().set_paused(machine, false);
     handle.world().start_process(machine);

@@ -59,3 +59,20 @@ fn silent_failure_of_a_leader_or_relay_interrupts_announcements_only_briefly() {
         "{gaps:?}"
     );
 }
+
+#[test]
+fn slow_disk_of_a_log_leader_delays_announcements_only_until_the_handover() {
+    let failures = [
+        (FailedRole::LogLeader, Outage::SlowDisk),
+        (FailedRole::SealTimer, Outage::SlowDisk),
+    ];
+    let mut scenario = Scenario::for_scale_test(1, 32, 2);
+    // With the default timeout, the longest syncs cause an election, which also moves the leadership.
+    scenario.settings.failure_timeout *= 3;
+    let (report, gaps) = run_failovers(&scenario, failures.into());
+    assert!(report.violation.is_none(), "{report}");
+    assert!(
+        gaps.len() == 2 && gaps.iter().all(|gap| gap.as_millis() <= 300),
+        "{gaps:?}"
+    );
+}

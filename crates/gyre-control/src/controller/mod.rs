@@ -14,6 +14,7 @@
 //! | [`speeds`] | which machines compute, before epoch 0 |
 //! | [`checkpoints`] | checkpoint holders, the committed checkpoint, restart from the log |
 //! | [`mirrors`] | which storage nodes follow the checkpoints of large workers |
+//! | [`slow_disks`] | which nodes should lead no log partition |
 //! | [`replicas`] | the members and leaders of the Raft groups |
 //! | [`memory`] | whether input must stop for lack of memory |
 //! | [`memory_rebalancer`] | which workers leave a node that has run out of memory |
@@ -38,6 +39,7 @@ mod replicas;
 mod rollouts;
 mod scores;
 mod settling;
+mod slow_disks;
 mod speeds;
 mod status;
 mod stragglers;
@@ -56,6 +58,7 @@ use self::observations::Observations;
 use self::rebuilds::RebuildPlanner;
 use self::rollouts::RolloutPlanner;
 use self::settling::SettlingTracker;
+use self::slow_disks::SlowDiskTracker;
 pub(super) use self::status::build_local_status;
 use gyre_service::control::{ClusterView, InitialPlacement, NodeReport, PartitionReport};
 use gyre_service::{Epoch, Instant, NodeId, Settings};
@@ -98,6 +101,7 @@ pub(super) struct Controller {
     observations: Observations,
     liveness: LivenessPlanner,
     settling: SettlingTracker,
+    slow_disks: SlowDiskTracker,
     stragglers: StragglerPlanner,
     workers: WorkerPlanner,
     memory_rebalancer: MemoryRebalancer,
@@ -128,6 +132,7 @@ impl Controller {
             settings,
             liveness: LivenessPlanner::new(has_started, previous_leader),
             settling: SettlingTracker::new(now),
+            slow_disks: SlowDiskTracker::default(),
             stragglers: StragglerPlanner::new(now),
             workers: WorkerPlanner::new(now),
             memory_rebalancer: MemoryRebalancer::default(),
@@ -181,7 +186,8 @@ impl Controller {
             speeds::choose_compute_nodes(&mut draft);
         }
         self.checkpoints.plan_checkpoints(&mut draft);
-        replicas::place_groups(&mut draft, &self.liveness);
+        self.slow_disks.update_nodes(&draft);
+        replicas::place_groups(&mut draft, &self.liveness, &self.slow_disks);
         memory::plan_input_limits(&mut draft, &mut self.shared_at);
         if self.liveness.has_started() {
             self.rebuilds.plan_rebuilds(&mut draft, &self.liveness);

@@ -9,6 +9,7 @@ use gyre_service::control::{NodeState, PartitionReport, REPLICA_COUNT};
 
 use super::draft::Draft;
 use super::liveness::LivenessPlanner;
+use super::slow_disks::{SlowDiskTracker, has_fast_disk};
 
 /// A replica is replaced after its node has been down for this many failure timeouts. A restart
 /// then copies no log, and the copy does not compete with the recovery of the workers.
@@ -17,7 +18,11 @@ const REPLACEMENT_DELAY_IN_TIMEOUTS: u32 = 5;
 /// The same delay while the job is still working off the backlog of the failure.
 const BACKLOG_REPLACEMENT_DELAY_IN_TIMEOUTS: u32 = 15;
 
-pub(super) fn place_groups(draft: &mut Draft, liveness: &LivenessPlanner) {
+pub(super) fn place_groups(
+    draft: &mut Draft,
+    liveness: &LivenessPlanner,
+    slow_disks: &SlowDiskTracker,
+) {
     let reports = draft
         .observations
         .list_partitions(draft.state.now, &draft.view);
@@ -25,7 +30,7 @@ pub(super) fn place_groups(draft: &mut Draft, liveness: &LivenessPlanner) {
         if let Some(report) = report {
             place_partition(draft, liveness, partition, report);
         }
-        choose_partition_leader(draft, partition);
+        choose_partition_leader(draft, slow_disks, partition);
     }
 
     let health = &draft.state.metadata_health;
@@ -250,9 +255,9 @@ fn colocate_with_worker(
     )
 }
 
-/// Prefers the node of the partition's worker, or with dedicated roles any storage node, and then
-/// the current choice.
-fn choose_partition_leader(draft: &mut Draft, partition: usize) {
+/// Prefers a node without a slow disk, then the node of the partition's worker, or with dedicated
+/// roles any storage node, and then the current choice.
+fn choose_partition_leader(draft: &mut Draft, slow_disks: &SlowDiskTracker, partition: usize) {
     let placement = &draft.view.partitions[partition];
     let reader = draft.view.get_partition_assignment().get_reader(partition);
     let primary = draft.view.workers[reader].primary;
@@ -261,6 +266,9 @@ fn choose_partition_leader(draft: &mut Draft, partition: usize) {
         (
             is_unfit,
             draft.is_compute_only(node),
+            slow_disks.get_last_slow_time(node),
+            // A new controller does not know which nodes its predecessor avoided.
+            node != placement.preferred_leader && !has_fast_disk(draft, node),
             node != primary && !draft.layout.has_dedicated_roles,
             node != placement.preferred_leader,
         )

@@ -214,6 +214,17 @@ impl LogService {
         }
     }
 
+    /// Polls the partitions, and measures the poll if it syncs the log.
+    fn poll_partitions(&mut self) -> Result<(), Fatal> {
+        let sync_count = self.partitions.groups().get_disk_activity().sync_count;
+        let started_at = self.context.clock.now();
+        self.partitions.poll()?;
+        if self.partitions.groups().get_disk_activity().sync_count > sync_count {
+            (self.health.sync_monitor).record_sync(started_at, self.context.clock.now());
+        }
+        Ok(())
+    }
+
     fn run_housekeeping(&mut self, now: Instant, outbox: &mut Outbox) -> Result<(), Fatal> {
         self.next_housekeeping_at = now + HOUSEKEEPING_INTERVAL;
         let space = self.context.file_system.get_disk_space()?;
@@ -232,7 +243,7 @@ impl LogService {
         self.partitions
             .prune_before(self.view.get_first_required_input_epoch());
         self.partitions.prune_archived_records();
-        if let Some(report) = self.health.update_report(&self.partitions) {
+        if let Some(report) = self.health.update_report(now, &self.partitions) {
             outbox.send(
                 Address::control(self.context.node_id),
                 ControlMessage::LogReport(report),
@@ -336,7 +347,7 @@ impl Service for LogService {
         self.sealer
             .poll(now, &mut self.partitions, &self.view, &mut self.peers);
         self.flush_peers(now, outbox);
-        self.partitions.poll()?;
+        self.poll_partitions()?;
         // The poll may have committed a seal or elected a leader.
         (self.searches).answer_searches(now, &self.partitions, &mut self.peers);
         self.sealer

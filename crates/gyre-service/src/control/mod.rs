@@ -42,7 +42,7 @@ pub use rebuild::{
     RebuildStage,
 };
 pub use report::{
-    InstanceReport, LogReport, NeighborWait, NodeReport, PartitionReport, StoreReport,
+    DiskSpeed, InstanceReport, LogReport, NeighborWait, NodeReport, PartitionReport, StoreReport,
     StoredCheckpoints, WaitCause, WorkerLoad, WorkerReport, WorkerWait, count_epochs,
 };
 pub use retention::{InputSnapshot, MAX_PIN_COUNT, SnapshotStart};

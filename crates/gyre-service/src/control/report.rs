@@ -143,6 +143,20 @@ pub struct LogReport {
     pub pending_event_count: u64,
     /// The space on the node's disk.
     pub disk: Option<crate::DiskForecast>,
+    /// The speed of that disk.
+    pub disk_speed: DiskSpeed,
+}
+
+/// How long the recent syncs of a node's input log took.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskSpeed {
+    /// None took long.
+    #[default]
+    Fast,
+    /// Some took long.
+    Degraded,
+    /// The last several all took very long.
+    Slow,
 }
 
 /// The health of one partition, according to its leader.
@@ -199,6 +213,7 @@ pub struct NodeReport {
     /// See [`LogReport::pending_event_count`].
     pub pending_event_count: u64,
     pub disk: Option<crate::DiskForecast>,
+    pub disk_speed: DiskSpeed,
     pub memory: Option<MemoryUsage>,
     /// How long the reference computation took when the node last had nothing else to do.
     pub reference_time: Option<Duration>,

@@ -1,8 +1,8 @@
 //! A simulated machine, its process and the threads of its services.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::channel::oneshot;
@@ -113,11 +113,20 @@ impl ServiceThread {
 /// The clock of the thread that is executing.
 ///
 /// Each reading advances it, so that a service that measures its own work sees a slow machine.
+/// Each sync advances it too.
 #[derive(Default)]
 pub struct VirtualClock {
     monotonic_nanos: AtomicU64,
     nanos_per_reading: AtomicU64,
     wall_micros: AtomicU64,
+    sync_timer: Mutex<Option<SyncTimer>>,
+}
+
+/// Computes the time that an iteration has spent in syncs.
+struct SyncTimer {
+    disk: SimulatedFileSystem,
+    initial_sync_count: u64,
+    time_per_sync: Duration,
 }
 
 impl VirtualClock {
@@ -129,13 +138,27 @@ impl VirtualClock {
             .store(time_per_reading.as_nanos() as u64, Ordering::Relaxed);
         self.wall_micros.store(wall_micros, Ordering::Relaxed);
     }
+
+    /// Makes each further sync of `disk` advance the clock by `time_per_sync`.
+    pub fn start_sync_timer(&self, disk: &SimulatedFileSystem, time_per_sync: Duration) {
+        *self.sync_timer.lock().expect("no holder panics") = Some(SyncTimer {
+            disk: disk.clone(),
+            initial_sync_count: disk.statistics().sync_count,
+            time_per_sync,
+        });
+    }
 }
 
 impl Clock for VirtualClock {
     fn now(&self) -> Instant {
         let step = self.nanos_per_reading.load(Ordering::Relaxed);
         let nanos = self.monotonic_nanos.fetch_add(step, Ordering::Relaxed);
-        Instant::from_origin(Duration::from_nanos(nanos))
+        let sync_timer = self.sync_timer.lock().expect("no holder panics");
+        let sync_time = sync_timer.as_ref().map_or(Duration::ZERO, |timer| {
+            let sync_count = timer.disk.statistics().sync_count - timer.initial_sync_count;
+            timer.time_per_sync * sync_count as u32
+        });
+        Instant::from_origin(Duration::from_nanos(nanos) + sync_time)
     }
 
     fn unix_time_micros(&self) -> u64 {

@@ -375,7 +375,9 @@ impl World {
         let wall_micros = ((START_TIME + now + machine.clock_skew).as_micros() as u64)
             .saturating_add_signed(wrong_clock.map_or(0, |(_, error_micros)| error_micros));
         process.clock.set_time(start, wall_micros, time_per_reading);
-        let initial_sync_count = machine.disk.statistics().sync_count;
+        let time_per_sync =
+            self.scheduler.draw_delay(self.scenario.sync_delay) * machine.disk_slowdown;
+        process.clock.start_sync_timer(&machine.disk, time_per_sync);
         let random_seed = self.scheduler.random.random();
         let run = || Ok(thread.run_iteration(id, &process.context, &self.job, random_seed));
         match Fatal::catch_panic(run) {
@@ -383,11 +385,7 @@ impl World {
             Ok(Err(error)) => return self.handle_fatal_error(index, id, &error),
             Ok(Ok(())) => {}
         }
-        let sync_count = machine.disk.statistics().sync_count - initial_sync_count;
-        let sync_time = self.scheduler.draw_delay(self.scenario.sync_delay)
-            * machine.disk_slowdown
-            * sync_count as u32;
-        let duration = process.clock.now() - start + sync_time;
+        let duration = process.clock.now() - start;
         thread.is_busy = true;
         thread.due_time = Some(self.scheduler.schedule(duration, Event::Service(index, id)));
         Ok(())

@@ -8,5 +8,6 @@ mod memory;
 mod model;
 mod rebuilds;
 mod roles;
+mod slow_disks;
 mod stragglers;
 mod zones;

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_service::control::{
-    AdminCommand, ClusterStatus, ClusterView, ControlError, InitialPlacement, InstanceReport,
-    MemoryUsage, NodeReport, PartitionReport, RebuildReport, Redundancy, StoredCheckpoints,
-    ViewDelta, WaitCause, WorkerLoad, WorkerWait, build_initial_view,
+    AdminCommand, ClusterStatus, ClusterView, ControlError, DiskSpeed, InitialPlacement,
+    InstanceReport, MemoryUsage, NodeReport, PartitionReport, RebuildReport, Redundancy,
+    StoredCheckpoints, ViewDelta, WaitCause, WorkerLoad, WorkerWait, build_initial_view,
 };
 use gyre_service::testing::build_cluster;
 use gyre_service::{ClusterConfig, Epoch, Instant, NodeId, Settings};
@@ -71,6 +71,7 @@ pub struct Model {
     /// What all workers of a rebuild report, by its generation.
     pub rebuild_reports: BTreeMap<u64, RebuildReport>,
     pub incarnations: BTreeMap<NodeId, u64>,
+    pub disk_speeds: BTreeMap<NodeId, DiskSpeed>,
     pub reference_times: BTreeMap<NodeId, Duration>,
     /// The fraction of the time that a node's workers compute, if it is not the typical one.
     pub busy_fractions: BTreeMap<NodeId, f32>,
@@ -153,6 +154,7 @@ impl Model {
             base_bytes_per_event: 100,
             rebuild_reports: BTreeMap::new(),
             incarnations: BTreeMap::new(),
+            disk_speeds: BTreeMap::new(),
             reference_times: BTreeMap::new(),
             busy_fractions: BTreeMap::new(),
             run_queue_fractions: BTreeMap::new(),
@@ -501,6 +503,7 @@ impl Model {
             backlog_epoch_count: self.backlog_epoch_count,
             pending_event_count: self.pending_event_count,
             disk: None,
+            disk_speed: self.disk_speeds.get(&node).copied().unwrap_or_default(),
             memory: Some(MemoryUsage {
                 resident_bytes: self.resident_bytes.get(&node).copied().unwrap_or(0),
                 growth_bytes: 0,

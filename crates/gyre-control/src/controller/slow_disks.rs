@@ -1,0 +1,60 @@
+//! Finds the nodes that should lead no log partition, because their disks are slower than their peers'.
+//!
+//! A leader serves nothing during its own sync, whereas a slow follower is not needed for a quorum.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gyre_service::control::DiskSpeed;
+use gyre_service::{Instant, NodeId};
+
+use super::draft::Draft;
+
+/// A node is avoided until its disk has been fast for this long.
+const RECOVERY_TIME: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct SlowDiskTracker {
+    last_slow_times: BTreeMap<NodeId, Instant>,
+}
+
+impl SlowDiskTracker {
+    pub fn update_nodes(&mut self, draft: &Draft) {
+        let now = draft.state.now;
+        self.last_slow_times.retain(|&node, last_slow_at| {
+            if get_disk_speed(draft, node).is_some_and(|speed| speed != DiskSpeed::Fast) {
+                *last_slow_at = now;
+            }
+            now - *last_slow_at < RECOVERY_TIME
+        });
+        // The initial load saturates the disks unevenly.
+        if draft.view.committed_checkpoint.is_none() {
+            return;
+        }
+        let slow_reports = (draft.observations.list_reports(now))
+            .filter(|report| report.disk_speed == DiskSpeed::Slow);
+        for node in slow_reports.map(|report| report.node) {
+            let is_outlier = draft.view.partitions.iter().any(|placement| {
+                let mut peers = placement.replicas.iter().filter(|&&peer| peer != node);
+                placement.replicas.contains(&node) && peers.all(|&peer| has_fast_disk(draft, peer))
+            });
+            if is_outlier && self.last_slow_times.insert(node, now).is_none() {
+                tracing::info!(%node, "avoiding a node with a slow disk as a log leader");
+            }
+        }
+    }
+
+    /// Returns when the disk of `node` was last slow, if the node is avoided.
+    pub fn get_last_slow_time(&self, node: NodeId) -> Option<Instant> {
+        self.last_slow_times.get(&node).copied()
+    }
+}
+
+pub(super) fn has_fast_disk(draft: &Draft, node: NodeId) -> bool {
+    draft.view.is_live(node) && get_disk_speed(draft, node) == Some(DiskSpeed::Fast)
+}
+
+fn get_disk_speed(draft: &Draft, node: NodeId) -> Option<DiskSpeed> {
+    let report = draft.observations.get_report(draft.state.now, node)?;
+    Some(report.disk_speed)
+}

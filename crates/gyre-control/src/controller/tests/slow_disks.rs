@@ -1,0 +1,63 @@
+use std::time::Duration;
+
+use gyre_service::control::DiskSpeed;
+
+use super::model::Model;
+
+#[test]
+fn leadership_leaves_a_slow_disk_until_it_has_recovered() {
+    let mut model = Model::start(16, 1, 16);
+    model.run_for_seconds(10);
+    let partitions = model.view.partitions.clone();
+    let node = partitions[7].preferred_leader;
+    model.disk_speeds.insert(node, DiskSpeed::Slow);
+    let elapsed = model.run_until(|model| model.view.partitions[7].preferred_leader != node);
+    assert!(elapsed <= Duration::from_secs(1), "took {elapsed:?}");
+
+    let moved_partitions = model.view.partitions.clone();
+    model.elect_leader(model.view.metadata_replicas[1], true);
+    for (speed, seconds) in [
+        (DiskSpeed::Slow, 5),
+        (DiskSpeed::Degraded, 90),
+        (DiskSpeed::Fast, 55),
+    ] {
+        model.disk_speeds.insert(node, speed);
+        for _ in 0..seconds {
+            model.run_for_seconds(1);
+            assert_eq!(model.view.partitions, moved_partitions, "{speed:?}");
+        }
+    }
+    model.run_for_seconds(10);
+    assert_eq!(model.view.partitions, partitions);
+    assert_eq!(model.started_instances, []);
+}
+
+#[test]
+fn leadership_stays_unless_only_its_own_disk_is_slow() {
+    use DiskSpeed::{Degraded, Fast, Slow};
+    for speeds in [
+        [Slow, Slow, Slow],
+        [Slow, Degraded, Degraded],
+        [Slow, Fast, Slow],
+        [Degraded, Fast, Fast],
+    ] {
+        let mut model = Model::start(3, 0, 3);
+        model.run_for_seconds(10);
+        let partitions = model.view.partitions.clone();
+        model.disk_speeds = model.view.nodes.keys().copied().zip(speeds).collect();
+        model.run_for_seconds(10);
+        assert_eq!(model.view.partitions, partitions, "{speeds:?}");
+    }
+}
+
+#[test]
+fn leadership_leaves_each_disk_that_is_slow_in_turn() {
+    let mut model = Model::new(36, 21, 36, Default::default());
+    model.run_for_seconds(20);
+    for _ in 0..4 {
+        let node = model.view.partitions[0].preferred_leader;
+        model.disk_speeds = [(node, DiskSpeed::Slow)].into();
+        model.run_for_seconds(2);
+        assert_ne!(model.view.partitions[0].preferred_leader, node);
+    }
+}
