@@ -92,6 +92,30 @@ What it costs and leaves:
 **The next design** prepares the shadow on spare machines, as rank groups of its own that take over at the rescale. The live groups then do no
 additional work. It needs a second copy of the rank workers' edges, and was not built.
 
+## The overload was one group's admissions
+
+**The diagnosis above was wrong:** the rank groups do have the capacity for a second set. Each row is one run, with 120 seeds.
+
+| Cluster | Build | Time to admit | Median freshness before, and at worst | Longest gap | Reference |
+|---|---|---|---|---|---|
+| 484 million edges, 48 machines, rank 8×2, one copy | `e0d0d78` | About 400 s | 230 and 723 ms | 2.3 s | Not compared |
+| The same | With [cheaper merges](checkpoint-cost.md#merges-on-a-rank-worker) | About 400 s | 230 and 778 ms | 1.6 s | Not compared |
+| 246 million, 48 machines, rank 6×1, two copies | `23fd2e6` | About 200 s | 185 and 390 ms | 339 ms | Equal before and after |
+| 1.96 billion, 400 machines, two copies, no mirrors | `c8560ed` | About 270 s | 479 ms and 8 s | 10.3 s | VERIFIED |
+
+In the first two, rank nodes were half idle. The controller took the admitting group's workers for stragglers, and moved two of them in each run. Each
+move stopped commits for over a minute, and left a worker sending its whole checkpoint at 47 MB/s. A worker is now compared with its own group. Cheaper merges
+showed no gain in freshness under those moves.
+
+On 400 machines the median node used 41% of its core while a third of the epochs completed, and two nodes of one group used 86% and 96%. Admission goes by iteration, so one
+group receives all of its messages: about 1.7 million per worker and epoch, against 100,000 for the live set. The late iterations were worst, because
+the estimate of their cost ignored that nearly every account still has a mass to report and checkpoint. And once sealing was held back, epochs grew, and each admitted more.
+
+The preparation now starts 16,000 epochs or an eighth of the edges ahead, its average spans 4,096 epochs, and late iterations get twice their former share.
+By arithmetic, admission is then 4.5 times lighter than in that run in the early iterations, and 13 times in the last. **This is not measured:** one
+such rescale takes 200 core-hours. A shadow now lives for 27 minutes of the standard load, and a graph that is loaded within a few percent of a threshold gains little. The
+next step would be to limit each epoch's admission, and let the rescale do what is left.
+
 ## One added seed
 
 Without preparation it misses 2 s: on the idle full-size cluster above, one `add_seed` took 5.7 s, twice. Earlier, with `--scenario seed-churn`, an epoch that adds or removes one of 100 seeds took:

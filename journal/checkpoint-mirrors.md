@@ -4,7 +4,7 @@
 
 [On 400 machines](full-load-runs.md) a rank copy took up to 142 s to replace, because its only source was the twin, which has 29% of a core to
 spare. A wider window raised freshness p99 to 1.1 s. Log repair, a rebuild and the fixed hedge delay had similar faults, which are below.
-**None of these changes has run on separate machines.**
+[The third run](full-load-runs.md) has what they gained on separate machines.
 
 ## Options
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Epoch 0 of 2 billion edges [took 283 s](full-load-runs.md) after the upload, against a target of 180 s in all. About 115 s built the graph, about 70 s passed the edges to
-the rank groups, and about 100 s ran the iterations. **The changes below were not measured at that size.**
+the rank groups, and about 100 s ran the iterations. With all changes below [it took 200 and 181 s](full-load-runs.md).
 
 ## Roofline
 

@@ -66,3 +66,45 @@ time in the manual is therefore that of the first run; here epoch 0 took 286 s.
 
 The stream consisted of consecutive runs: 25 s without extras, the change feed, three scenarios, 350 s with the faults, and the readers. The pauses between
 them left 5% of the window empty. Four nodes were marked slow without an injected fault, and their copies were replaced.
+
+## 400 machines, third run (`c8560ed`)
+
+[The manual](../docs/performance.md) has its figures. Epochs 6,100, 10,400 and 13,500 equal the reference. One run of 1,030 s held the steady state and the faults.
+It followed a rehearsal on 48 machines, where a rank copy took 90 s to replace: 1 s to start on its mirror, 31 s to restore, and the rest to catch up.
+
+| Against the second run | Second | Third | Cause |
+|---|---|---|---|
+| Epoch 0 | 286 s | 200 s, and 181 s in the fourth run | [The cold load](cold-load.md) |
+| `bot-tree` | 1,737 ms | 569 ms | [The forest](worst-day-scenarios.md) |
+| Freshness p99 | 477 ms over 84 s | 496 ms over 300 s | The machines differ |
+| Point query p99 | 34 ms | 42 ms | The adaptive hedge showed no gain. The fourth run had 36 to 38 ms without mirrors, and 30 ms without checkpoints too. |
+| Acknowledgement p99 | 13 ms | 28 ms | Not isolated. The fourth run had 25 to 41 ms without mirrors, and 15 ms without checkpoints too. |
+| A new rank copy | Up to 142 s | At most 96 s | Mirrors. The next fault hid the exact time. |
+
+So mirrors do not reach 60 s. They stay, because they shorten the time with one copy, and their cost did not show beyond the noise between clusters.
+The 2.1 to 2.4 GB of a rank worker's runs take 29 to 34 s to restore, which only a smaller checkpoint or a restored standby can cut. A base copy that
+only its twin supplied took 20 s to fetch early in the run, and 98 s beside a log repair.
+
+Four nodes were marked slow without an injected fault. `redundancy` also read `degraded` for up to 2 s about twice a minute. Rank nodes were above
+the memory at which input is refused until a few seconds after the load's first checkpoint.
+
+Two faults were found, and their fixes have not run on real machines:
+
+- A log leader with a slow disk kept its leadership, and the p99 of that minute was 897 ms. See [slow disks](slow-disks.md).
+- All nodes were then killed within 2 s and restarted. The metadata leader outlived 67 of them, and moved their workers to log nodes. The moves continued after
+  the nodes had returned, and freshness was 639 ms at p50 and 938 ms at p99 for the 80 s measured. That spoiled the intended comparison without mirrors.
+
+## 400 machines, fourth run (`c8560ed`, without mirrors)
+
+The same machines loaded the graph of `merge-split`, with 1.955 billion edges in all, for that scenario and [a rescale](background-rescale.md).
+Its second core adds hops to every epoch.
+
+| Seconds | Condition | p50 / p99, ms |
+|---|---|---|
+| 10 | Just after the load, with rank nodes at their memory limit | 1,138 / 4,882 |
+| 40 | Merging and splitting | 417 / 622 |
+| 130 | Early admissions, and three nodes marked slow | 479 / 690 |
+| 120 | Admissions | 1,728 / 4,882 |
+| 140 | Late admissions; 81 million events were refused | 7,962 / 17,563 |
+| 55 | After the rescale | 475 / 614 |
+| 30 | No checkpoints, after a pause of the stream | 426 / 516 |

@@ -23,11 +23,11 @@ pub(super) const SLICE_COUNT: u32 = 512;
 const RUN_LENGTH: u32 = 16;
 
 /// A shadow starts when its rescale is forecast within this many epochs, and within [`START_DISTANCE`].
-/// It can saturate the rank workers, so it must be short-lived.
-const START_EPOCH_COUNT: u64 = 4000;
+/// One group at a time does all admissions. A quarter of this time saturated it on one-core machines.
+const START_EPOCH_COUNT: u64 = 16_000;
 
 /// A shadow starts only below this [`NextUnits::distance`].
-const START_DISTANCE: f64 = 1.0 / 32.0;
+const START_DISTANCE: f64 = 1.0 / 8.0;
 
 /// A shadow is discarded beyond this [`NextUnits::distance`].
 const DISCARD_DISTANCE: f64 = 2.0 * START_DISTANCE;
@@ -239,15 +239,15 @@ impl Planner {
 
 /// Returns the number of slices that hold the fraction `progress` of the estimated work, rounded up.
 ///
-/// An iteration scans its accounts, and sends a message along every edge until the damped mass falls
-/// below a few units per edge.
+/// An iteration reports and checkpoints nearly all of its masses, and sends a message along every edge
+/// until the damped mass falls below one unit per edge. A growing graph's shadow starts with eight.
 fn locate_cursor(settings: RankSettings, progress: f64) -> u32 {
     if progress >= 1.0 {
         return (settings.iterations + 1) * SLICE_COUNT;
     }
     let damping = f64::from(settings.damping_percent) / 100.0;
-    let costs = std::iter::successors(Some(4.0_f64), |shares| Some(shares * damping))
-        .map(|shares| 0.1 + shares.min(1.0))
+    let costs = std::iter::successors(Some(8.0_f64), |shares| Some(shares * damping))
+        .map(|shares| 0.5 + shares.min(1.0))
         .take(settings.iterations as usize + 1);
     let mut remaining_cost = progress * costs.clone().sum::<f64>();
     let count_slices = |cost: f64| {

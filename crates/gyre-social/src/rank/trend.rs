@@ -7,7 +7,7 @@ use super::units::NextUnits;
 
 /// The time constant of the average. An oscillation of the edge count with amplitude `a` and a shorter
 /// period looks like at most `a` per this many epochs.
-const AVERAGE_EPOCH_COUNT: u64 = 1024;
+const AVERAGE_EPOCH_COUNT: u64 = 4096;
 
 /// An epoch that changes the edge count by more than this fraction is a load, and resets the average.
 const MAX_RELATIVE_CHANGE: f64 = 1.0 / 32.0;

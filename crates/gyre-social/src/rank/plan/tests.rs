@@ -102,10 +102,10 @@ fn generate_noise(epoch: Epoch, amplitude: u64) -> i64 {
 
 /// Returns a graph that has a partial shadow, and 2,000 epochs of 1,000 edges left until the threshold.
 fn start_preparation() -> Simulation {
-    let mut simulation = Simulation::load_graph(THRESHOLD - 12_000_000);
-    let epoch_count = simulation.count_shadow_epochs(std::iter::repeat_n(1_000, 10_000));
+    let mut simulation = Simulation::load_graph(THRESHOLD - 42_000_000);
+    let epoch_count = simulation.count_shadow_epochs(std::iter::repeat_n(1_000, 40_000));
     assert!(
-        (1_990..=2_000).contains(&epoch_count),
+        (13_900..=14_000).contains(&epoch_count),
         "epoch_count {epoch_count}"
     );
     simulation
@@ -113,7 +113,7 @@ fn start_preparation() -> Simulation {
 
 #[test]
 fn rescales_are_prepared_in_small_steps_in_both_directions() {
-    let mut simulation = Simulation::load_graph(THRESHOLD * 9 / 10);
+    let mut simulation = Simulation::load_graph(THRESHOLD * 7 / 10);
     // The last rescale follows the second at once, because that ends at the upper threshold.
     for (change, expected_units) in [(15_000, 1 << 27), (-7_500, 1 << 25), (7_500, 1 << 26)] {
         let Preparation {
@@ -124,7 +124,7 @@ fn rescales_are_prepared_in_small_steps_in_both_directions() {
         assert_eq!(live.units.current, expected_units);
         assert_eq!(live.cursor, Some(END..END), "change {change}");
         assert!(
-            max_slice_count < END / 500,
+            max_slice_count < END / 2_000,
             "change {change} admits {max_slice_count} slices"
         );
     }
@@ -132,24 +132,24 @@ fn rescales_are_prepared_in_small_steps_in_both_directions() {
 }
 
 #[test]
-fn steady_growth_is_prepared_within_the_last_4000_epochs_at_any_rate() {
+fn steady_growth_is_prepared_within_the_last_16000_epochs_at_any_rate() {
     for (interval, change) in [(1, 1), (1, 100), (1, 15_000), (1, 500_000), (50, 100_000)] {
-        let distance = (20_000 / interval * change).min(THRESHOLD / 3);
+        let distance = (40_000 / interval * change).min(THRESHOLD / 3);
         let mut simulation = Simulation::load_graph(THRESHOLD - distance);
         let preparation = simulation.run_until_rescale(interval, |_| change as i64);
         assert_eq!(preparation.live.cursor, Some(END..END), "change {change}");
-        let max_epoch_count = (THRESHOLD / 32 / change * interval).min(4_000);
+        let max_epoch_count = (THRESHOLD / 9 / change * interval).min(16_000);
         let epoch_count = preparation.shadow_epoch_count;
         assert!(
-            (max_epoch_count * 9 / 10..=max_epoch_count).contains(&epoch_count),
+            (max_epoch_count * 9 / 10..=max_epoch_count + interval).contains(&epoch_count),
             "change {change} has a shadow for {epoch_count} epochs"
         );
         assert!(
             preparation.complete_epoch_count <= epoch_count / 25,
             "change {change}"
         );
-        // A slice of the last iteration has a quarter of the average cost.
-        let max_slice_count = 5 * u64::from(END) * interval / epoch_count;
+        // A slice of the last iteration has half of the average cost.
+        let max_slice_count = (5 * u64::from(END) * interval).div_ceil(2 * epoch_count);
         assert!(
             u64::from(preparation.max_slice_count) <= max_slice_count,
             "change {change}"
@@ -172,7 +172,7 @@ fn noisy_growth_and_growth_after_a_load_are_prepared() {
             "amplitude {amplitude}"
         );
         assert!(
-            preparation.shadow_epoch_count < 5_000,
+            preparation.shadow_epoch_count < 20_000,
             "amplitude {amplitude}"
         );
     }
@@ -204,11 +204,11 @@ fn hovering_or_slowly_growing_graph_has_no_shadow() {
 fn epochs_without_a_plan_count_in_the_forecast() {
     for interval in [100, 5_000] {
         let mut simulation = Simulation::load_graph(THRESHOLD * 99 / 100);
-        for _ in 0..1_000 {
+        for _ in 0..900 {
             assert_eq!(simulation.plan_epoch(interval, 15_000).shadows, []);
         }
     }
-    assert_eq!(start_preparation().plan_epoch(5_000, 1_000).shadows, []);
+    assert_eq!(start_preparation().plan_epoch(20_000, 1_000).shadows, []);
 }
 
 #[test]
@@ -255,7 +255,7 @@ fn shadow_outlives_a_short_pause_or_retreat_and_not_a_long_one() {
         let mut simulation = start_preparation();
         let epoch_count = simulation.count_shadow_epochs(std::iter::repeat_n(change, 20_000));
         assert!(
-            (800..2_000).contains(&epoch_count),
+            (800..16_000).contains(&epoch_count),
             "change {change}, epoch_count {epoch_count}"
         );
 
@@ -269,7 +269,7 @@ fn shadow_outlives_a_short_pause_or_retreat_and_not_a_long_one() {
     }
     assert_eq!(
         start_preparation()
-            .plan_epoch(1, -(THRESHOLD as i64) * 7 / 100)
+            .plan_epoch(1, -(THRESHOLD as i64) * 22 / 100)
             .shadows,
         []
     );
