@@ -19,6 +19,17 @@ copied, at full speed, from the only copy left. Four policies moved workers, and
 Steal-time moves are gone: the worst seconds of the 1,000-node run followed one. Warm standby is gone, because a second copy needs no
 restore. A cluster with one copy loses its early restore; that cost was not measured again.
 
+## Nodes that return
+
+All of 400 machines were killed within 2 s and restarted 5 s later. The metadata leader outlived 67 compute nodes and chose successors for their
+copies, many of them log nodes. The former hosts returned with the committed checkpoints, but a successor stayed the best host for as long as it
+was up. Gigabytes were copied, 59 log partitions moved, and median freshness was 640 ms instead of 360 ms for at least 100 s.
+
+Waiting before choosing a successor would prolong every real failure. Recording former hosts would change the stored view. Instead, the reports
+identify them: a store keeps a checkpoint until a newer one is committed, and a node that returns with it restarts its copy at once. If the twin has
+committed meanwhile, the node is empty, and replaces only a successor that holds log replicas, at the cost of restarting that transfer.
+Log replicas leave a node only once its copy has caught up, and that copy then stays. This was tested in the controller's model, and not measured on machines.
+
 ## Pacing the transfer
 
 `large_state --copies 2 --workers 2 --state-gigabytes 1`, in a debug build on a 32-core machine with a load average near 100, one run each:

@@ -288,6 +288,16 @@ impl<'a> Draft<'a> {
         self.get_load_mut(node).checkpoint_count += usize::from(is_new);
     }
 
+    /// Removes the checkpoint holders of `worker` that run no instance of it. The checkpoint planner
+    /// lists them again while the committed checkpoint has too few other holders.
+    pub fn release_successors(&mut self, worker: usize) {
+        let placement = &mut self.view.workers[worker];
+        let hosts = Vec::from_iter(placement.instances());
+        for node in (placement.checkpoint_holders).extract_if(.., |node| !hosts.contains(node)) {
+            self.loads.entry(node).or_default().checkpoint_count -= 1;
+        }
+    }
+
     /// Iterates over the nodes that could take workers without giving up a worker or a log.
     pub fn iterate_idle_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.view.nodes.keys().copied().filter(|node| {

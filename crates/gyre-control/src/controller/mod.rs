@@ -11,6 +11,7 @@
 //! | [`crash_loops`] | which workers seem to crash their nodes, and get no further ones |
 //! | [`workers`] | failover, moves and rebalancing |
 //! | [`copies`] | which of a worker's two copies is evicted, and where it is replaced |
+//! | [`returns`] | which copies go back to a node after a short outage |
 //! | [`speeds`] | which machines compute, before epoch 0 |
 //! | [`checkpoints`] | checkpoint holders, the committed checkpoint, restart from the log |
 //! | [`mirrors`] | which storage nodes follow the checkpoints of large workers |
@@ -36,6 +37,7 @@ mod observations;
 mod rebuild_hosts;
 mod rebuilds;
 mod replicas;
+mod returns;
 mod rollouts;
 mod scores;
 mod settling;

@@ -159,7 +159,11 @@ fn replace_misplaced_replica(
     let (defects, index) = (replicas.iter().map(|&node| get_defects(node)).zip(0..))
         .max()
         .filter(|&(defects, _)| defects != (false, 0))?;
+    // Until it has caught up, a new copy may still go back to its former host.
+    let node = replicas[index];
+    let mut hosted_workers = draft.view.hosted_workers(node);
     if draft.is_catching_up
+        || hosted_workers.any(|worker| !draft.is_caught_up(node, worker))
         || !replicas.iter().all(|&node| draft.view.is_live(node))
         || !draft.is_steady()
     {

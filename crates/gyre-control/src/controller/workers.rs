@@ -15,6 +15,7 @@ use super::copies::CopyPlanner;
 use super::crash_loops::find_crashed_hosts;
 use super::draft::Draft;
 use super::liveness::LivenessPlanner;
+use super::returns::ReturnPlanner;
 
 /// A smaller checkpoint is fetched by the least loaded node. A larger one is restored where it
 /// already is, while a copy starts on a node with free capacity.
@@ -33,6 +34,7 @@ pub(super) struct WorkerPlanner {
     /// No copy starts before this time, so that senders can release batches after an abandoned move.
     next_move_at: Instant,
     copies: CopyPlanner,
+    returns: ReturnPlanner,
 }
 
 impl WorkerPlanner {
@@ -41,12 +43,16 @@ impl WorkerPlanner {
             lagging_since: BTreeMap::new(),
             next_move_at: now,
             copies: CopyPlanner::default(),
+            returns: ReturnPlanner::default(),
         }
     }
 
     pub fn plan_placements(&mut self, draft: &mut Draft, liveness: &LivenessPlanner) {
         let now = draft.state.now;
         let may_start_copies = !has_discarded_batches(draft);
+        if draft.has_permanent_copies() && may_start_copies {
+            self.returns.plan_returns(draft, liveness);
+        }
         for worker in 0..draft.view.workers.len() {
             let placement = &draft.view.workers[worker];
             if (placement.copy).is_some_and(|node| !draft.view.can_run_workers(node)) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use gyre_service::control::{NodeRole, NodeState, Redundancy};
+use gyre_service::control::{NodeRole, NodeState, Redundancy, WorkerPlacement};
 use gyre_service::testing::build_cluster;
 use gyre_service::{ClusterConfig, NodeId, Settings};
 
@@ -177,6 +177,92 @@ fn returning_node_of_a_small_cluster_gets_its_share_of_the_copies() {
     run_without_gap(&mut model, 60, 90);
     assert_eq!(count_instances(&model), [3; 4]);
     assert_eq!(model.started_instances.len(), 3);
+}
+
+/// Returns the hosts and the checkpoint holders of every worker.
+fn list_worker_nodes(model: &Model) -> Vec<[BTreeSet<NodeId>; 2]> {
+    let list_nodes = |placement: &WorkerPlacement| {
+        let holders = placement.checkpoint_holders.iter().copied();
+        [placement.instances().collect(), holders.collect()]
+    };
+    model.view.workers.iter().map(list_nodes).collect()
+}
+
+/// Stops `nodes`, and runs until all of them are marked down.
+fn stop_nodes(model: &mut Model, nodes: &[NodeId]) {
+    model.stopped_nodes.extend(nodes);
+    model.run_until(|model| !nodes.iter().any(|&node| model.view.is_live(node)));
+}
+
+#[test]
+fn outage_of_all_nodes_ends_with_the_original_placement() {
+    // Ten nodes exceed the empty ones. If both hosts are down, no transfer precedes their return.
+    let (one_host, both_hosts) = ([0..5, 5..10], [0..5, 12..17]);
+    for (ids, transfer_seconds) in [(&one_host, 0), (&one_host, 25), (&both_hosts, 25)] {
+        let mut model = start_model(&build_grouped_cluster());
+        model.transfer_time = Duration::from_secs(transfer_seconds);
+        let (nodes, partitions) = (list_worker_nodes(&model), model.view.partitions.clone());
+        let stopped_nodes = Vec::from_iter(ids.iter().cloned().flatten().map(NodeId));
+        stop_nodes(&mut model, &stopped_nodes);
+        assert_ne!(list_worker_nodes(&model), nodes);
+        model.restart_all_nodes(Duration::from_secs(5));
+        // The model restores without a transfer, so this holds back the instances that need one,
+        // and those on log nodes, until the former hosts are readmitted.
+        let end_id = if transfer_seconds > 0 { 50 } else { 43 };
+        model.stuck_nodes = (24..end_id).map(NodeId).collect();
+        model.run_for_seconds(3);
+        model.stuck_nodes.clear();
+        assert_eq!(model.get_status().redundancy, Redundancy::Full);
+        run_without_gap(&mut model, 60, 90);
+        assert_eq!(model.view.partitions, partitions);
+        // An empty node that already has the checkpoint keeps its copy.
+        if transfer_seconds > 0 {
+            assert_eq!(list_worker_nodes(&model), nodes);
+        }
+    }
+}
+
+#[test]
+fn rebooted_nodes_replace_the_successors_that_hold_log_replicas() {
+    let mut model = start_model(&build_grouped_cluster());
+    let partitions = model.view.partitions.clone();
+    stop_nodes(&mut model, &Vec::from_iter((0..10).map(NodeId)));
+    let checkpoint_epoch = model.view.checkpoint_epoch();
+    run_without_gap(&mut model, 5, 90);
+    assert!(model.view.checkpoint_epoch() > checkpoint_epoch);
+    model.stopped_nodes.clear();
+    run_without_gap(&mut model, 60, 90);
+    assert_eq!(model.get_status().redundancy, Redundancy::Full);
+    assert_eq!(model.view.partitions, partitions);
+    assert_eq!(model.started_instances.len(), 10);
+}
+
+#[test]
+fn caught_up_successor_keeps_its_copy() {
+    let mut model = start_model(&build_grouped_cluster());
+    model.transfer_time = Duration::ZERO;
+    // No newer checkpoint is committed, so the stopped nodes return with the committed one.
+    model.awaits_load = true;
+    stop_nodes(&mut model, &Vec::from_iter((0..10).map(NodeId)));
+    model.run_until_healed();
+    let nodes = list_worker_nodes(&model);
+    model.stopped_nodes.clear();
+    model.run_for_seconds(30);
+    assert_eq!(list_worker_nodes(&model), nodes);
+}
+
+#[test]
+fn flapping_node_takes_its_worker_back_only_once() {
+    let mut model = start_model(&build_grouped_cluster());
+    model.awaits_load = true;
+    for _ in 0..3 {
+        stop_nodes(&mut model, &[NodeId(3)]);
+        model.stopped_nodes.clear();
+        model.run_until(|model| model.view.is_up(NodeId(3)));
+        model.run_for_seconds(1);
+    }
+    model.run_until_healed();
+    assert_eq!(model.started_instances, [(NodeId(3), 3), (NodeId(43), 3)]);
 }
 
 /// Returns 4 base and 4 rank workers with mirrors for the latter.

@@ -254,6 +254,14 @@ impl Model {
         self.monitor = PeerMonitor::new(leader, &self.settings);
     }
 
+    /// Stops all nodes for `downtime`, and starts them again with their disks.
+    pub fn restart_all_nodes(&mut self, downtime: Duration) {
+        self.now += downtime;
+        self.stopped_nodes.clear();
+        self.running_from.clear();
+        self.elect_leader(self.leader, false);
+    }
+
     fn run_step(&mut self) {
         self.now += STEP;
         if !self.is_node_running(self.leader) || !self.view.metadata_replicas.contains(&self.leader)
@@ -415,8 +423,11 @@ impl Model {
         self.running_from.retain(|&(node, worker), _| {
             !stopped.contains(&node) && view.workers[worker].is_hosted_on(node)
         });
-        self.stored.retain(|&(node, worker), _| {
-            stopped.contains(&node) || view.workers[worker].checkpoint_holders.contains(&node)
+        self.stored.retain(|&(node, worker), epochs| {
+            stopped.contains(&node)
+                || view.workers[worker].checkpoint_holders.contains(&node)
+                // A former holder deletes a checkpoint once a newer one is committed.
+                || epochs.last().copied() >= view.checkpoint_epoch()
         });
         let has_advanced = !self.awaits_load && self.can_complete_epoch();
         if has_advanced {
