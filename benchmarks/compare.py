@@ -169,7 +169,7 @@ def measure_peer(case: Case, options: argparse.Namespace) -> Measurement:
         options.system_cores,
         *[
             options.peer,
-            f"--workers={len(options.system_cores)}",
+            f"--workers={options.cores}",
             f"--window-epochs={case.window_epochs}",
         ],
         *list_case_options(case, options),
