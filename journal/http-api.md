@@ -50,3 +50,34 @@ millisecond are scheduling noise. One run per size; medians in ms.
 
 Downloads grow linearly. The edge export is the slowest at 0.37 µs per edge. An earlier run that formatted with
 `writeln!` instead of `itoa` took 5,193 ms, but at a load average of 57, so that is no measure of the change.
+
+The same script at `015e066`, with 10 million edges, on 8 cores at a load average near 33:
+
+| Request | Reply bytes | Requests | Median ms | Worst ms |
+|---|---|---|---|---|
+| Health | 3 | 200 | 0.46 | 2.99 |
+| Status | 1,299 | 200 | 1.44 | 5.11 |
+| Metrics | 20,884 | 200 | 2.31 | 5.25 |
+| Producer | 33 | 200 | 2.10 | 5.78 |
+| Summary by number | 2,248 | 200 | 0.59 | 4.86 |
+| Summary, latest | 2,248 | 200 | 1.79 | 5.60 |
+| Summary by time | 2,126 | 200 | 2.78 | 8.04 |
+| Series of all summaries | 45,658 | 200 | 2.29 | 4.55 |
+| Account | 204 | 200 | 0.54 | 1.76 |
+| Followers, page of 1,000 | 22,100 | 200 | 1.90 | 4.65 |
+| Following, page of 1,000 | 17,784 | 200 | 1.65 | 4.67 |
+| Seeds | 2,242 | 200 | 1.07 | 2.52 |
+| Community | 420 | 200 | 0.59 | 4.98 |
+| Members, page of 1,000 | 22,127 | 200 | 1.79 | 4.23 |
+| Communities, page of 1,000 | 39,692 | 200 | 1.39 | 3.84 |
+| Provisional | 14 | 200 | 1.23 | 4.37 |
+| Export results | 42,376,963 | 9 | 232.42 | 248.14 |
+| Export edges | 400,083,200 | 3 | 2473.69 | 2874.97 |
+| Saved events, one epoch | 116,806 | 200 | 7.90 | 15.47 |
+| Saved events, one account, whole log | 316,460 | 5 | 489.75 | 522.05 |
+| Saved batches, whole log | 170,435,707 | 4 | 609.22 | 651.02 |
+| 10,000 accounts | 1,704,956 | 150 | 13.07 | 25.76 |
+| Batch of 1 | 59 | 200 | 2.56 | 16.28 |
+| Batch of 1,000 | 62 | 200 | 3.04 | 12.38 |
+| Batch of 200,000 | 64 | 3 | 72.04 | 100.94 |
+| Seal | 12 | 10 | 6.59 | 9.10 |

@@ -213,7 +213,7 @@ benchmarks may favor Gyre: the pair that ran alone has the fastest peer and the 
 
 The peer now exceeds the earlier program's throughput in all three cases that both ran, and its median load of 40 million edges
 equals that program's 16 s. With 375-event epochs on 8 workers, however, it runs half as fast as in the second pass. The cause was
-not investigated. Against the first two passes' 42,000 to 56,000 events/s, that row's ratio is 1.3 to 2.2.
+[found later](#one-peer-worker-per-core). Against the first two passes' 42,000 to 56,000 events/s, that row's ratio is 1.3 to 2.2.
 
 ## More workers than cores
 
@@ -222,3 +222,62 @@ workers in 2 nodes (5M edges, 375 events per epoch, one run each). That is the c
 round, not a collapse. An earlier p99 of 1.4 s at 7,500 events/s was taken on an overloaded machine, and
 8 workers did as badly there: 82,000 events/s at a load average of 90, against over a million when idle.
 Rounds advance with the slowest worker, so other busy processes cost far more than their share of the cores.
+
+## The runs of `8656256`
+
+Three alternating runs, with up to three benchmarks at once on disjoint cores. The peer had 15 workers, as the next section explains.
+
+| Edges | Events per epoch | Gyre, events/s | Peer, events/s | Ratio | p99, Gyre / peer | Load, Gyre / peer | Bytes per edge, Gyre / peer | Checkpoints |
+|---|---|---|---|---|---|---|---|---|
+| 200 million | 15,000 | 809,000–887,000 | 89,000–93,000 | 8.7–9.6 | 0.40–0.42 / 3.3–3.6 s | 56–69 / 88–122 s | 43 / 189–190 | 0 |
+| 40 million | 30,000 | 979,000–1,181,000 | 130,000–138,000 | 7.1–9.1 | 0.61–0.64 / 4.7–5.0 s | 12–15 / 20–23 s | 77–87 / 234–238 | 2–5 |
+| 40 million | 3,000 | 300,000–369,000 | 43,000–50,000 | 6.0–8.5 | 0.20–0.22 / 1.2–1.4 s | 12–15 / 12–18 s | 59–62 / 198–205 | 4–5 |
+| 5 million | 375 | 82,000–115,000 | 24,000–27,000 | 3.4–4.3 | 82–129 / 318–354 ms | 1.6–1.8 / 1.9–2.1 s | 183–204 / 298–305 | 3–4 |
+
+Against the peer's fastest runs until then, the ratios were 7.4–8.9, 5.7–8.6, 4.1–6.5 and 1.5–2.7.
+
+## One peer worker per core
+
+From `034b821`, `compare.py` took the peer's worker count from the length of the string `0,1,2,3,4,5,6,7`, so **the peer ran 15 workers
+on 8 cores**. That affects the 8-core rows of the third pass, of release 0.1.0 and of `8656256`. It explains why the peer's
+throughput with 375-event epochs halved after the second pass: with 8 workers it is 39,000 to 48,000 events/s again.
+
+These are the runs of `015e066` with the corrected script. All six runs of each case had equal digests. Each of three rounds ran the peer's
+cases two at a time, and then Gyre's one at a time, with `--only`. The peer's 40M cases had cores 8 to 15, and all others cores 0 to 7.
+Builds and tests ran on the same machine. The load average is that at the start and the end of each run.
+
+| Case | System | 1,000 events/s | p50 ms | p99 ms | Load s | Bytes per edge | Checkpoints | Load average | Ratio |
+|---|---|---|---|---|---|---|---|---|---|
+| `200M:15000:800` | Peer | 66.5, 80.2, 86.8 | 3204, 2982, 2740 | 6914, 4135, 4364 | 153.5, 141.3, 137.5 | 205, 203, 204 |  | 27→18, 18→22, 19→26 |  |
+|  | Gyre | 500.7, 485.3, 477.4 | 436, 408, 498 | 1966, 2654, 717 | 68.3, 69.6, 74.8 | 45, 46, 45 | 0, 0, 0 | 14→8, 22→16, 21→16 | **7.5, 6.0, 5.5** |
+| `40M:30000:700` | Peer | 126.4, 128.6, 143.9 | 3845, 3748, 3318 | 4792, 4596, 4365 | 29.8, 27.7, 24.5 | 232, 233, 233 |  | 27→14, 18→21, 19→48 |  |
+|  | Gyre | 891.8, 916.8, 692.6 | 532, 518, 684 | 709, 627, 848 | 12.2, 10.2, 12.8 | 95, 96, 93 | 4, 4, 8 | 8→8, 16→20, 16→30 | **7.1, 7.1, 4.8** |
+| `40M:3000:2000` | Peer | 59.7, 63.1, 69.0 | 756, 762, 693 | 1619, 1017, 1005 | 38.2, 26.5, 24.6 | 208, 205, 204 |  | 14→17, 21→23, 48→25 |  |
+|  | Gyre | 181.5, 253.4, 185.8 | 264, 188, 256 | 344, 245, 322 | 14.5, 12.5, 13.5 | 58, 63, 58 | 10, 6, 9 | 8→14, 20→20, 30→34 | **3.0, 4.0, 2.7** |
+| `5M:375:3500` | Peer | 48.4, 45.3, 39.1 | 123, 130, 150 | 196, 192, 252 | 2.5, 2.4, 2.2 | 284, 288, 259 |  | 18→14, 22→22, 26→21 |  |
+|  | Gyre | 57.9, 68.4, 47.0 | 102, 87, 126 | 135, 113, 169 | 2.1, 1.5, 1.6 | 168, 179, 161 | 7, 6, 8 | 14→18, 20→19, 34→35 | **1.2, 1.5, 1.2** |
+
+The required 5 times is met at 200 million edges, in two of three runs with 30,000-event epochs, and in no run with smaller ones.
+Against the peer's fastest runs in this file (109, 171, 73 and 56), the ratios are 4.4–4.6, 4.1–5.4, 2.5–3.5 and 0.8–1.2.
+
+Gyre is slower here than in the runs of `8656256`. As a control, the same commit ran `27M:4500:1400` on this machine at a load average of 25 to 35:
+293,000, 316,000 (data in memory) and 308,000 events/s, against up to 594,000 [on an idle one](baseline.md#against-the-candidate-for-020) with another seed.
+So contention can account for the difference. The two commits were not alternated, so a regression is not excluded, and the corrected
+comparison has not run on an idle machine.
+
+## Collections
+
+`benchmarks/compare_collections.py --repeats 1` at `015e066`, on 8 cores at a load average of 31 to 40. The digests were equal. Each cell is Gyre / peer.
+
+| Program | Edges | Changes | Workers | Load, ms | Epoch, ms | 16 in flight | MiB |
+|---|---|---|---|---|---|---|---|
+| shortest-paths | 20,000 uniform | 10 | 1 | 9.69 / 18.5 (1.9x) | 0.189 / 0.846 (4.5x) | 0.117 / 0.389 (3.3x) | 22 / 22.7 (1.0x) |
+| shortest-paths | 20,000 uniform | 10 | 8 | 5.2 / 8.15 (1.6x) | 0.292 / 1.18 (4.1x) | 0.361 / 0.512 (1.4x) | 66.2 / 52.9 (0.8x) |
+| shortest-paths | 1,000,000 uniform | 1,000 | 1 | 910 / 1,695 (1.9x) | 8.34 / 122 (14.6x) | 7.98 / 57.4 (7.2x) | 176 / 212 (1.2x) |
+| shortest-paths | 2,000,000 uniform | 1,000 | 8 | 174 / 430 (2.5x) | 1.72 / 29.1 (16.9x) | 1.68 / 19.6 (11.7x) | 426 / 430 (1.0x) |
+| shortest-paths | 2,000,000 social | 1,000 | 8 | 266 / 270 (1.0x) | 0.481 / 2.74 (5.7x) | 0.41 / 1.53 (3.7x) | 312 / 240 (0.8x) |
+| shortest-paths | 20,000,000 social | 10,000 | 8 | 2,050 / 2,469 (1.2x) | 4.16 / 23.4 (5.6x) | 3.34 / 13.3 (4.0x) | 1,830 / 1,534 (0.8x) |
+| strong-components | 20,000 uniform | 10 | 1 | 71.6 / 230 (3.2x) | 1.17 / 10.2 (8.7x) | 1.16 / 7.53 (6.5x) | 44 / 42.7 (1.0x) |
+| strong-components | 20,000 uniform | 10 | 8 | 24 / 58.3 (2.4x) | 1.84 / 10.8 (5.8x) | 1.77 / 5.5 (3.1x) | 92.2 / 86.9 (0.9x) |
+| strong-components | 1,000,000 uniform | 1,000 | 8 | 888 / 3,026 (3.4x) | 45.4 / 460 (10.1x) | 48.4 / 438 (9.0x) | 1,444 / 1,770 (1.2x) |
+| strong-components | 2,000,000 social | 1,000 | 8 | 2,480 / 5,724 (2.3x) | 21.5 / 399 (18.6x) | 20 / 155 (7.7x) | 1,989 / 2,262 (1.1x) |

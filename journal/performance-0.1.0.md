@@ -84,6 +84,7 @@ benchmarks ran at once on disjoint cores of a 32-core machine. Only the pair wit
 - The trending window is half of each run, 350 to 1,250 epochs, and is full during the second half.
 - An earlier program on the same library ran 118,400, 45,600 and 8,100 events/s in the second, third and last rows. The peer
   is faster in every run. That program loaded 40 million edges in 16 s, which the peer reaches in three of six runs.
+- In the 8-core rows, the peer [ran 15 workers by mistake](peer-comparison.md#one-peer-worker-per-core).
 - The fourth row overstates Gyre's advantage. [Previous versions of the peer](peer-comparison.md) ran 42,000 to
   56,000 events/s there, and against them the ratio is 1.3 to 2.2.
 - Small epochs are limited by their 34 rounds: with 375 events, each of 8 workers gets 47.

@@ -67,7 +67,7 @@ The falling load favors the new code in the last row, so only its last pair, 4%,
 
 ## Release 0.1.0 in the comparison with the peer
 
-Release 0.1.0 alternated with [the runs of `8656256`](../docs/performance.md#against-differential-dataflow) and gave equal digests. It takes less memory, because it stores each edge twice and not
+Release 0.1.0 alternated with [the runs of `8656256`](peer-comparison.md#the-runs-of-8656256) and gave equal digests. It takes less memory, because it stores each edge twice and not
 three times.
 
 | Edges | Events per epoch | 0.1.0, events/s | p99 | Load | Bytes per edge |
