@@ -101,7 +101,7 @@ additional work. It needs a second copy of the rank workers' edges, and was not 
 | 484 million edges, 48 machines, rank 8×2, one copy | `e0d0d78` | About 400 s | 230 and 723 ms | 2.3 s | Not compared |
 | The same | With [cheaper merges](checkpoint-cost.md#merges-on-a-rank-worker) | About 400 s | 230 and 778 ms | 1.6 s | Not compared |
 | 246 million, 48 machines, rank 6×1, two copies | `23fd2e6` | About 200 s | 185 and 390 ms | 339 ms | Equal before and after |
-| 1.96 billion, 400 machines, two copies, no mirrors | `c8560ed` | About 270 s | 479 ms and 8 s | 10.3 s | VERIFIED |
+| 1.96 billion, 400 machines, two copies, no mirrors | `c8560ed` | About 270 s | 479 ms and 8 s | 10.3 s | Equal before and after |
 
 In the first two, rank nodes were half idle. The controller took the admitting group's workers for stragglers, and moved two of them in each run. Each
 move stopped commits for over a minute, and left a worker sending its whole checkpoint at 47 MB/s. A worker is now compared with its own group. Cheaper merges

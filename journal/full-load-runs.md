@@ -97,7 +97,7 @@ Two faults were found, and their fixes have not run on real machines:
 ## 400 machines, fourth run (`c8560ed`, without mirrors)
 
 The same machines loaded the graph of `merge-split`, with 1.955 billion edges in all, for that scenario and [a rescale](background-rescale.md).
-Its second core adds hops to every epoch.
+Its second core adds hops to every epoch. Epochs 600 and 4,300 equal the reference.
 
 | Seconds | Condition | p50 / p99, ms |
 |---|---|---|
