@@ -88,11 +88,13 @@ only its twin supplied took 20 s to fetch early in the run, and 98 s beside a lo
 Four nodes were marked slow without an injected fault. `redundancy` also read `degraded` for up to 2 s about twice a minute. Rank nodes were above
 the memory at which input is refused until a few seconds after the load's first checkpoint.
 
-Two faults were found, and their fixes have not run on real machines:
+Two faults were found. Their fixes ran only on 40 machines:
 
 - A log leader with a slow disk kept its leadership, and the p99 of that minute was 897 ms. See [slow disks](slow-disks.md).
 - All nodes were then killed within 2 s and restarted. The metadata leader outlived 67 of them, and moved their workers to log nodes. The moves continued after
   the nodes had returned, and freshness was 639 ms at p50 and 938 ms at p99 for the 80 s measured. That spoiled the intended comparison without mirrors.
+  With `8261065` and 60 million edges, 14 of 24 compute nodes were killed for 5 s, among them both copies of some workers. Completion paused for 6.9 s, freshness was normal
+  10 s after the kill, `redundancy` was full after 19 s, and the last epoch equals the reference. One copy still ended on a log node, and two partitions moved.
 
 ## 400 machines, fourth run (`c8560ed`, without mirrors)
 

@@ -18,7 +18,7 @@ overload causes. An election that no handover caused still permits one more hand
 
 ## One slow log leader
 
-On 400 machines, one log leader's fsync took 400 to 500 ms for 30 s. It kept leading, acknowledgements took up to 1.3 s and
+On 400 machines, one log leader's disk was limited to 20 operations a second for 30 s. It kept leading, acknowledgements took up to 1.3 s and
 freshness was 1.5 to 3.3 s. The straggler signs come from workers, which a storage node lacks, and the reports had no sync times.
 
 Each node now reports its disk as fast, degraded or slow, and the controller names another preferred leader if one replica is
@@ -27,7 +27,7 @@ latency, which the metadata group uses, cannot tell the leader's disk from its f
 all degraded before one is slow, so nothing moves.
 
 Simulated with 32 nodes, six seeds and two faults each; syncs vary from 0.3 to 1.7 times the mean. The gaps are the longest between
-announcements, from 3 s after the fault began. The change has not been measured on real machines.
+announcements, from 3 s after the fault began. Slow then meant 200 ms, and fast 100 ms.
 
 | Mean sync | `failure_timeout` | Gap before | Gap after | New preferred leader after |
 |---|---|---|---|---|
@@ -58,3 +58,16 @@ thread. A copy or a candidate must save them faster than they are requested, so 
 Two remedies were considered and not built. Requesting several runs at once helps only runs as small as those of the tests.
 Lengthening the interval while commits lag settles at the rate of the slowest holder, which leaves a new copy no spare capacity either.
 Skipping the checkpoints before the committed one during a replay, or syncing on another thread, looks more promising.
+
+### On real machines
+
+**Wrong guess:** that 20 operations a second meant 450 ms per sync. On that file system it should be 100 to 150 ms, and on 40 machines the first
+thresholds never fired. They are now 80 and 40 ms. One run each, at 45,000 events/s:
+
+| Thresholds | Graph | Node avoided after | The median second's p99, in each 5 s of the fault | Longest gap after the first 5 s |
+|---|---|---|---|---|
+| 200 and 100 ms | Started empty | Never | 844 to 1,360 ms | 507 ms |
+| 80 and 40 ms | 60 million edges | About 1 s | 684 to 1,036 ms, against 190 ms before | 121 ms |
+
+The gaps are gone, but about 1% of the acknowledgements in that run still took 400 ms or more. I suspect the batches that clients send to the slow node, whose
+log thread is also syncing as a follower. That was not isolated.

@@ -6,11 +6,11 @@ use gyre_service::Instant;
 use gyre_service::control::DiskSpeed;
 
 /// A disk is fast once no sync has exceeded this duration for [`RECOVERY_TIME`].
-const MAX_FAST_SYNC_TIME: Duration = Duration::from_millis(100);
+const MAX_FAST_SYNC_TIME: Duration = Duration::from_millis(40);
 const RECOVERY_TIME: Duration = Duration::from_secs(2);
 
-/// A disk is slow after consecutive syncs of at least this duration that total [`MIN_STREAK_TIME`].
-const MIN_SLOW_SYNC_TIME: Duration = Duration::from_millis(200);
+/// A disk is slow once syncs of at least this duration total [`MIN_STREAK_TIME`] without a fast one.
+const MIN_SLOW_SYNC_TIME: Duration = Duration::from_millis(80);
 const MIN_STREAK_TIME: Duration = Duration::from_millis(750);
 
 /// Disks that slow down together all cease to be fast before the first of them counts as slow.
@@ -24,7 +24,7 @@ pub(super) struct SyncMonitor {
 impl SyncMonitor {
     pub fn record_sync(&mut self, started_at: Instant, ended_at: Instant) {
         let duration = ended_at - started_at;
-        if duration < MIN_SLOW_SYNC_TIME || started_at >= self.fast_from {
+        if duration <= MAX_FAST_SYNC_TIME || started_at >= self.fast_from {
             self.streak_time = Duration::ZERO;
         }
         if duration >= MIN_SLOW_SYNC_TIME {
@@ -54,12 +54,13 @@ mod tests {
     #[test]
     fn only_a_streak_of_slow_syncs_makes_a_disk_slow() {
         for (sync_millis, idle_millis, expected) in [
-            (&[5, 100, 5][..], 0, DiskSpeed::Fast),
+            (&[5, 40, 5][..], 0, DiskSpeed::Fast),
             (&[5000], 0, DiskSpeed::Degraded),
-            (&[150; 20], 0, DiskSpeed::Degraded),
+            (&[60; 20], 0, DiskSpeed::Degraded),
             (&[400, 5, 400], 0, DiskSpeed::Degraded),
             (&[400, 400], 0, DiskSpeed::Slow),
-            (&[200; 4], 0, DiskSpeed::Slow),
+            (&[100; 8], 0, DiskSpeed::Slow),
+            (&[200, 200, 50, 200, 200], 0, DiskSpeed::Slow),
             (&[400, 400], 2000, DiskSpeed::Fast),
         ] {
             let (mut monitor, mut now) = (SyncMonitor::default(), Instant::ZERO);
