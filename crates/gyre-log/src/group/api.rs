@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use super::{GroupStatus, Groups, NotLeader, ReadError, StateMachine};
+use crate::storage::EntryId;
 use crate::{GroupId, NodeId};
 
 /// The bytes that one step of a search reads.
@@ -23,6 +24,15 @@ impl<S: StateMachine> Groups<S> {
     /// Returns the condition of the local replica.
     pub fn get_status(&self, group: GroupId) -> Option<GroupStatus> {
         Some(self.replicas.get(&group)?.get_status(&self.shared))
+    }
+
+    /// Returns whether there is a local replica, and its log is empty or only imported.
+    pub fn is_blank(&self, group: GroupId) -> bool {
+        self.replicas.get(&group).is_some_and(|replica| {
+            let index = replica.log().last_index();
+            let term = replica.log().get_term(index);
+            EntryId { term, index }.is_blank()
+        })
     }
 
     /// Returns the leader that the local replica knows of, which may be this node.

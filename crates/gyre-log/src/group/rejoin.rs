@@ -52,7 +52,7 @@ impl Rejoin {
             // Any answer given after the restart is a valid bound. The lowest is reached soonest,
             // and a higher one may include entries that its sender has since lost in a crash.
             // A blank answer is not kept, or an initial member that has since caught up would count as blank.
-            if old.last_position > EntryId::INITIAL {
+            if !old.last_position.is_blank() {
                 new.last_position = new.last_position.min(old.last_position);
             }
             if old.is_confirmed && !new.is_confirmed {
@@ -72,7 +72,7 @@ impl Rejoin {
 
     /// Returns whether another replica has answered that has more than the initial log.
     pub fn is_corroborated(&self) -> bool {
-        (self.answers.values().flatten()).any(|summary| summary.last_position > EntryId::INITIAL)
+        (self.answers.values().flatten()).any(|summary| !summary.last_position.is_blank())
     }
 
     /// Returns the newest of `own` and the reported memberships.
@@ -109,7 +109,7 @@ impl Rejoin {
 
         let needs_no_answer = |other: &NodeId| *other == node || lost_nodes.contains(other);
         let has_placement_answered = placed_replicas.is_some_and(|replicas| {
-            (replicas.contains(&node) || own.last_position > EntryId::INITIAL)
+            (replicas.contains(&node) || !own.last_position.is_blank())
                 && (replicas.iter()).all(|other| needs_no_answer(other) || self.has_answer(*other))
         });
         if !self.is_corroborated() && !has_placement_answered {
@@ -129,7 +129,7 @@ impl Rejoin {
             floor: self.committed_position.max(own.committed_position),
         };
         let mut blank_voter_count = 0;
-        let mut is_new_group = admission.floor <= EntryId::INITIAL;
+        let mut is_new_group = admission.floor.is_blank();
         for member in membership.iterate_members() {
             let summary = match self.answers.get(&member) {
                 _ if member == node => Some(own),
@@ -144,7 +144,7 @@ impl Rejoin {
             is_new_group &= position >= EntryId::INITIAL;
             if membership.voters.contains(&member) {
                 admission.floor = admission.floor.max(position);
-                blank_voter_count += usize::from(position <= EntryId::INITIAL);
+                blank_voter_count += usize::from(position.is_blank());
             }
         }
         // If a quorum has lost its data, the remaining logs may lack committed entries.
@@ -299,6 +299,20 @@ mod tests {
             rejoin.evaluate(0, &own, &[], PLACEMENT),
             create_admission(2, 3)
         );
+    }
+
+    #[test]
+    fn imported_log_counts_as_blank() {
+        let (mut rejoin, imported) = (Rejoin::default(), create_summary(1, 50));
+        rejoin.record_answer(1, Some(imported.clone()));
+        rejoin.record_answer(2, Some(imported.clone()));
+        assert_eq!(rejoin.evaluate(0, &imported, &[], None), None);
+        assert_eq!(
+            rejoin.evaluate(0, &imported, &[], PLACEMENT),
+            create_admission(1, 50)
+        );
+        rejoin.record_answer(2, Some(create_summary(2, 51)));
+        assert_eq!(rejoin.evaluate(0, &imported, &[], PLACEMENT), None);
     }
 
     #[test]

@@ -55,6 +55,12 @@ pub(crate) struct EntryId {
 impl EntryId {
     /// The position after which the log of a new cluster's group starts.
     pub const INITIAL: Self = Self { term: 1, index: 1 };
+
+    /// Returns whether no leader has written to a log that ends here. Such a log is empty or imported,
+    /// so a node that has lost its disk has it too.
+    pub fn is_blank(self) -> bool {
+        self.term <= Self::INITIAL.term
+    }
 }
 
 /// The part of Raft's state that must be durable before a replica answers.
