@@ -200,12 +200,13 @@ pub async fn prune_history(handle: &WorldHandle) -> Result<(), Violation> {
 
 /// Sends `command` through a random running machine.
 pub async fn administer(handle: &WorldHandle, command: AdminCommand) -> ControlResult {
-    handle
-        .request_control(
-            draw_running_machine(handle),
-            ControlRequest::Administer(command),
-        )
-        .await
+    let machine = draw_running_machine(handle);
+    let request = ControlRequest::Administer(command);
+    let request = match handle.request_control(machine, request).await? {
+        ControlReply::Ticket(ticket) => ControlRequest::RedeemTicket(ticket),
+        reply => unreachable!("a command was answered with {reply:?}"),
+    };
+    handle.request_control(machine, request).await
 }
 
 pub async fn get_status(handle: &WorldHandle) -> Option<ClusterStatus> {

@@ -298,12 +298,15 @@ impl NodeHandle {
         &self,
         command: AdminCommand,
     ) -> Result<(Option<NodeId>, Arc<ClusterView>), ControlError> {
-        match self
-            .request_control(ControlRequest::Administer(command))
-            .await?
-        {
-            ControlReply::Applied { node, view } => Ok((node, view)),
+        let request = ControlRequest::Administer(command);
+        // A caller that is dropped meanwhile, because its client has disconnected, changes nothing.
+        let request = match self.request_control(request).await? {
+            ControlReply::Ticket(ticket) => ControlRequest::RedeemTicket(ticket),
             reply => unreachable!("a command was answered with {reply:?}"),
+        };
+        match self.request_control(request).await? {
+            ControlReply::Applied { node, view } => Ok((node, view)),
+            reply => unreachable!("a ticket was answered with {reply:?}"),
         }
     }
 

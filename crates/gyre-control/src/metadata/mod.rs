@@ -147,6 +147,11 @@ impl MetadataReplica {
             .filter(|_| status.applied_index == status.last_index)
     }
 
+    /// Returns the version of the last view that the local replica has applied.
+    pub fn get_applied_view_version(&self) -> Option<u64> {
+        Some(self.groups.get_state(GROUP)?.view.as_ref()?.version)
+    }
+
     /// Returns the group's health. It is meaningful on the leader.
     pub fn get_health(&self) -> Option<PartitionReport> {
         let status = self.groups.get_status(GROUP)?;

@@ -11,6 +11,7 @@ use gyre_service::control::{
 use gyre_service::{Fatal, Instant, NodeId, Outbox};
 
 use super::ControlService;
+use super::commands::CommandTable;
 use crate::cluster_clock::ClusterTime;
 use crate::controller::{Controller, LeaderState};
 use crate::metadata::{MetadataCommand, SummaryTail};
@@ -26,6 +27,7 @@ pub(super) struct Leadership {
     term: u64,
     history_id: u64,
     controller: Controller,
+    pub commands: CommandTable,
     /// The summaries as they will be once all proposals are committed.
     proposed_summaries: SummaryTail,
     /// The version of the last view proposed. No other is proposed until it is committed.
@@ -87,7 +89,7 @@ impl ControlService {
     ) -> Result<Option<Instant>, Fatal> {
         if let Some(mut leadership) = self.leadership.take()
             && self.replica.get_leader_term() == Some(leadership.term)
-            && self.propose_commands(now, &mut leadership, outbox).is_ok()
+            && self.propose_commands(now, &mut leadership).is_ok()
         {
             self.leadership = Some(leadership);
         }
@@ -123,6 +125,10 @@ impl ControlService {
         let Some(leadership) = &mut self.leadership else {
             return Ok(self.replica.get_deadline());
         };
+        // The feed proves nothing: it may have a later leader's view with the same version.
+        if self.replica.get_applied_view_version() == Some(leadership.proposed_view_version) {
+            leadership.commands.record_commit();
+        }
         let next_epoch = self.feed.position().next_epoch;
         if let Some(latency) = self.commit_latency.record_commit(now, next_epoch) {
             tracing::warn!(
@@ -136,8 +142,7 @@ impl ControlService {
             }
         }
         let is_view_committed = self.feed.view().version >= leadership.proposed_view_version;
-        let has_command = is_view_committed && self.requests.find_command().is_some();
-        let deadline = match self.feed.view().version != view_version || has_command {
+        let deadline = match self.feed.view().version != view_version {
             true => Some(now),
             false => is_view_committed.then_some(leadership.next_plan_at),
         };
@@ -145,6 +150,18 @@ impl ControlService {
             .into_iter()
             .chain(self.replica.get_deadline())
             .min())
+    }
+
+    /// Returns whether this node leads, and its next poll would run a command.
+    pub(super) fn has_runnable_command(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| {
+            leadership.commands.has_queued_command() && self.is_view_committed(leadership)
+        })
+    }
+
+    /// Returns whether the last view that `leadership` has proposed is committed.
+    fn is_view_committed(&self, leadership: &Leadership) -> bool {
+        self.replica.get_applied_view_version() == Some(leadership.proposed_view_version)
     }
 
     fn announce_leadership(&self, now: Instant, outbox: &mut Outbox) {
@@ -210,6 +227,7 @@ impl ControlService {
                 self.has_cluster_started,
                 self.uplink.get_last_leader(),
             ),
+            commands: CommandTable::new(term),
             proposed_summaries,
             proposed_view_version,
             job_version: self.feed.view().get_current_job_version(),
@@ -229,7 +247,6 @@ impl ControlService {
         &mut self,
         now: Instant,
         leadership: &mut Leadership,
-        outbox: &mut Outbox,
     ) -> Result<(), NotLeader> {
         while let Some(summary) = self
             .offers
@@ -265,8 +282,8 @@ impl ControlService {
         if view_version > leadership.proposed_view_version {
             return Err(NotLeader);
         }
-        if view_version == leadership.proposed_view_version
-            && let Some(next_view) = self.plan_next_view(now, leadership, outbox)?
+        if self.is_view_committed(leadership)
+            && let Some(next_view) = self.plan_next_view(now, leadership)?
         {
             let delta = ViewDelta::between(self.feed.view(), &next_view);
             self.replica
@@ -277,26 +294,22 @@ impl ControlService {
         Ok(())
     }
 
-    /// Returns the view that the oldest pending command or else the controller asks for.
-    ///
-    /// A command stays pending until planning it again changes nothing, which proves it committed.
+    /// Returns the view that the oldest queued command or else the controller asks for.
     fn plan_next_view(
         &mut self,
         now: Instant,
         leadership: &mut Leadership,
-        outbox: &mut Outbox,
     ) -> Result<Option<ClusterView>, NotLeader> {
-        while let Some((id, command)) = self.requests.find_command() {
+        while let Some((number, command)) = leadership.commands.pop_command(now) {
             let state = self.describe_leader(now, leadership).ok_or(NotLeader)?;
-            let result = match leadership.controller.plan_command(&state, command) {
-                Ok((next_view, _)) if next_view != *state.view => return Ok(Some(next_view)),
-                Ok((_, node)) => Ok(ControlReply::Applied {
-                    node,
-                    view: Arc::clone(self.feed.view()),
-                }),
-                Err(error) => Err(error),
+            let outcome = match leadership.controller.plan_command(&state, &command) {
+                Ok((next_view, node)) if next_view != *state.view => {
+                    leadership.commands.record_proposal(number, node);
+                    return Ok(Some(next_view));
+                }
+                result => result.map(|(_, node)| node),
             };
-            self.requests.complete_request(id, result, outbox);
+            leadership.commands.record_outcome(number, outcome);
         }
         if now < leadership.next_plan_at {
             return Ok(None);

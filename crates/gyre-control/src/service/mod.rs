@@ -1,5 +1,6 @@
 //! The Control service, which runs on every node.
 
+mod commands;
 mod commit_latency;
 mod formation;
 mod history_guard;
@@ -457,6 +458,7 @@ impl Service for ControlService {
 
         self.deadline = replica_deadline
             .into_iter()
+            .chain(self.has_runnable_command().then_some(now))
             .fold(self.get_timer_deadline(now), Instant::min)
             .max(now);
         Ok(Some(self.deadline))

@@ -2,8 +2,12 @@
 //!
 //! A request that a node cannot answer goes to its parent, which does the same. So requests take
 //! the path that is known to work, and cached answers never reach the leader.
+//!
+//! A leader may have been deposed without knowing it. So what only a leader can answer waits for a
+//! linearizable read that has started after the request's arrival.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_service::control::{
@@ -51,6 +55,8 @@ impl Origin {
 pub(super) enum ReadRequester {
     /// The service itself, before it publishes its first view.
     Startup,
+    /// The pending request with this id, which this node answers as the leader.
+    Leader(u64),
     Client {
         origin: Origin,
         request: ControlRequest,
@@ -61,6 +67,14 @@ pub(super) enum ReadRequester {
     },
 }
 
+/// The progress of the linearizable read that precedes a leader's answer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ReadState {
+    NotStarted,
+    Started,
+    Confirmed,
+}
+
 struct PendingRequest {
     origin: Origin,
     request: ControlRequest,
@@ -68,6 +82,7 @@ struct PendingRequest {
     next_epoch: Epoch,
     received_at: Instant,
     forwarded_at: Option<Instant>,
+    read_state: ReadState,
     /// When a removal that has no leader to go to is next sent to the replicas themselves.
     next_override_at: Instant,
 }
@@ -91,16 +106,6 @@ impl Requests {
         if let Some(pending) = self.pending.remove(&id) {
             pending.origin.send_result(result, outbox);
         }
-    }
-
-    /// Returns the oldest pending command with its request's id.
-    pub fn find_command(&self) -> Option<(u64, &AdminCommand)> {
-        self.pending
-            .iter()
-            .find_map(|(&id, pending)| match &pending.request {
-                ControlRequest::Administer(command) => Some((id, command)),
-                _ => None,
-            })
     }
 
     pub fn expedite_retry(&mut self) {
@@ -175,6 +180,7 @@ impl ControlService {
             next_epoch,
             received_at: now,
             forwarded_at: None,
+            read_state: ReadState::NotStarted,
             next_override_at: now,
         };
         self.requests.pending.insert(self.requests.next_id, pending);
@@ -187,6 +193,11 @@ impl ControlService {
         while let Some(reader) = self.reads.pop_ready_reader(position) {
             match reader {
                 ReadRequester::Startup => self.publisher.confirm_feed(),
+                ReadRequester::Leader(id) => {
+                    if let Some(pending) = self.requests.pending.get_mut(&id) {
+                        pending.read_state = ReadState::Confirmed;
+                    }
+                }
                 ReadRequester::Client { origin, request } => {
                     self.queue_request(now, origin, request, position.next_epoch)
                 }
@@ -203,16 +214,19 @@ impl ControlService {
                 ReadRequester::Client { origin, .. } => {
                     origin.send_result(Err(self.describe_timeout()), outbox)
                 }
-                ReadRequester::Child { .. } => {}
+                ReadRequester::Leader(_) | ReadRequester::Child { .. } => {}
             }
         }
     }
 
     /// Answers the pending requests that this node can answer or that have timed out.
     pub(super) fn answer_requests(&mut self, now: Instant, outbox: &mut Outbox) {
-        let timeout = self.context.settings.failure_timeout * REQUEST_TIMEOUT_IN_TIMEOUTS;
         for (id, mut pending) in std::mem::take(&mut self.requests.pending) {
-            match self.try_answer(now, &mut pending, outbox) {
+            let timeout = match pending.request {
+                ControlRequest::RedeemTicket(ticket) => ticket.lifetime,
+                _ => self.get_request_timeout(),
+            };
+            match self.try_answer(now, id, &mut pending, outbox) {
                 Some(result) => pending.origin.send_result(result, outbox),
                 None if now - pending.received_at < timeout => {
                     drop(self.requests.pending.insert(id, pending))
@@ -224,22 +238,43 @@ impl ControlService {
         }
     }
 
+    fn get_request_timeout(&self) -> Duration {
+        self.context.settings.failure_timeout * REQUEST_TIMEOUT_IN_TIMEOUTS
+    }
+
     fn describe_timeout(&self) -> ControlError {
-        let timeout = self.context.settings.failure_timeout * REQUEST_TIMEOUT_IN_TIMEOUTS;
+        let timeout = self.get_request_timeout();
         ControlError::Unavailable(format!(
             "node {} got no answer from a leader within {timeout:?}",
             self.context.node_id
         ))
     }
 
+    /// Returns whether this node leads, with a view that a quorum has confirmed since the request
+    /// `id` arrived. Starts the read that confirms it.
+    fn confirm_leadership(&mut self, now: Instant, id: u64, read_state: &mut ReadState) -> bool {
+        if self.leadership.is_some() && *read_state == ReadState::NotStarted {
+            *read_state = ReadState::Started;
+            self.reads.add_reader(now, ReadRequester::Leader(id));
+        }
+        self.leadership.is_some() && *read_state == ReadState::Confirmed
+    }
+
     fn try_answer(
-        &self,
+        &mut self,
         now: Instant,
+        id: u64,
         pending: &mut PendingRequest,
         outbox: &mut Outbox,
     ) -> Option<ControlResult> {
         let oldest_epoch = self.feed.view().oldest_epoch;
         let is_feed_current = self.feed.position().next_epoch >= pending.next_epoch;
+        let is_confirmed_leader = matches!(
+            pending.request,
+            ControlRequest::GetRebuildReport(_)
+                | ControlRequest::GetStatus
+                | ControlRequest::Administer(_)
+        ) && self.confirm_leadership(now, id, &mut pending.read_state);
         match pending.request {
             ControlRequest::GetLatest { .. } => Some(Ok(ControlReply::Latest(
                 self.feed.latest_summary().cloned(),
@@ -280,13 +315,28 @@ impl ControlService {
                 }
             }
             ControlRequest::GetSettings => self.try_describe_settings(now).map(Ok),
-            ControlRequest::GetRebuildReport(generation) => {
+            ControlRequest::GetRebuildReport(generation) if is_confirmed_leader => {
                 self.describe_rebuild(now, generation).map(Ok)
             }
-            ControlRequest::GetStatus => self.try_build_status(now, pending).map(Ok),
+            ControlRequest::GetStatus => {
+                (self.try_build_status(now, pending, is_confirmed_leader)).map(Ok)
+            }
+            ControlRequest::Administer(ref command) if is_confirmed_leader => {
+                let lifetime = self.get_request_timeout();
+                let commands = &mut self.leadership.as_mut()?.commands;
+                let ticket = commands.issue_ticket(now, id, command.clone(), lifetime);
+                Some(Ok(ControlReply::Ticket(ticket)))
+            }
+            ControlRequest::RedeemTicket(ticket) => {
+                let outcome = self.leadership.as_mut()?.commands.redeem_ticket(ticket)?;
+                let view = Arc::clone(self.feed.view());
+                Some(outcome.map(|node| ControlReply::Applied { node, view }))
+            }
             ControlRequest::Administer(ref command) if self.get_root(now).is_none() => {
                 // The group may be waiting for this very member, as it does after a restart.
-                if now >= pending.next_override_at
+                // A child's request may be a delayed copy, for which no client waits.
+                if matches!(pending.origin, Origin::Client { .. })
+                    && now >= pending.next_override_at
                     && let Some(node) = self.find_removed_node(command)
                 {
                     pending.next_override_at = now + self.context.settings.failure_timeout / 2;
@@ -296,7 +346,7 @@ impl ControlService {
                 }
                 None
             }
-            ControlRequest::Administer(_) => None,
+            ControlRequest::GetRebuildReport(_) | ControlRequest::Administer(_) => None,
         }
     }
 
@@ -330,11 +380,17 @@ impl ControlService {
 
     /// Returns the leader's status, or the local one if the leader does not answer a client soon.
     /// The time for which this node has already been without a leader counts toward that timeout.
-    fn try_build_status(&self, now: Instant, pending: &PendingRequest) -> Option<ControlReply> {
+    fn try_build_status(
+        &self,
+        now: Instant,
+        pending: &PendingRequest,
+        is_confirmed_leader: bool,
+    ) -> Option<ControlReply> {
         let timeout = self.context.settings.failure_timeout * STATUS_TIMEOUT_IN_TIMEOUTS;
         let is_overdue = (self.leader_reached_at)
             .is_none_or(|reached_at| now - reached_at.min(pending.received_at) >= timeout);
-        let status = self.build_leader_status(now).or_else(|| {
+        let leader_status = is_confirmed_leader.then(|| self.build_leader_status(now));
+        let status = leader_status.flatten().or_else(|| {
             is_overdue.then(|| {
                 let (view, complete_epoch) = (self.feed.view(), self.feed.complete_epoch());
                 let report = self

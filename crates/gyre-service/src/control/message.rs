@@ -125,9 +125,22 @@ pub enum ControlRequest {
     GetSettings,
     /// Returns [`ControlReply::Rebuild`] for the rebuild with this generation.
     GetRebuildReport(u64),
-    /// Changes the membership or the retained history. Returns
-    /// [`ControlReply::Applied`] once the change is committed.
+    /// Submits a command, and returns [`ControlReply::Ticket`]. It changes nothing by itself.
     Administer(AdminCommand),
+    /// Runs the command of a ticket, at most once. Returns [`ControlReply::Applied`] once the
+    /// change is committed.
+    RedeemTicket(CommandTicket),
+}
+
+/// Identifies an [`AdminCommand`] that one leader is ready to run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommandTicket {
+    /// The leader's term.
+    pub term: u64,
+    /// Distinguishes the tickets of a term.
+    pub number: u64,
+    /// The time from the ticket's issue within which the command may start.
+    pub lifetime: Duration,
 }
 
 /// A change that an operator requests.
@@ -202,6 +215,8 @@ pub enum ControlReply {
     ),
     /// The merged reports of a rebuild's workers, if it has any.
     Rebuild(Option<RebuildReport>),
+    /// The argument of [`ControlRequest::RedeemTicket`].
+    Ticket(CommandTicket),
     /// An [`AdminCommand`] has been committed.
     Applied {
         /// The node that the command concerned; for a join, the assigned id.
@@ -214,7 +229,8 @@ pub enum ControlReply {
 /// Why a [`ControlRequest`] failed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum ControlError {
-    /// The metadata group did not answer in time. A command may still take effect.
+    /// The metadata group did not answer in time. A command may take effect all the same, but not
+    /// after a later command or linearizable read has succeeded.
     #[error("the metadata group is unavailable: {0}")]
     Unavailable(String),
     /// The epoch has been pruned.

@@ -28,9 +28,9 @@ pub use layout::{
 };
 pub use memory_usage::MemoryUsage;
 pub use message::{
-    AdminCommand, ControlError, ControlMessage, ControlReply, ControlRequest, ControlResult,
-    EncodedSummary, MAX_SUMMARIES_PER_REPLY, MAX_SUMMARY_BYTES, MAX_SUMMARY_LIST_BYTES,
-    SummaryOffer, limit_summaries,
+    AdminCommand, CommandTicket, ControlError, ControlMessage, ControlReply, ControlRequest,
+    ControlResult, EncodedSummary, MAX_SUMMARIES_PER_REPLY, MAX_SUMMARY_BYTES,
+    MAX_SUMMARY_LIST_BYTES, SummaryOffer, limit_summaries,
 };
 pub use protocol::{
     ClockRequest, ControlPeerMessage, FeedPosition, LeaderPath, Update, send_to_peer,

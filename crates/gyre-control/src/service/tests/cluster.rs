@@ -38,6 +38,8 @@ pub struct Process {
 pub struct Cluster {
     pub now: Instant,
     pub processes: BTreeMap<NodeId, Process>,
+    /// The processes that do not run. Their mailboxes collect what is sent to them.
+    paused_processes: BTreeMap<NodeId, Process>,
     pub disks: BTreeMap<NodeId, SimulatedFileSystem>,
     pub network: Network,
     /// The time that a message takes, by sender, if it is longer than [`DELAY`].
@@ -81,6 +83,7 @@ impl Cluster {
         let mut cluster = Self {
             now: Instant::ZERO,
             processes: BTreeMap::new(),
+            paused_processes: BTreeMap::new(),
             disks: BTreeMap::new(),
             network: Network::new(BlockingMode::Discard),
             send_delays: BTreeMap::new(),
@@ -160,6 +163,15 @@ impl Cluster {
         self.disks[&node].lose_power();
     }
 
+    /// Stops running `node`, as SIGSTOP does, if it runs.
+    pub fn pause_node(&mut self, node: NodeId) {
+        (self.paused_processes).extend(self.processes.remove_entry(&node));
+    }
+
+    pub fn resume_node(&mut self, node: NodeId) {
+        (self.processes).extend(self.paused_processes.remove_entry(&node));
+    }
+
     pub fn isolate_node(&mut self, node: NodeId) {
         let others = self.disks.keys().filter(|&&other| other != node);
         self.network.isolate_node(node, others.copied());
@@ -220,10 +232,16 @@ impl Cluster {
         );
     }
 
-    /// Sends `request` to `node`. Its result will appear in `replies`.
+    /// Sends `request` to `node`. Its result will appear in `replies`. A command's ticket is
+    /// redeemed, as a gateway does.
     pub fn send_request(&mut self, node: NodeId, request: ControlRequest) -> RequestId {
         self.next_id += 1;
         let request_id = RequestId(self.next_id);
+        self.deliver_request(node, request_id, request);
+        request_id
+    }
+
+    fn deliver_request(&mut self, node: NodeId, request_id: RequestId, request: ControlRequest) {
         let message = ControlMessage::Request {
             request_id,
             request,
@@ -233,7 +251,6 @@ impl Cluster {
             node,
             vec![Delivery::Message(Address::gateway(node), message)],
         );
-        request_id
     }
 
     /// Sends `request` to `node` and runs until it answers.
@@ -282,6 +299,8 @@ impl Cluster {
                     .entry(to.node)
                     .or_default()
                     .push(Delivery::Message(from, message));
+            } else if let Some(process) = self.paused_processes.get_mut(&to.node) {
+                process.host.mailbox.push(Delivery::Message(from, message));
             } else if self.refuses_connections {
                 disconnects.push((
                     from.node,
@@ -322,7 +341,7 @@ impl Cluster {
             Delivery::Notice(_) => None,
         });
         process.packet_count += BTreeSet::from_iter(senders).len();
-        process.host.mailbox = deliveries;
+        process.host.mailbox.extend(deliveries);
         for poll_count in 0.. {
             assert!(
                 poll_count < 100,
@@ -337,6 +356,7 @@ impl Cluster {
         }
 
         let mut receivers = BTreeSet::new();
+        let mut tickets = Vec::new();
         for output in outbox.drain() {
             match output {
                 Output::Publish(Notice::View(view)) => process.view = Some(view),
@@ -356,6 +376,10 @@ impl Cluster {
                         },
                     ..
                 }) if to.service == ServiceId::Gateway => {
+                    if let Ok(ControlReply::Ticket(ticket)) = result {
+                        tickets.push((request_id, ticket));
+                        continue;
+                    }
                     assert!(
                         self.replies.insert(request_id, result).is_none(),
                         "{request_id:?} is answered twice"
@@ -374,5 +398,8 @@ impl Cluster {
             }
         }
         process.packet_count += receivers.len();
+        for (request_id, ticket) in tickets {
+            self.deliver_request(node, request_id, ControlRequest::RedeemTicket(ticket));
+        }
     }
 }

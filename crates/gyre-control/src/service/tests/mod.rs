@@ -2,6 +2,7 @@
 
 mod clocks;
 mod cluster;
+mod commands;
 mod formation;
 mod handovers;
 mod random_faults;
