@@ -48,7 +48,8 @@ struct PathEnd {
 impl FromIterator<RunInfo> for Catalog {
     fn from_iter<I: IntoIterator<Item = RunInfo>>(runs: I) -> Self {
         let mut catalog = Self::default();
-        runs.into_iter().for_each(|run| catalog.insert(run));
+        (catalog.runs).extend(runs.into_iter().map(|run| (run.id, run.byte_count)));
+        catalog.update_paths();
         catalog
     }
 }
@@ -57,6 +58,14 @@ impl Catalog {
     /// Adds `run`.
     pub fn insert(&mut self, run: RunInfo) {
         self.runs.insert(run.id, run.byte_count);
+        self.update_paths();
+    }
+
+    /// Removes the runs `ids`.
+    pub fn remove_runs(&mut self, ids: &[RunId]) {
+        for id in ids {
+            self.runs.remove(id);
+        }
         self.update_paths();
     }
 
@@ -167,12 +176,13 @@ impl Catalog {
             targets.extend(run.parent);
             needed.insert(run);
         }
-        needed.extend(
-            targets
-                .into_iter()
-                .flat_map(|id| self.find_path(id))
-                .map(|run| run.id),
-        );
+        // A parent precedes its checkpoint, so the common part of several paths is visited once.
+        while let Some(target) = targets.pop_last() {
+            if let Some(end) = self.path_ends.get(&target) {
+                needed.insert(end.last_run.id);
+                targets.extend(end.last_run.id.parent);
+            }
+        }
         self.runs
             .keys()
             .copied()

@@ -142,12 +142,13 @@ impl Download {
         };
         if file.length() < run.byte_count {
             while self.requested_length < run.byte_count
-                && let Some(max_length) = self
-                    .pacer
-                    .start_read(now, self.requested_length - file.length())
+                && let Some(length) = self.pacer.start_read(
+                    now,
+                    self.requested_length - file.length(),
+                    run.byte_count - self.requested_length,
+                )
             {
                 let offset = self.requested_length;
-                let length = max_length.min(run.byte_count - offset);
                 send(StorePeerMessage::Read {
                     run: run.id,
                     offset,

@@ -61,6 +61,25 @@ pub fn select_merge_pause(slice_duration: Duration, worker_count: usize) -> Dura
     (slice_duration * MERGE_PAUSE_RATIO).min(MAX_MERGE_PAUSE) / worker_count as u32
 }
 
+/// The number of uncommitted checkpoints up to which saves are not paced.
+const MAX_UNPACED_CHECKPOINTS: usize = 64;
+
+/// What each further uncommitted checkpoint adds to the pause between two saves.
+const SAVE_PAUSE_INCREMENT: Duration = Duration::from_millis(5);
+
+/// The longest such pause. It is below the default `checkpoint_interval`, so that new epochs do not
+/// wait for a commit.
+const MAX_SAVE_PAUSE: Duration = Duration::from_secs(1);
+
+/// Returns the pause between two saves of a worker that has `uncommitted_count` checkpoints.
+///
+/// A replay produces checkpoints faster than the other holder copies them, and only committed runs
+/// are merged. The pause slows it to the rate of the commits, which bounds the number of runs.
+pub fn select_save_pause(uncommitted_count: usize) -> Duration {
+    let excess_count = uncommitted_count.saturating_sub(MAX_UNPACED_CHECKPOINTS);
+    (SAVE_PAUSE_INCREMENT * u32::try_from(excess_count).unwrap_or(u32::MAX)).min(MAX_SAVE_PAUSE)
+}
+
 /// What a transfer is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TransferMode {
@@ -130,15 +149,23 @@ impl TransferPacer {
         (outstanding_bytes < self.get_window(now)).then_some(read_time)
     }
 
-    /// Returns the greatest length of a read if one is due, and schedules the next one.
-    pub fn start_read(&mut self, now: Instant, outstanding_bytes: u64) -> Option<u64> {
+    /// Returns the length of a read of at most `unread_bytes` if one is due, and schedules the next
+    /// one. The pause is proportional to that length, so many short runs cost no more than a long one.
+    pub fn start_read(
+        &mut self,
+        now: Instant,
+        outstanding_bytes: u64,
+        unread_bytes: u64,
+    ) -> Option<u64> {
         if self.get_read_time(now, outstanding_bytes)? > now {
             return None;
         }
         if matches!(self.mode, TransferMode::FromMirror | TransferMode::Urgent) {
-            return Some(URGENT_CHUNK_LENGTH);
+            return Some(unread_bytes.min(URGENT_CHUNK_LENGTH));
         }
-        self.next_read_time += self.read_interval;
+        let length = unread_bytes.min(CHUNK_LENGTH);
+        let scale_pause = |pause: Duration| pause * length as u32 / CHUNK_LENGTH as u32;
+        self.next_read_time += scale_pause(self.read_interval);
         // A late poll is made up for by a few milliseconds at most, which bounds a burst.
         let delay = (now - self.rate_limit_time).saturating_sub(MIN_READ_INTERVAL);
         let (interval, period) = match self.mode {
@@ -146,8 +173,8 @@ impl TransferPacer {
             _ => (REPAIR_READ_INTERVAL, REPAIR_RATE_DOUBLING_PERIOD),
         };
         self.rate_limit_time +=
-            delay + interval / 2_u32.saturating_pow(self.count_periods(now, period));
-        Some(CHUNK_LENGTH)
+            delay + scale_pause(interval) / 2_u32.saturating_pow(self.count_periods(now, period));
+        Some(length)
     }
 
     fn get_window(&self, now: Instant) -> u64 {
@@ -199,7 +226,7 @@ mod tests {
         let (mut received_bytes, mut outstanding_bytes, mut max_window) = (0, 0, 0);
         let mut reads = VecDeque::new();
         while received_bytes < byte_count {
-            while let Some(length) = pacer.start_read(now, outstanding_bytes) {
+            while let Some(length) = pacer.start_read(now, outstanding_bytes, u64::MAX) {
                 reads.push_back((now + round_trip, length));
                 outstanding_bytes += length;
             }

@@ -39,6 +39,15 @@ struct Holder {
     retry_time: Instant,
 }
 
+/// Protects the runs that another node has yet to read.
+#[derive(Clone, Copy)]
+pub struct ReadLease {
+    /// The epoch at which the run in transfer ends. A transfer continues only with later runs.
+    pub epoch: Epoch,
+    /// When the transfer counts as abandoned.
+    pub expiry: Instant,
+}
+
 /// Addresses the messages about one worker's checkpoints.
 #[derive(Clone, Copy)]
 struct Sender {
@@ -69,8 +78,8 @@ pub struct Replicator {
     sender: Sender,
     checkpoint_interval: Duration,
     holders: BTreeMap<NodeId, Holder>,
-    /// The nodes with a transfer from this node, and when it counts as abandoned.
-    readers: BTreeMap<NodeId, Instant>,
+    /// The nodes with a transfer from this node.
+    readers: BTreeMap<NodeId, ReadLease>,
     download: Option<Download>,
     /// A download whose source stopped answering, which the next one may continue.
     interrupted_download: Option<Download>,
@@ -102,10 +111,10 @@ impl Replicator {
         }
     }
 
-    /// Returns until when no run may be removed, because another node is reading.
-    pub fn get_lease_expiry(&mut self, now: Instant) -> Option<Instant> {
-        self.readers.retain(|_, expiry| now < *expiry);
-        self.readers.values().copied().max()
+    /// Returns the lease of the node that reads the oldest run.
+    pub fn find_oldest_lease(&mut self, now: Instant) -> Option<ReadLease> {
+        self.readers.retain(|_, lease| now < lease.expiry);
+        self.readers.values().copied().min_by_key(|it| it.epoch)
     }
 
     /// Returns the checkpoint that the run in transfer to this node applies to.
@@ -190,7 +199,8 @@ impl Replicator {
                 offset,
                 length,
             } if catalog.contains(run) => {
-                self.readers.insert(from, now + TRANSFER_TIMEOUT);
+                let (epoch, expiry) = (run.checkpoint.epoch, now + TRANSFER_TIMEOUT);
+                self.readers.insert(from, ReadLease { epoch, expiry });
                 if let Some(holder) = self.holders.get_mut(&from) {
                     holder.retry_time = now + RETRY_INTERVAL;
                 }

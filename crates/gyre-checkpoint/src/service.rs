@@ -220,13 +220,8 @@ impl Service for StoreService {
             deadlines.push(store.poll(now, view, outbox)?);
         }
         let is_disk_full = (self.stores.values()).any(|store| store.is_waiting_for_space(now));
-        if let Some(committed_epoch) = view.checkpoint_epoch() {
-            // Once a replacement is committed, newer former checkpoints only save time.
-            let epoch = if is_disk_full {
-                Epoch::MAX
-            } else {
-                committed_epoch
-            };
+        // Former checkpoints can only save time, whereas no epoch completes without space for new ones.
+        if let Some(epoch) = (is_disk_full.then_some(Epoch::MAX)).or(view.checkpoint_epoch()) {
             (self.former_generations).remove_through(&self.context, epoch)?;
         }
         deadlines.extend((self.disk_pressure).update_state(now, is_disk_full, &self.context)?);

@@ -16,7 +16,7 @@ use super::directory::RunDirectory;
 use super::file_closer::FileCloser;
 use super::metrics::StoreMetrics;
 use super::pacing::TransferMode;
-use super::pacing::select_save_delay;
+use super::pacing::{select_save_delay, select_save_pause};
 use super::replication::Replicator;
 use super::run::RunError;
 use super::scrub::Scrubber;
@@ -48,6 +48,8 @@ pub struct WorkerStore {
     /// The time from which the oldest unsaved delta is written.
     save_time: Instant,
     save_delay: Duration,
+    /// When the last delta was saved.
+    saved_at: Instant,
 
     /// A compaction must leave this much space, so that it never causes input to be refused.
     min_free_disk_bytes: u64,
@@ -81,6 +83,7 @@ impl WorkerStore {
             file_closer: FileCloser::default(),
             write_time: Instant::ZERO,
             save_time: Instant::ZERO,
+            saved_at: Instant::ZERO,
             save_delay: select_save_delay(context.node_id, context.settings.checkpoint_interval),
             min_free_disk_bytes: context.settings.min_free_disk_bytes,
             metrics,
@@ -230,7 +233,7 @@ impl WorkerStore {
             .as_ref()
             .is_some_and(Session::has_unsaved_deltas);
         let write_deadline = if is_saving {
-            Some(now.max(self.save_time))
+            Some(now.max(self.get_next_save_time(view)))
         } else {
             self.replicator.get_download_deadline(now)
         };
@@ -292,17 +295,27 @@ impl WorkerStore {
         Ok(true)
     }
 
+    /// Returns the time from which the oldest unsaved delta may be written.
+    fn get_next_save_time(&self, view: &ClusterView) -> Instant {
+        // After a restore, the instance's first saves repeat checkpoints that are here already.
+        let head = self.session.as_ref().and_then(Session::head);
+        let uncommitted = (self.catalog.iterate_checkpoints())
+            .filter(|&id| Some(id.epoch) > view.checkpoint_epoch() && Some(id) <= head);
+        (self.save_time).max(self.saved_at + select_save_pause(uncommitted.count()))
+    }
+
     fn write_slices(
         &mut self,
         now: Instant,
         view: &ClusterView,
         outbox: &mut Outbox,
     ) -> Result<(), RunError> {
-        if let Some(session) = &mut self.session
-            && now >= self.save_time
+        if now >= self.get_next_save_time(view)
+            && let Some(session) = &mut self.session
             && let Some(run) = session.save_slice(&self.directory)?
         {
             self.is_following &= Some(run.id.checkpoint.epoch) <= view.checkpoint_epoch();
+            self.saved_at = now;
             self.metrics.saved_checkpoints.add(1);
             self.metrics.saved_bytes.add(run.byte_count);
             self.catalog.insert(run);
@@ -427,14 +440,13 @@ impl WorkerStore {
         if garbage.is_empty() {
             return Ok(None);
         }
-        if let Some(expiry) = self.replicator.get_lease_expiry(now) {
-            return Ok(Some(expiry));
-        }
+        let lease = self.replicator.find_oldest_lease(now);
+        garbage.retain(|run| lease.is_none_or(|it| run.checkpoint.epoch < it.epoch));
+        self.catalog.remove_runs(&garbage);
         for run in garbage {
-            self.catalog.remove(run);
             self.directory.remove_run(run)?;
         }
-        Ok(None)
+        Ok(lease.map(|it| it.expiry))
     }
 
     fn get_loading_runs(&self) -> &[RunId] {

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod job;
+mod long_replays;
 mod mirrors;
 
 use std::path::{Path, PathBuf};
