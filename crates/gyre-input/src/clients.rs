@@ -11,6 +11,7 @@ use gyre_log::partition::{
 use gyre_service::control::ClusterView;
 use gyre_service::input::{
     ClientKey, LogError, LogReply, LogRequest, LogResponse, REQUEST_TIMEOUT, ReadPage, ReadRequest,
+    Receipt,
 };
 use gyre_service::{ClusterConfig, Epoch, Instant, NodeId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -35,7 +36,7 @@ struct PendingClient {
     deadline: Instant,
     payload_bytes: usize,
     missing_result_count: usize,
-    /// Present for a seal.
+    /// Present for a seal, and for a batch with a `seal_epoch`.
     seal_phase: Option<SealPhase>,
     /// The combined responses so far, for a request to all partitions that is not a seal.
     combined_response: Option<LogResponse>,
@@ -53,6 +54,10 @@ enum SealPhase {
     SealFirstPartition(Epoch),
     /// The reply waits for all partitions, so that later batches get later epochs.
     SealAllPartitions(Epoch),
+    /// A batch with this `seal_epoch` seals its own partition first.
+    AppendLastBatch(Epoch),
+    /// The batch is saved, and its receipt waits for the seals of all partitions.
+    SealAfterBatch(Receipt),
 }
 
 pub(super) struct Clients {
@@ -86,6 +91,7 @@ impl Clients {
                 requested_epoch: epoch,
                 open_epoch: 0,
             }),
+            LogRequest::Append(ref append) => append.seal_epoch.map(SealPhase::AppendLastBatch),
             _ => None,
         };
         let combined_response = match request {
@@ -200,8 +206,15 @@ impl Clients {
         let action = match result {
             Err(error) => Action::Reply(Err(client.qualify_error(error))),
             Ok(response) if client.combined_response.is_some() => client.combine_response(response),
-            Ok(PartitionResponse::Appended(receipt)) => {
-                Action::Reply(Ok(LogResponse::Appended(receipt)))
+            Ok(PartitionResponse::Appended(receipt)) => match client.seal_phase {
+                Some(SealPhase::AppendLastBatch(epoch)) if epoch == receipt.epoch => {
+                    let phase = SealPhase::SealAfterBatch(receipt);
+                    client.submit_seals(phase, epoch, self.cluster.partition_count())
+                }
+                _ => Action::Reply(Ok(LogResponse::Appended(receipt))),
+            },
+            Ok(PartitionResponse::ClaimDecision { .. }) => {
+                unreachable!("only a leader claims a seal")
             }
             Ok(PartitionResponse::Producer(status)) => {
                 Action::Reply(Ok(LogResponse::Producer(status)))
@@ -290,8 +303,17 @@ impl PendingClient {
             SealPhase::SealAllPartitions(epoch) => {
                 return Action::Reply(Ok(LogResponse::Sealed(epoch)));
             }
+            SealPhase::AppendLastBatch(_) => unreachable!("a batch is answered with its receipt"),
+            SealPhase::SealAfterBatch(receipt) => {
+                return Action::Reply(Ok(LogResponse::Appended(receipt)));
+            }
         };
-        self.seal_phase = Some(next_phase);
+        self.submit_seals(next_phase, epoch, partition_count)
+    }
+
+    /// Starts `phase`, which seals `epoch` on the first `partition_count` partitions.
+    fn submit_seals(&mut self, phase: SealPhase, epoch: Epoch, partition_count: usize) -> Action {
+        self.seal_phase = Some(phase);
         self.missing_result_count = partition_count;
         Action::Submit {
             requests: repeat_request(partition_count, &PartitionRequest::SealThrough(epoch)),
@@ -304,6 +326,11 @@ impl PendingClient {
         match self.seal_phase {
             Some(SealPhase::SealFirstPartition(epoch) | SealPhase::SealAllPartitions(epoch)) => {
                 LogError::OutcomeUnknown(format!("{error}; retry with epoch={epoch}"))
+            }
+            Some(SealPhase::SealAfterBatch(Receipt { epoch, .. })) => {
+                LogError::OutcomeUnknown(format!(
+                    "the batch is saved, but epoch {epoch} is not yet sealed on every partition: {error}"
+                ))
             }
             _ if self.combined_response == Some(LogResponse::Deleted) => {
                 LogError::OutcomeUnknown(format!("{error}; some producers may have been deleted"))

@@ -5,8 +5,9 @@
 //! cannot drift apart, and one node decides when to hold an epoch open. Nothing is lost by having
 //! one timer: an epoch cannot complete without partition 0 anyway.
 //!
-//! A batch with a `seal_epoch` seals its own partition first. Its leader announces that seal once it
-//! has committed, so no other partition can close the epoch while the batch could still be lost.
+//! A seal is announced only once it has committed. So the timer of a deposed leader seals nothing. A
+//! batch with a `seal_epoch` seals its own partition first, and no other partition can close the epoch
+//! while the batch could still be lost.
 //!
 //! An empty epoch costs as many wakeups as a full one. So an idle cluster seals several epochs at
 //! once, at the same average rate, until a leader reports a batch.
@@ -20,8 +21,7 @@ use gyre_service::{Address, Epoch, Instant, NodeId, Outbox, Settings};
 
 /// The delay after which the seal of an incomplete epoch is announced again.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
-/// Seals are announced before they commit. This bounds how far a deposed leader can run ahead,
-/// apart from one run of an idle cluster.
+/// The seals that the timer proposes ahead of their commit, apart from one run of an idle cluster.
 const MAX_UNCOMMITTED_SEALS: u64 = 2;
 /// The cluster is idle after this many epochs without a known batch.
 const IDLE_EPOCH_COUNT: u64 = 50;
@@ -46,6 +46,10 @@ fn is_overloaded(state: &PartitionState, first_incomplete_epoch: Epoch) -> bool 
 pub(super) struct Sealer {
     node: NodeId,
     interval: Duration,
+    /// The version of the cluster settings that `interval` is from.
+    settings_version: u64,
+    /// The highest version known to have changed the interval. The timer waits for those settings.
+    interval_version: u64,
     max_epochs_in_flight: u64,
     /// The last epoch that this node knows some partition to have sealed.
     sealed_epoch: Option<Epoch>,
@@ -67,6 +71,8 @@ impl Sealer {
         Self {
             node,
             interval: settings.epoch_interval,
+            settings_version: 0,
+            interval_version: 0,
             max_epochs_in_flight: settings.max_epochs_in_flight as u64,
             sealed_epoch: None,
             reported_epoch: None,
@@ -79,10 +85,20 @@ impl Sealer {
         }
     }
 
-    pub fn set_interval(&mut self, interval: Duration) {
+    pub fn set_interval(&mut self, interval: Duration, settings_version: u64) {
+        self.settings_version = settings_version;
         if std::mem::replace(&mut self.interval, interval) != interval {
             (self.next_seal_at, self.idle_delay) = (None, Duration::ZERO);
+            self.record_interval_version(settings_version);
         }
+    }
+
+    pub fn interval_version(&self) -> u64 {
+        self.interval_version
+    }
+
+    pub fn record_interval_version(&mut self, version: u64) {
+        self.interval_version = self.interval_version.max(version);
     }
 
     pub fn sealed_epoch(&self) -> Option<Epoch> {
@@ -148,11 +164,14 @@ impl Sealer {
         let is_first_to_know = committed_epoch > self.sealed_epoch;
         self.record_sealed_epoch(committed_epoch);
         let first_incomplete_epoch = partitions.environment_mut().first_incomplete_epoch;
-        self.run_timer(now, partitions, first_incomplete_epoch);
+        let due_epoch = self.run_timer(now, partitions, first_incomplete_epoch);
+        partitions.seal_through(|partition| match partition {
+            0 => self.sealed_epoch.max(due_epoch),
+            _ => self.sealed_epoch,
+        });
         let Some(sealed_epoch) = self.sealed_epoch else {
             return;
         };
-        partitions.seal_through(sealed_epoch);
 
         let is_new = self.sealed_epoch > self.announced_epoch;
         let is_stalled =
@@ -165,18 +184,19 @@ impl Sealer {
         }
     }
 
+    /// Returns the last epoch that partition 0 must seal, if the timer has fired.
     fn run_timer<Ticket>(
         &mut self,
         now: Instant,
         partitions: &Partitions<Ticket>,
         first_incomplete_epoch: Epoch,
-    ) {
+    ) -> Option<Epoch> {
+        let is_running = !self.interval.is_zero() && self.settings_version >= self.interval_version;
         // Epoch 0 is sealed only on request.
         let open_epoch = partitions.get_proposed_open_epoch(0);
-        let Some(open_epoch) = open_epoch.filter(|&epoch| epoch > 0 && !self.interval.is_zero())
-        else {
+        let Some(open_epoch) = open_epoch.filter(|&epoch| epoch > 0 && is_running) else {
             self.next_seal_at = None;
-            return;
+            return None;
         };
         let seal_at = *self.next_seal_at.get_or_insert(now);
         let committed_state = partitions.groups().get_state(0);
@@ -200,12 +220,13 @@ impl Sealer {
             && open_epoch < committed_open_epoch + MAX_UNCOMMITTED_SEALS
             && !committed_state.is_some_and(|state| is_overloaded(state, first_incomplete_epoch))
         {
-            self.record_sealed_epoch(Some(end_epoch - 1));
             let seal_at = seal_at + self.interval * (due_count - 1) as u32;
             // Keep the rate despite late wake-ups, but do not make up for a long delay.
             let is_on_time = now - seal_at < self.interval / 2;
             self.next_seal_at = Some(if is_on_time { seal_at } else { now } + self.interval);
+            return Some(end_epoch - 1);
         }
+        None
     }
 
     /// Returns when the timer fires. An overdue seal waits for a commit or a completion instead,

@@ -2,6 +2,7 @@
 
 mod feeds;
 mod peers;
+mod seal_claims;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use gyre_archive::Archive;
 use gyre_log::partition::{
-    DiskShortage, MemoryBudget, PartitionResponse, Partitions, PartitionsConfig,
+    DiskShortage, MemoryBudget, PartitionResponse, Partitions, PartitionsConfig, SealClaim,
 };
 use gyre_log::{Groups, GroupsConfig, Placement};
 use gyre_service::control::{
@@ -22,6 +23,7 @@ use gyre_service::{
 };
 
 use self::feeds::FeedKey;
+use self::seal_claims::ClaimVote;
 use crate::archive::{ArchiveReader, ArchiveWriter};
 use crate::clients::{Action, Clients};
 use crate::feed::PartitionFeed;
@@ -37,6 +39,7 @@ const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
 /// What a routed request belongs to.
 enum Owner {
     Client(ClientKey),
+    Claim(SealClaim),
     Feed { key: FeedKey, read_id: u64 },
 }
 
@@ -56,6 +59,7 @@ pub struct LogService {
     rebuild_limiter: RateLimiter,
     next_read_id: u64,
     sealer: Sealer,
+    claim_votes: BTreeMap<SealClaim, ClaimVote>,
     archive_reader: ArchiveReader<Owner>,
     archive_writer: Option<ArchiveWriter>,
     health: Health,
@@ -97,6 +101,7 @@ impl LogService {
             rebuild_limiter: RateLimiter::new(context.settings.rebuild_bytes_per_second),
             next_read_id: 0,
             sealer: Sealer::new(node, settings),
+            claim_votes: BTreeMap::new(),
             archive_reader: ArchiveReader::new(&context),
             archive_writer: ArchiveWriter::new(&context),
             health: Health::new(&context.metrics),
@@ -109,7 +114,7 @@ impl LogService {
 
     fn adopt_settings(&mut self, settings: &ClusterSettings) {
         let interval = settings.get_epoch_interval();
-        self.sealer.set_interval(interval);
+        self.sealer.set_interval(interval, settings.version);
         self.partitions.config_mut().has_seal_timer = !interval.is_zero();
         let key = ClusterSettings::ARCHIVE_URL;
         let url = settings.get_value(key);
@@ -184,6 +189,7 @@ impl LogService {
                 let action = self.clients.handle_result(key, result);
                 self.perform_client_action(now, key, action, outbox);
             }
+            Owner::Claim(claim) => self.handle_claim_result(claim, result),
             Owner::Feed { key, read_id } => {
                 self.handle_feed_result(now, key, read_id, result, outbox);
             }
@@ -266,6 +272,8 @@ impl Service for LogService {
             (Message::Log(LogMessage::Peer(message)), ServiceId::Log) => {
                 self.sealer.record_sealed_epoch(message.sealed_epoch);
                 self.sealer.record_active_epoch(message.active_epoch);
+                self.sealer
+                    .record_interval_version(message.interval_version);
                 self.record_disk_state(from.node, message.disk_shortage);
                 self.handle_peer_body(now, from.node, message.body, outbox);
             }
@@ -346,12 +354,14 @@ impl Service for LogService {
         self.router.locate_leaders(now, &self.view, &mut self.peers);
         self.sealer
             .poll(now, &mut self.partitions, &self.view, &mut self.peers);
+        self.submit_claims(now);
         self.flush_peers(now, outbox);
         self.poll_partitions()?;
         // The poll may have committed a seal or elected a leader.
         (self.searches).answer_searches(now, &self.partitions, &mut self.peers);
         self.sealer
             .poll(now, &mut self.partitions, &self.view, &mut self.peers);
+        self.submit_claims(now);
         self.flush_peers(now, outbox);
         self.sealer.report_seal(now, &self.view, outbox);
         self.start_feed_reads(now);

@@ -93,6 +93,7 @@ impl LogService {
             let message = LogMessage::Peer(LogPeerMessage {
                 sealed_epoch: self.sealer.sealed_epoch(),
                 active_epoch: self.sealer.active_epoch(),
+                interval_version: self.sealer.interval_version(),
                 disk_shortage: self.disk_shortage,
                 body,
             });

@@ -9,5 +9,6 @@ mod history;
 mod memory_budget;
 mod producers;
 mod random_faults;
+mod seal_timer;
 mod whole_epochs;
 mod workload;

@@ -8,6 +8,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use crate::cluster::Cluster;
+use crate::contract::create_manual_settings;
 use crate::workload::create_batch;
 
 const CLUSTER_SIZE: usize = 5;
@@ -93,4 +94,67 @@ fn batch_for_a_sealed_or_unopened_epoch_is_not_saved() {
     cluster.wait_until_complete(4);
     assert_eq!(cluster.history.find_batch(&"1".into()), None);
     assert_eq!(cluster.history.find_batch(&"4".into()), None);
+}
+
+/// Returns a batch for `partition` that seals `epoch`.
+fn create_final_batch(partition: usize, epoch: Epoch) -> AppendRequest {
+    let producer = format!("epoch-{epoch}@{partition}");
+    AppendRequest {
+        seal_epoch: Some(epoch),
+        ..create_batch(Some((&producer, 0)), producer.clone())
+    }
+}
+
+#[test]
+fn receipt_follows_the_seal_on_every_partition() {
+    let mut cluster = start_cluster(1);
+    for epoch in 1..=40 {
+        let [first_leader, second_leader] = [1, 2].map(|it| cluster.find_leader(it).unwrap());
+        (cluster.append(first_leader, create_final_batch(1, epoch))).unwrap();
+        // Each worker reads its partition on the leader, so a committed seal reaches it at once.
+        cluster.run_for(2);
+        assert_eq!(cluster.history.count_complete_epochs(), epoch + 1);
+        let batch = create_batch(Some(("later@2", epoch - 1)), format!("after {epoch}"));
+        assert_eq!(
+            cluster.append(second_leader, batch).unwrap().epoch,
+            epoch + 1
+        );
+    }
+}
+
+#[test]
+fn one_of_several_concurrent_batches_seals_an_epoch() {
+    for seed in 0..4 {
+        let mut cluster = start_cluster(seed);
+        for epoch in 1..=30 {
+            let request_ids = [0, 1, 2, 3].map(|index| {
+                let delay = cluster.random.random_range(0..4);
+                cluster.run_for(delay);
+                let node = cluster.random.random_range(0..CLUSTER_SIZE);
+                let batch = create_final_batch((index + epoch as usize) % 4, epoch);
+                cluster.send_request(node, LogRequest::Append(batch))
+            });
+            cluster.run_for(200);
+            let replies = request_ids.map(|id| cluster.take_reply(id).unwrap());
+            let expected_error = Err(LogError::EpochSealed {
+                epoch,
+                open_epoch: epoch + 1,
+            });
+            let conflict_count = replies.iter().filter(|&it| *it == expected_error).count();
+            assert!(
+                conflict_count == 3 && replies.iter().any(Result::is_ok),
+                "seed {seed}: epoch {epoch} got {replies:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn batch_that_expires_during_the_initial_load_is_never_saved() {
+    let mut cluster = Cluster::new(1, 3, 3, create_manual_settings());
+    let reply = cluster.append(1, create_final_batch(1, 1));
+    assert!(matches!(reply, Err(LogError::Refused(_))), "{reply:?}");
+    assert_eq!(cluster.seal(0, Some(0)), Ok(0));
+    cluster.run_for(1000);
+    assert_eq!(cluster.seal(0, None), Ok(1));
 }

@@ -1,10 +1,14 @@
 //! The decisions and the pending requests of a partition's leader.
 
+mod early_batches;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 
+use self::early_batches::EarlyBatches;
+pub use self::early_batches::SealClaim;
 use super::admission::{Load, PartitionEnvironment, PartitionsConfig, admit_batch};
 use super::reader::read_page;
 use super::record::{BatchIdentity, Header};
@@ -16,8 +20,6 @@ use crate::{Epoch, Groups, ReadError, StateMachine};
 
 /// The time after which a blocking read returns an empty page.
 const BLOCKING_READ_TIMEOUT: Duration = Duration::from_secs(4);
-/// The time after which a batch whose `seal_epoch` has not opened is refused.
-const EARLY_BATCH_TIMEOUT: Duration = Duration::from_secs(4);
 
 type Answer = Result<PartitionResponse, LogError>;
 
@@ -29,6 +31,9 @@ pub(super) struct LeaderContext<Ticket> {
     pub outcomes: Vec<(Ticket, Outcome)>,
     pub next_read_token: u64,
     pub last_checkpoint_at: Duration,
+    /// The claims about which the other partitions have not been asked yet.
+    pub new_claims: Vec<SealClaim>,
+    pub claim_count: u64,
 }
 
 /// An answer that is valid only once a quorum has confirmed the leadership.
@@ -39,16 +44,8 @@ enum LeaderQuery {
     Producers(ProducerRange),
     /// A read that reaches beyond the sealed epochs.
     Read(RecordRange),
-    Rejection(LogError),
-}
-
-/// A batch that waits for its `seal_epoch` to open.
-struct EarlyBatch<Ticket> {
-    epoch: Epoch,
-    deadline: Duration,
-    ticket: Ticket,
-    origin: RequestOrigin,
-    request: AppendRequest,
+    /// An answer that was derived from the projected state.
+    Decided(Answer),
 }
 
 pub(super) struct Leader<Ticket> {
@@ -66,8 +63,7 @@ pub(super) struct Leader<Ticket> {
     queries: BTreeMap<u64, (Ticket, LeaderQuery)>,
     /// Each with its deadline.
     blocked_reads: Vec<(Ticket, RecordRange, Duration)>,
-    /// By epoch, then in order of arrival.
-    early_batches: VecDeque<EarlyBatch<Ticket>>,
+    early_batches: EarlyBatches<Ticket>,
 }
 
 impl<Ticket> Leader<Ticket> {
@@ -83,7 +79,7 @@ impl<Ticket> Leader<Ticket> {
             uncommitted_answers: VecDeque::new(),
             queries: BTreeMap::new(),
             blocked_reads: Vec::new(),
-            early_batches: VecDeque::new(),
+            early_batches: EarlyBatches::default(),
         }
     }
 
@@ -137,7 +133,7 @@ impl<Ticket> Leader<Ticket> {
             .map(|(_, ticket, _)| ticket))
         .chain(self.queries.into_values().map(|(ticket, _)| ticket))
         .chain(self.blocked_reads.into_iter().map(|(ticket, ..)| ticket))
-        .chain(self.early_batches.into_iter().map(|batch| batch.ticket));
+        .chain(self.early_batches.into_tickets());
         context
             .outcomes
             .extend(tickets.map(|ticket| (ticket, Outcome::NotLeader)));
@@ -153,26 +149,16 @@ impl<Ticket> Leader<Ticket> {
         let is_blocking_read =
             matches!(&request, PartitionRequest::Read(range) if range.is_blocking);
         if !is_blocking_read && let Err(error) = self.check_completeness(context) {
-            return self.start_query(ticket, LeaderQuery::Rejection(error), context);
+            return self.answer_after_confirmation(ticket, Err(error), context);
         }
         match request {
             PartitionRequest::Append(request) => match request.seal_epoch {
                 None => self.handle_append(ticket, origin, request, context),
-                Some(epoch) => {
-                    let batch = EarlyBatch {
-                        epoch,
-                        deadline: context.environment.now + EARLY_BATCH_TIMEOUT,
-                        ticket,
-                        origin,
-                        request,
-                    };
-                    let index = self
-                        .early_batches
-                        .partition_point(|other| other.epoch <= epoch);
-                    self.early_batches.insert(index, batch);
-                    self.release_early_batches(context);
-                }
+                Some(epoch) => self.handle_early_batch(ticket, origin, (request, epoch), context),
             },
+            PartitionRequest::ClaimSeal { partition, epoch } => {
+                self.answer_claim(ticket, partition, epoch, context);
+            }
             PartitionRequest::SealThrough(epoch) => {
                 self.seal_through(epoch, context);
                 self.answer_after_commit(ticket, Ok(PartitionResponse::Sealed), context);
@@ -220,7 +206,7 @@ impl<Ticket> Leader<Ticket> {
     ) {
         let producers = self.projected_state.producers();
         if let Err(error) = producers.check_capacity(&name) {
-            return self.start_query(ticket, LeaderQuery::Rejection(error), context);
+            return self.answer_after_confirmation(ticket, Err(error), context);
         }
         // For an existing producer, the commit proves that this leader knows the current status.
         let status = producers.get_status(&name).unwrap_or_default();
@@ -240,29 +226,6 @@ impl<Ticket> Leader<Ticket> {
         self.answer_after_commit(ticket, Ok(PartitionResponse::Deleted), context);
     }
 
-    /// Appends the batches whose epoch has opened, and refuses those that have waited too long.
-    pub fn release_early_batches(&mut self, context: &mut LeaderContext<Ticket>) {
-        while self
-            .early_batches
-            .front()
-            .is_some_and(|batch| batch.epoch <= self.open_epoch())
-            && let Some(batch) = self.early_batches.pop_front()
-        {
-            self.handle_append(batch.ticket, batch.origin, batch.request, context);
-        }
-        let now = context.environment.now;
-        while let Some(index) = (self.early_batches.iter()).position(|batch| now >= batch.deadline)
-            && let Some(EarlyBatch { epoch, ticket, .. }) = self.early_batches.remove(index)
-        {
-            let error = LogError::Refused(format!(
-                "seal_epoch {epoch} has not opened: open_epoch is {}; send the earlier epochs first",
-                self.open_epoch()
-            ));
-            // A deposed leader does not know what its successor has saved.
-            self.start_query(ticket, LeaderQuery::Rejection(error), context);
-        }
-    }
-
     fn handle_append(
         &mut self,
         ticket: Ticket,
@@ -270,16 +233,8 @@ impl<Ticket> Leader<Ticket> {
         request: AppendRequest,
         context: &mut LeaderContext<Ticket>,
     ) {
-        let seal_epoch = request.seal_epoch;
+        let (seal_epoch, proposal_count) = (request.seal_epoch, self.proposals.len());
         match self.append(origin, request, context) {
-            // A deposed leader lacks the batches and producers that its successor has saved.
-            Err(
-                error @ (LogError::SequenceGap { .. }
-                | LogError::ProducerExpired { .. }
-                | LogError::TooManyProducers { .. }),
-            ) => {
-                self.start_query(ticket, LeaderQuery::Rejection(error), context);
-            }
             Err(error @ (LogError::Overloaded { .. } | LogError::Refused(_))) => {
                 context
                     .outcomes
@@ -293,7 +248,11 @@ impl<Ticket> Leader<Ticket> {
                     self.seal_through(receipt.epoch, context);
                 }
                 let answer = result.map(PartitionResponse::Appended);
-                self.answer_after_commit(ticket, answer, context);
+                if self.proposals.len() > proposal_count {
+                    self.answer_after_commit(ticket, answer, context);
+                } else {
+                    self.answer_after_confirmation(ticket, answer, context);
+                }
             }
         }
     }
@@ -304,14 +263,7 @@ impl<Ticket> Leader<Ticket> {
         request: AppendRequest,
         context: &mut LeaderContext<Ticket>,
     ) -> Result<Receipt, LogError> {
-        let source = match &request.producer {
-            Some(producer) => BatchIdentity::Producer {
-                producer: producer.clone(),
-                payload_hash: xxhash_rust::xxh3::xxh3_64(&request.payload),
-                reserved: 0,
-            },
-            None => BatchIdentity::Anonymous(origin),
-        };
+        let source = identify_batch(origin, &request);
         let state = &self.projected_state;
         if let Some(position) = state.find_batch(&source)? {
             return Ok(position.into_receipt(self.partition));
@@ -425,6 +377,19 @@ impl<Ticket> Leader<Ticket> {
         }
     }
 
+    /// Sends `answer`, for which nothing was proposed, once a quorum has confirmed the leadership.
+    ///
+    /// A deposed leader lacks the batches and deletions of its successor. The commit of an earlier
+    /// proposal proves nothing, because its acknowledgements can precede the request.
+    fn answer_after_confirmation(
+        &mut self,
+        ticket: Ticket,
+        answer: Answer,
+        context: &mut LeaderContext<Ticket>,
+    ) {
+        self.start_query(ticket, LeaderQuery::Decided(answer), context);
+    }
+
     /// Reports that this leader's proposal at `index` has been committed and applied.
     pub fn handle_applied(&mut self, index: u64, context: &mut LeaderContext<Ticket>) {
         while let Some((_, length)) = self.proposals.pop_front_if(|proposal| proposal.0 <= index) {
@@ -475,9 +440,9 @@ impl<Ticket> Leader<Ticket> {
                     .push((ticket, range, context.environment.now));
                 return self.serve_reads(context);
             }
-            // The error names a next_sequence that may count uncommitted batches.
-            LeaderQuery::Rejection(error) => {
-                return self.answer_after_commit(ticket, Err(error), context);
+            // The answer may depend on uncommitted records.
+            LeaderQuery::Decided(answer) => {
+                return self.answer_after_commit(ticket, answer, context);
             }
         };
         context
@@ -511,5 +476,16 @@ impl<Ticket> Leader<Ticket> {
             };
             context.outcomes.push((ticket, outcome));
         }
+    }
+}
+
+fn identify_batch(origin: RequestOrigin, request: &AppendRequest) -> BatchIdentity {
+    match &request.producer {
+        Some(producer) => BatchIdentity::Producer {
+            producer: producer.clone(),
+            payload_hash: xxhash_rust::xxh3::xxh3_64(&request.payload),
+            reserved: 0,
+        },
+        None => BatchIdentity::Anonymous(origin),
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use super::leader::{Leader, LeaderContext};
+use super::leader::{Leader, LeaderContext, SealClaim};
 use super::reader::{find_pruned_epoch, find_seal};
 use super::{
     ObjectId, Outcome, PartitionEnvironment, PartitionRequest, PartitionState, PartitionsConfig,
@@ -37,6 +37,8 @@ impl<Ticket> Partitions<Ticket> {
             outcomes: Vec::new(),
             next_read_token: 0,
             last_checkpoint_at: Duration::ZERO,
+            new_claims: Vec::new(),
+            claim_count: 0,
         };
         Self {
             context,
@@ -126,12 +128,27 @@ impl<Ticket> Partitions<Ticket> {
         }
     }
 
-    /// Seals every epoch up to `last_epoch` in the partitions that this node leads, and appends the
-    /// batches that waited for it. Call it periodically, which also ends their wait.
-    pub fn seal_through(&mut self, last_epoch: Epoch) {
-        for leader in self.leaders.values_mut() {
-            leader.seal_through(last_epoch, &mut self.context);
+    /// Seals every epoch up to `get_last_epoch(partition)` in each partition that this node leads, and
+    /// releases the batches that waited for it. Call it periodically, which also ends their wait.
+    pub fn seal_through(&mut self, get_last_epoch: impl Fn(usize) -> Option<Epoch>) {
+        for (&partition, leader) in &mut self.leaders {
+            if let Some(last_epoch) = get_last_epoch(partition) {
+                leader.seal_through(last_epoch, &mut self.context);
+            }
             leader.release_early_batches(&mut self.context);
+        }
+    }
+
+    /// Removes and returns a claim for which the caller must send [`PartitionRequest::ClaimSeal`] to
+    /// all other partitions.
+    pub fn pop_new_claim(&mut self) -> Option<SealClaim> {
+        self.context.new_claims.pop()
+    }
+
+    /// Reports whether all other partitions have granted `claim`.
+    pub fn settle_claim(&mut self, claim: SealClaim, is_granted: bool) {
+        if let Some(leader) = self.leaders.get_mut(&claim.partition) {
+            leader.settle_claim(claim, is_granted, &mut self.context);
         }
     }
 

@@ -18,6 +18,14 @@ pub enum PartitionRequest {
     Append(AppendRequest),
     /// Returns [`PartitionResponse::Sealed`] once every epoch up to this one is sealed.
     SealThrough(Epoch),
+    /// Asks whether a batch of another partition may end an epoch, and returns
+    /// [`PartitionResponse::ClaimDecision`].
+    ClaimSeal {
+        /// The batch's partition.
+        partition: usize,
+        /// The batch's `seal_epoch`.
+        epoch: Epoch,
+    },
     /// Returns [`PartitionResponse::OpenEpoch`].
     GetOpenEpoch,
     /// Returns [`PartitionResponse::Producer`] for the named producer.
@@ -116,6 +124,11 @@ pub enum PartitionResponse {
     Appended(Receipt),
     /// The seal is committed.
     Sealed,
+    /// The answer to [`PartitionRequest::ClaimSeal`].
+    ClaimDecision {
+        /// Whether this partition has neither claimed nor sealed the epoch.
+        is_granted: bool,
+    },
     /// An epoch that is at least that of every acknowledged batch.
     OpenEpoch(Epoch),
     /// The producer's position, including every acknowledged batch.

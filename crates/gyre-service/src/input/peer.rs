@@ -13,6 +13,8 @@ pub struct LogPeerMessage {
     pub sealed_epoch: Option<Epoch>,
     /// A recent epoch that the sender knows to have a batch.
     pub active_epoch: Epoch,
+    /// The highest version of the cluster settings that the sender knows to have changed the interval.
+    pub interval_version: u64,
     /// Whether the sender's disk is nearly full.
     pub disk_shortage: Option<DiskShortage>,
     pub body: PeerBody,
