@@ -1,5 +1,6 @@
 """HTTP requests with retries and node failover."""
 
+import copy
 import logging
 import math
 import os
@@ -81,10 +82,12 @@ def decode_error(content: bytes, status: int, retry_after: float = 0) -> Excepti
 
 def iter_lines(response: httpx.Response) -> Iterator[bytes]:
     """Splits at line feeds only. `Response.iter_lines` would also split a topic at U+2028."""
-    partial_line = b""
+    partial_line, pid = b"", os.getpid()
     for chunk in response.iter_bytes():
         *lines, partial_line = (partial_line + chunk).split(b"\n")
         yield from lines
+        if pid != os.getpid():
+            raise GyreError(f"the stream belongs to process {pid}; open it after the fork")
 
 
 def _get_retry_after(response: httpx.Response) -> float:
@@ -103,6 +106,24 @@ def _create_tls_context(ca_file: str | os.PathLike[str]) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.load_verify_locations(ca_file)
     return context
+
+
+class _Connections:
+    """The connection pools of one process."""
+
+    def __init__(self, urls: Sequence[str], token: str | None, tls_context: ssl.SSLContext) -> None:
+        self.http = httpx.Client(
+            headers={"Authorization": f"Bearer {token.strip()}"} if token else {},
+            verify=tls_context,
+            limits=httpx.Limits(max_connections=None),
+            trust_env=False,
+        )
+        # A request must not reuse the connection of a probe, which no monitor can interrupt.
+        self.probe_http = httpx.Client(verify=tls_context, trust_env=False)
+        self.monitors = [
+            NodeMonitor(self.probe_http, url, urls[(index + 1) % len(urls)])
+            for index, url in enumerate(urls)
+        ]
 
 
 class Transport:
@@ -124,25 +145,29 @@ class Transport:
         self.node_index = 0
         self.request_timeout = request_timeout
         self.retry_timeout = retry_timeout
-        tls_context = (
+        self._token = token
+        self._tls_context = (
             _create_tls_context(ca_file) if ca_file else httpx.create_ssl_context(trust_env=False)
         )
-        self.http = httpx.Client(
-            headers={"Authorization": f"Bearer {token.strip()}"} if token else {},
-            verify=tls_context,
-            limits=httpx.Limits(max_connections=None),
-            trust_env=False,
+        self._connections: dict[int, _Connections] = {}
+
+    def get_connections(self) -> _Connections:
+        """Returns this process's pools. On an inherited socket it could read another's reply."""
+        pid = os.getpid()
+        return self._connections.get(pid) or self._connections.setdefault(
+            pid, _Connections(self.urls, self._token, self._tls_context)
         )
-        # A request must not reuse the connection of a probe, which no monitor can interrupt.
-        self._probe_http = httpx.Client(verify=tls_context, trust_env=False)
-        self.monitors = [
-            NodeMonitor(self._probe_http, url, self.urls[(index + 1) % len(urls)])
-            for index, url in enumerate(self.urls)
-        ]
+
+    def create_copy(self) -> "Transport":
+        """Returns a transport with the same settings and its own connections."""
+        transport = copy.copy(self)
+        transport._connections = {}
+        return transport
 
     def close(self) -> None:
-        self.http.close()
-        self._probe_http.close()
+        connections = self.get_connections()
+        connections.http.close()
+        connections.probe_http.close()
 
     def request(
         self,
@@ -199,7 +224,7 @@ class Attempts:
     def record_progress(self) -> None:
         """Restarts `retry_timeout` at the next failure."""
         self._failure_count = 0
-        self._transport.monitors[self._node_index].record_progress(self)
+        self._transport.get_connections().monitors[self._node_index].record_progress(self)
 
     def _get_connect_timeout(self) -> float:
         if len(self._transport.urls) == 1:
@@ -217,11 +242,11 @@ class Attempts:
         timeout: float | None = None,
     ) -> Iterator[httpx.Response]:
         """Yields the current node's successful reply, after any rebuild of an old epoch."""
-        monitor = self._transport.monitors[self._node_index]
+        monitor = self._transport.get_connections().monitors[self._node_index]
         while True:
             with (
                 monitor.watch_request(self),
-                self._transport.http.stream(
+                self._transport.get_connections().http.stream(
                     "GET" if body is None else "POST",
                     f"{self._transport.urls[self._node_index]}/v1/{path}",
                     params={

@@ -68,7 +68,7 @@ class Client:
         )
 
     def close(self) -> None:
-        """Closes the connections. Close every producer first."""
+        """Closes the connections. Each producer has its own, and stays open."""
         self._transport.close()
 
     def __enter__(self) -> Self:

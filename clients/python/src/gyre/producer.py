@@ -1,12 +1,11 @@
 """The idempotent batching producer."""
 
-import atexit
-import threading
 from collections.abc import Iterable
 from typing import Self
 
 import msgspec
 
+from gyre._sender import Sender
 from gyre._transport import Transport, encode_path_segment
 from gyre.events import Event, JsonEvent
 from gyre.results import Receipt
@@ -33,6 +32,7 @@ class Producer:
     A thread sends one batch at a time, and the events that arrive meanwhile form the next batch.
     An event is saved only once `flush` or `close` has returned. After an error, every later call
     raises that error; a new producer with the same name continues from the saved `cursor`.
+    A producer works only in the process that created it.
     """
 
     name: str
@@ -52,28 +52,16 @@ class Producer:
             position = transport.request(f"producers/{encode_path_segment(name)}", _Position)
         self.name = name
         self.cursor = position.cursor
-        self._transport = transport
+        # An interrupt in another thread can leave a lock of a shared connection pool held.
+        self._transport = transport.create_copy()
         self._batch_bytes = batch_bytes
         self._next_sequence = position.next_sequence
-
-        self._condition = threading.Condition()
-        self._buffer = bytearray()
-        self._buffered_cursor = position.cursor
-        # These count calls of `_enqueue`: all of them, and those whose batch is acknowledged.
-        self._enqueued_count = 0
-        self._saved_count = 0
         self._receipt: Receipt | None = None
-        self._error: Exception | None = None
-        self._is_closed = False
-        self._thread = threading.Thread(
-            target=self._send_batches, name="gyre-producer", daemon=True
-        )
-        self._thread.start()
-        atexit.register(self.close)
+        self._sender = Sender(name, batch_bytes, self._save_batch, self._transport.close)
 
     def send(self, event: Event | JsonEvent) -> None:
         """Queues `event`. Blocks while a full batch is waiting."""
-        self._enqueue(_encode_event(event), None)
+        self._sender.enqueue(_encode_event(event), None)
 
     def send_all(self, events: Iterable[Event | JsonEvent]) -> None:
         """Queues any number of `events`, in as many batches as they need."""
@@ -81,11 +69,11 @@ class Producer:
         for event in events:
             line = _encode_event(event)
             if lines and len(lines) + len(line) > self._batch_bytes:
-                self._enqueue(lines, None)
+                self._sender.enqueue(bytes(lines), None)
                 lines.clear()
             lines += line
         if lines:
-            self._enqueue(lines, None)
+            self._sender.enqueue(bytes(lines), None)
 
     def send_atomically(
         self, events: Iterable[Event | JsonEvent], cursor: str | None = None
@@ -98,7 +86,7 @@ class Producer:
             lines += _encode_event(event)
             if len(lines) > MAX_BATCH_BYTES:
                 raise ValueError(f"events exceed the batch limit of {MAX_BATCH_BYTES} bytes")
-        self._enqueue(lines, cursor)
+        self._sender.enqueue(bytes(lines), cursor)
 
     def flush(self) -> Receipt:
         """Waits until all queued events are saved, and returns the receipt of the last batch.
@@ -106,23 +94,15 @@ class Producer:
         Its epoch reflects all of this producer's events. If nothing was ever queued, an empty
         batch is saved to obtain a receipt.
         """
-        with self._condition:
-            if self._enqueued_count == 0:
-                self._enqueue(b"", None)
-            expected_count = self._enqueued_count
-            self._condition.wait_for(lambda: self._error or self._saved_count >= expected_count)
-            self._raise_error()
-            assert self._receipt is not None
-            return self._receipt
+        self._sender.flush()
+        while self._receipt is None:
+            self._sender.enqueue(b"", None)
+            self._sender.flush()
+        return self._receipt
 
     def close(self) -> None:
         """Waits until all queued events are saved, and stops the thread."""
-        atexit.unregister(self.close)
-        with self._condition:
-            self._is_closed = True
-            self._condition.notify_all()
-        self._thread.join()
-        self._raise_error()
+        self._sender.close()
 
     def __enter__(self) -> Self:
         return self
@@ -130,47 +110,8 @@ class Producer:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _raise_error(self) -> None:
-        if self._error is not None:
-            raise self._error
-
-    def _enqueue(self, lines: bytes | bytearray, cursor: str | None) -> None:
-        with self._condition:
-            while (
-                self._buffer
-                and len(self._buffer) + len(lines) > self._batch_bytes
-                and self._error is None
-            ):
-                self._condition.wait()
-            self._raise_error()
-            if self._is_closed:
-                raise ValueError(f"producer {self.name!r} is closed")
-            if not self._buffer:
-                self._condition.notify_all()
-            self._buffer += lines
-            if cursor is not None:
-                self._buffered_cursor = cursor
-            self._enqueued_count += 1
-
-    def _send_batches(self) -> None:
-        try:
-            while self._send_next_batch():
-                pass
-        except Exception as error:
-            with self._condition:
-                self._error = error
-                self._condition.notify_all()
-
-    def _send_next_batch(self) -> bool:
-        """Returns `False` once the producer is closed and nothing is queued."""
-        with self._condition:
-            while self._saved_count == self._enqueued_count:
-                if self._is_closed:
-                    return False
-                self._condition.wait()
-            body, cursor, count = bytes(self._buffer), self._buffered_cursor, self._enqueued_count
-            self._buffer.clear()
-            self._condition.notify_all()
+    def _save_batch(self, body: bytes, cursor: str | None) -> None:
+        cursor = self.cursor if cursor is None else cursor
         # Every retry repeats this sequence and body, so the cluster applies the batch once.
         receipt = self._transport.request(
             "events",
@@ -179,11 +120,8 @@ class Producer:
             body=body,
             content_type="application/x-ndjson",
         )
-        with self._condition:
-            self._next_sequence += 1
-            self._receipt, self.cursor, self._saved_count = receipt, cursor, count
-            self._condition.notify_all()
-        return True
+        self._next_sequence += 1
+        self._receipt, self.cursor = receipt, cursor
 
 
 def _encode_event(event: Event | JsonEvent) -> bytes:

@@ -1,0 +1,104 @@
+"""Producers and clients across forks, signals and the end of a process."""
+
+import subprocess
+import sys
+import textwrap
+
+import pytest
+
+import gyre
+
+PREAMBLE = """
+import multiprocessing, os, signal, sys, time
+import gyre
+
+client = gyre.Client(sys.argv[1])
+context = multiprocessing.get_context("fork")
+
+def run_worker(target):
+    worker = context.Process(target=target)
+    worker.start()
+    worker.join()
+    sys.exit(worker.exitcode)
+
+def queue_events(producer):
+    producer.send_all(gyre.Follow(1, target) for target in range(1000))
+"""
+
+
+def run_program(urls: list[str], program: str) -> subprocess.CompletedProcess[str]:
+    command = [sys.executable, "-c", PREAMBLE + textwrap.dedent(program), ",".join(urls)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=120)
+
+
+def count_saved_events(client: gyre.Client) -> int:
+    """Seals the open epoch and returns its event count."""
+    return client.wait_for_epoch(client.seal_epoch()).summary.event_count
+
+
+@pytest.mark.parametrize(
+    "program",
+    [
+        "run_worker(lambda: queue_events(client.create_producer()))",
+        "with client: queue_events(client.create_producer())",
+    ],
+)
+def test_queue_is_saved_at_exit(client: gyre.Client, urls: list[str], program: str) -> None:
+    result = run_program(urls, program)
+    assert (result.returncode, count_saved_events(client)) == (0, 1000), result.stderr
+
+
+def test_unreported_error_sets_the_exit_status(urls: list[str]) -> None:
+    result = run_program(urls, "client.create_producer().send({'type': 'unknown'})")
+    assert result.returncode == 1
+    assert 'got "unknown"' in result.stderr
+
+
+def test_inherited_producer_raises(client: gyre.Client, urls: list[str]) -> None:
+    program = "producer = client.create_producer(); run_worker(lambda: queue_events(producer))"
+    result = run_program(urls, program)
+    assert (result.returncode, count_saved_events(client)) == (1, 0)
+    assert "after the fork" in result.stderr
+
+
+def test_forked_workers_get_their_own_replies(urls: list[str]) -> None:
+    program = """
+        snapshot = client.get_snapshot()
+        def get_account_id(account):
+            return snapshot.get_account(account).account
+        with context.Pool(4) as pool:
+            assert pool.map(get_account_id, range(1000)) == list(range(1000))
+    """
+    result = run_program(urls, program)
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.parametrize("action", ["raise KeyboardInterrupt", "producer.close()"])
+def test_signal_handler_at_any_line_loses_nothing(urls: list[str], action: str) -> None:
+    # A trace function stands in for the handler, so that every position is tried.
+    program = f"""
+        def trace(frame, event, argument):
+            global remaining_count
+            remaining_count -= 1
+            if remaining_count == 0:
+                {action}
+            return trace
+
+        remaining_count, position = 0, 0
+        while remaining_count <= 0:
+            remaining_count = position = position + 1
+            producer = client.create_producer(batch_bytes=1)
+            producer.send_atomically([], cursor="queued")
+            sys.settrace(trace)
+            try:
+                producer.send_atomically([])
+                producer.close()
+            except (KeyboardInterrupt, ValueError):
+                pass
+            sys.settrace(None)
+            producer.close()
+            assert producer.cursor == "queued", position
+        assert position > 20
+    """
+    result = run_program(urls, program)
+    assert result.returncode == 0, result.stderr
