@@ -29,6 +29,8 @@ impl RunDirectory {
             cluster_id: context.cluster.cluster_id.0,
             generation,
             worker,
+            history_id: context.history.get_id().unwrap_or_default(),
+            requires_history_id: context.cluster.requires_file_owners,
         };
         Self {
             owner,

@@ -32,6 +32,7 @@ use serde::{Deserialize, Serialize};
 use crate::config_file::{
     CHECKSUM_MISMATCH, compute_checksum, decode_json, encode_json, write_private_file,
 };
+use crate::outdated_data::move_outdated_data;
 
 const CONFIG_FILE: &str = "node.json";
 const JOB_FILE: &str = "job.toml";
@@ -189,6 +190,7 @@ impl DataDirectory {
             cluster,
             join_view: None,
         };
+        move_outdated_data(path).map_err(attach_path(path))?;
         for name in [gyre_service::input::DIRECTORY, METADATA_DIRECTORY] {
             claim_log_directory(&path.join(name), &config)?;
         }

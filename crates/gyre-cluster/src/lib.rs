@@ -6,6 +6,7 @@
 pub mod config_file;
 mod directory;
 mod factory;
+mod outdated_data;
 mod priority;
 mod runtime;
 

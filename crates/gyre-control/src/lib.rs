@@ -19,6 +19,7 @@
 mod cluster_clock;
 mod controller;
 mod feed;
+mod history_file;
 mod metadata;
 mod node_report;
 mod offers;
@@ -30,6 +31,7 @@ mod settings_vote;
 mod tree;
 mod view_file;
 
+pub use history_file::{OUTDATED_MARKER, load_history};
 pub use metadata::DIRECTORY as METADATA_DIRECTORY;
 pub use metadata::import::{NodeImporter, RetainedHistory, SummaryImporter};
 pub use service::ControlService;

@@ -9,6 +9,7 @@ mod config;
 pub mod control;
 mod disk_forecast;
 pub mod execution;
+mod history;
 pub mod input;
 pub mod memory;
 mod message;
@@ -26,6 +27,7 @@ pub use config::{
     ClusterConfig, ClusterId, JobMismatch, NodeDescriptor, check_same_job, is_format_key,
 };
 pub use disk_forecast::{DiskForecast, DiskForecaster};
+pub use history::NodeHistory;
 pub use memory::{GuardedAllocator, MemoryReading, set_release_hook};
 pub use message::{Message, Notice, Reply, RequestId};
 pub use rate_limiter::RateLimiter;

@@ -8,8 +8,8 @@ use gyre_storage::FileSystem;
 
 use crate::metrics::Registry;
 use crate::{
-    Address, Clock, ClusterConfig, Instant, MemoryReading, Message, NodeId, Notice, Reply,
-    RequestId, Settings,
+    Address, Clock, ClusterConfig, Instant, MemoryReading, Message, NodeHistory, NodeId, Notice,
+    Reply, RequestId, Settings,
 };
 
 /// A deterministic state machine that communicates only through messages.
@@ -106,6 +106,8 @@ pub struct ServiceContext {
     pub random_seed: u64,
     /// The facts that were fixed when the cluster was created.
     pub cluster: Arc<ClusterConfig>,
+    /// The history that the node's files and messages belong to.
+    pub history: Arc<NodeHistory>,
     /// Timers and limits.
     pub settings: Arc<Settings>,
     /// The node's data directory. Each service creates and uses its own subdirectory.

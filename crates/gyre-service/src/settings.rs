@@ -91,6 +91,10 @@ pub struct Settings {
     /// first start needs that; turn it on afterwards. See `journal/cluster-formation.md`.
     #[serde(skip)]
     pub is_existing_cluster: bool,
+    /// Whether the data directory is known to be neither a copy nor the replacement of a lost one.
+    /// Otherwise the node forms the metadata group only with the confirmation of other members.
+    #[serde(skip)]
+    pub is_activated: bool,
     /// The number of node ids that the cluster is known to have assigned, from a source other than
     /// the data directory. A node whose view has fewer does not form the metadata group.
     #[serde(skip)]
@@ -149,6 +153,7 @@ impl Default for Settings {
             allow_plaintext_peers: false,
             is_new_cluster: false,
             is_existing_cluster: false,
+            is_activated: true,
             min_next_node_id: 0,
         }
     }

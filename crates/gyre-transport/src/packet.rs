@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::io;
 
 use bytes::BytesMut;
-use gyre_service::{ClusterConfig, ClusterId, Lane, Message, NodeId, ServiceId};
+use gyre_service::{ClusterConfig, ClusterId, Lane, Message, NodeHistory, NodeId, ServiceId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +13,8 @@ use super::frame::{Priority, RecordBuffer, WireError};
 /// A unit of traffic between services on different nodes.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Packet {
+    /// The history id of the sending node, if it has one.
+    pub history_id: Option<u64>,
     /// The service on the sending node.
     pub from: ServiceId,
     /// The service on the receiving node.
@@ -22,6 +24,12 @@ pub struct Packet {
 }
 
 impl Packet {
+    /// Returns whether a node with `history` may deliver the packet, which `sender` sent.
+    pub fn is_accepted_by(&self, history: &NodeHistory, sender: NodeId) -> bool {
+        (self.message.as_ref())
+            .is_none_or(|message| history.accepts_message(sender, self.history_id, message))
+    }
+
     /// Returns the priority of the packet if it is sent in `lane`.
     pub fn get_priority(&self, lane: Lane) -> Priority {
         match (lane, self.from) {

@@ -129,6 +129,7 @@ impl Endpoint {
                 reply,
             });
             let packet = Packet {
+                history_id: None,
                 from: ServiceId::Log,
                 to: ServiceId::Log,
                 message,

@@ -17,6 +17,7 @@ mod record;
 mod writer;
 
 use gyre_dataflow::TableId;
+use gyre_dataflow::codec::encode;
 use gyre_service::checkpoint::RunId;
 use gyre_storage::FileFormat;
 use serde::{Deserialize, Serialize};
@@ -30,18 +31,33 @@ pub(super) use writer::{PendingFile, RunWriter};
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYRE_RUN",
-    version: 2,
+    version: 3,
 };
 
 /// The length of the directory offset at the end of a file.
 const TRAILER_LENGTH: u64 = 8;
 
-/// The cluster, generation and worker whose state a run holds. A run of another owner is corrupt.
+/// The cluster, history, generation and worker whose state a run holds. A run of another owner is corrupt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunOwner {
     pub cluster_id: u64,
     pub generation: u64,
     pub worker: usize,
+    /// Absent before version 3.
+    pub history_id: u64,
+    /// Whether a run of an earlier version belongs to another owner. It is not stored.
+    #[serde(skip)]
+    pub requires_history_id: bool,
+}
+
+impl RunOwner {
+    /// Returns whether `stored_owner`, the end of a run's header, names this owner.
+    fn matches_header(&self, stored_owner: &[u8]) -> bool {
+        let version_2_owner = (self.cluster_id, self.generation, self.worker);
+        stored_owner == encode(self)
+            || !self.requires_history_id
+                && (stored_owner.is_empty() || stored_owner == encode(&version_2_owner))
+    }
 }
 
 /// The identity and table of contents of a run.
@@ -57,4 +73,33 @@ struct Directory {
 struct Extent {
     start_offset: u64,
     end_offset: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn header_must_name_the_history_unless_the_cluster_was_upgraded() {
+        let create_owner = |history_id, requires_history_id| RunOwner {
+            history_id,
+            requires_history_id,
+            ..RunOwner::default()
+        };
+        let headers = [
+            encode(&create_owner(1, true)),
+            encode(&create_owner(2, true)),
+            vec![0; 3],
+            Vec::new(),
+        ];
+        let list_matches = |owner: RunOwner| headers.each_ref().map(|it| owner.matches_header(it));
+        assert_eq!(
+            list_matches(create_owner(1, true)),
+            [true, false, false, false]
+        );
+        assert_eq!(
+            list_matches(create_owner(1, false)),
+            [true, false, true, true]
+        );
+    }
 }

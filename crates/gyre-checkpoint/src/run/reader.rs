@@ -126,10 +126,10 @@ fn read_directory(
     let trailer_offset = file.get_length()?.saturating_sub(TRAILER_LENGTH);
     let header = read_frame(file, path, 0, trailer_offset)?;
     let stored_owner = FORMAT.strip_compatible_header(1, path, &header)?;
-    if !stored_owner.is_empty() && stored_owner != codec::encode(&owner) {
+    if !owner.matches_header(stored_owner) {
         return Err(corruption_error(
             path,
-            "it belongs to another cluster, generation or worker",
+            "it belongs to another cluster, history, generation or worker",
         ));
     }
     let mut trailer = [0; TRAILER_LENGTH as usize];

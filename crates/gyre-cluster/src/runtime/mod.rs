@@ -112,6 +112,8 @@ impl Node {
             let core_count = std::thread::available_parallelism().map_or(1, usize::from);
             settings.rebuild_bytes_per_second = REBUILD_RATE_PER_CORE * core_count as u64;
         }
+        let file_system = Arc::new(OsFileSystem::new(directory.path())?);
+        let history = gyre_control::load_history(&*file_system, config.node.id, &config.cluster)?;
         let context = ServiceContext {
             node_id: config.node.id,
             incarnation: rand::random(),
@@ -122,7 +124,8 @@ impl Node {
                 ..config.cluster.clone()
             }),
             settings: Arc::new(settings),
-            file_system: Arc::new(OsFileSystem::new(directory.path())?),
+            history: Arc::new(history),
+            file_system,
             archive: None,
             directory_marker: (directory.load_marker())
                 .inspect_err(|error| tracing::warn!(%error, "cannot identify the data directory"))
@@ -140,7 +143,11 @@ impl Node {
             tls,
             metrics: Arc::clone(&context.metrics),
         })?;
-        let router = Arc::new(ServiceRouter::new(context.node_id, transport));
+        let router = Arc::new(ServiceRouter::new(
+            context.node_id,
+            Arc::clone(&context.history),
+            transport,
+        ));
         let supervisor = Arc::new(Supervisor::new(Arc::clone(&router), context, job));
         let mailboxes = PERMANENT_SERVICES.map(|service| router.open_mailbox(service, Vec::new()));
         let node = Self {

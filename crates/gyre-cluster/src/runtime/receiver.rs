@@ -58,6 +58,10 @@ impl PacketReceiver {
 impl PacketHandler for PacketReceiver {
     fn handle_packet(&mut self, peer: NodeId, packet: Packet, byte_count: usize) -> io::Result<()> {
         let from = Address::new(peer, packet.from);
+        if !packet.is_accepted_by(&self.router.history, peer) {
+            let result = self.dispatcher.report_undeliverable(from, packet.to);
+            return result.map_err(io::Error::other);
+        }
         let result = match packet.message {
             None => {
                 if packet.to == ServiceId::Gateway {
@@ -147,7 +151,7 @@ mod tests {
                 metrics: Arc::default(),
             };
             let (transport, network_thread) = Transport::new(config).unwrap();
-            let router = Arc::new(ServiceRouter::new(NodeId(id), transport));
+            let router = Arc::new(ServiceRouter::new(NodeId(id), Arc::default(), transport));
             (network_thread.spawn(PacketReceiver::new(Arc::clone(&router)))).unwrap();
             router
         };
@@ -158,6 +162,41 @@ mod tests {
         let mut sender = PacketReceiver::new(Arc::clone(router));
         sender.send_message(to, message).unwrap();
         sender.finish_batch();
+    }
+
+    #[tokio::test]
+    async fn message_of_another_history_is_not_delivered() {
+        let routers = start_routers();
+        for (router, history_id) in routers.iter().zip([7, 8, 8]) {
+            router.history.adopt_id(history_id);
+        }
+        let target = Address::worker(NodeId(2), 0, 2);
+        let mailbox = routers[2].open_mailbox(target.service, Vec::new());
+        let send_query = |router: &Arc<ServiceRouter>, request_id| {
+            let message = WorkerMessage::Query {
+                request_id,
+                epoch: None,
+                request: Vec::new(),
+            };
+            send_message(router, target, message.into());
+        };
+        let mut request = routers[0].gateway.register_request(target);
+        send_query(&routers[0], request.id);
+        let timeout = std::time::Duration::from_secs(60);
+        let reply = tokio::time::timeout(timeout, &mut request.receiver).await;
+        assert!(matches!(reply, Ok(Err(_))), "{reply:?}");
+
+        send_query(&routers[1], RequestId(0));
+        let mut deliveries = Vec::new();
+        mailbox.receive_all(&mut deliveries, None).unwrap();
+        while !matches!(deliveries.last(), Some(Delivery::Message(..))) {
+            deliveries.clear();
+            mailbox.receive_all(&mut deliveries, None).unwrap();
+        }
+        for delivery in deliveries {
+            assert!(!matches!(delivery, Delivery::Message(from, _) if from.node != NodeId(1)));
+        }
+        routers.iter().for_each(|router| router.transport.stop());
     }
 
     #[tokio::test]

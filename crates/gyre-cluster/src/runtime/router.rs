@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gyre_service::{
-    Address, Delivery, Envelope, Fatal, Instant, Lane, Message, NodeId, Notice, ServiceId, WorkerId,
+    Address, Delivery, Envelope, Fatal, Instant, Lane, Message, NodeHistory, NodeId, Notice,
+    ServiceId, WorkerId,
 };
 use gyre_transport::{Packet, PacketWriter, Transport};
 use parking_lot::RwLock;
@@ -18,6 +19,7 @@ use super::mailbox::{Closure, MAX_REMOTE_BYTES, Mailbox, Wakeups};
 /// The directory of a node's running services.
 pub struct ServiceRouter {
     pub node_id: NodeId,
+    pub history: Arc<NodeHistory>,
     pub transport: Arc<Transport>,
     pub gateway: Gateway,
     /// The reason why the node has stopped.
@@ -27,9 +29,10 @@ pub struct ServiceRouter {
 }
 
 impl ServiceRouter {
-    pub fn new(node_id: NodeId, transport: Arc<Transport>) -> Self {
+    pub fn new(node_id: NodeId, history: Arc<NodeHistory>, transport: Arc<Transport>) -> Self {
         Self {
             node_id,
+            history,
             transport,
             gateway: Gateway::new(),
             failure: watch::Sender::new(None),
@@ -116,6 +119,7 @@ impl Dispatcher {
             return self.deliver_message(Address::new(to.node, from), to.service, message, 0);
         }
         let packet = Packet {
+            history_id: self.router.history.get_id(),
             from,
             to: to.service,
             message: Some(message),
@@ -148,6 +152,7 @@ impl Dispatcher {
             return Ok(());
         }
         let packet = Packet {
+            history_id: self.router.history.get_id(),
             from: to,
             to: sender.service,
             message: None,

@@ -1,15 +1,8 @@
 //! Keeps a node's files from being mixed into a cluster that was founded anew.
 
-use std::path::Path;
-
 use gyre_service::{Fatal, ServiceContext};
-use gyre_storage::{FileFormat, is_corruption, read_atomic_file, write_atomic_file};
 
-const FORMAT: FileFormat = FileFormat {
-    magic: *b"GYREHIST",
-    version: 1,
-};
-const FILE_NAME: &str = "history-id";
+use crate::history_file::{load_history_id, store_history_id};
 
 /// Remembers which metadata log this node's files belong to.
 ///
@@ -22,16 +15,8 @@ pub(super) struct HistoryGuard {
 
 impl HistoryGuard {
     pub fn open(context: &ServiceContext) -> Result<Self, Fatal> {
-        let bytes = match read_atomic_file(&*context.file_system, Path::new(FILE_NAME), FORMAT) {
-            Err(error) if is_corruption(&error) => {
-                tracing::warn!(%error, "ignoring the stored history id");
-                None
-            }
-            result => result?,
-        };
-        let bytes = bytes.and_then(|bytes| bytes.try_into().ok());
         Ok(Self {
-            history_id: bytes.map(u64::from_le_bytes),
+            history_id: load_history_id(&*context.file_system)?,
         })
     }
 
@@ -46,7 +31,10 @@ impl HistoryGuard {
 
     /// Durably assigns this node's files to a history that no leader has.
     pub fn mark_diverged(context: &ServiceContext) -> Result<(), Fatal> {
-        store_history_id(context, !context.random_seed)
+        Ok(store_history_id(
+            &*context.file_system,
+            !context.random_seed,
+        )?)
     }
 
     /// Stores the leader's `history_id` the first time, and fails if a later one differs.
@@ -56,7 +44,10 @@ impl HistoryGuard {
         history_id: u64,
     ) -> Result<(), Fatal> {
         match self.history_id.replace(history_id) {
-            None => store_history_id(context, history_id),
+            None => Ok(store_history_id(
+                &*context.file_system,
+                context.history.adopt_id(history_id),
+            )?),
             Some(stored_id) if stored_id == history_id => Ok(()),
             Some(stored_id) => Err(Fatal::new(format_args!(
                 "node {} has history_id {stored_id:016x}, but the metadata group has {history_id:016x}: \
@@ -66,14 +57,4 @@ impl HistoryGuard {
             ))),
         }
     }
-}
-
-fn store_history_id(context: &ServiceContext, history_id: u64) -> Result<(), Fatal> {
-    let (path, bytes) = (Path::new(FILE_NAME), history_id.to_le_bytes());
-    Ok(write_atomic_file(
-        &*context.file_system,
-        path,
-        FORMAT,
-        &bytes,
-    )?)
 }

@@ -109,6 +109,7 @@ impl World {
         let active_count = scenario.node_count - scenario.spare_count;
         let cluster = ClusterConfig {
             restored_partition_count: None,
+            requires_file_owners: true,
             cluster_id: ClusterId(scheduler.random.random()),
             regions: scenario.layout.regions()[1..].to_vec(),
             copy_count: scenario.copy_count,
@@ -178,7 +179,9 @@ impl World {
             false => self.scenario.job.retention.max_age,
         };
         let clock = Arc::new(VirtualClock::default());
+        let history = gyre_control::load_history(&machine.disk, machine.node_id, &self.cluster);
         let context = ServiceContext {
+            history: Arc::new(history.expect("a simulated disk is readable")),
             node_id: machine.node_id,
             incarnation: self.scheduler.random.random(),
             random_seed: 0,

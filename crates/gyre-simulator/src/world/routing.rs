@@ -84,7 +84,11 @@ impl World {
                         "cannot decode a packet of node {peer}: {error}"
                     ))
                 })?;
-                self.deliver_packet(index, peer, packet);
+                if packet.is_accepted_by(&self.get_process(index).context.history, peer) {
+                    self.deliver_packet(index, peer, packet);
+                } else {
+                    self.report_undeliverable(index, Address::new(peer, packet.from), packet.to);
+                }
             }
             Arrival::Connected(peer) => {
                 self.publish_notice(index, None, &Notice::PeerConnected(peer))
@@ -106,6 +110,7 @@ impl World {
 
     fn send_envelope(&mut self, index: MachineIndex, from: ServiceId, envelope: Envelope) {
         let packet = Packet {
+            history_id: self.get_process(index).context.history.get_id(),
             from,
             to: envelope.to.service,
             message: Some(envelope.message),
@@ -158,6 +163,7 @@ impl World {
 
     fn report_undeliverable(&mut self, index: MachineIndex, sender: Address, to: ServiceId) {
         let packet = Packet {
+            history_id: self.get_process(index).context.history.get_id(),
             from: to,
             to: sender.service,
             message: None,

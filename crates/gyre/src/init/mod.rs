@@ -23,7 +23,7 @@ use crate::group_options::GroupOptions;
 use crate::hosts::parse_hosts;
 use crate::job_file::configure_job;
 use crate::layout_plan::SizingOptions;
-use crate::node::ServerFile;
+use crate::node::{ActivationFile, ServerFile};
 use crate::options::{check_load_options, choose_workers_per_node};
 use crate::process::get_program_name;
 
@@ -126,6 +126,7 @@ impl InitCommand {
                 job.identity(),
             ),
             server: ServerFile {
+                owner: None,
                 access: AccessConfig::with_tokens(&tokens),
                 awaits_load: self.await_load,
                 is_insecure: self.insecure,
@@ -182,6 +183,9 @@ impl InitCommand {
             .map(|node| format!("{scheme}://{}", addresses[node.0 as usize]))
             .collect();
         write_text(&bundle.urls_path(), &(urls.join(",") + "\n"))?;
+        for node in build_initial_view(&bootstrap_config.cluster).metadata_replicas {
+            ActivationFile::in_bundle(bundle.0, node).grant_permission()?;
+        }
         // This file marks the bundle as whole, so it is written last.
         bundle.write_bootstrap_config(&bootstrap_config)?;
 

@@ -7,9 +7,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use gyre_cluster::{DataDirectory, DirectoryError, NodeConfig};
 use gyre_server::AccessConfig;
+use gyre_service::{ClusterId, NodeId};
 use gyre_transport::{Credentials, resolve_address};
 use serde::{Deserialize, Serialize};
 
+use super::ActivationFile;
 use crate::address::RESOLUTION_RETRY_DELAY;
 use crate::backup::PendingImport;
 use crate::bundle::Bundle;
@@ -24,6 +26,9 @@ const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// The part of a node's configuration that `gyre-cluster` does not know.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ServerFile {
+    /// The cluster and the node that the file belongs to. A bundle has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<(ClusterId, NodeId)>,
     /// Who may use the API.
     pub access: AccessConfig,
     /// Whether the node leaves the seal of epoch 0 to someone else.
@@ -74,7 +79,11 @@ pub fn create_data_directory(
     credentials: Option<&Credentials>,
 ) -> Result<()> {
     check_no_orphaned_data(path)?;
-    write_json(&path.join(SERVER_FILE), server)?;
+    let server = ServerFile {
+        owner: Some((config.cluster.cluster_id, config.node.id)),
+        ..server.clone()
+    };
+    write_json(&path.join(SERVER_FILE), &server)?;
     Ok(DataDirectory::create(path, config, job_file, credentials)?)
 }
 
@@ -91,6 +100,9 @@ pub fn create_from_bundle(path: &Path, bundle: &Bundle, id: usize) -> Result<()>
     let credentials = (!bootstrap_config.server.is_insecure)
         .then(|| bundle.read_credentials(initial_member.id))
         .transpose()?;
+    check_no_orphaned_data(path)?;
+    ActivationFile::in_bundle(bundle.0, initial_member.id)
+        .transfer_permission(&ActivationFile::in_data_directory(path))?;
     bootstrap_config.create_initial_member(path, initial_member, credentials.as_ref())
 }
 
@@ -136,9 +148,31 @@ pub async fn open_data_directory(path: &Path) -> Result<(DataDirectory, ServerFi
             Err(DirectoryError::Locked(_)) if Instant::now() < deadline => {
                 tokio::time::sleep(LOCK_RETRY_DELAY).await
             }
-            result => return Ok((result?, read_json(&path.join(SERVER_FILE))?)),
+            result => {
+                let directory = result?;
+                let server = read_server_file(&directory)?;
+                return Ok((directory, server));
+            }
         }
     }
+}
+
+/// Reads the server's file in `directory`, and fails if it belongs to another node.
+fn read_server_file(directory: &DataDirectory) -> Result<ServerFile> {
+    let (path, config) = (directory.path().join(SERVER_FILE), directory.config());
+    let (cluster_id, node_id) = (config.cluster.cluster_id, config.node.id);
+    let server: ServerFile = read_json(&path)?;
+    let stored_owner = match server.owner {
+        Some(owner) if owner == (cluster_id, node_id) => return Ok(server),
+        None if !config.cluster.requires_file_owners => return Ok(server),
+        Some((cluster_id, node_id)) => format!("node {node_id} of cluster {cluster_id}"),
+        None => "a cluster of an earlier release".to_owned(),
+    };
+    bail!(
+        "{} is invalid: it belongs to {stored_owner}, but this is node {node_id} of cluster \
+         {cluster_id}; restore this node's own, or empty its data directory and add the node again",
+        path.display()
+    )
 }
 
 /// Imports the backup that `server` names, if any, from `location` or else from its original one.
@@ -157,12 +191,18 @@ pub async fn complete_import(
     Ok(())
 }
 
-/// Rewrites the files that release 0.1.0 stored without checksums. A full disk only postpones that.
+/// Rewrites the files that an earlier release stored without checksums or an owner. A full disk only
+/// postpones that.
 pub fn add_checksums(directory: &DataDirectory, server: &ServerFile) {
-    if directory.has_checksums() {
+    if directory.has_checksums() && server.owner.is_some() {
         return;
     }
-    let result = write_json(&directory.path().join(SERVER_FILE), server);
+    let config = directory.config();
+    let server = ServerFile {
+        owner: Some((config.cluster.cluster_id, config.node.id)),
+        ..server.clone()
+    };
+    let result = write_json(&directory.path().join(SERVER_FILE), &server);
     if let Err(error) = result.and_then(|()| Ok(directory.write_checksums()?)) {
         tracing::warn!("cannot add checksums to the configuration: {error:#}");
     }

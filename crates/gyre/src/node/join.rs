@@ -111,6 +111,7 @@ impl JoinOptions {
             .await
             .context("cannot join")?;
         let server = ServerFile {
+            owner: None,
             access: description.access,
             awaits_load: true,
             is_insecure,

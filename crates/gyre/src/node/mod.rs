@@ -1,5 +1,6 @@
 //! `gyre node`.
 
+mod activation;
 mod directory;
 mod growth_record;
 mod join;
@@ -20,6 +21,7 @@ use gyre_server::{NodeCertificates, ServerConfig, create_router, create_tls_acce
 use gyre_service::Settings;
 use gyre_service::control::{FirstJob, find_binary};
 
+pub use self::activation::ActivationFile;
 pub use self::directory::{
     ServerFile, complete_import, create_data_directory, format_directory_name, is_in_use,
     open_data_directory, parse_directory_index,
@@ -69,6 +71,10 @@ pub struct NodeCommand {
     /// Create the data directory, import the backup if there is one, and exit
     #[arg(long, conflicts_with = "join")]
     prepare: bool,
+    /// Like --prepare, and let the node start without hearing from every other member. Use it only
+    /// if the cluster is new or has no other member
+    #[arg(long, conflicts_with = "join")]
+    activate: bool,
     #[command(flatten)]
     join: join::JoinOptions,
     /// Listen on this IP address, such as 0.0.0.0 [default: the address of the node's host]
@@ -137,6 +143,10 @@ impl NodeCommand {
         }
         let (directory, mut server) = open_data_directory(&self.data_dir).await?;
         complete_import(&directory, &mut server, self.backup.as_deref()).await?;
+        let activation = ActivationFile::in_data_directory(directory.path());
+        if self.activate {
+            return activation.grant_permission();
+        }
         if self.prepare {
             return Ok(());
         }
@@ -177,12 +187,14 @@ impl NodeCommand {
             Some(path) => GrowthRecord::open(path, directory.config())?,
             None => None,
         };
+        let is_from_bundle = server.is_insecure || directory.credentials().is_some();
         let settings = Settings {
             proposal: Some(Arc::new(proposal)),
             // No timer seals an epoch before the node has the cluster's settings.
             epoch_interval: Duration::ZERO,
             is_new_cluster: self.new_cluster,
             is_existing_cluster: self.existing_cluster && !self.new_cluster,
+            is_activated: activation.is_missing() || activation.is_valid(),
             min_next_node_id: growth_record.as_ref().map_or(0, GrowthRecord::next_node_id),
             allow_plaintext_peers: server.is_insecure,
             ..apply_overrides(&self.runtime.overrides)?
@@ -240,6 +252,9 @@ impl NodeCommand {
         let memory_usage = node.handle().measure_memory();
         let memory_limit_bytes = memory_usage.map_or(u64::MAX, |usage| usage.limit_bytes);
         tokio::spawn(serve(http_listener, tls, router, memory_limit_bytes));
+        if is_from_bundle && !activation.is_valid() {
+            tokio::spawn(activation.grant_after_confirmation(node.handle()));
+        }
         if let Some(record) = growth_record {
             tokio::spawn(record.record_joins(node.handle()));
         }

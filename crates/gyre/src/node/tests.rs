@@ -1,4 +1,4 @@
-//! Corruption of the configuration files that stay local.
+//! Corrupt, foreign and copied configuration files.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -10,6 +10,7 @@ use futures::FutureExt;
 use gyre_service::NodeId;
 use gyre_testing::list_files;
 
+use super::ActivationFile;
 use super::directory::{create_from_bundle, open_data_directory};
 use crate::bundle::Bundle;
 use crate::init::InitCommand;
@@ -40,19 +41,63 @@ fn assert_every_flip_is_detected(path: &Path, read: impl Fn() -> anyhow::Result<
     read().unwrap();
 }
 
-#[test]
-fn every_flipped_bit_of_a_bundle_or_a_data_directory_is_detected() {
-    let directory = tempfile::tempdir().unwrap();
-    let [hosts_path, bundle_path, node_path] =
-        ["hosts", "bundle", "node"].map(|name| directory.path().join(name));
+/// Creates the bundle of a new cluster with one host at `path`.
+fn create_bundle(path: &Path) {
+    let hosts_path = path.with_extension("hosts");
     fs::write(&hosts_path, "127.0.0.1").unwrap();
     let arguments = [
         "init".to_owned(),
         format!("--hosts={}", hosts_path.display()),
-        format!("--output={}", bundle_path.display()),
+        format!("--output={}", path.display()),
     ];
     let command = InitArguments::parse_from(arguments).command;
     command.run(&Application::social(), None).unwrap();
+}
+
+#[test]
+fn server_file_of_another_cluster_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let [path, other_path] = ["own", "other"].map(|name| {
+        let path = directory.path().join(name);
+        let bundle_path = path.with_extension("bundle");
+        create_bundle(&bundle_path);
+        create_from_bundle(&path, &Bundle(&bundle_path), 0).unwrap();
+        path
+    });
+    fs::copy(other_path.join("server.json"), path.join("server.json")).unwrap();
+    let result = open_data_directory(&path).now_or_never().unwrap();
+    let error = result.err().unwrap().to_string();
+    assert!(
+        error.contains("server.json is invalid: it belongs to"),
+        "{error}"
+    );
+}
+
+#[test]
+fn bundle_activates_one_data_directory_and_a_copy_activates_none() {
+    let directory = tempfile::tempdir().unwrap();
+    let [bundle_path, copy_path] = ["bundle", "copy"].map(|name| directory.path().join(name));
+    create_bundle(&bundle_path);
+    for path in list_files(&bundle_path) {
+        let target = copy_path.join(path.strip_prefix(&bundle_path).unwrap());
+        fs::create_dir_all(target.parent().unwrap()).unwrap();
+        fs::copy(path, target).unwrap();
+    }
+    let outcomes = [&copy_path, &bundle_path, &bundle_path].map(|path| {
+        let node_directory = tempfile::tempdir().unwrap();
+        create_from_bundle(node_directory.path(), &Bundle(path), 0).unwrap();
+        let activation = ActivationFile::in_data_directory(node_directory.path());
+        assert!(!activation.is_missing());
+        activation.is_valid()
+    });
+    assert_eq!(outcomes, [false, true, false]);
+}
+
+#[test]
+fn every_flipped_bit_of_a_bundle_or_a_data_directory_is_detected() {
+    let directory = tempfile::tempdir().unwrap();
+    let [bundle_path, node_path] = ["bundle", "node"].map(|name| directory.path().join(name));
+    create_bundle(&bundle_path);
     let bundle = Bundle(&bundle_path);
     create_from_bundle(&node_path, &bundle, 0).unwrap();
 
@@ -60,6 +105,8 @@ fn every_flipped_bit_of_a_bundle_or_a_data_directory_is_detected() {
     assert!(node_files.len() >= 6, "{node_files:?}");
     for path in node_files {
         let open = || {
+            let is_activated = ActivationFile::in_data_directory(&node_path).is_valid();
+            anyhow::ensure!(is_activated, "activation is invalid");
             open_data_directory(&node_path)
                 .now_or_never()
                 .unwrap()

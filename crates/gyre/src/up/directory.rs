@@ -155,6 +155,7 @@ impl ClusterDirectory {
             job_file: job.settings().to_toml(),
             cluster,
             server: ServerFile {
+                owner: None,
                 access: Default::default(),
                 awaits_load: true,
                 is_insecure: false,

@@ -1,0 +1,87 @@
+//! The history that a node belongs to, and the messages that it therefore accepts.
+//!
+//! A history is one metadata log with the input and checkpoints that it describes. Clusters that are
+//! founded from the same bundle share their cluster id and certificates, but not their history id.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use crate::control::{ClusterView, ControlMessage, ControlPeerMessage};
+use crate::{Message, NodeId};
+
+/// What the services and the network thread of a node know about its history.
+#[derive(Debug)]
+pub struct NodeHistory {
+    pub(crate) id: Arc<OnceLock<u64>>,
+    /// Whether the last known view has another member.
+    pub has_peers: bool,
+    /// Only the Control service hears from the nodes with this id or a higher one.
+    node_id_limit: AtomicU32,
+}
+
+impl Default for NodeHistory {
+    fn default() -> Self {
+        Self {
+            id: Arc::default(),
+            has_peers: false,
+            node_id_limit: AtomicU32::new(u32::MAX),
+        }
+    }
+}
+
+impl NodeHistory {
+    /// Describes `node`, whose disk holds `history_id` and `view`.
+    pub fn new(node: NodeId, history_id: Option<u64>, view: &ClusterView) -> Self {
+        let history = Self {
+            id: Arc::new(history_id.map_or_else(OnceLock::new, OnceLock::from)),
+            has_peers: view.nodes.keys().any(|&member| member != node),
+            ..Self::default()
+        };
+        history.record_view(node, view);
+        history
+    }
+
+    /// Returns the history id. A node with an empty disk has none until it reaches the metadata group.
+    /// It is set before the first [`Notice::View`](crate::Notice::View), and never changes.
+    pub fn get_id(&self) -> Option<u64> {
+        self.id.get().copied()
+    }
+
+    /// Sets the history id to `history_id` unless the node has one, and returns the resulting id.
+    pub fn adopt_id(&self, history_id: u64) -> u64 {
+        *self.id.get_or_init(|| history_id)
+    }
+
+    /// Records the latest `view` of `node`.
+    ///
+    /// The only metadata replica has committed every join. A member that it does not know shows that its
+    /// disk is old, and so may hold a fork with the same history id.
+    pub fn record_view(&self, node: NodeId, view: &ClusterView) {
+        let limit = match view.metadata_replicas == [node] {
+            true => view.next_node_id,
+            false => u32::MAX,
+        };
+        self.node_id_limit.store(limit, Ordering::Release);
+    }
+
+    /// Returns whether a service may receive `message`, which `sender` sent with `sender_history_id`.
+    pub fn accepts_message(
+        &self,
+        sender: NodeId,
+        sender_history_id: Option<u64>,
+        message: &Message,
+    ) -> bool {
+        let own_id = self.get_id();
+        let is_compatible = sender_history_id.is_none() || sender_history_id == own_id;
+        let Message::Control(ControlMessage::Peer(message)) = message else {
+            return is_compatible && sender.0 < self.node_id_limit.load(Ordering::Acquire);
+        };
+        match message {
+            // These name their history, so that the Control service can decide which node stops.
+            ControlPeerMessage::Ping { .. } | ControlPeerMessage::Pong { .. } => true,
+            // An empty metadata replica gets its history id from the group's log.
+            ControlPeerMessage::Raft(_) => is_compatible || own_id.is_none(),
+            _ => is_compatible,
+        }
+    }
+}

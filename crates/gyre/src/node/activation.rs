@@ -1,0 +1,89 @@
+//! The permission to start a cluster without the confirmation of other members.
+//!
+//! A reinstalled node has the same files as at its first start, and a restored one the same as before
+//! other nodes joined. So the permission is a file that names its own inode and birth time, which a copy
+//! does not keep. `gyre init` puts it in the bundle, and the first start moves it to the data directory.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Context, Result};
+use gyre_cluster::NodeHandle;
+use gyre_service::NodeId;
+
+use crate::files::write_text;
+
+/// The path of one node's permission.
+pub struct ActivationFile(PathBuf);
+
+impl ActivationFile {
+    pub fn in_bundle(bundle_path: &Path, node: NodeId) -> Self {
+        Self(bundle_path.join(format!("growth/{node}.activation")))
+    }
+
+    pub fn in_data_directory(path: &Path) -> Self {
+        Self(path.join("activation"))
+    }
+
+    /// Returns whether the file is missing. A data directory of `gyre up`, which starts all members
+    /// together, has none, and neither has one of release 0.1.0 or 0.2.0.
+    pub fn is_missing(&self) -> bool {
+        !self.0.exists()
+    }
+
+    /// Returns whether the file holds the permission, and is not a copy.
+    pub fn is_valid(&self) -> bool {
+        let compare_identity = || -> io::Result<bool> {
+            let file = File::open(&self.0)?;
+            Ok(format_identity(&file)? == io::read_to_string(file)?)
+        };
+        compare_identity().unwrap_or(false)
+    }
+
+    /// Durably stores the permission.
+    pub fn grant_permission(&self) -> Result<()> {
+        let temporary_path = self.0.with_added_extension("new");
+        write_text(&temporary_path, "")?;
+        let write_identity = || {
+            let mut file = File::options().write(true).open(&temporary_path)?;
+            file.write_all(format_identity(&file)?.as_bytes())?;
+            file.sync_all()?;
+            fs::rename(&temporary_path, &self.0)?;
+            self.sync_directory()
+        };
+        write_identity().with_context(|| format!("cannot write {}", self.0.display()))
+    }
+
+    /// Moves the permission to `target`, or else stores there that the node has none. A permission that
+    /// cannot be removed could be used twice, so it does not count.
+    pub fn transfer_permission(&self, target: &Self) -> Result<()> {
+        let remove_file = || fs::remove_file(&self.0).and_then(|()| self.sync_directory());
+        if self.is_valid() && remove_file().is_ok() {
+            target.grant_permission()
+        } else {
+            write_text(&target.0, "")
+        }
+    }
+
+    /// Grants the permission once a quorum has confirmed the view of `node`, so that its data is current.
+    pub async fn grant_after_confirmation(self, node: NodeHandle) {
+        let is_confirmed = node.watch_view().wait_for(Option::is_some).await.is_ok();
+        if is_confirmed && let Err(error) = self.grant_permission() {
+            tracing::warn!("{error:#}");
+        }
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        File::open(self.0.parent().expect("the path has a directory"))?.sync_all()
+    }
+}
+
+fn format_identity(file: &File) -> io::Result<String> {
+    let metadata = file.metadata()?;
+    let birth_time = (metadata.created().ok()).and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    let (inode, birth_time) = (metadata.ino(), birth_time.unwrap_or_default());
+    Ok(format!("inode {inode}, birth_time {birth_time:?}\n"))
+}
