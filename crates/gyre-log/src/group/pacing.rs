@@ -23,6 +23,9 @@ const LATE_COMMIT_DIVISOR: u32 = 4;
 /// A late poll is made up for by at most this time's worth of bytes.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(50);
 
+/// The most credit for new entries that stays unspent. It covers several of the largest commands.
+const MAX_CREDIT_BYTES: u64 = 64 << 20;
+
 /// The bytes that cost about as much processor time as one more entry.
 const ENTRY_OVERHEAD_BYTES: u64 = 64;
 
@@ -53,6 +56,8 @@ pub(super) struct CopyRate {
     /// The rate is divided by this, unless it is 0.
     pub divisor: u32,
     next_send_at: Duration,
+    /// The part of the time since `next_send_at` that new entries have earned. It does not expire.
+    credit: Duration,
 }
 
 impl CopyRate {
@@ -62,12 +67,15 @@ impl CopyRate {
     }
 
     fn credit_bytes(&mut self, cost_bytes: u64) {
-        self.next_send_at = (self.next_send_at).saturating_sub(self.get_duration(cost_bytes));
+        let duration = self.get_duration(cost_bytes);
+        self.next_send_at = self.next_send_at.saturating_sub(duration);
+        self.credit = (self.credit + duration).min(self.get_duration(MAX_CREDIT_BYTES));
     }
 
     fn charge_bytes(&mut self, now: Duration, cost_bytes: u64) {
-        let start_time = (self.next_send_at).max(now.saturating_sub(MAX_BURST_DURATION));
-        self.next_send_at = start_time + self.get_duration(cost_bytes);
+        let earliest_time = now.saturating_sub(MAX_BURST_DURATION + self.credit);
+        self.next_send_at = self.next_send_at.max(earliest_time) + self.get_duration(cost_bytes);
+        self.credit = self.credit.min(now.saturating_sub(self.next_send_at));
     }
 }
 

@@ -160,3 +160,23 @@ fn copies_finish_while_the_logs_grow_faster_than_the_rate() {
         assert_durations(&[(nodes.now - start_time).as_secs_f64()], min_seconds);
     }
 }
+
+#[test]
+fn copy_finishes_while_large_commands_arrive() {
+    // The log grows by 40 MiB/s.
+    let mut nodes = Nodes::start(&[0]);
+    (0..4).for_each(|_| nodes.run_step(8 << 20));
+    nodes.add_learners(&[3]);
+    let deadline = nodes.now + Duration::from_secs(4);
+    while nodes.nodes[0]
+        .get_status(0)
+        .unwrap()
+        .membership
+        .voters
+        .len()
+        < 3
+    {
+        assert!(nodes.now < deadline, "the learner has not caught up");
+        nodes.run_step((8 << 20) * usize::from(nodes.now.as_millis().is_multiple_of(200)));
+    }
+}
