@@ -14,6 +14,7 @@ mod rejoin;
 #[cfg(test)]
 mod rejoin_model;
 mod replica;
+mod witness;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -135,6 +136,8 @@ pub struct GroupStatus {
     pub healthy_voters: BTreeMap<NodeId, u64>,
     /// Whether the replica has started and cannot yet prove that it is up to date.
     pub is_rejoining: bool,
+    /// Whether the replica is known to hold every entry that it has acknowledged.
+    pub is_current: bool,
     /// The members whose answers a rejoining replica still needs.
     pub awaited_members: Vec<NodeId>,
     /// The index of the first retained entry.

@@ -11,7 +11,8 @@
 //!
 //! All members must answer, not just the leader, which may have been deposed with a forgotten vote.
 //! A replica that is itself rejoining answers too, and the one with the best log meets every
-//! floor, so a whole group can restart at once.
+//! floor, so a whole group can restart at once. Only a [witness](super::witness) or a removal exempts
+//! a member.
 //!
 //! If no other replica has a log, nothing shows that the membership is current: a sole voter's disk
 //! may be from before the group grew, and blank initial members may all have been replaced. The replica
@@ -86,7 +87,8 @@ impl Rejoin {
 
     /// Returns the conditions for `node`, whose disk holds `own`, once the answers suffice.
     ///
-    /// The members in `lost_nodes` need not answer: an operator has declared them gone for good.
+    /// The members in `lost_nodes` need not answer, and set no floor: the others hold every committed
+    /// entry, or an operator has accepted the loss.
     /// `placed_replicas` are the nodes on which the group is placed, if that is known.
     pub fn evaluate(
         &self,
@@ -124,6 +126,11 @@ impl Rejoin {
         if !is_last_voter && self.answers.values().all(Option::is_none) {
             return None;
         }
+        // An exempt voter may have been the only member to know that the group has moved.
+        let has_exempt_voter = membership.voters.iter().any(|it| lost_nodes.contains(it));
+        if has_exempt_voter && placed_replicas.is_some() && !has_placement_answered {
+            return None;
+        }
         let mut admission = Admission {
             term: own.term,
             floor: self.committed_position.max(own.committed_position),
@@ -141,6 +148,9 @@ impl Rejoin {
                 (summary.term, summary.last_position)
             });
             admission.term = admission.term.max(term);
+            if lost_nodes.contains(&member) {
+                continue;
+            }
             is_new_group &= position >= EntryId::INITIAL;
             if membership.voters.contains(&member) {
                 admission.floor = admission.floor.max(position);

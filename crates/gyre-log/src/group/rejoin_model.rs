@@ -18,6 +18,7 @@ const MAX_ENTRY_COUNT: usize = 2;
 /// Whose answers a starting replica waits for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Rule {
+    /// A replica with a verified disk may ignore one of them.
     AllMembers,
     OneOtherMember,
     NoMember,
@@ -71,6 +72,8 @@ struct Replica {
     role: Role,
     rejoin: Option<Rejoin>,
     floor: Option<EntryId>,
+    /// Whether the replica is rejoining, and its witness has vouched for its disk.
+    is_disk_verified: bool,
 }
 
 impl Replica {
@@ -113,7 +116,11 @@ enum Action {
     Replicate(usize, usize),
     Commit(usize),
     Probe(usize, usize),
+    /// A probe by a replica with a verified disk that ignores the third member.
+    ProbeAfterTimeout(usize, usize),
     Restart(usize),
+    /// A restart that keeps the witness.
+    RestartProcess(usize),
     /// Restarts replica 0, to which the others are symmetric, with this many entries, the term of
     /// the last of them, and no vote.
     RollBack(usize),
@@ -123,7 +130,7 @@ struct RestartModel(Rule);
 
 impl RestartModel {
     fn restart_replica(&self, replica: &mut Replica) {
-        replica.role = Role::Follower;
+        (replica.role, replica.is_disk_verified) = (Role::Follower, false);
         (replica.rejoin, replica.floor) = match self.0 {
             Rule::NoMember => (None, Some(EntryId::INITIAL)),
             _ => (Some(Rejoin::default()), None),
@@ -131,13 +138,19 @@ impl RestartModel {
     }
 
     /// Lets replica `index` receive the answer of `peer`, as `Replica::handle_probe_reply` does.
-    fn probe_peer(&self, state: &mut State, index: usize, peer: usize) -> Option<()> {
+    fn probe_peer(
+        &self,
+        state: &mut State,
+        index: usize,
+        peer: usize,
+        is_third_exempt: bool,
+    ) -> Option<()> {
         let answer = state.replicas[peer].disk.summarize();
         let replica = &mut state.replicas[index];
         let rejoin = replica.rejoin.as_mut()?;
         rejoin.record_answer(peer as u32, Some(answer));
         let third_member = (MEMBER_COUNT - index - peer) as u32;
-        let ignored = Vec::from_iter((self.0 == Rule::OneOtherMember).then_some(third_member));
+        let ignored = Vec::from_iter(is_third_exempt.then_some(third_member));
         if let Some(admission) = rejoin.evaluate(
             index as u32,
             &replica.disk.summarize(),
@@ -242,10 +255,19 @@ impl RestartModel {
                 state.has_conflicting_commit |= !entries.starts_with(&state.committed);
                 state.committed = entries.to_vec();
             }
-            Action::Probe(index, peer) => self.probe_peer(state, index, peer)?,
-            Action::Restart(index) => {
+            Action::Probe(index, peer) => {
+                self.probe_peer(state, index, peer, self.0 == Rule::OneOtherMember)?
+            }
+            Action::ProbeAfterTimeout(index, peer) => {
+                require(state.replicas[index].is_disk_verified)?;
+                self.probe_peer(state, index, peer, true)?;
+            }
+            Action::Restart(index) | Action::RestartProcess(index) => {
                 require(!std::mem::replace(&mut state.has_restarted, true))?;
-                self.restart_replica(&mut state.replicas[index]);
+                let replica = &mut state.replicas[index];
+                let was_current = replica.rejoin.is_none();
+                self.restart_replica(replica);
+                replica.is_disk_verified = was_current && action == Action::RestartProcess(index);
             }
             Action::RollBack(entry_count) => {
                 require(!std::mem::replace(&mut state.has_rolled_back, true))?;
@@ -260,18 +282,22 @@ impl RestartModel {
             .iter_mut()
             .filter(|replica| replica.has_reached_floor())
         {
-            replica.rejoin = None;
+            (replica.rejoin, replica.is_disk_verified) = (None, false);
         }
         Some(())
     }
 
-    /// Returns whether some replica could win an election once all probes have been answered.
-    fn can_elect_leader(&self, state: &State) -> bool {
+    /// Returns whether some replica could win an election once all probes have been answered, and
+    /// `removed_member` has stopped for good.
+    fn can_elect_leader(&self, state: &State, removed_member: Option<usize>) -> bool {
         let mut state = state.clone();
-        for (index, peer) in list_pairs() {
-            self.probe_peer(&mut state, index, peer);
+        let list_remaining_pairs = || {
+            list_pairs().filter(|pair| removed_member.is_none_or(|it| it != pair.0 && it != pair.1))
+        };
+        for (index, peer) in list_remaining_pairs() {
+            self.probe_peer(&mut state, index, peer, removed_member.is_some());
         }
-        list_pairs().any(|(index, peer)| {
+        list_remaining_pairs().any(|(index, peer)| {
             let candidate = &state.replicas[index];
             candidate.has_reached_floor() && state.replicas[peer].would_vote_for(&candidate.disk)
         })
@@ -297,6 +323,7 @@ impl Model for RestartModel {
             role: Role::Follower,
             rejoin: None,
             floor: Some(EntryId::INITIAL),
+            is_disk_verified: false,
         };
         vec![State {
             replicas: std::array::from_fn(|_| replica.clone()),
@@ -316,8 +343,9 @@ impl Model for RestartModel {
         }
         for (index, peer) in list_pairs() {
             actions.extend([RequestVote, Replicate, Probe].map(|create| create(index, peer)));
+            actions.push(ProbeAfterTimeout(index, peer));
         }
-        actions.extend([Restart(0), Restart(1)]);
+        actions.extend([Restart(0), Restart(1), RestartProcess(1)]);
         actions.extend((0..=MAX_ENTRY_COUNT).map(RollBack));
     }
 
@@ -334,7 +362,13 @@ impl Model for RestartModel {
         if self.0 == Rule::AllMembers {
             properties.push(Property::always(
                 "a leader can be elected",
-                Self::can_elect_leader,
+                |model: &Self, state| model.can_elect_leader(state, None),
+            ));
+            properties.push(Property::always(
+                "a leader can be elected after any removal",
+                |model: &Self, state| {
+                    (0..MEMBER_COUNT).all(|it| model.can_elect_leader(state, Some(it)))
+                },
             ));
         }
         properties

@@ -5,3 +5,4 @@ mod disk_faults;
 mod network;
 mod protocol;
 mod random_schedules;
+mod restarts;

@@ -63,6 +63,7 @@ impl<S: StateMachine> Replica<S> {
             MessageType::MsgHeartbeat
                 if message.term >= raft.term && message.commit > raft.raft_log.last_index() =>
             {
+                self.is_disk_verified = false;
                 if self.is_rejoining() {
                     self.renew_nonce(shared);
                 } else {
@@ -87,7 +88,7 @@ impl<S: StateMachine> Replica<S> {
                 group = self.group,
                 awaited_nodes = ?self.list_awaited_members(shared),
                 "a restarted replica needs every other member, and a quorum with intact disks; \
-                 start the awaited nodes, or remove them if they are lost for good"
+                 start the awaited nodes; removing one instead can lose acknowledged input"
             );
         }
         // A leader stops sending to a member that it removes, so such a member has to ask.
@@ -182,6 +183,7 @@ impl<S: StateMachine> Replica<S> {
             return;
         };
         rejoin.record_answer(from, reply.replica);
+        self.answer_ticks.insert(from, self.tick_count);
         self.evaluate_rejoin(shared);
         for member in self.list_awaited_members(shared) {
             self.add_contact(member, shared);
@@ -194,8 +196,10 @@ impl<S: StateMachine> Replica<S> {
         };
         let membership = rejoin.find_membership(&self.membership);
         let placed_replicas = shared.get_placed_replicas(self.group).unwrap_or_default();
+        let needs_placement = !rejoin.is_corroborated()
+            || (membership.voters.iter()).any(|voter| shared.lost_nodes.contains(voter));
         let possible_members = (placed_replicas.iter().copied())
-            .filter(|&node| !rejoin.is_corroborated() && !membership.contains(node));
+            .filter(|&node| needs_placement && !membership.contains(node));
         (membership.iterate_members().chain(possible_members))
             .filter(|&member| member != self.node && !rejoin.has_answer(member))
             .filter(|member| !shared.lost_nodes.contains(member))
@@ -207,7 +211,8 @@ impl<S: StateMachine> Replica<S> {
             return;
         };
         let (own, replicas) = (self.summarize(), shared.get_placed_replicas(self.group));
-        if let Some(admission) = rejoin.evaluate(self.node, &own, &shared.lost_nodes, replicas) {
+        let exempt_nodes = self.list_exempt_nodes(rejoin, shared);
+        if let Some(admission) = rejoin.evaluate(self.node, &own, &exempt_nodes, replicas) {
             self.admit(admission, shared);
         }
     }
