@@ -168,6 +168,7 @@ impl Reporter {
 
     pub fn record_log(&mut self, report: LogReport) {
         self.has_significant_change |= report.led_partitions != self.log.led_partitions
+            || report.leaderless_replicas != self.log.leaderless_replicas
             || report.disk_speed != self.log.disk_speed
             || report.pending_event_count / PENDING_EVENT_STEP
                 != self.log.pending_event_count / PENDING_EVENT_STEP;
@@ -214,6 +215,7 @@ impl Reporter {
             node: self.node,
             incarnation: self.incarnation,
             sequence: self.next_sequence,
+            drained_incarnation: (view.nodes.get(&self.node)).and_then(|it| it.drained_incarnation),
             process_id: self.process_id,
             software_version: env!("CARGO_PKG_VERSION").to_owned(),
             job_build: self.job_build.clone(),
@@ -240,6 +242,7 @@ impl Reporter {
             reference_time: self.reference_time,
             checkpoints: self.checkpoints.clone(),
             led_partitions: self.log.led_partitions.clone(),
+            leaderless_replicas: self.log.leaderless_replicas.clone(),
             unreachable_nodes,
         }
     }

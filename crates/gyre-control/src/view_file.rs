@@ -59,9 +59,12 @@ pub fn load_view(
     }
 }
 
-/// Returns whether a node that knows `left` would look for the cluster where `right` has it.
+/// Returns whether a node that knows `left` would look for the cluster where `right` has it, and
+/// would wait for the same members.
 pub(super) fn has_same_membership(left: &ClusterView, right: &ClusterView) -> bool {
-    left.metadata_replicas == right.metadata_replicas && left.nodes.keys().eq(right.nodes.keys())
+    left.metadata_replicas == right.metadata_replicas
+        && left.nodes.keys().eq(right.nodes.keys())
+        && left.removed_nodes().eq(right.removed_nodes())
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 
 use gyre_log::DiskActivity;
 use gyre_log::partition::Partitions;
-use gyre_service::control::{LogReport, PartitionReport};
+use gyre_service::control::{LogReport, PartitionReport, ReplicaReport};
 use gyre_service::input::{LogError, LogReply, LogResponse};
 use gyre_service::metrics::{Metric, Registry};
 use gyre_service::{DiskForecaster, Instant};
@@ -80,6 +80,7 @@ impl Health {
             disk: self.disk.forecast(),
             disk_speed: self.sync_monitor.get_speed(now),
             led_partitions: Vec::new(),
+            leaderless_replicas: Vec::new(),
             open_epoch: partitions.get_highest_open_epoch(),
             pending_event_count: partitions.estimate_pending_event_count(),
         };
@@ -94,6 +95,8 @@ impl Health {
                     has_lost_records: partitions.has_lost_records(partition),
                     ..PartitionReport::new(partition, &status)
                 });
+            } else if status.leader.is_none() {
+                (report.leaderless_replicas).push(ReplicaReport::new(partition, &status));
             }
         }
         self.rejoining_replicas.set(rejoining_count);

@@ -139,6 +139,7 @@ impl From<ControlError> for ApiError {
         let code = match error {
             ControlError::Unavailable(_) | ControlError::Postponed(_) => ErrorCode::Unavailable,
             ControlError::Pruned { .. } => ErrorCode::EpochPruned,
+            ControlError::ConfirmationRequired(_) => ErrorCode::ConfirmationRequired,
             ControlError::Invalid(_) => ErrorCode::InvalidRequest,
         };
         Self::new(code, error)

@@ -64,10 +64,11 @@ async fn wait_until_drained(client: &Client, id: u32) -> Result<()> {
                  add one with `gyre node --join`, or run `gyre drain {id} --cancel`"
             ),
             "draining" => format!(
-                "workers {}, log replicas {}, metadata replicas {}",
+                "workers {}, log replicas {}, metadata replicas {}{}",
                 node.workers.len() + node.worker_copies.len(),
                 node.partitions.len(),
-                u8::from(node.is_metadata_replica)
+                u8::from(node.is_metadata_replica),
+                (status.redundancy_issues.first()).map_or_else(String::new, |it| format!("; {it}"))
             ),
             state => bail!("the drain of node {id} ended early: its state is {state}"),
         };
@@ -88,6 +89,10 @@ The node's data directory can never be used again. Empty it to let the machine j
 pub struct RemoveCommand {
     /// The node's id or HTTP address, as in `gyre status`
     node: String,
+    /// Remove the node even if the others may lack its data. That can lose acknowledged input and
+    /// change complete epochs
+    #[arg(long)]
+    accept_data_loss: bool,
     #[command(flatten)]
     connection: ConnectionArgs,
 }
@@ -96,9 +101,8 @@ impl RemoveCommand {
     pub async fn run(self) -> Result<()> {
         let client = self.connection.connect()?;
         let id = find_node(&client.get_status().await?, &self.node)?.id;
-        let _: MembershipReply = client
-            .request(Method::DELETE, &format!("/v1/nodes/{id}"))
-            .await?;
+        let path = format!("/v1/nodes/{id}?accept_data_loss={}", self.accept_data_loss);
+        let _: MembershipReply = client.request(Method::DELETE, &path).await?;
         print_outcome(format_args!("Node {id} is removed."))?;
         Ok(())
     }

@@ -7,8 +7,6 @@ use super::{Controller, LeaderState};
 
 impl Controller {
     /// Returns the view after `command`, and the node that it concerns.
-    ///
-    /// Every command is idempotent, because a request is repeated after a change of leader.
     pub fn plan_command(
         &self,
         state: &LeaderState<'_>,
@@ -27,7 +25,13 @@ impl Controller {
                     join_token: Some(join_token),
                     ..NodeInfo::new(peer_address, http_address, is_spare, zone.clone())
                 };
-                Some(add_node(&mut view, state.leader, info)?)
+                let node = add_node(&mut view, state.leader, info)?;
+                for (&member, info) in &state.view.nodes {
+                    if view.nodes[&member].state != info.state {
+                        self.check_logs_are_replicated(state, member)?;
+                    }
+                }
+                Some(node)
             }
             AdminCommand::Drain(node) => {
                 self.drain_node(&mut view, node)?;
@@ -41,8 +45,9 @@ impl Controller {
                 }
                 Some(node)
             }
-            AdminCommand::Remove(node) => {
-                self.remove_node(state, &mut view, node)?;
+            AdminCommand::Remove(node) | AdminCommand::ForceRemove(node) => {
+                let accepts_data_loss = matches!(command, AdminCommand::ForceRemove(_));
+                self.remove_node(state, &mut view, node, accepts_data_loss)?;
                 Some(node)
             }
             AdminCommand::PruneBefore(epoch) => {
@@ -97,25 +102,17 @@ impl Controller {
         state: &LeaderState<'_>,
         view: &mut ClusterView,
         node: NodeId,
+        accepts_data_loss: bool,
     ) -> Result<(), ControlError> {
-        if node.0 < view.next_node_id && !view.nodes.contains_key(&node) {
+        if view.removed_nodes().any(|removed| removed == node) {
             return Ok(());
         }
-        let partitions = self.observations.list_partitions(state.now, view);
-        let mut groups = partitions
-            .into_iter()
-            .flatten()
-            .chain([&state.metadata_health]);
-        let is_in_use =
-            view.has_placement_on(node) || groups.any(|group| group.members.contains(&node));
-        if is_in_use && view.is_live(node) && !state.monitor.is_unreachable(state.now, node) {
-            return Err(ControlError::Invalid(format!(
-                "node {node} is running and still holds workers, checkpoints or replicas; \
-                 run `gyre drain {node}` and wait until it is drained, or stop it first"
-            )));
-        }
         get_member(view, node)?.state = NodeState::Removed;
-        Ok(())
+        self.check_node_is_idle(state, node)?;
+        match accepts_data_loss {
+            true => Ok(()),
+            false => self.check_logs_are_replicated(state, node),
+        }
     }
 
     fn drain_node(&self, view: &mut ClusterView, node: NodeId) -> Result<(), ControlError> {

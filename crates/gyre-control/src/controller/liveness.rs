@@ -406,12 +406,13 @@ fn end_drains_of_restarted_nodes(draft: &mut Draft) {
         ) else {
             continue;
         };
-        if report.incarnation != drained {
+        // An earlier process, whose report may be delayed, has not seen the drain.
+        if report.incarnation != drained && report.drained_incarnation == Some(drained) {
             info.drained_incarnation = None;
             if info.state == NodeState::Draining {
                 info.state = NodeState::Up;
             }
-        } else if info.state == NodeState::Up {
+        } else if report.incarnation == drained && info.state == NodeState::Up {
             // The node was paused or cut off, and has been readmitted.
             info.state = NodeState::Draining;
         }

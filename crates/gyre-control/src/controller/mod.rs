@@ -28,7 +28,9 @@ mod capacity;
 mod checkpoints;
 mod copies;
 mod crash_loops;
+mod departures;
 mod draft;
+mod group_health;
 mod liveness;
 mod memory;
 mod memory_rebalancer;
@@ -43,6 +45,7 @@ mod scores;
 mod settling;
 mod slow_disks;
 mod speeds;
+mod stalled_partitions;
 mod status;
 mod stragglers;
 #[cfg(test)]
@@ -53,6 +56,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use self::checkpoints::CheckpointPlanner;
+pub(super) use self::departures::create_data_loss_error;
 use self::draft::Draft;
 use self::liveness::LivenessPlanner;
 use self::memory_rebalancer::MemoryRebalancer;

@@ -14,7 +14,8 @@ const REPORT_LIFETIME_IN_TIMEOUTS: u32 = 3;
 /// The reports that the leader has received during its term.
 pub(super) struct Observations {
     reports: BTreeMap<NodeId, (Instant, NodeReport)>,
-    /// The previous incarnation of each restarted node, and until when its reports are ignored.
+    /// The previous incarnation of each restarted node, and until when its reports are ignored. Each
+    /// report of the current one extends that.
     /// Incarnations are unordered, so the one that reported first may be the later after all.
     previous_incarnations: BTreeMap<NodeId, (u64, Instant)>,
     /// The nodes whose connection to the leader has closed since their last report.
@@ -66,11 +67,12 @@ impl Observations {
             .any(|node| !previous_suspects.contains(node));
         let (node, incarnation) = (report.node, report.incarnation);
         self.disconnected_nodes.remove(&node);
-        if let Some((_, previous)) = self.reports.insert(node, (now, report))
-            && previous.incarnation != incarnation
-        {
+        let previous = self.reports.insert(node, (now, report));
+        if let Some((_, previous)) = previous.filter(|(_, it)| it.incarnation != incarnation) {
             let entry = (previous.incarnation, now + self.failure_timeout);
             self.previous_incarnations.insert(node, entry);
+        } else if let Some((_, expires_at)) = self.previous_incarnations.get_mut(&node) {
+            *expires_at = now + self.report_lifetime;
         }
         has_new_suspect
     }

@@ -106,12 +106,12 @@ fn repair_group(
             .all(|other| *other == node || report.healthy_voters.contains_key(other))
     };
     // A repair comes before a drain, which could otherwise use up the only replacement.
-    let is_intact =
-        replicas.iter().all(|&node| draft.view.is_live(node)) && is_settled(replicas, report);
+    let is_intact = replicas.iter().all(|&node| draft.view.is_live(node))
+        && report.members.len() == replicas.len();
     let is_draining = |node| draft.get_state(node) == NodeState::Draining;
     let may_drain = is_intact && replicas.len() >= REPLICA_COUNT;
     let leaving = (replicas.iter().copied()).find(|&node| {
-        (has_failed(node) && are_others_healthy(node)) || (may_drain && is_draining(node))
+        (has_failed(node) || (may_drain && is_draining(node))) && are_others_healthy(node)
     });
     if leaving.is_none() && !is_settled(replicas, report) {
         return None;

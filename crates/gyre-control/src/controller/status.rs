@@ -38,6 +38,7 @@ impl Controller {
             (self.observations.list_broken_links(now, view).into_iter())
                 .filter_map(|(source, target)| (source != state.leader).then_some(target))
                 .collect();
+        let groups = self.list_groups(state);
         for node in &mut status.nodes {
             node.is_metadata_replica |= state.metadata_health.members.contains(&node.id);
             // The controller leaves the view alone while the cluster starts or most of it is gone.
@@ -54,6 +55,7 @@ impl Controller {
             {
                 node.state = NodeState::Down;
             }
+            node.is_drained = node.state.is_live() && self.is_drained(state, &groups, node.id);
         }
         status.redundancy_issues = self.list_redundancy_issues(state);
         let member_count = view
@@ -73,6 +75,7 @@ impl Controller {
             complete_epoch,
             &self.observations,
         ));
+        (status.blocked_on).extend(self.list_missing_replicas(state, &groups));
         let stragglers = self
             .stragglers
             .list_stragglers()
@@ -115,20 +118,14 @@ impl Controller {
                 issues.push(format!("node {source} cannot reach node {target}"));
             }
         }
-        let get_incarnation = |node| {
-            (self.observations.get_running_incarnation(now, node)).filter(|_| view.is_live(node))
-        };
+        let get_incarnation = |node| self.get_live_incarnation(state, node);
         let mut check_group = |name: &dyn std::fmt::Display,
                                replicas: &[NodeId],
                                report: Option<&PartitionReport>| {
             let Some(report) = report else {
                 return issues.push(format!("{name} has no known leader"));
             };
-            let healthy_count = report
-                .healthy_voters
-                .iter()
-                .filter(|&(&node, &incarnation)| get_incarnation(node) == Some(incarnation))
-                .count();
+            let healthy_count = self.iterate_log_holders(state, report).count();
             if report.has_lost_records {
                 issues.push(format!(
                     "{name} has lost saved input on all of its replicas"
@@ -289,6 +286,7 @@ fn describe_nodes(
                 disk: report.and_then(|report| report.disk),
                 is_disk_full: report.is_some_and(|report| report.is_disk_full),
                 state: info.state,
+                is_drained: false,
                 role: match (layout.has_dedicated_roles, hosts.contains(&id)) {
                     (true, true) => NodeRole::Compute,
                     (true, false) => NodeRole::Storage,

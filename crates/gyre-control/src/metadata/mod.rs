@@ -5,6 +5,7 @@ pub(super) mod release_0_1;
 mod state;
 mod summary_reader;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -33,7 +34,9 @@ pub(super) struct MetadataReplica {
     stable_election_timeout: Duration,
     /// The view's version and the preferred leader that the group was last given.
     placement_source: Option<(u64, NodeId)>,
-    /// The members that an operator has declared lost.
+    /// The members whose removal an operator is waiting for, and when each declaration expires.
+    loss_declarations: BTreeMap<NodeId, Instant>,
+    /// The members that have been removed.
     lost_nodes: Vec<gyre_log::NodeId>,
     /// The version of the view whose removals are in `lost_nodes`.
     removals_version: Option<u64>,
@@ -61,6 +64,7 @@ impl MetadataReplica {
             groups: Groups::open(config, context.clock.now().since_origin())?,
             stable_election_timeout: context.settings.get_stable_election_timeout(),
             placement_source: None,
+            loss_declarations: BTreeMap::new(),
             lost_nodes: Vec::new(),
             removals_version: None,
             pruned_epoch: 0,
@@ -75,19 +79,35 @@ impl MetadataReplica {
         self.groups.handle_disconnect(node.0);
     }
 
-    /// Stops a restarted replica from waiting for `node`.
-    pub fn declare_lost(&mut self, node: NodeId) {
-        if !self.lost_nodes.contains(&node.0) {
-            self.lost_nodes.push(node.0);
-            self.groups.set_lost_nodes(self.lost_nodes.clone());
+    /// Returns whether there is a local replica that may have forgotten acknowledged entries.
+    pub fn may_lack_entries(&self) -> bool {
+        (self.groups.get_status(GROUP)).is_some_and(|status| !status.is_current)
+    }
+
+    /// Lets the local replica continue without `node` until `expires_at`.
+    pub fn declare_lost(&mut self, node: NodeId, expires_at: Instant) {
+        self.loss_declarations.insert(node, expires_at);
+        self.update_lost_nodes();
+    }
+
+    fn expire_loss_declarations(&mut self, now: Instant) {
+        let expired = self.loss_declarations.extract_if(.., |_, at| *at <= now);
+        if expired.count() > 0 {
+            self.update_lost_nodes();
         }
+    }
+
+    fn update_lost_nodes(&mut self) {
+        let declared_nodes = self.loss_declarations.keys().map(|node| node.0);
+        let nodes = declared_nodes.chain(self.lost_nodes.iter().copied());
+        self.groups.set_lost_nodes(nodes.collect());
     }
 
     /// Declares lost the nodes that `view` has removed. A removal is final, so any view will do.
     pub fn adopt_removals(&mut self, view: &ClusterView) {
         if self.removals_version.replace(view.version) != Some(view.version) {
-            view.removed_nodes()
-                .for_each(|node| self.declare_lost(node));
+            self.lost_nodes = view.removed_nodes().map(|node| node.0).collect();
+            self.update_lost_nodes();
         }
     }
 
@@ -198,6 +218,7 @@ impl MetadataReplica {
         if feed.complete_epoch().is_some() {
             (self.groups).set_stable_election_timeout(self.stable_election_timeout);
         }
+        self.expire_loss_declarations(now);
         self.groups.poll(now.since_origin())?;
         for (node, message) in self.groups.drain_messages() {
             let (address, is_bulk) = (Address::control(NodeId(node)), message.is_bulk());

@@ -5,6 +5,7 @@ mod commit_latency;
 mod formation;
 mod history_guard;
 mod leadership;
+mod lost_nodes;
 mod max_age;
 mod memory_monitor;
 mod peer_messages;
@@ -94,6 +95,8 @@ pub struct ControlService {
     reads: ReadBatcher<ReadRequester>,
     read_relay: ReadRelay,
     requests: Requests,
+    /// The last node that a metadata replica has refused to treat as lost, and when.
+    last_loss_refusal: Option<(NodeId, Instant)>,
 
     /// The deadline that the last poll returned.
     deadline: Instant,
@@ -145,6 +148,7 @@ impl ControlService {
             reads,
             read_relay: ReadRelay::default(),
             requests: Requests::new(context.random_seed),
+            last_loss_refusal: None,
             deadline: Instant::ZERO,
             next_tick_at: Instant::ZERO,
             next_heartbeat_at: Instant::ZERO,

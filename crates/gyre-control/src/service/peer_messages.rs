@@ -114,11 +114,11 @@ impl ControlService {
             ControlPeerMessage::ProposeSettings(node, proposal) => {
                 self.relay_proposal(now, node, proposal, outbox)
             }
-            ControlPeerMessage::DeclareLost(node) => {
-                if self.monitor.is_unreachable(now, node) {
-                    self.replica.declare_lost(node);
-                }
-            }
+            ControlPeerMessage::DeclareLost {
+                node,
+                accepts_data_loss,
+            } => self.handle_loss_declaration(now, peer, node, accepts_data_loss, outbox),
+            ControlPeerMessage::RefuseLoss(node) => self.last_loss_refusal = Some((node, now)),
             ControlPeerMessage::ReadClock(request) => {
                 let reply = answer_clock_request(now, &self.context, request);
                 send_to_peer(outbox, peer, reply);

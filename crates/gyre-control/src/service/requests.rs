@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_service::control::{
-    AdminCommand, ControlError, ControlPeerMessage, ControlReply, ControlRequest, ControlResult,
-    EncodedSummary, MAX_SUMMARIES_PER_REPLY, send_to_peer,
+    ControlError, ControlPeerMessage, ControlReply, ControlRequest, ControlResult, EncodedSummary,
+    MAX_SUMMARIES_PER_REPLY, send_to_peer,
 };
 use gyre_service::{Address, Epoch, Instant, NodeId, Outbox, RequestId};
 
@@ -337,35 +337,17 @@ impl ControlService {
                 // A child's request may be a delayed copy, for which no client waits.
                 if matches!(pending.origin, Origin::Client { .. })
                     && now >= pending.next_override_at
-                    && let Some(node) = self.find_removed_node(command)
                 {
                     pending.next_override_at = now + self.context.settings.failure_timeout / 2;
-                    for &replica in &self.feed.view().metadata_replicas {
-                        send_to_peer(outbox, replica, ControlPeerMessage::DeclareLost(node));
-                    }
+                    let deadline = pending.received_at + self.get_request_timeout();
+                    return self
+                        .declare_loss(now, command, deadline, outbox)
+                        .err()
+                        .map(Err);
                 }
                 None
             }
             ControlRequest::GetRebuildReport(_) | ControlRequest::Administer(_) => None,
-        }
-    }
-
-    /// Returns the member that `command` removes, or whose address it gives to a new node.
-    fn find_removed_node(&self, command: &AdminCommand) -> Option<NodeId> {
-        match command {
-            AdminCommand::Remove(node) => Some(*node),
-            AdminCommand::Join {
-                peer_address,
-                join_token,
-                ..
-            } => {
-                let mut members = self.feed.view().nodes.iter();
-                let (&node, _) = members.rfind(|(_, info)| {
-                    info.peer_address == *peer_address && info.join_token != Some(*join_token)
-                })?;
-                Some(node)
-            }
-            _ => None,
         }
     }
 

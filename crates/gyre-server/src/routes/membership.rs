@@ -118,17 +118,32 @@ pub(super) async fn cancel_drain(
     change_member(&server, scope, path.id, AdminCommand::Undrain).await
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct RemovalParameters {
+    /// Remove the node even if it may hold the only copy of acknowledged input or complete epochs.
+    #[serde(default)]
+    accept_data_loss: bool,
+}
+
 /// Forget a node that is drained or down.
+///
+/// The removal is refused until the other nodes are known to hold the node's data.
 #[utoipa::path(
-    delete, path = "/v1/nodes/{id}", tag = "membership", params(NodePath),
+    delete, path = "/v1/nodes/{id}", tag = "membership", params(NodePath, RemovalParameters),
     responses((status = 200, description = "The node is removed.", body = MembershipReply)),
 )]
 pub(super) async fn remove_node(
     State(server): State<Arc<Server>>,
     Extension(scope): Extension<TokenScope>,
     Path(path): Path<NodePath>,
+    Query(parameters): Query<RemovalParameters>,
 ) -> Result<Json<MembershipReply>, ApiError> {
-    change_member(&server, scope, path.id, AdminCommand::Remove).await
+    let create_command = match parameters.accept_data_loss {
+        true => AdminCommand::ForceRemove,
+        false => AdminCommand::Remove,
+    };
+    change_member(&server, scope, path.id, create_command).await
 }
 
 async fn change_member(

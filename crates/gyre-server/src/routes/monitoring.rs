@@ -9,7 +9,6 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use gyre_model::api::{BlockedOn, ErrorCode, ErrorReply, NodeStatus, Redundancy, Status};
 use gyre_service::control;
-use gyre_service::control::NodeState;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use utoipa::IntoParams;
@@ -92,9 +91,7 @@ pub(super) async fn get_status(
     let layout = view.get_worker_layout(cluster);
     // Partitions report their open epoch periodically, so it can lag behind completion.
     let first_incomplete_epoch = status.complete_epoch.map_or(0, |epoch| epoch + 1);
-    let nodes = (status.nodes.iter())
-        .map(|node| convert_node_status(node.clone(), is_drained(&status, node)))
-        .collect();
+    let nodes = status.nodes.into_iter().map(convert_node_status).collect();
     Ok(Json(Status {
         node: server.node.node_id().0,
         has_quorum: status.metadata_leader.is_some(),
@@ -123,24 +120,7 @@ pub(super) async fn get_status(
     }))
 }
 
-/// Returns whether `node` is draining and has given up all that other nodes can take.
-fn is_drained(status: &control::ClusterStatus, node: &control::NodeStatus) -> bool {
-    let members = (status.nodes.iter()).filter(|member| member.state != NodeState::Removed);
-    // Each of three members keeps its replicas, so it can only stop leading.
-    let has_released_replicas = if members.clone().count() == 3 {
-        members.clone().all(|member| member.state.is_live())
-            && node.led_partitions.is_empty()
-            && status.metadata_leader != Some(node.id)
-    } else {
-        node.partitions.is_empty() && !node.is_metadata_replica
-    };
-    node.state == NodeState::Draining
-        && node.workers.is_empty()
-        && node.checkpoints.is_empty()
-        && has_released_replicas
-}
-
-fn convert_node_status(node: control::NodeStatus, is_drained: bool) -> NodeStatus {
+fn convert_node_status(node: control::NodeStatus) -> NodeStatus {
     let list_workers = |is_copy| {
         let workers = node
             .workers
@@ -151,7 +131,7 @@ fn convert_node_status(node: control::NodeStatus, is_drained: bool) -> NodeStatu
     let convert_indexes = |indexes: &[usize]| indexes.iter().map(|&index| index as u32).collect();
     NodeStatus {
         id: node.id.0,
-        state: if is_drained {
+        state: if node.is_drained {
             "drained".to_owned()
         } else {
             get_variant_name(node.state)

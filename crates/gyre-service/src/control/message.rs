@@ -164,8 +164,10 @@ pub enum AdminCommand {
     Drain(NodeId),
     /// Lets a draining node take work again.
     Undrain(NodeId),
-    /// Forgets a node that is drained or down.
+    /// Forgets a node that is drained or down, once the other nodes are known to hold its data.
     Remove(NodeId),
+    /// Forgets a node that is drained or down, even if acknowledged input is lost with it.
+    ForceRemove(NodeId),
     /// Deletes the summaries of the epochs before this one, up to the first pin.
     PruneBefore(Epoch),
     /// Changes one of the cluster's settings.
@@ -244,6 +246,9 @@ pub enum ControlError {
     /// The request changed nothing, and may succeed later.
     #[error("{0}")]
     Postponed(String),
+    /// The request could lose data, and changed nothing.
+    #[error("{0}")]
+    ConfirmationRequired(String),
     /// The request is invalid and changed nothing.
     #[error("{0}")]
     Invalid(String),

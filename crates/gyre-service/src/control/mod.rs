@@ -42,8 +42,8 @@ pub use rebuild::{
     RebuildStage,
 };
 pub use report::{
-    DiskSpeed, InstanceReport, LogReport, NeighborWait, NodeReport, PartitionReport, StoreReport,
-    StoredCheckpoints, WaitCause, WorkerLoad, WorkerReport, WorkerWait, count_epochs,
+    DiskSpeed, InstanceReport, LogReport, NeighborWait, NodeReport, PartitionReport, ReplicaReport,
+    StoreReport, StoredCheckpoints, WaitCause, WorkerLoad, WorkerReport, WorkerWait, count_epochs,
 };
 pub use retention::{InputSnapshot, MAX_PIN_COUNT, SnapshotStart};
 pub use rollout::{DeploymentRequest, NewJob, Rollout, RolloutPhase};

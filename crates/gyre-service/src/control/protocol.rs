@@ -77,8 +77,15 @@ pub enum ControlPeerMessage {
     },
     /// Child to parent: what a node asks the cluster's settings to be.
     ProposeSettings(NodeId, Arc<super::SettingsProposal>),
-    /// An operator has declared the node lost for good, and no leader can commit that.
-    DeclareLost(NodeId),
+    /// To a metadata replica: an operator waits for a removal that no leader can commit.
+    DeclareLost {
+        /// The node to remove.
+        node: NodeId,
+        /// Whether the operator accepts the loss of the entries that only `node` holds.
+        accepts_data_loss: bool,
+    },
+    /// Answers a [`ControlPeerMessage::DeclareLost`]: the sender may lack entries that this node holds.
+    RefuseLoss(NodeId),
     /// Asks another metadata replica for a [`ControlPeerMessage::ClockReading`].
     ReadClock(ClockRequest),
     /// The answer to a [`ControlPeerMessage::ReadClock`].

@@ -137,6 +137,8 @@ pub struct StoredCheckpoints {
 pub struct LogReport {
     /// One entry per partition whose leader is on this node.
     pub led_partitions: Vec<PartitionReport>,
+    /// One entry per replica on this node that knows of no leader.
+    pub leaderless_replicas: Vec<ReplicaReport>,
     /// The highest open epoch among the replicas on this node.
     pub open_epoch: Option<Epoch>,
     /// The approximate number of events of incomplete epochs in the led partitions.
@@ -168,6 +170,8 @@ pub struct PartitionReport {
     pub term: u64,
     /// The nodes of all Raft members, voters and learners, ascending.
     pub members: Vec<NodeId>,
+    /// The number of voters that form a majority.
+    pub quorum_size: usize,
     /// The nodes of the voters that are reachable and caught up, each with the incarnation for which
     /// that holds. It says nothing about a later one, whose disk may be empty.
     pub healthy_voters: BTreeMap<NodeId, u64>,
@@ -184,10 +188,33 @@ impl PartitionReport {
             partition,
             term: status.term,
             members,
+            quorum_size: status.membership.quorum_size(),
             healthy_voters: (status.healthy_voters.iter())
                 .map(|(&node, &incarnation)| (NodeId(node), incarnation))
                 .collect(),
             has_lost_records: false,
+        }
+    }
+}
+
+/// The condition of a partition's replica that knows of no leader.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    /// The partition index.
+    pub partition: usize,
+    /// The nodes of the voters according to this replica, ascending.
+    pub voters: Vec<NodeId>,
+    /// See [`GroupStatus::is_current`].
+    pub is_current: bool,
+}
+
+impl ReplicaReport {
+    /// Describes the replica of `partition` that has `status`.
+    pub fn new(partition: usize, status: &GroupStatus) -> Self {
+        Self {
+            partition,
+            voters: Vec::from_iter(status.membership.voters.iter().copied().map(NodeId)),
+            is_current: status.is_current,
         }
     }
 }
@@ -201,6 +228,8 @@ pub struct NodeReport {
     pub incarnation: u64,
     /// Orders the reports of one incarnation, which may travel along different paths.
     pub sequence: u64,
+    /// The [`drained_incarnation`](super::NodeInfo::drained_incarnation) of the node in its own view.
+    pub drained_incarnation: Option<u64>,
     pub process_id: u32,
     pub software_version: String,
     /// See [`SettingsProposal::job_build`](super::SettingsProposal::job_build).
@@ -229,6 +258,7 @@ pub struct NodeReport {
     /// `None` until the Store has read its disk.
     pub checkpoints: Option<Vec<StoredCheckpoints>>,
     pub led_partitions: Vec<PartitionReport>,
+    pub leaderless_replicas: Vec<ReplicaReport>,
     /// The nodes that do not answer this node's probes.
     pub unreachable_nodes: Vec<NodeId>,
 }

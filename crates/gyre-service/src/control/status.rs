@@ -70,6 +70,8 @@ pub struct NodeStatus {
     pub is_disk_full: bool,
     /// The controller's classification.
     pub state: NodeState,
+    /// Whether the node is draining and can be stopped, because other nodes hold its work and data.
+    pub is_drained: bool,
     /// What the node is used for.
     pub role: NodeRole,
     /// Whether the node holds a replica of the metadata group.
@@ -148,7 +150,7 @@ pub enum BlockReason {
     Restoring,
     /// The worker is replaying epochs that the others have finished.
     Replaying,
-    /// The worker's log partition has not delivered the sealed epoch.
+    /// A log partition has no leader, or has not delivered the sealed epoch to its worker.
     WaitingForInput,
     /// Every replica of the worker's log partition has lost saved input.
     InputLost,

@@ -1,6 +1,7 @@
 //! Scenarios for the controller, in virtual time.
 
 mod copies;
+mod departures;
 mod failures;
 mod incarnations;
 mod membership;

@@ -378,6 +378,7 @@ impl Model {
             partition,
             term: 1,
             members: replicas.to_vec(),
+            quorum_size: replicas.len() / 2 + 1,
             healthy_voters,
             has_lost_records: false,
         }
@@ -505,6 +506,7 @@ impl Model {
             node,
             incarnation: self.get_incarnation(node),
             sequence: self.sequence,
+            drained_incarnation: view.nodes.get(&node).and_then(|it| it.drained_incarnation),
             process_id: 1,
             software_version: String::new(),
             job_build: None,
@@ -538,6 +540,7 @@ impl Model {
                 .map(|(partition, placement)| self.describe_group(partition, &placement.replicas))
                 .filter(|report| report.healthy_voters.len() * 2 > report.members.len())
                 .collect(),
+            leaderless_replicas: Vec::new(),
             unreachable_nodes: view.nodes.keys().copied().filter(is_unreachable).collect(),
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gyre_service::control::{
     AdminCommand, ClusterView, ControlMessage, ControlReply, ControlRequest, ControlResult,
-    EncodedSummary, SettingsProposal, SummaryOffer,
+    EncodedSummary, LogReport, PartitionReport, SettingsProposal, SummaryOffer,
 };
 use gyre_service::testing::{
     BlockingMode, ManualClock, Network, ServiceHost, build_cluster, create_context,
@@ -253,8 +253,39 @@ impl Cluster {
         );
     }
 
+    /// Stands in for the Log service of `node`, which reports that it alone holds every partition.
+    fn report_complete_logs(&mut self, node: NodeId) {
+        let incarnation = self.processes[&node].host.service.context.incarnation;
+        let describe_partition = |partition| PartitionReport {
+            partition,
+            term: self.next_id,
+            members: vec![node],
+            quorum_size: 1,
+            healthy_voters: [(node, incarnation)].into(),
+            has_lost_records: false,
+        };
+        let message = ControlMessage::LogReport(LogReport {
+            led_partitions: Vec::from_iter(
+                (0..self.config.partition_count()).map(describe_partition),
+            ),
+            ..LogReport::default()
+        });
+        self.run_process(
+            node,
+            vec![Delivery::Message(Address::log(node), message.into())],
+        );
+        self.run_for(Settings::default().heartbeat_interval * 2);
+    }
+
     /// Sends `request` to `node` and runs until it answers.
     pub fn call(&mut self, node: NodeId, request: ControlRequest) -> ControlResult {
+        if let ControlRequest::Administer(command) = &request
+            && (self.processes[&node].host.service)
+                .find_removed_node(command)
+                .is_some()
+        {
+            self.report_complete_logs(node);
+        }
         let request_id = self.send_request(node, request);
         self.run_until(|cluster| cluster.replies.contains_key(&request_id));
         self.replies.remove(&request_id).unwrap()

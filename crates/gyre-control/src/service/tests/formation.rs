@@ -203,6 +203,10 @@ fn lost_one_of_two_nodes_can_be_removed_or_replaced() {
         if is_restarted {
             restart_cluster(&mut cluster);
             cluster.run_for(OUTAGE);
+            let request = ControlRequest::Administer(AdminCommand::Remove(INITIAL_MEMBER));
+            cluster.call(NodeId(1), request).unwrap_err();
+            let request = ControlRequest::Administer(AdminCommand::ForceRemove(INITIAL_MEMBER));
+            cluster.call(NodeId(1), request).unwrap();
         }
         if is_replaced {
             cluster.join_node(NodeId(1), "host-0:7500");

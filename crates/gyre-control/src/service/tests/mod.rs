@@ -7,6 +7,7 @@ mod formation;
 mod handovers;
 mod random_faults;
 mod reads;
+mod removals;
 mod settings;
 
 use std::time::Duration;
@@ -315,7 +316,7 @@ fn restart_without_a_replica_waits_until_the_operator_removes_it() {
     cluster
         .call(
             NodeId(4),
-            ControlRequest::Administer(AdminCommand::Remove(NodeId(2))),
+            ControlRequest::Administer(AdminCommand::ForceRemove(NodeId(2))),
         )
         .unwrap();
     complete_epochs(&mut cluster, 1..2, 1);

@@ -1,0 +1,51 @@
+//! Names the replicas for which a partition without a leader waits.
+//!
+//! No worker needs to be waiting for such a partition: if it runs the seal timer, nothing is sealed.
+
+use std::time::Duration;
+
+use gyre_service::control::{BlockReason, BlockedOn};
+
+use super::blocked_on::describe_block;
+use super::group_health::GroupHealth;
+use super::{Controller, LeaderState};
+
+impl Controller {
+    /// Returns an entry for each missing voter of those `groups` that cannot elect a leader.
+    pub(super) fn list_missing_replicas(
+        &self,
+        state: &LeaderState<'_>,
+        groups: &[GroupHealth<'_>],
+    ) -> Vec<BlockedOn> {
+        let mut entries = Vec::new();
+        for group in groups.iter().filter(|it| it.leader_report.is_none()) {
+            let mut reports = group.leaderless_replicas.iter().map(|(_, report)| report);
+            let voters = (reports.find(|report| report.is_current))
+                .map_or(group.placed_replicas, |report| &report.voters);
+            let describe_replica = |&node| {
+                let (problem, duration) = if !state.view.is_live(node) {
+                    ("is down", self.observations.get_silence(state.now, node))
+                } else if group.has_unverified_replica(node) {
+                    (
+                        "has started on a disk that may be old or empty",
+                        Duration::ZERO,
+                    )
+                } else {
+                    return None;
+                };
+                let reason = BlockReason::WaitingForInput;
+                Some(BlockedOn {
+                    explanation: Some(format!(
+                        "{group} has no leader; its replica on node {node} {problem}"
+                    )),
+                    ..describe_block(node, reason, state.complete_epoch, duration)
+                })
+            };
+            let missing_replicas = Vec::from_iter(voters.iter().filter_map(describe_replica));
+            if missing_replicas.len() * 2 >= voters.len() {
+                entries.extend(missing_replicas);
+            }
+        }
+        entries
+    }
+}

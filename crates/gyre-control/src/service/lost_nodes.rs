@@ -1,0 +1,82 @@
+//! Lets the metadata group elect a leader without a member whose removal waits for that leader.
+//!
+//! The node that has the request declares the member lost to the replicas. Only the leader decides
+//! whether the removal is valid, so the declaration expires with the request.
+
+use gyre_service::control::{AdminCommand, ControlError, ControlPeerMessage, send_to_peer};
+use gyre_service::{Instant, NodeId, Outbox};
+
+use super::ControlService;
+use crate::controller::create_data_loss_error;
+
+impl ControlService {
+    /// Declares lost the member that `command` removes, if any, until `deadline` at the latest.
+    ///
+    /// # Errors
+    ///
+    /// Fails shortly before `deadline` if a replica has refused the last declarations.
+    pub(super) fn declare_loss(
+        &self,
+        now: Instant,
+        command: &AdminCommand,
+        deadline: Instant,
+        outbox: &mut Outbox,
+    ) -> Result<(), ControlError> {
+        let Some(node) = self.find_removed_node(command) else {
+            return Ok(());
+        };
+        let lifetime = self.context.settings.failure_timeout;
+        if now + lifetime < deadline {
+            let message = ControlPeerMessage::DeclareLost {
+                node,
+                accepts_data_loss: matches!(command, AdminCommand::ForceRemove(_)),
+            };
+            for &replica in &self.feed.view().metadata_replicas {
+                send_to_peer(outbox, replica, message.clone());
+            }
+        } else if let Some((refused_node, refused_at)) = self.last_loss_refusal
+            && refused_node == node
+            && now - refused_at < lifetime
+        {
+            return Err(create_data_loss_error(node, "the metadata group"));
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_loss_declaration(
+        &mut self,
+        now: Instant,
+        peer: NodeId,
+        node: NodeId,
+        accepts_data_loss: bool,
+        outbox: &mut Outbox,
+    ) {
+        if !self.monitor.is_unreachable(now, node) {
+            self.monitor.suspect_node(now, node);
+        } else if self.replica.may_lack_entries() && !accepts_data_loss {
+            send_to_peer(outbox, peer, ControlPeerMessage::RefuseLoss(node));
+        } else {
+            let expires_at = now + self.context.settings.failure_timeout;
+            self.replica.declare_lost(node, expires_at);
+        }
+    }
+
+    /// Returns the member that `command` removes, or whose address it gives to a new node.
+    pub(super) fn find_removed_node(&self, command: &AdminCommand) -> Option<NodeId> {
+        match command {
+            AdminCommand::Remove(node) | AdminCommand::ForceRemove(node) => Some(*node),
+            AdminCommand::Join {
+                peer_address,
+                join_token,
+                ..
+            } => {
+                let mut members = self.feed.view().nodes.iter();
+                let (&node, _) = members.rfind(|(_, info)| {
+                    info.peer_address == *peer_address && info.join_token != Some(*join_token)
+                })?;
+                Some(node)
+            }
+            _ => None,
+        }
+    }
+}

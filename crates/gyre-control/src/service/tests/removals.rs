@@ -1,0 +1,72 @@
+//! Removals while the metadata group has no leader.
+
+use std::time::Duration;
+
+use gyre_service::NodeId;
+use gyre_service::control::{AdminCommand, ControlError, ControlRequest, ControlResult};
+use gyre_storage::SimulatedFileSystem;
+
+use super::cluster::Cluster;
+
+const OUTAGE: Duration = Duration::from_secs(10);
+
+fn remove_node(cluster: &mut Cluster, gateway: u32, node: u32) -> ControlResult {
+    let request = ControlRequest::Administer(AdminCommand::Remove(NodeId(node)));
+    cluster.call(NodeId(gateway), request)
+}
+
+#[test]
+fn removal_beside_a_rebooted_or_empty_replica_requires_confirmation() {
+    for is_wiped in [false, true] {
+        let mut cluster = Cluster::start(3);
+        [1, 2]
+            .into_iter()
+            .for_each(|node| cluster.cut_power(NodeId(node)));
+        if is_wiped {
+            cluster.disks.insert(NodeId(1), SimulatedFileSystem::new(0));
+        }
+        cluster.start_node(NodeId(1));
+        cluster.run_for(OUTAGE);
+        let result = remove_node(&mut cluster, 0, 2);
+        assert!(
+            matches!(result, Err(ControlError::ConfirmationRequired(_))),
+            "{result:?}"
+        );
+        cluster.run_for(OUTAGE);
+        assert_eq!(cluster.find_leader(), None);
+
+        let request = ControlRequest::Administer(AdminCommand::ForceRemove(NodeId(2)));
+        cluster.call(NodeId(0), request).unwrap();
+    }
+}
+
+#[test]
+fn failed_removal_does_not_let_a_replica_expel_the_member_later() {
+    let mut cluster = Cluster::start(3);
+    cluster.isolate_node(NodeId(1));
+    cluster.run_for(OUTAGE);
+    assert!(remove_node(&mut cluster, 1, 2).is_err());
+    cluster.network.blocked_links.clear();
+    cluster.run_for(OUTAGE);
+
+    cluster.cut_power(NodeId(0));
+    cluster.run_for(OUTAGE);
+    remove_node(&mut cluster, 1, 0).unwrap();
+    cluster.run_for(OUTAGE);
+    cluster.isolate_node(NodeId(2));
+    cluster.run_for(OUTAGE);
+    assert_eq!(cluster.find_leader(), None);
+}
+
+#[test]
+fn removal_survives_a_power_loss_right_after_its_reply() {
+    let mut cluster = Cluster::start(3);
+    cluster.cut_power(NodeId(2));
+    cluster.run_for(OUTAGE);
+    remove_node(&mut cluster, 0, 2).unwrap();
+    for node in [0, 1].map(NodeId) {
+        cluster.cut_power(node);
+        cluster.start_node(node);
+    }
+    cluster.run_until(|cluster| cluster.find_leader().is_some());
+}
