@@ -1,0 +1,52 @@
+# A command ran late, twice, or on a stale view
+
+**Found by** independent model testers: one that checked a record of clients' requests, and one that followed leads from a
+design review. The stale status was finding 7 of [audit-groups.md](audit-groups.md).
+
+**Reproductions:** `record/paused-leader-repeats-unpin`, `record/rejected-prune-runs-after-pause`,
+`record/deposed-leader-acknowledges-pin`, `leads/paused-relay-repeats-commands`, `leads/delayed-join-removes-member`,
+`known/j13-paused-leader-reports-quorum`, `leads/stale-status-ends-drain-command`.
+
+## How it showed
+
+After a pause of the metadata leader or of an inner node of the tree, an unpin ran a second time and deleted an epoch that had been
+pinned again. A prune and a removal ran after their 400. A repeated join evicted the next member at its address. A resumed leader
+acknowledged a pin that did not exist, and reported `redundancy: full` for a degraded cluster.
+
+## Causes
+
+- Each hop queued each copy of a request as a new one. A node that changes its parent resends, so the paused parent still had a copy
+  in its socket, and forwarded it whenever it resumed. Commands were called idempotent, which holds only if nothing comes between the copies.
+- A leader answered from its own view whatever needed no commit: a command without effect, a refusal, the status, a rebuild's report.
+
+## Fix
+
+A command takes two requests (`gyre-control/src/service/commands.rs`). The first stores it on the leader and returns a ticket. The
+second redeems the ticket, which runs the command once and keeps its outcome. A late copy of the first request yields a ticket that nobody
+redeems. A ticket ends with the leadership, and expires on the leader's monotonic clock before the second request can time out.
+The HTTP handler itself sends the second request, so a handler that is dropped for a closed connection during the first changes nothing.
+
+The leader issues a ticket, a status or a rebuild's report only after a quorum read that started after the request arrived. It
+reports a change as committed when its own replica has applied it, because its feed can hold a later leader's view of the same version.
+Only the client's own node declares a member lost for a removal without a quorum; a relay's copy may be a late one.
+
+## Rejected designs
+
+- **A term and a command count as a precondition.** Concurrent commands conflict, so 1,000 joins would take a quadratic number of retries, and
+  a command that timed out could still run hours later if no other came between.
+- **Command ids in the replicated state.** A new leader could then report the outcome, but it changes a stored format to save a rare 503.
+
+## Tests
+
+The control harness can pause a node, which keeps what is sent to it. All six tests in `gyre-control/src/service/tests/commands.rs` failed before the
+fix. They pause the leader or a relay at each millisecond of a command, and check a sequential client's pins against a model under random pauses.
+
+## Cost
+
+A command takes one more round trip and one quorum read; a status takes one quorum read. If the leader changes between the ticket and the reply, the
+client gets 503 where the node used to repeat the command. Messages changed, stored formats did not.
+
+## Limit
+
+A client that gives up without any reply has no guarantee if the node cannot see the closed connection, for example behind a proxy that keeps it open.
+The node then cannot tell the request from a new one.
