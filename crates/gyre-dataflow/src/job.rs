@@ -46,11 +46,13 @@ pub trait Job: Send + Sync + 'static {
     /// Returns the variant of this job that continues from a snapshot of the input.
     ///
     /// The last epoch that the snapshot covers has its batches as input, with `event_count` 0, and
-    /// any earlier epoch has none. The later epochs have their original input. From `epoch` on,
-    /// whose output was `stored_output`, its outputs and checkpoints must be valid for this job.
+    /// any earlier epoch has none. The later epochs have their original input. `epoch`, whose
+    /// output was `stored_output`, precedes the window of the first exact epoch, or else is the first
+    /// whose output is stored. From the first exact epoch on, the variant's outputs and checkpoints
+    /// must be valid for this job.
     ///
-    /// With [`SnapshotRule::filters`], lasting events may arrive as late as `epoch`, and the variant
-    /// may also start from an earlier checkpoint.
+    /// With [`SnapshotRule::filters`], `epoch` is the first exact epoch. Lasting events may arrive as
+    /// late as `epoch`, and the variant may also start from an earlier checkpoint.
     ///
     /// # Errors
     ///
@@ -85,7 +87,8 @@ pub trait Job: Send + Sync + 'static {
         Err("this job has no settings".to_owned())
     }
 
-    /// Returns whether `output` agrees with `stored_output` in all that no setting affects.
+    /// Returns whether `output` agrees with `stored_output` in all that no setting affects, and in
+    /// all that a [resumed](Self::resume_from_snapshot) job has adopted.
     fn is_from_same_input(&self, stored_output: &[u8], output: &[u8]) -> bool {
         _ = (stored_output, output);
         true

@@ -51,6 +51,7 @@ pub mod prefetch;
 mod progress;
 mod sorted_map;
 mod state;
+mod stored_outputs;
 pub mod testing;
 mod timestamp;
 mod worker;
@@ -81,6 +82,7 @@ pub use state::{
     CheckpointReader, EpochMap, HISTORY_EPOCHS, History, RecordVisitor, StateDelta, StateMap,
     StateWriter, TableDelta, TableId,
 };
+pub use stored_outputs::StoredOutputs;
 pub use timestamp::{Epoch, Iteration, MAX_LOOP_DEPTH, Timestamp};
 pub use worker::{
     EpochProgress, FrontierElement, MAX_EPOCHS_IN_FLIGHT, Waiting, Worker, WorkerConfig,

@@ -9,7 +9,7 @@ use gyre_dataflow::{
     Batch, Epoch, EpochInput, QueryClass, Worker, WorkerError, WorkerEvent, WorkerStatistics,
 };
 use gyre_service::control::{ClusterView, WorkerReport, WorkerWait};
-use gyre_service::execution::{ExchangeMessage, RoundPosition, WorkerMessage, WorkerReply};
+use gyre_service::execution::{ExchangeMessage, RoundPosition, WorkerReply};
 use gyre_service::input::InputDelivery;
 use gyre_service::memory::MemoryLimit;
 use gyre_service::{Address, Fatal, Instant, Notice, Outbox, ServiceContext, WorkerId};
@@ -50,6 +50,8 @@ pub struct Instance {
     index: usize,
     /// The workers whose batches this one needs.
     senders: Vec<usize>,
+    /// The first epoch that queries may not read, because it has not passed all comparisons.
+    first_unreadable_epoch: Epoch,
     /// The first epoch that the instance may not run.
     end_epoch: Epoch,
     store: StoreClient,
@@ -78,7 +80,7 @@ pub struct Instance {
 
 impl QueryTarget for Instance {
     fn get_readable_epoch(&self) -> Option<Epoch> {
-        self.get_retired_epoch()
+        (self.get_retired_epoch()).min(self.first_unreadable_epoch.checked_sub(1))
     }
 
     fn is_exchanging(&self) -> bool {
@@ -110,16 +112,9 @@ impl Instance {
         outbox: &mut Outbox,
     ) -> Result<Self, Fatal> {
         let index = store.worker();
-        for neighbor in worker.list_receivers() {
-            for node in view.workers[neighbor]
-                .instances()
-                .filter(|&node| view.is_live(node))
-            {
-                let message = WorkerMessage::Exchange(ExchangeMessage::Started);
-                outbox.send(Address::worker(node, view.generation, neighbor), message);
-            }
-        }
         let first_epoch = worker.oldest_unretired_epoch();
+        let expected_digests = ExpectedDigests::new(first_epoch, worker.list_receivers());
+        expected_digests.announce_start(view, outbox);
         // Spilling stops well before it would cause input to be refused.
         let reserved_bytes = 2 * context.settings.min_free_disk_bytes;
         let id = WorkerId {
@@ -142,6 +137,7 @@ impl Instance {
             context: context.clone(),
             index,
             senders: worker.list_senders(),
+            first_unreadable_epoch: first_epoch,
             end_epoch: Epoch::MAX,
             store,
             is_rebuild: id.is_rebuild(),
@@ -169,7 +165,7 @@ impl Instance {
             worker,
             subscriber: Subscriber::new(view.generation, store.session()),
             received_digests: ReceivedDigests::default(),
-            expected_digests: ExpectedDigests::default(),
+            expected_digests,
             failure: None,
             progress: ProgressMonitor::new(first_epoch, context.clock.now()),
             flush_scheduler: FlushScheduler::new(context),
@@ -219,6 +215,20 @@ impl Instance {
     /// Runs no epoch from `end_epoch` on.
     pub fn limit_epochs(&mut self, end_epoch: Epoch) {
         self.end_epoch = end_epoch;
+    }
+
+    /// Lets queries read the epochs before `first_uncompared_epoch`, once the digests of all receivers
+    /// have arrived and none has differed.
+    pub fn allow_queries(&mut self, first_uncompared_epoch: Epoch) {
+        let epoch = first_uncompared_epoch.min(self.expected_digests.get_first_unchecked_epoch());
+        self.first_unreadable_epoch = self.first_unreadable_epoch.max(epoch);
+    }
+
+    /// Asks again for the subscriptions without which the replay cannot be checked, if it has stalled.
+    pub fn repeat_start_announcement(&self, now: Instant, view: &ClusterView, outbox: &mut Outbox) {
+        if self.progress.is_stalled(now) {
+            self.expected_digests.announce_start(view, outbox);
+        }
     }
 
     /// Passes a sealed epoch to the dataflow.
@@ -272,7 +282,8 @@ impl Instance {
                 digests,
             } => {
                 if let Some(digests) = digests {
-                    self.expected_digests.add_digests(from, session, digests);
+                    self.expected_digests
+                        .add_digests(from, session, position.epoch, digests);
                 }
                 return Ok(self
                     .publisher
@@ -352,8 +363,12 @@ impl Instance {
         // The base group stops at its input instead, and no other group can get ahead of it.
         let has_to_save =
             self.feed.is_none() && self.unsaved_checkpoint_count > MAX_UNSAVED_CHECKPOINTS;
-        self.worker
-            .limit_epochs(if has_to_save { 0 } else { self.end_epoch });
+        let replay_end_epoch = self.expected_digests.get_end_epoch();
+        self.worker.limit_epochs(match has_to_save {
+            true => 0,
+            false if self.is_rebuild => self.end_epoch,
+            false => self.end_epoch.min(replay_end_epoch),
+        });
         let start_time = self.context.clock.now();
         let outcome = match self.run_dataflow(start_time) {
             Ok(outcome) => outcome,
@@ -422,7 +437,8 @@ impl Instance {
         if !removed_files.is_empty() {
             self.store.close_files(removed_files, outbox);
         }
-        let can_advance = !self.flush_scheduler.is_postponed() && self.worker.resume_epochs();
+        let can_advance = !self.flush_scheduler.is_postponed() && self.worker.resume_epochs()
+            || self.expected_digests.get_end_epoch() > replay_end_epoch;
         Ok(match outcome {
             RunOutcome::Interrupted => true,
             RunOutcome::Waiting { has_idle_work } => has_idle_work || can_advance,

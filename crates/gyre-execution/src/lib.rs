@@ -9,6 +9,7 @@
 mod activity;
 mod batch_log;
 mod coalescer;
+mod comparison_gate;
 mod failure;
 mod feed;
 mod flush;

@@ -1,4 +1,4 @@
-//! What an instance needs from the stored summaries, after a lost checkpoint or in a new deployment.
+//! What an instance needs from the stored summaries when it computes complete epochs again.
 //!
 //! An instance that starts from an input snapshot or coalesces epochs needs the summary from which
 //! its job [resumes](Job::resume_from_snapshot). Worker 0 compares every epoch that it computes again with
@@ -9,16 +9,16 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use gyre_dataflow::{Epoch, Job};
+use gyre_dataflow::{Epoch, Job, StoredOutputs};
 use gyre_service::control::{
-    ClusterView, ControlMessage, ControlResult, DeploymentRole, SummaryOffer,
+    ClusterView, ControlMessage, ControlResult, DeploymentRole, RolloutPhase, SummaryOffer,
 };
 use gyre_service::input::InputDelivery;
 use gyre_service::{Address, NodeId, Outbox, RequestId, WorkerId};
 
 use super::coalescer::Coalescer;
 use super::failure::JobFailure;
-use super::summaries::{SUMMARIES_PER_REQUEST, StoredSummaries};
+use super::summaries::{SUMMARIES_PER_REQUEST, StoredSummaries, find_resumed_epoch};
 
 /// The stored summaries that one instance has fetched, and the input that waits for them.
 pub struct Recomputation {
@@ -28,10 +28,14 @@ pub struct Recomputation {
     /// Whether later input may still belong to an epoch with a stored summary.
     is_verifying: bool,
     deliveries: VecDeque<InputDelivery>,
+    /// The epoch after the highest that has left `deliveries`.
+    next_input_epoch: Epoch,
     /// The outputs that have been neither compared nor offered.
     unsettled_outputs: VecDeque<(Epoch, Bytes)>,
     /// Set if the instance runs a resumed job.
     first_exact_epoch: Option<Epoch>,
+    /// Passes the stored summaries of the epochs in flight to the instance's operators.
+    pub stored_outputs: StoredOutputs,
 }
 
 impl Recomputation {
@@ -41,11 +45,12 @@ impl Recomputation {
             job: Arc::clone(job),
             control: Address::control(node),
             summaries: StoredSummaries::new(node, session),
-            // In generation 0, the Control service compares replayed epochs with its cached summaries.
-            is_verifying: worker.index == 0 && worker.generation > 0,
+            is_verifying: worker.index == 0,
             deliveries: VecDeque::new(),
+            next_input_epoch: 0,
             unsettled_outputs: VecDeque::new(),
             first_exact_epoch: None,
+            stored_outputs: StoredOutputs::default(),
         }
     }
 
@@ -58,33 +63,78 @@ impl Recomputation {
         self.summaries.fetch_summary(epoch, count, outbox)
     }
 
-    /// Records the answer of the Control service. After an error the request is repeated.
-    pub fn handle_reply(&mut self, request_id: RequestId, result: ControlResult) {
-        if let Some(Ok(0)) = self.summaries.handle_reply(request_id, result) {
-            self.is_verifying = false;
+    /// Like [`Self::fetch_summary`], for the summary that [`Self::resume_job`] needs, if any.
+    pub fn fetch_resumed_summary(&mut self, view: &ClusterView, outbox: &mut Outbox) -> bool {
+        view.get_resume_epoch().is_none_or(|first_exact_epoch| {
+            let epoch = find_resumed_epoch(&*self.job, view, first_exact_epoch);
+            self.fetch_summary(epoch, outbox)
+        })
+    }
+
+    /// Finds out whether a summary from `next_epoch` on is stored, even if no further input arrives.
+    pub fn fetch_remaining_summaries(
+        &mut self,
+        next_epoch: Epoch,
+        view: &ClusterView,
+        outbox: &mut Outbox,
+    ) {
+        let epoch = (next_epoch.max(self.next_input_epoch)).max(view.get_first_exact_epoch());
+        if self.is_verifying {
+            self.fetch_summary(epoch, outbox);
         }
+    }
+
+    /// Returns the first epoch whose output waits for its stored summary, or in a candidate will.
+    /// `next_epoch` is the first that worker 0 has not retired.
+    pub fn get_first_unsettled_epoch(
+        &self,
+        next_epoch: Epoch,
+        view: &ClusterView,
+    ) -> Option<Epoch> {
+        let is_candidate = view.get_role() == DeploymentRole::Candidate;
+        (self.unsettled_outputs.front().map(|it| it.0)).or(is_candidate.then_some(next_epoch))
+    }
+
+    /// Returns the first epoch that may still differ from a stored summary, or else [`Epoch::MAX`].
+    pub fn get_first_uncompared_epoch(&self, next_epoch: Epoch, view: &ClusterView) -> Epoch {
+        let has_stored_summaries = self.is_verifying
+            || next_epoch < get_first_offered_epoch(view)
+            || self.summaries.outputs.range(next_epoch..).next().is_some();
+        (self.get_first_unsettled_epoch(next_epoch, view))
+            .or(has_stored_summaries.then_some(next_epoch))
+            .unwrap_or(Epoch::MAX)
+    }
+
+    /// Records the answer of the Control service, and returns whether it has summaries for outputs
+    /// that wait. After an error the request is repeated.
+    pub fn handle_reply(&mut self, request_id: RequestId, result: ControlResult) -> bool {
+        let summary_count = self.summaries.handle_reply(request_id, result);
+        self.is_verifying &= !matches!(summary_count, Some(Ok(0)));
+        matches!(summary_count, Some(Ok(1..))) && !self.unsettled_outputs.is_empty()
     }
 
     /// Returns the job that is exact from `epoch` on, and what rewrites its input until then.
     ///
     /// # Panics
     ///
-    /// Panics unless the summary of `epoch` has been fetched.
+    /// Panics unless [`Self::fetch_resumed_summary`] has returned `true` for `view`.
     pub fn resume_job(
         &mut self,
         epoch: Epoch,
+        view: &ClusterView,
     ) -> Result<(Arc<dyn Job>, Option<Coalescer>), JobFailure> {
         self.first_exact_epoch = Some(epoch);
-        let job = (self
-            .job
-            .resume_from_snapshot(epoch, &self.summaries.outputs[&epoch]))
-        .map_err(|error| {
-            JobFailure::from_divergence(
-                epoch,
-                format!("cannot start from the input snapshot: {error}"),
-            )
-        })?;
+        let resumed_epoch = find_resumed_epoch(&*self.job, view, epoch);
+        let stored_output = &self.summaries.outputs[&resumed_epoch];
+        let job =
+            (self.job.resume_from_snapshot(resumed_epoch, stored_output)).map_err(|error| {
+                JobFailure::from_divergence(
+                    epoch,
+                    format!("cannot start from the input snapshot: {error}"),
+                )
+            })?;
         let rule = self.job.get_snapshot_rule();
+        self.job = Arc::clone(&job);
         Ok((job, rule.and_then(|it| Coalescer::new(&it, epoch))))
     }
 
@@ -104,6 +154,13 @@ impl Recomputation {
         if needs_summary && !self.fetch_summary(epoch, outbox) {
             return None;
         }
+        if let Some(output) = self.summaries.outputs.get(&epoch)
+            && epoch >= view.get_first_exact_epoch()
+            && view.get_job_epochs().contains(&epoch)
+        {
+            self.stored_outputs.insert_output(epoch, output.clone());
+        }
+        self.next_input_epoch = self.next_input_epoch.max(epoch + 1);
         self.deliveries.pop_front()
     }
 
@@ -121,7 +178,7 @@ impl Recomputation {
     ) -> Result<(), JobFailure> {
         JobFailure::check_summary_length(epoch, output.len()).map_or(Ok(()), Err)?;
         self.unsettled_outputs.push_back((epoch, output));
-        self.settle_outputs(view, false, outbox)
+        self.settle_outputs(view, true, outbox)
     }
 
     /// Compares or offers the kept outputs. With `may_fetch`, it requests the missing summaries.
@@ -137,7 +194,10 @@ impl Recomputation {
     ) -> Result<(), JobFailure> {
         while let Some((epoch, payload)) = self.unsettled_outputs.pop_front() {
             let is_own_epoch = view.get_job_epochs().contains(&epoch);
-            if let Some(stored_output) = self.summaries.outputs.remove(&epoch) {
+            let stored_output = self.summaries.outputs.remove(&epoch);
+            if epoch < view.get_first_exact_epoch() {
+                continue;
+            } else if let Some(stored_output) = stored_output {
                 let is_expected = match is_own_epoch {
                     true => self.job.is_output_expected(&stored_output, &payload),
                     false => self.job.is_from_same_input(&stored_output, &payload),
@@ -149,15 +209,13 @@ impl Recomputation {
                     );
                     return Err(JobFailure::from_divergence(epoch, message));
                 }
-            } else if epoch < view.get_first_exact_epoch() {
-                continue;
-            } else if view.get_role() == DeploymentRole::Candidate {
+            } else if epoch < get_first_offered_epoch(view) {
                 self.unsettled_outputs.push_front((epoch, payload));
                 if may_fetch {
                     self.fetch_summary(epoch, outbox);
                 }
                 break;
-            } else if is_own_epoch {
+            } else if view.get_role() == DeploymentRole::Active {
                 let job_version = view.get_current_job_version();
                 let offer = SummaryOffer {
                     epoch,
@@ -168,5 +226,15 @@ impl Recomputation {
             }
         }
         Ok(())
+    }
+}
+
+/// Returns the epoch before which the summaries come from the predecessor of the workers of `view`.
+fn get_first_offered_epoch(view: &ClusterView) -> Epoch {
+    let phase = view.deployments.rollout.as_ref().map(|it| &it.phase);
+    match (view.get_role(), phase) {
+        (DeploymentRole::Candidate, _) => Epoch::MAX,
+        (DeploymentRole::Active, Some(&RolloutPhase::Active { first_epoch })) => first_epoch,
+        _ => 0,
     }
 }

@@ -3,13 +3,17 @@
 //! A neighbor subscribes from its own position, so it never receives the replayed batches. It sends
 //! a digest of each epoch that it has received instead. The restored instance computes the same
 //! digests from its retained batches. An instance that is never restored only hashes what it receives.
+//!
+//! A difference in one epoch changes the state of all later ones. So an epoch whose batches some
+//! receiver may still use starts only after all earlier epochs have been checked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use gyre_dataflow::{BatchDigest, DecodeError, Epoch, SortedMap, Worker, WorkerError};
-use gyre_service::Fatal;
-use gyre_service::execution::RoundPosition;
+use gyre_service::control::ClusterView;
+use gyre_service::execution::{ExchangeMessage, RoundPosition, WorkerMessage};
+use gyre_service::{Address, Fatal, Outbox};
 
 use super::batch_log::BatchLog;
 use super::publisher::InstanceId;
@@ -67,8 +71,13 @@ impl ReceivedDigests {
 }
 
 /// The digests that neighbors have sent, until the instance has produced the batches they cover.
-#[derive(Default)]
 pub struct ExpectedDigests {
+    /// The epoch after the instance's checkpoint.
+    first_epoch: Epoch,
+    /// The receivers of which no instance has sent its digests yet.
+    missing_receivers: BTreeSet<usize>,
+    /// The first epoch that no subscriber had finished when it sent its digests.
+    first_unfinished_epoch: Epoch,
     /// By epoch and receiver.
     comparisons: BTreeMap<(Epoch, usize), Comparison>,
     /// The session of each subscriber whose digests have been added.
@@ -82,17 +91,55 @@ struct Comparison {
 }
 
 impl ExpectedDigests {
-    /// Records what `subscriber` had received when it first subscribed in `session`. It compares
-    /// later batches itself, if it gets them from two instances.
+    /// Creates the state of an instance that sends batches to `receivers` from `first_epoch` on.
+    pub fn new(first_epoch: Epoch, receivers: Vec<usize>) -> Self {
+        Self {
+            first_epoch,
+            missing_receivers: receivers.into_iter().collect(),
+            first_unfinished_epoch: first_epoch,
+            comparisons: BTreeMap::new(),
+            sessions: BTreeMap::new(),
+        }
+    }
+
+    /// Asks the receivers whose digests are missing to subscribe.
+    pub fn announce_start(&self, view: &ClusterView, outbox: &mut Outbox) {
+        for &receiver in &self.missing_receivers {
+            let nodes = view.workers[receiver].instances();
+            for node in nodes.filter(|&node| view.is_live(node)) {
+                let message = WorkerMessage::Exchange(ExchangeMessage::Started);
+                outbox.send(Address::worker(node, view.generation, receiver), message);
+            }
+        }
+    }
+
+    /// Returns the first epoch in which a difference may still be found, or else [`Epoch::MAX`].
+    pub fn get_first_unchecked_epoch(&self) -> Epoch {
+        match self.missing_receivers.is_empty() {
+            true => (self.comparisons.keys().next()).map_or(Epoch::MAX, |&(epoch, _)| epoch),
+            false => self.first_epoch,
+        }
+    }
+
+    /// Returns the first epoch that may not start yet.
+    pub fn get_end_epoch(&self) -> Epoch {
+        (self.get_first_unchecked_epoch().saturating_add(1)).max(self.first_unfinished_epoch)
+    }
+
+    /// Records what `subscriber` had received when it first subscribed in `session`, at
+    /// `oldest_epoch`. It compares later batches itself, if it gets them from two instances.
     pub fn add_digests(
         &mut self,
         subscriber: InstanceId,
         session: u64,
+        oldest_epoch: Epoch,
         digests: Vec<(Epoch, BatchDigest)>,
     ) {
         if self.sessions.insert(subscriber, session) == Some(session) {
             return;
         }
+        self.missing_receivers.remove(&subscriber.0);
+        self.first_unfinished_epoch = self.first_unfinished_epoch.max(oldest_epoch);
         for (epoch, expected) in digests {
             let actual = BatchDigest::default();
             self.comparisons

@@ -7,7 +7,7 @@ use gyre_checkpoint::StoreClient;
 use gyre_dataflow::{Epoch, Job, QueryError, Worker, WorkerConfig};
 use gyre_service::checkpoint::{RunInfo, StoreEvent};
 use gyre_service::control::{
-    ClusterView, ControlMessage, DeploymentRole, MemoryUsage, WorkerReport,
+    ClusterView, ControlMessage, DeploymentRole, MemoryUsage, WorkerReport, count_epochs,
 };
 use gyre_service::execution::{WorkerMessage, WorkerReply};
 use gyre_service::input::LogMessage;
@@ -17,6 +17,7 @@ use gyre_service::{
     WorkerId, memory,
 };
 
+use super::comparison_gate::ComparisonGate;
 use super::failure::{FailureState, JobFailure};
 use super::instance::Instance;
 use super::metrics::WorkerMetrics;
@@ -42,6 +43,7 @@ pub struct WorkerService {
     /// `None` while the service waits for its checkpoint.
     instance: Option<Box<Instance>>,
     recomputation: Recomputation,
+    comparison_gate: ComparisonGate,
     failures: FailureState,
     queries: QueryQueue,
     report_time: Instant,
@@ -65,6 +67,7 @@ impl WorkerService {
             job,
             view: Arc::default(),
             instance: None,
+            comparison_gate: ComparisonGate::default(),
             failures: FailureState::default(),
             report_time: Instant::ZERO,
         })
@@ -88,6 +91,7 @@ impl WorkerService {
             index: self.index,
         };
         self.recomputation = Recomputation::new(&self.job, self.context.node_id, session, id);
+        self.comparison_gate = ComparisonGate::default();
         self.report_time = Instant::ZERO;
     }
 
@@ -232,7 +236,10 @@ impl WorkerService {
         let (job, coalescer) = match self.view.get_resume_epoch() {
             // The store has a newer view than this service.
             Some(_) if epoch != self.view.checkpoint_epoch() => return Ok(None),
-            Some(resume_epoch) => match self.recomputation.resume_job(resume_epoch) {
+            Some(_) if !self.recomputation.fetch_resumed_summary(&self.view, outbox) => {
+                return Ok(None);
+            }
+            Some(resume_epoch) => match self.recomputation.resume_job(resume_epoch, &self.view) {
                 Ok(resumed) => resumed,
                 Err(failure) => {
                     self.record_failure(start_time, failure, outbox)?;
@@ -252,6 +259,7 @@ impl WorkerService {
         let Some(worker) = worker else {
             return Ok(None);
         };
+        self.recomputation.stored_outputs = worker.get_stored_outputs();
         let end_epoch = self.get_end_epoch();
         let Self {
             context,
@@ -287,7 +295,7 @@ impl WorkerService {
         let oldest_epoch = self.view.get_first_exact_epoch();
         match &self.instance {
             // A node with a stale view may ask for a pruned epoch that was recomputed inexactly.
-            _ if self.generation > 0 && epoch.is_some_and(|epoch| epoch < oldest_epoch) => {
+            _ if self.view.is_state_recomputed() && epoch.is_some_and(|it| it < oldest_epoch) => {
                 Some(Err(QueryError::EpochNotRetained { oldest_epoch }))
             }
             None if let Some(failure) = self.failures.get_divergence() => {
@@ -298,6 +306,27 @@ impl WorkerService {
                 self.index
             )))),
             _ => None,
+        }
+    }
+
+    /// Returns the first epoch that the instance has not retired, if it is one of worker 0.
+    fn get_next_output_epoch(&self) -> Option<Epoch> {
+        let instance = self.instance.as_ref().filter(|_| self.index == 0)?;
+        Some(count_epochs(instance.get_retired_epoch()))
+    }
+
+    /// Returns the first epoch that is not known to agree with its stored summary, if it has one.
+    fn get_first_uncompared_epoch(&self) -> Epoch {
+        match self.get_next_output_epoch() {
+            Some(epoch) => (self.recomputation).get_first_uncompared_epoch(epoch, &self.view),
+            None => self.comparison_gate.get_first_uncompared_epoch(),
+        }
+    }
+
+    fn request_uncompared_epoch(&self, outbox: &mut Outbox) {
+        if self.instance.is_some() {
+            let session = self.store.session();
+            (self.comparison_gate).send_request(self.index, session, &self.view, outbox);
         }
     }
 
@@ -336,8 +365,8 @@ impl Service for WorkerService {
                 request_id,
                 reply: Reply::Control(result),
             } => {
-                self.recomputation.handle_reply(request_id, result);
-                if self.instance.is_none() {
+                // A takeover waits for the report of the comparison.
+                if self.recomputation.handle_reply(request_id, result) || self.instance.is_none() {
                     self.report_time = now;
                 }
                 return Ok(());
@@ -359,6 +388,15 @@ impl Service for WorkerService {
             {
                 self.recomputation.push_input(delivery);
             }
+            (WorkerMessage::GetUncomparedEpoch { session }, ..) => {
+                let epoch = self.get_first_uncompared_epoch();
+                outbox.send(from, WorkerMessage::UncomparedEpoch { session, epoch });
+            }
+            (WorkerMessage::UncomparedEpoch { session, epoch }, ..) => {
+                if session == self.store.session() {
+                    self.comparison_gate.record_answer(epoch);
+                }
+            }
             (WorkerMessage::Store(event), ..) => self.handle_store_event(event, outbox)?,
             (
                 WorkerMessage::Query {
@@ -371,6 +409,9 @@ impl Service for WorkerService {
                 if let Some(reply) = self.find_query_error(epoch) {
                     outbox.reply(from, request_id, reply);
                 } else {
+                    if epoch >= Some(self.get_first_uncompared_epoch()) {
+                        self.request_uncompared_epoch(outbox);
+                    }
                     let query = Query {
                         from,
                         request_id,
@@ -423,6 +464,9 @@ impl Service for WorkerService {
             if is_report_due {
                 instance.renew_stalled_subscriptions(now);
                 instance.check_convergence();
+                instance.repeat_start_announcement(now, &self.view, outbox);
+                let next_epoch = count_epochs(instance.get_retired_epoch());
+                (self.recomputation).fetch_remaining_summaries(next_epoch, &self.view, outbox);
             }
             run_time = if self.memory_guard.must_pause(self.memory_limit) {
                 Some(now + memory::RETRY_INTERVAL)
@@ -440,8 +484,7 @@ impl Service for WorkerService {
         if self.instance.is_none()
             && is_report_due
             && self.failures.get_divergence().is_none()
-            && (self.view.get_resume_epoch())
-                .is_none_or(|it| self.recomputation.fetch_summary(it, outbox))
+            && self.recomputation.fetch_resumed_summary(&self.view, outbox)
         {
             self.store.open_session(outbox);
         }
@@ -450,7 +493,12 @@ impl Service for WorkerService {
                 (self.memory_limit.measure_usage()).is_some_and(MemoryUsage::is_too_full_to_share)
             });
             self.send_report(now, outbox);
+            self.request_uncompared_epoch(outbox);
             self.report_time = now + REPORT_INTERVAL;
+        }
+        let first_uncompared_epoch = self.get_first_uncompared_epoch();
+        if let Some(instance) = &mut self.instance {
+            instance.allow_queries(first_uncompared_epoch);
         }
         let (target, has_work) = (self.instance.as_deref_mut(), run_time == Some(now));
         let deadlines = [run_time, self.queries.poll(now, target, has_work, outbox)];

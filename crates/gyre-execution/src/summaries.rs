@@ -3,14 +3,23 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use gyre_dataflow::Epoch;
+use gyre_dataflow::{Epoch, Job};
 use gyre_service::control::{
-    ControlError, ControlMessage, ControlReply, ControlRequest, ControlResult,
+    ClusterView, ControlError, ControlMessage, ControlReply, ControlRequest, ControlResult,
 };
 use gyre_service::{Address, NodeId, Outbox, RequestId};
 
 /// The number of summaries in one request of a worker that compares every epoch.
 pub const SUMMARIES_PER_REQUEST: Epoch = 32;
+
+/// Returns the argument of [`Job::resume_from_snapshot`] with which `job` is exact from
+/// `first_exact_epoch` on.
+pub fn find_resumed_epoch(job: &dyn Job, view: &ClusterView, first_exact_epoch: Epoch) -> Epoch {
+    match job.get_snapshot_rule().filter(|it| it.filters.is_none()) {
+        Some(rule) => view.find_epoch_before_window(first_exact_epoch, rule.window_epochs),
+        None => first_exact_epoch,
+    }
+}
 
 /// Keeps at most one request outstanding.
 pub struct StoredSummaries {

@@ -190,9 +190,13 @@ impl Job for SocialJob {
     }
 
     fn is_from_same_input(&self, stored_output: &[u8], output: &[u8]) -> bool {
+        let has_adopted_units =
+            self.resumed_units.is_some() && self.settings.rank.units_per_seed.is_none();
         let facts = [stored_output, output].map(|payload| {
-            SummaryContent::decode(payload)
-                .map(|it| (it.event_count, it.edge_count, it.digests.communities))
+            SummaryContent::decode(payload).map(|it| {
+                let units = has_adopted_units.then_some(it.units_per_seed);
+                (it.event_count, it.edge_count, it.digests.communities, units)
+            })
         });
         matches!(facts, [Ok(expected), Ok(actual)] if expected == actual)
     }

@@ -22,6 +22,7 @@ pub struct OperatorBuilder {
     location: Location,
     schedule: Schedule,
     runs_every_epoch: bool,
+    forced_epoch: Option<crate::Epoch>,
     repetition: Option<Repetition>,
     inputs: Vec<Rc<dyn InputPort>>,
     outputs: Vec<Box<dyn OutputPort>>,
@@ -39,6 +40,7 @@ impl OperatorBuilder {
             location,
             schedule: Schedule::Complete,
             runs_every_epoch: false,
+            forced_epoch: None,
             repetition: None,
             inputs: Vec::new(),
             outputs: Vec::new(),
@@ -88,6 +90,11 @@ impl OperatorBuilder {
         self.runs_every_epoch = true;
     }
 
+    /// Like [`Self::run_every_epoch`], for only `epoch`. The operator must be in the root scope.
+    pub fn run_in_epoch(&mut self, epoch: crate::Epoch) {
+        self.forced_epoch = Some(epoch);
+    }
+
     /// Also runs the operator in each round in which it has input while its frontier has not
     /// passed, so that input does not accumulate. A complete run always follows.
     ///
@@ -135,6 +142,7 @@ impl OperatorBuilder {
             scope: self.scope.path.clone(),
             schedule: self.schedule,
             runs_every_epoch: self.runs_every_epoch && self.scope.is_local(),
+            forced_epoch: self.forced_epoch.filter(|_| self.scope.is_local()),
             repetition: self.repetition,
             inputs: self.inputs,
             outputs: self.outputs,

@@ -65,6 +65,8 @@ pub(crate) struct Vertex {
     pub(crate) scope: Rc<scope::ScopePath>,
     pub(crate) schedule: Schedule,
     pub(crate) runs_every_epoch: bool,
+    /// An epoch in which the vertex runs even without input.
+    pub(crate) forced_epoch: Option<crate::Epoch>,
     pub(crate) repetition: Option<Repetition>,
     pub(crate) inputs: Vec<Rc<dyn InputPort>>,
     pub(crate) outputs: Vec<Box<dyn OutputPort>>,
@@ -108,6 +110,7 @@ pub(crate) struct Graph {
     pub(crate) declared_links: Vec<DeclaredLink>,
     region_names: Vec<String>,
     pub(crate) input: Option<(Location, Output<InputBatch>)>,
+    pub(crate) stored_outputs: crate::StoredOutputs,
     pub(crate) output: Rc<RefCell<std::collections::BTreeMap<crate::Epoch, Vec<u8>>>>,
 }
 
@@ -162,6 +165,11 @@ impl Dataflow {
         let vertices = Vec::from_iter(vertices.map(|vertex| (&vertex.name, vertex.scope.depth)));
         let edges = Vec::from_iter(graph.edges.iter().map(|edge| (edge.source, edge.target)));
         xxhash_rust::xxh3::xxh3_64(&crate::codec::encode(&(vertices, edges)))
+    }
+
+    /// Returns the stored outputs of the epochs that this worker computes again.
+    pub fn get_stored_outputs(&self) -> crate::StoredOutputs {
+        self.root.graph().stored_outputs.clone()
     }
 
     /// Returns the names of the regions created so far.

@@ -79,6 +79,7 @@ pub struct Worker {
     reachability: Reachability,
     input: (Location, Output<InputBatch>),
     outputs: Rc<std::cell::RefCell<BTreeMap<Epoch, Vec<u8>>>>,
+    stored_outputs: crate::StoredOutputs,
     query_handler: Box<dyn QueryHandler>,
     /// The oldest epoch that is not retired.
     oldest_epoch: Epoch,
@@ -197,6 +198,7 @@ impl Worker {
             reachability,
             input: graph.input.expect("Dataflow::new adds the input"),
             outputs: graph.output,
+            stored_outputs: graph.stored_outputs,
             query_handler,
             oldest_epoch: 0,
             epochs: VecDeque::new(),
@@ -240,6 +242,11 @@ impl Worker {
     /// Returns the worker's group.
     pub fn group(&self) -> &WorkerGroup {
         &self.group
+    }
+
+    /// Returns the table that [`Dataflow::get_stored_outputs`] gives to the operators.
+    pub fn get_stored_outputs(&self) -> crate::StoredOutputs {
+        self.stored_outputs.clone()
     }
 
     /// Starts no epoch from `end_epoch` on, until the next call.
@@ -378,7 +385,7 @@ impl Worker {
             return false;
         };
         for (location, vertex) in self.vertices.iter().enumerate() {
-            if vertex.runs_every_epoch {
+            if vertex.runs_every_epoch || vertex.forced_epoch == Some(epoch) {
                 let pointstamp = Pointstamp {
                     iteration: Iteration::zero(vertex.scope.depth),
                     location,
@@ -464,6 +471,7 @@ impl Worker {
             self.events
                 .push_back(WorkerEvent::Output { epoch, payload });
         }
+        self.stored_outputs.remove_output(epoch);
         self.events.push_back(WorkerEvent::Retired(epoch));
     }
 

@@ -7,7 +7,7 @@ use gyre_service::control::{InputSnapshot, RebuildReport};
 use gyre_service::input::{
     AppendRequest, LogError, LogMessage, LogReply, LogRequest, LogResponse, encode_snapshot_part,
 };
-use gyre_service::{Address, Epoch, Instant, NodeId, Outbox, RequestId, WorkerId};
+use gyre_service::{Address, Epoch, Instant, NodeId, Outbox, RequestId, ServiceContext, WorkerId};
 
 use super::Failure;
 
@@ -35,19 +35,28 @@ pub(super) struct PartWriter {
 
 impl PartWriter {
     /// Creates the writer of `worker`, which shares its partition with `sharing_count` workers in all.
-    pub fn new(worker: WorkerId, next_epoch: Epoch, sharing_count: usize, session: u64) -> Self {
+    pub fn new(
+        context: &ServiceContext,
+        worker: WorkerId,
+        next_epoch: Epoch,
+        sharing_count: usize,
+    ) -> Self {
         Self {
             worker_index: worker.index,
             interval: PART_INTERVAL * sharing_count as u32,
             saved_parts: InputSnapshot {
                 next_epoch,
-                id: worker.generation,
+                id: InputSnapshot::derive_id(
+                    context.cluster.cluster_id,
+                    worker.generation,
+                    next_epoch,
+                ),
                 ..InputSnapshot::default()
             },
             part: None,
             errors: Vec::new(),
             next_append_time: Some(Instant::ZERO),
-            request_id: RequestId(session),
+            request_id: RequestId(context.random_seed),
         }
     }
 

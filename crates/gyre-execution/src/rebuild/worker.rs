@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gyre_checkpoint::StoreClient;
 use gyre_dataflow::codec::{decode, encode};
-use gyre_dataflow::{CompactedJob, Epoch, Job, QueryError, Worker, WorkerConfig};
+use gyre_dataflow::{CompactedJob, Epoch, Job, QueryError, StoredOutputs, Worker, WorkerConfig};
 use gyre_service::control::{
     AdvanceRequest, ClusterView, ControlError, RECENT_EPOCH_COUNT, RebuildAttempt, RebuildGoal,
     RebuildReport, RebuildStage, WaitCause, count_epochs,
@@ -25,7 +25,7 @@ use super::part_writer::PartWriter;
 use crate::failure::JobFailure;
 use crate::instance::Instance;
 use crate::queries::{Query, QueryTarget};
-use crate::summaries::{SUMMARIES_PER_REQUEST, StoredSummaries};
+use crate::summaries::{SUMMARIES_PER_REQUEST, StoredSummaries, find_resumed_epoch};
 
 /// How far a replay runs beyond the last requested epoch.
 const LOOKAHEAD_EPOCHS: Epoch = 48;
@@ -49,7 +49,11 @@ pub(super) struct RebuildWorker {
     target_epoch: Epoch,
     /// The last epoch that a reader of a replay has asked for.
     requested_epoch: Epoch,
+    /// The epoch whose summary the job resumes from.
+    resumed_epoch: Epoch,
     summaries: StoredSummaries,
+    /// Passes the summaries of the epochs in flight to the operators.
+    stored_outputs: StoredOutputs,
     /// Cleared by a reply without summaries, until the next report.
     may_fetch: bool,
     /// `None` until the summary from which the job resumes has arrived.
@@ -91,6 +95,8 @@ impl RebuildWorker {
             id,
             goal: rebuild.goal,
             attempt: attempt.clone(),
+            resumed_epoch: find_resumed_epoch(&*job, view, attempt.first_epoch),
+            stored_outputs: StoredOutputs::default(),
             job,
             job_end_epoch: projection.get_job_epochs().end,
             view: projection,
@@ -101,7 +107,7 @@ impl RebuildWorker {
             may_fetch: true,
             computation: None,
             part_writer: matches!(rebuild.goal, RebuildGoal::WriteSnapshot { .. })
-                .then(|| PartWriter::new(id, target_epoch + 1, sharing_count, context.random_seed)),
+                .then(|| PartWriter::new(&context, id, target_epoch + 1, sharing_count)),
             memory: RebuildMemoryBudget::new(&context, view),
             queries: Vec::new(),
             queried_at: now,
@@ -218,7 +224,7 @@ impl RebuildWorker {
         self.may_fetch |= is_report_due;
         self.memory.check_usage(now, self.is_ready, &self.context)?;
         if self.computation.is_none()
-            && (self.part_writer.is_some() || self.fetch_summary(self.attempt.first_epoch, outbox))
+            && (self.part_writer.is_some() || self.fetch_summary(self.resumed_epoch, outbox))
         {
             self.start_computation(outbox)?;
         }
@@ -297,7 +303,7 @@ impl RebuildWorker {
         let mut job = Arc::clone(&self.job);
         if let Some((compacted_epoch, rule)) = schedule.compacted_epoch.zip(job.get_snapshot_rule())
         {
-            let epoch = self.attempt.first_epoch;
+            let epoch = self.resumed_epoch;
             let resumed_job = (self.summaries.outputs.get(&epoch))
                 .map(|output| job.resume_from_snapshot(epoch, output));
             job = Arc::new(CompactedJob {
@@ -320,6 +326,7 @@ impl RebuildWorker {
         };
         let mut worker = Worker::new(config, &*job);
         worker.skip_to_epoch(input.next_epoch);
+        self.stored_outputs = worker.get_stored_outputs();
         let store = StoreClient::new(
             context.node_id,
             index,
@@ -364,6 +371,11 @@ impl RebuildWorker {
             && (!is_verifying || epoch < first_epoch || self.fetch_summary(epoch, outbox))
             && let Some(epoch_input) = input.pop_input(epoch != self.target_epoch)
         {
+            if let Some(output) = self.summaries.outputs.get(&epoch)
+                && epoch >= first_epoch
+            {
+                self.stored_outputs.insert_output(epoch, output.clone());
+            }
             instance.push_input(epoch_input);
         }
         input.grant_credit(count_epochs(retired_epoch), last_epoch, outbox);
@@ -373,7 +385,10 @@ impl RebuildWorker {
         }
         let compare_output =
             |epoch, output: Bytes, _: &mut Outbox| match self.summaries.outputs.remove(&epoch) {
-                Some(stored_output) if !self.job.is_output_expected(&stored_output, &output) => {
+                Some(stored_output)
+                    if epoch >= first_epoch
+                        && !self.job.is_output_expected(&stored_output, &output) =>
+                {
                     let message =
                         format!("the rebuild of epoch {epoch} differs from its stored summary");
                     Err(JobFailure::from_divergence(epoch, message))

@@ -9,10 +9,10 @@ use gyre_dataflow::{Epoch, codec};
 use gyre_execution::WorkerService;
 use gyre_service::checkpoint::{StoreBody, StorePeerMessage};
 use gyre_service::control::{
-    ClusterView, CommittedCheckpoint, ControlMessage, ControlReply, NodeState, StoreReport,
-    WorkerPlacement, build_initial_view,
+    ClusterView, CommittedCheckpoint, ControlMessage, ControlReply, ControlRequest, EncodedSummary,
+    NodeState, StoreReport, WorkerPlacement, build_initial_view,
 };
-use gyre_service::execution::{WorkerMessage, WorkerReply};
+use gyre_service::execution::{ExchangeMessage, WorkerMessage, WorkerReply};
 use gyre_service::input::{InputDelivery, LogMessage, SavedBatch};
 use gyre_service::metrics::Registry;
 use gyre_service::testing::{Network, ServiceHost, build_cluster, create_context};
@@ -53,6 +53,8 @@ pub struct Cluster {
     pub write_count: u64,
     /// A node that ignores all messages, although the view lists it as up.
     pub silent_node: Option<NodeId>,
+    /// A node whose subscriptions are lost, although its batches arrive.
+    pub unsubscribed_node: Option<NodeId>,
     /// The time for which each poll blocks the store of a node, as the syncs of a slow disk do.
     pub store_poll_times: BTreeMap<NodeId, Duration>,
     /// The end and the unsent messages of each such poll.
@@ -70,7 +72,8 @@ pub struct Cluster {
     store_reports: BTreeMap<NodeId, StoreReport>,
     /// The explanation of the wait that each worker has last reported.
     pub wait_explanations: BTreeMap<usize, Option<String>>,
-    outputs: BTreeMap<Epoch, u64>,
+    /// The stored summaries.
+    pub outputs: BTreeMap<Epoch, u64>,
 }
 
 impl Cluster {
@@ -120,6 +123,7 @@ impl Cluster {
             epoch_count: 0,
             write_count: 0,
             silent_node: None,
+            unsubscribed_node: None,
             store_poll_times: BTreeMap::new(),
             blocked_stores: BTreeMap::new(),
             chunk_bytes: BTreeMap::new(),
@@ -360,9 +364,23 @@ impl Cluster {
         }
         match message {
             Message::Log(message) => self.handle_log_message(from, message),
-            // The job's earlier outputs are compared below, so none is reported as stored.
-            Message::Control(ControlMessage::Request { request_id, .. }) => {
-                let reply = Reply::Control(Ok(ControlReply::Summaries(Vec::new())));
+            Message::Control(ControlMessage::Request {
+                request_id,
+                request:
+                    ControlRequest::GetSummaries {
+                        from: first_epoch,
+                        to: last_epoch,
+                        ..
+                    },
+            }) => {
+                let summaries = (first_epoch..=last_epoch).map_while(|epoch| {
+                    Some(EncodedSummary {
+                        epoch,
+                        sealed_at: 0,
+                        payload: codec::encode(self.outputs.get(&epoch)?).into(),
+                    })
+                });
+                let reply = Reply::Control(Ok(ControlReply::Summaries(summaries.collect())));
                 self.send_message(to, from, Message::Reply { request_id, reply });
             }
             Message::Control(message) => self.handle_control_message(from.node, message),
@@ -370,6 +388,8 @@ impl Cluster {
                 request_id,
                 reply: Reply::Worker(reply),
             } => self.replies.push((request_id, reply)),
+            Message::Worker(WorkerMessage::Exchange(ExchangeMessage::Subscribe { .. }))
+                if self.unsubscribed_node == Some(from.node) => {}
             _ if self.silent_node == Some(to.node) => {}
             _ if !self.view.is_live(to.node) => self.disconnect_nodes(from.node, to.node),
             _ if !self.services.contains_key(&to) => {

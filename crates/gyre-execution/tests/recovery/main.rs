@@ -1,6 +1,7 @@
 //! Recovery scenarios for the Worker and Store services.
 
 mod cluster;
+mod comparisons;
 mod job;
 mod long_replays;
 mod mirrors;

@@ -1,7 +1,7 @@
 //! Jobs that panic, differ between runs, or never finish.
 
 use gyre_testing::{
-    Api, Cluster, MANUAL_SEAL_JOB, Process, list_checkpoint_directories, wait_for, wait_until,
+    Api, Cluster, MANUAL_SEAL_JOB, list_checkpoint_directories, wait_for, wait_until,
 };
 use serde_json::{Value, json};
 
@@ -127,10 +127,14 @@ fn new_copy_is_compared_with_its_twin() {
 fn nondeterminism_is_reported_when_the_whole_cluster_restarts() {
     let mut cluster = start_cluster("--set checkpoint_interval=1h");
     let api = cluster.get_api(0);
-    api.wait_for_summary(api.send_epoch([json!({"type": "process_id"})]));
+    let epoch = api.send_epoch([json!({"type": "process_id"})]);
+    api.wait_for_summary(epoch);
     assert_clean_shutdown(&mut cluster);
-    let mut up = Process::spawn_program(FAULTY_JOB.as_ref(), cluster.path(), &cluster.up_arguments);
-    up.wait_for_output("the job is nondeterministic");
+    cluster.restart();
+    assert_eq!(wait_for_block(&api, "nondeterministic")["epoch"], epoch);
+    let path = format!("/v1/epochs/{epoch}/results/process_ids");
+    api.get(&path).expect_error(503, "unavailable");
+    assert_clean_shutdown(&mut cluster);
 }
 
 #[test]

@@ -3,9 +3,10 @@
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{ClusterView, ControlError, DeploymentRole, count_epochs};
-use crate::Epoch;
+use crate::{ClusterId, Epoch};
 
 /// The most epochs that can be pinned at once.
 pub const MAX_PIN_COUNT: usize = 16;
@@ -18,7 +19,7 @@ pub const MAX_PIN_COUNT: usize = 16;
 pub struct InputSnapshot {
     /// The first epoch that the snapshot does not cover. The log deletes the earlier ones.
     pub next_epoch: Epoch,
-    /// A random number that distinguishes the parts from those of other snapshots.
+    /// A [hash](Self::derive_id) that distinguishes the parts from those of other snapshots.
     pub id: u64,
     /// The epoch that holds the first part.
     pub first_part_epoch: Epoch,
@@ -31,6 +32,14 @@ pub struct InputSnapshot {
 }
 
 impl InputSnapshot {
+    /// Returns the `id` that every worker of the rebuild `generation` gives to its snapshot.
+    ///
+    /// A restored cluster repeats the generations of the original, whose parts are in its log.
+    pub fn derive_id(cluster_id: ClusterId, generation: u64, next_epoch: Epoch) -> u64 {
+        let fields = [cluster_id.0, generation, next_epoch].map(u64::to_le_bytes);
+        xxh3_64(fields.as_flattened())
+    }
+
     /// Combines two disjoint sets of parts of one snapshot.
     #[must_use]
     pub fn merge_parts(self, other: Self) -> Self {
@@ -90,6 +99,23 @@ impl ClusterView {
             .or((self.get_last_coalesced_epoch()).filter(|&it| self.checkpoint_epoch() < Some(it)))
     }
 
+    /// Returns whether other workers have computed earlier epochs: those before a deployment, a lost
+    /// checkpoint or a restore from a backup.
+    pub fn is_state_recomputed(&self) -> bool {
+        self.generation > 0 || self.deployments.current.is_some()
+    }
+
+    /// Returns the epoch whose summary a job resumes from if it runs the `window_epochs` up to
+    /// `first_exact_epoch` one by one: the epoch before that window, or else the first stored one.
+    pub fn find_epoch_before_window(
+        &self,
+        first_exact_epoch: Epoch,
+        window_epochs: Epoch,
+    ) -> Epoch {
+        let epoch = first_exact_epoch.saturating_sub(window_epochs);
+        (epoch.max(self.get_first_stored_epoch())).min(first_exact_epoch)
+    }
+
     /// Returns the first epoch that the workers must compute exactly. It is complete unless it is 0.
     /// The earlier ones are pruned, or are left to rebuilds.
     pub fn get_first_exact_epoch(&self) -> Epoch {
@@ -106,8 +132,14 @@ impl ClusterView {
             return Err(ControlError::Postponed(message.to_owned()));
         }
         if let Some(rollout) = self.get_pending_rollout()
+            && let resumed_epoch = match rollout.request.window_epochs {
+                window_epochs if window_epochs < Epoch::MAX && !rollout.request.can_coalesce => {
+                    self.find_epoch_before_window(rollout.first_exact_epoch, window_epochs)
+                }
+                _ => rollout.first_exact_epoch,
+            }
             && (next.input_snapshot != self.input_snapshot
-                || next.get_first_stored_epoch() > rollout.first_exact_epoch)
+                || next.get_first_stored_epoch() > resumed_epoch)
             && (rollout.is_coalescing
                 || self.project_other().is_none_or(|it| {
                     it.committed_checkpoint.is_none() || it.get_resume_epoch().is_some()
@@ -197,6 +229,13 @@ impl ClusterView {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn snapshots_of_the_same_generation_differ_in_a_restored_cluster() {
+        let [original_id, restored_id] =
+            [1, 2].map(|cluster_id| InputSnapshot::derive_id(ClusterId(cluster_id), 6, 3));
+        assert_ne!(original_id, restored_id);
+    }
 
     #[test]
     fn snapshot_never_covers_a_retained_epoch() {

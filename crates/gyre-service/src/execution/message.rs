@@ -30,6 +30,18 @@ pub enum WorkerMessage {
     Exchange(ExchangeMessage),
     /// A message from the local checkpoint store.
     Store(StoreEvent),
+    /// Asks worker 0 for a [`Self::UncomparedEpoch`].
+    GetUncomparedEpoch {
+        /// Distinguishes the sender from earlier instances at its address.
+        session: u64,
+    },
+    /// How far worker 0 has compared its outputs with the stored summaries.
+    UncomparedEpoch {
+        /// That of the request.
+        session: u64,
+        /// The first epoch that may still differ, or [`Epoch::MAX`] if no stored summary remains.
+        epoch: Epoch,
+    },
 }
 
 /// The job's answer to a [`WorkerMessage::Query`].

@@ -40,6 +40,7 @@ mod toggle_buckets;
 mod top;
 mod trend;
 mod units;
+mod unlimited_units;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -80,7 +81,8 @@ pub fn build(
     resumed_units: Option<ResumedUnits>,
     top_k: usize,
 ) -> RankOutput {
-    let local_activity = seed_activity::build(dataflow, graph);
+    let resumed_epoch = resumed_units.map(|it| it.last_epoch);
+    let local_activity = seed_activity::build(dataflow, graph, settings, resumed_epoch);
     let activity = local_activity.all_reduce(SeedActivity::merge);
     let plans = units::build(&graph.totals, &activity, settings, resumed_units);
     let trigger = graph.changes.map(drop).concat(&local_activity.map(drop));

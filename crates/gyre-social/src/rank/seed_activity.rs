@@ -1,10 +1,18 @@
 //! The operator that tells the planner which seeds an epoch announces or changes.
 
-use gyre_dataflow::{Context, Dataflow, Epoch, Stream};
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use gyre_dataflow::{
+    Context, Dataflow, DecodeError, Epoch, Input, Iteration, Operator, Output, StateWriter, Stream,
+    codec,
+};
+use gyre_model::RankSettings;
 use serde::{Deserialize, Serialize};
 
 use super::seed_hint::{MAX_CHANGE_COUNT, SeedChange, SeedHint};
-use crate::graph::{Direction, Graph, GraphOutput};
+use super::unlimited_units::UnlimitedUnitsDetector;
+use crate::graph::{Direction, Graph, GraphChanges, GraphOutput};
 
 /// What one epoch does to the seeds of some workers.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -13,6 +21,8 @@ pub(super) struct SeedActivity {
     pub hints: Vec<SeedHint>,
     /// The first [`MAX_CHANGE_COUNT`] effective changes.
     pub changes: Vec<SeedChange>,
+    /// Whether the epoch's stored summary has the pinned `units_per_seed`, although that exceeds the limit.
+    pub is_unlimited: bool,
 }
 
 impl SeedActivity {
@@ -22,36 +32,86 @@ impl SeedActivity {
         self.hints.dedup();
         self.changes.extend(other.changes);
         self.changes.truncate(MAX_CHANGE_COUNT);
+        self.is_unlimited |= other.is_unlimited;
     }
 }
 
-/// Returns one record on each worker whose accounts have any activity in an epoch.
-pub(super) fn build(dataflow: &Dataflow, graph: &GraphOutput) -> Stream<SeedActivity> {
+/// Returns one record on each worker whose accounts have any activity in an epoch. An epoch without
+/// activity has a record if it may change `units_per_seed` although the graph stays the same.
+pub(super) fn build(
+    dataflow: &Dataflow,
+    graph: &GraphOutput,
+    settings: RankSettings,
+    resumed_epoch: Option<Epoch>,
+) -> Stream<SeedActivity> {
     let hints = (dataflow.input())
         .flat_map(|batch| SeedHint::decode(&batch.payload))
         .broadcast();
     let mut builder = dataflow.root().new_operator("rank.seed_activity");
     let (hints, graph_changes) = (builder.new_input(&hints), builder.new_input(&graph.changes));
     let (output, activities) = builder.new_output();
-    let graph = graph.graph.clone();
-    builder.build(move |context: &mut Context| {
-        let (graph, epoch) = (&*graph.borrow(), context.epoch());
-        let mut hints = hints.take(context);
+    let detector = UnlimitedUnitsDetector::new(dataflow, &mut builder, &graph.totals, settings);
+    if let Some(epoch) = resumed_epoch {
+        builder.run_in_epoch(epoch);
+    }
+    builder.build(FindActivity {
+        hints,
+        graph_changes,
+        output,
+        graph: graph.graph.clone(),
+        resumed_epoch,
+        detector,
+    });
+    activities
+}
+
+struct FindActivity {
+    hints: Input<SeedHint>,
+    graph_changes: Input<Rc<GraphChanges>>,
+    output: Output<SeedActivity>,
+    graph: Rc<RefCell<Graph>>,
+    /// The epoch whose stored `units_per_seed` the job adopts.
+    resumed_epoch: Option<Epoch>,
+    detector: Option<UnlimitedUnitsDetector>,
+}
+
+impl Operator for FindActivity {
+    fn run(&mut self, context: &mut Context) {
+        let (graph, epoch) = (&*self.graph.borrow(), context.epoch());
+        let mut hints = self.hints.take(context);
         hints.retain(|hint| moves_mass(hint, graph, epoch));
         let mut changes = Vec::new();
-        for it in graph_changes.take(context) {
+        for it in self.graph_changes.take(context) {
             for (indexes, is_seed) in [(&it.added_seeds, true), (&it.removed_seeds, false)] {
                 let indexes = indexes.iter().take(MAX_CHANGE_COUNT);
                 changes.extend(indexes.map(|&index| (graph.account_id(index), is_seed)));
             }
         }
-        if !hints.is_empty() || !changes.is_empty() {
+        let needs_plan = (self.detector.as_mut()).is_some_and(|it| it.update_state(context))
+            || self.resumed_epoch == Some(epoch);
+        if needs_plan || !hints.is_empty() || !changes.is_empty() {
             let mut activity = SeedActivity::default();
-            activity.merge(SeedActivity { hints, changes });
-            output.send(activity);
+            activity.merge(SeedActivity {
+                hints,
+                changes,
+                is_unlimited: (self.detector.as_ref()).is_some_and(|it| it.state.is_unlimited),
+            });
+            self.output.send(activity);
         }
-    });
-    activities
+    }
+
+    fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter) {
+        if let Some(detector) = &self.detector {
+            writer.table(0).put(&[], &codec::encode(&detector.state));
+        }
+    }
+
+    fn restore(&mut self, _: Iteration, _: u8, _: &[u8], value: &[u8]) -> Result<(), DecodeError> {
+        if let Some(detector) = &mut self.detector {
+            detector.state = codec::decode(value)?;
+        }
+        Ok(())
+    }
 }
 
 /// Returns whether `hint` changes a local account that has out-edges at the end of `epoch`.

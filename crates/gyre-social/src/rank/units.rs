@@ -65,8 +65,8 @@ pub(super) fn build(
             let totals = totals.unwrap_or(*last_totals);
             *last_totals = totals;
             let resumed_units = resumed_units.filter(|resumed| epoch <= resumed.last_epoch);
-            let pinned_units = settings
-                .limit_pinned_units(totals.seed_count)
+            let pinned_units = (settings.units_per_seed.filter(|_| activity.is_unlimited))
+                .or(settings.limit_pinned_units(totals.seed_count))
                 .or(resumed_units.map(|resumed| resumed.units_per_seed));
             let units = select_units(planner.live_units(), totals, pinned_units);
             let is_prepared = pinned_units.is_none() && totals.edge_count > min_prepared_edge_count;

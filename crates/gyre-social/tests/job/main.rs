@@ -12,3 +12,4 @@ mod random_streams;
 mod rescales;
 mod restores;
 mod seed_hints;
+mod stored_units;
