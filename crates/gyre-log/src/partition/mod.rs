@@ -8,6 +8,7 @@
 
 mod admission;
 mod copy;
+mod epoch_sizes;
 mod leader;
 mod offload;
 mod partitions;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::admission::count_charged_bytes;
+use super::epoch_sizes::push_epoch_size;
 use super::producers::ProducerTable;
 use super::record::{BatchIdentity, Header};
 use super::{LogError, ObjectId, Receipt, RequestOrigin};
@@ -14,8 +15,6 @@ use crate::{Epoch, NodeId, StateMachine};
 
 /// The process runs per node whose anonymous batches are recognized.
 const RETAINED_SESSION_COUNT: usize = 4;
-/// The non-empty epochs whose sizes are known to admission control.
-const RETAINED_EPOCH_SIZE_COUNT: usize = 256;
 
 /// The open epoch, the next offset and the deduplication tables of a partition.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -26,7 +25,7 @@ pub struct PartitionState {
     producers: ProducerTable,
     /// Oldest first.
     sessions: BTreeMap<NodeId, VecDeque<Session>>,
-    /// The charged bytes of the latest non-empty stream epochs, oldest first.
+    /// The charged bytes of the non-empty stream epochs, oldest first.
     epoch_sizes: VecDeque<(Epoch, u64)>,
     archive_head: Option<ObjectId>,
 }
@@ -165,10 +164,7 @@ impl PartitionState {
         match self.epoch_sizes.back_mut() {
             _ if self.open_epoch == 0 => {}
             Some((epoch, size)) if *epoch == self.open_epoch => *size += byte_count,
-            _ => {
-                let size = (self.open_epoch, byte_count);
-                push_bounded(&mut self.epoch_sizes, size, RETAINED_EPOCH_SIZE_COUNT);
-            }
+            _ => push_epoch_size(&mut self.epoch_sizes, (self.open_epoch, byte_count)),
         }
     }
 
