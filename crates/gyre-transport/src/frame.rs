@@ -18,7 +18,7 @@ use bytes::{Buf, BufMut, BytesMut};
 pub const WIRE_VERSION: u32 = 7;
 
 /// The limit on one record. It bounds the memory that a peer can make a decoder hold.
-pub const MAX_RECORD_BYTES: usize = 64 << 20;
+pub const MAX_RECORD_BYTES: usize = 192 << 20;
 
 /// The limit on a frame's payload, and about the most that an urgent record waits behind.
 const MAX_FRAME_BYTES: usize = 256 << 10;
@@ -279,6 +279,14 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn record_holds_a_partition_state_with_a_full_producer_table() {
+        let length = gyre_service::input::MAX_PRODUCER_TABLE_BYTES + (32 << 20);
+        let write_body = |buffer: &mut BytesMut| buffer.put_bytes(0, length);
+        let result = RecordBuffer::default().push_record(Priority::Normal, write_body);
+        assert_eq!(result, Ok(LENGTH_BYTES + length));
+    }
 
     const PRIORITIES: [Priority; 3] = [Priority::Urgent, Priority::Normal, Priority::Bulk];
 

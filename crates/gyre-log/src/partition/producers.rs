@@ -17,7 +17,7 @@ use super::{LogError, ProducerSequence, ProducerStatus};
 pub const TEMPORARY_PRODUCER_PREFIX: &str = "gyre-temporary-";
 /// The most producers in one page of a listing.
 pub const PRODUCER_PAGE_LENGTH: usize = 1000;
-/// The producers of each kind per partition. It keeps a partition's snapshot within one message.
+/// The producers of each kind per partition. See [`super::MAX_PRODUCER_TABLE_BYTES`].
 const MAX_PRODUCER_COUNT: usize = 20_000;
 /// The batches per producer whose retries get the original receipt.
 const RETAINED_RECEIPT_COUNT: usize = 64;
@@ -178,4 +178,28 @@ impl ProducerTable {
 
 fn is_temporary(name: &str) -> bool {
     name.starts_with(TEMPORARY_PRODUCER_PREFIX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec::{decode, encode};
+    use crate::partition::{MAX_CURSOR_LENGTH, MAX_PRODUCER_NAME_LENGTH, MAX_PRODUCER_TABLE_BYTES};
+
+    #[test]
+    fn full_table_stays_within_its_declared_size() {
+        let mut table = ProducerTable::default();
+        let position = decode(&encode(&(u64::MAX, u64::MAX, u32::MAX))).unwrap();
+        for _ in 0..2 * RETAINED_RECEIPT_COUNT {
+            let batch = ProducerSequence {
+                name: "n".repeat(MAX_PRODUCER_NAME_LENGTH),
+                sequence: u64::MAX - 1,
+                cursor: Some("c".repeat(MAX_CURSOR_LENGTH)),
+            };
+            table.record_batch(batch, position, u64::MAX);
+        }
+        (table.producers.values_mut()).for_each(|producer| producer.use_number = u64::MAX);
+        let byte_count = encode(&table).len() * 2 * MAX_PRODUCER_COUNT;
+        assert!(byte_count <= MAX_PRODUCER_TABLE_BYTES, "{byte_count}");
+    }
 }

@@ -13,6 +13,9 @@ pub const MAX_PRODUCER_NAME_LENGTH: usize = 256;
 /// The longest producer cursor, in bytes.
 pub const MAX_CURSOR_LENGTH: usize = 1024;
 
+/// The most bytes of a partition's encoded producers. A new replica receives them in one message.
+pub const MAX_PRODUCER_TABLE_BYTES: usize = 144 << 20;
+
 /// The longest batch payload, in bytes.
 pub const MAX_PAYLOAD_LENGTH: usize = 24 << 20;
 
