@@ -8,7 +8,7 @@ use gyre_dataflow::{Job, WorkerLayout};
 use gyre_job::Conversion;
 use gyre_model::api::ErrorCode;
 use gyre_model::{Epoch, EventFormat};
-use gyre_service::control::{ClusterView, FirstJob};
+use gyre_service::control::ClusterView;
 use gyre_service::{Lane, NodeId};
 use rand::seq::SliceRandom;
 use serde::de::DeserializeOwned;
@@ -78,34 +78,26 @@ impl Call for JobCall {
 }
 
 impl JobCatalog {
-    /// Has the active job's event type answer `request`, unless this node should use its own.
+    /// Has the active job's event type answer `request`, unless this node has that type.
     ///
-    /// It uses its own while no live node has the active binary, so that input is still accepted.
+    /// It fails while no live node has the active binary, because an event that only another binary
+    /// accepts would stop the job.
     pub async fn forward_events<Reply: DeserializeOwned>(
         &self,
         request: JobRequest,
     ) -> Result<Option<Reply>, ApiError> {
-        let proposal = self.node.settings().proposal.as_ref();
-        let is_first_build =
-            proposal.is_none_or(|it| !it.is_upgrade && it.first_job == FirstJob::Own);
-        if matches!(self.get_event_format(), EventFormat::Social)
-            || is_first_build && self.node.get_view().is_none()
-        {
+        if matches!(self.get_event_format(), EventFormat::Social) {
             return Ok(None);
         }
-        let needs_other_node = |view: &ClusterView| {
-            let version = view.get_current_job_version();
-            !self.has_job(view, version)
-                && view.iterate_job_nodes(version).any(|it| view.is_live(it))
-        };
         let mut view = wait_for_view(&self.node, 0).await?;
         let (mut views, mut attempt_count) = (self.node.watch_view(), 0);
-        while needs_other_node(&view) {
-            let reply = self
-                .call_job_node(view.get_current_job_version(), request.clone())
-                .await;
+        while let version = view.get_current_job_version()
+            && !self.has_job(&view, version)
+        {
+            let reply = self.call_job_node(version, request.clone()).await;
             attempt_count += 1;
             if attempt_count == FORWARDING_ATTEMPT_COUNT
+                || !view.iterate_job_nodes(version).any(|it| view.is_live(it))
                 || !reply.as_ref().is_err_and(ApiError::is_transient)
             {
                 return reply.map(Some);
