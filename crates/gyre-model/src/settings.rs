@@ -110,6 +110,23 @@ pub struct RetentionSettings {
     pub max_age: Option<Duration>,
 }
 
+impl RetentionSettings {
+    /// Checks a new value of `max_age`. Stored job files may have any.
+    ///
+    /// # Errors
+    ///
+    /// Fails for 0, which means no limit in other systems.
+    pub fn check_max_age(&self) -> Result<(), &'static str> {
+        if self.max_age == Some(Duration::ZERO) {
+            return Err(
+                "retention.max_age must not be 0, which would delete every epoch but the latest; to \
+                 keep all epochs, omit it from the job file or run `gyre settings unset retention.max_age`",
+            );
+        }
+        Ok(())
+    }
+}
+
 /// A job file is invalid.
 #[derive(Debug, thiserror::Error)]
 pub enum SettingsError {
@@ -202,6 +219,7 @@ impl JobSettings {
     ///
     /// Returns a message that names the key.
     pub fn check_cluster_limits(&self) -> Result<(), String> {
+        self.retention.check_max_age()?;
         let (top_k, max_top_k) = (self.trending.top_k, Self::MAX_CLUSTER_TOP_K);
         if top_k > max_top_k {
             return Err(format!(

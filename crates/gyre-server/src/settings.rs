@@ -120,6 +120,7 @@ pub fn parse_setting(key: &str, text: &str) -> Result<String, ApiError> {
             _ => job.retention.max_age = Some(humantime::parse_duration(text)?),
         }
         job.validate()?;
+        job.retention.check_max_age()?;
         Ok(list_job_values(&job)[key].clone())
     };
     parse_value().map_err(|error| {

@@ -9,7 +9,7 @@ use crate::ApiError;
 /// The number of leading digits of a token's hash that identify it in lists.
 pub const TOKEN_ID_LENGTH: usize = 16;
 
-const KEY_PREFIX: &str = "token.";
+const KEY_PREFIX: &str = ClusterSettings::TOKEN_PREFIX;
 
 /// What a token permits. Each scope includes the earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

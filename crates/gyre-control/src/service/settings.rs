@@ -21,11 +21,18 @@ const OPTION_WARNING_DELAY: Duration = Duration::from_secs(10);
 /// A proposal is repeated once per failure timeout, and expires after this many.
 const PROPOSAL_LIFETIME_IN_TIMEOUTS: u32 = 3;
 
+/// How often a node repeats a proposal that only shows which recorded options it lacks.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
+
 pub(super) struct SettingsAdoption {
     started_at: Instant,
     /// Whether another node has answered a ping, and thereby passed on any newer view.
     pub has_reached_peer: bool,
     pub next_proposal_at: Instant,
+    /// The leader's term and the time of the last proposal.
+    last_proposal: Option<(u64, Instant)>,
+    /// The active binary with which the node's declared build was last compared.
+    equivalent_binary: Option<usize>,
     has_checked_options: bool,
 }
 
@@ -35,6 +42,8 @@ impl SettingsAdoption {
             started_at: now,
             has_reached_peer: false,
             next_proposal_at: now,
+            last_proposal: None,
+            equivalent_binary: None,
             has_checked_options: false,
         }
     }
@@ -62,7 +71,18 @@ impl ControlService {
         let is_first_build_known = !view.list_job_builds(0).is_empty()
             || !view.deployments.binaries.is_empty()
             || proposal.get_value(ClusterSettings::JOB_BUILDS).is_empty();
-        let is_declared = proposal.equivalent_binary.is_some();
+        let is_declared = proposal.build_declaration.is_some();
+        // The stored view may precede an upgrade.
+        if let Some(declaration) = &proposal.build_declaration
+            && is_confirmed
+            && !self.publisher.is_publishing()
+            && view.find_unknown_build(proposal).is_some()
+            && self.settings_adoption.equivalent_binary != Some(view.get_active_binary_index())
+        {
+            let index = (declaration.find_equivalent_binary(view)).map_err(Fatal::new)?;
+            self.settings_adoption.equivalent_binary = Some(index);
+            self.settings_adoption.next_proposal_at = now;
+        }
         if is_first_build_known
             && (proposal.is_upgrade && !is_declared || view.find_unknown_build(proposal).is_none())
         {
@@ -93,14 +113,25 @@ impl ControlService {
             return;
         }
         self.settings_adoption.next_proposal_at = now + self.context.settings.failure_timeout;
-        if let Some(proposal) = self.context.settings.proposal.clone()
-            && self.feed.view().settings.as_ref().is_none_or(|settings| {
-                !settings.is_final
-                    || !settings.list_changed_options(&proposal).is_empty()
-                    || proposal.equivalent_binary.is_some()
-                        && self.feed.view().find_unknown_build(&proposal).is_some()
-            })
-        {
+        let (Some(proposal), Some(root)) = (&self.context.settings.proposal, self.get_root(now))
+        else {
+            return;
+        };
+        let (view, adoption) = (self.feed.view(), &mut self.settings_adoption);
+        let is_refresh_due = (adoption.last_proposal)
+            .is_none_or(|(term, sent_at)| term != root.term || now - sent_at >= REFRESH_INTERVAL);
+        if view.settings.as_ref().is_none_or(|settings| {
+            !settings.is_final
+                || !settings.list_changed_options(proposal).is_empty()
+                || is_refresh_due && settings.iterate_recorded_options().next().is_some()
+                || adoption.equivalent_binary.is_some()
+                    && view.find_unknown_build(proposal).is_some()
+        }) {
+            adoption.last_proposal = Some((root.term, now));
+            let proposal = Arc::new(SettingsProposal {
+                equivalent_binary: adoption.equivalent_binary,
+                ..SettingsProposal::clone(proposal)
+            });
             self.relay_proposal(now, self.context.node_id, proposal, outbox);
         }
     }

@@ -331,6 +331,50 @@ fn pruning_frees_the_log_while_epochs_of_a_former_binary_are_retained() {
 }
 
 #[test]
+fn node_that_missed_an_upgrade_declares_its_build_for_the_active_binary() {
+    let mut cluster = Cluster::start_program(FAULTY_JOB, 3, MANUAL_SEAL_JOB);
+    let view_path = cluster.path().join("data/node-0/view");
+    let stale_view = std::fs::read(&view_path).unwrap();
+    restart_cluster(&mut cluster, CORRECTED_JOB, "--upgrade --yes");
+    cluster.get_api(1).wait_until_healthy(3);
+    cluster.kill_node(0);
+
+    let program = copy_as_other_build(cluster.path(), CORRECTED_JOB, "third-build");
+    let run_node = |program: &std::path::Path, options: &str| {
+        std::fs::write(&view_path, &stale_view).unwrap();
+        let arguments = format!("node --data-dir data/node-0 {options}");
+        Process::spawn_program(program, cluster.path(), &arguments)
+    };
+    let format_option = |program: &std::path::Path| {
+        let build = xxhash_rust::xxh3::xxh3_64(&std::fs::read(program).unwrap());
+        format!("--accept-build {build:016x}")
+    };
+    let former_program = copy_as_other_build(cluster.path(), FAULTY_JOB, "former-build");
+    let (_, output) = run_node(&former_program, &format_option(&former_program)).wait_for_exit();
+    assert!(output.contains("--accept-build needs the name"), "{output}");
+
+    let _node = run_node(&program, &format_option(&program));
+    cluster.get_api(0).wait_until_ready();
+    let builds = &get_deployments(&cluster.get_api(1))["job_builds"];
+    assert_eq!(builds.as_array().unwrap().len(), 2, "{builds}");
+}
+
+#[test]
+fn events_are_refused_while_no_node_has_the_active_event_type() {
+    let mut cluster = Cluster::start_program(FAULTY_JOB, 1, MANUAL_SEAL_JOB);
+    let api = cluster.get_api(0);
+    cluster.stop();
+    let mut node = start_node(&cluster, CORRECTED_JOB, 0, "--upgrade");
+    let flag = json!({"type": "flag", "key": "key"});
+    (api.post("/v1/events", &flag.to_string())).expect_error(503, "refused");
+    node.stop(libc::SIGTERM);
+
+    cluster.restart();
+    let epoch = api.send_epoch([set_value("key", 7)]);
+    assert_eq!(api.get_rows("values", epoch), [("key".to_owned(), 7)]);
+}
+
+#[test]
 fn up_takes_over_the_nodes_of_a_running_up() {
     let mut cluster = Cluster::start_program(FAULTY_JOB, 3, "epochs.interval_ms = 20");
     let api = cluster.get_api(0);

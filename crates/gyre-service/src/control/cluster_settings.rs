@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterView, ControlError};
+use super::pending_options::{is_overridden, parse_record_key};
+use super::{BuildDeclaration, ClusterView, ControlError};
 use crate::Settings;
 
 /// Values by key, as canonical text. An empty value means that the key is unset.
@@ -24,11 +25,12 @@ pub struct ClusterSettings {
     pub is_final: bool,
     /// The value on which the nodes' files or options last agreed, for each key that is decided.
     /// Options count only if they differ from it, so an unchanged command line reverts nothing.
+    /// Further keys record the [options without effect](Self::iterate_recorded_options).
     pub agreed_values: SettingValues,
 }
 
 /// The settings that one node's files and command line ask for.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SettingsProposal {
     /// The values in the node's files. They count only until the settings are final.
     pub stored_values: SettingValues,
@@ -36,7 +38,10 @@ pub struct SettingsProposal {
     pub option_values: SettingValues,
     /// The hash of the executable, if it contains a user's job.
     pub job_build: Option<String>,
-    /// The index of the binary to which the user has declared `job_build` equivalent.
+    /// Set if the user has declared `job_build` equivalent to the active binary.
+    #[serde(skip)]
+    pub build_declaration: Option<BuildDeclaration>,
+    /// The index of that binary, which the node's Control service takes from a confirmed view.
     pub equivalent_binary: Option<usize>,
     /// Whether the node may run although no job version has `job_build` yet.
     pub is_upgrade: bool,
@@ -78,6 +83,8 @@ impl ClusterSettings {
     pub const ALLOWED_ORIGINS: &str = "allowed_origins";
     /// The comma-separated builds of a user's job with which the cluster was created.
     pub const JOB_BUILDS: &str = "job_builds";
+    /// Precedes the hash of a token in the key that holds its scope.
+    pub const TOKEN_PREFIX: &str = "token.";
 
     /// Returns the value of `key`, which is empty if it is unset.
     pub fn get_value(&self, key: &str) -> &str {
@@ -116,15 +123,21 @@ impl ClusterSettings {
         };
     }
 
-    /// Returns the options of `proposal` that differ from the values last agreed on.
+    /// Returns the options of `proposal` that are newer than both the values last agreed on and
+    /// the last commands.
     pub fn list_changed_options<'a>(
         &self,
         proposal: &'a SettingsProposal,
     ) -> Vec<(&'a String, &'a String)> {
-        let options = proposal.option_values.iter();
-        options
-            .filter(|&(key, value)| self.agreed_values.get(key).map_or("", String::as_str) != value)
-            .collect()
+        let is_changed = |&(key, value): &(&String, &String)| {
+            let agreed_value = self.agreed_values.get(key).map_or("", String::as_str);
+            let is_first_value =
+                key == Self::ALLOWED_ORIGINS && agreed_value == proposal.get_value(key);
+            agreed_value != value
+                && !is_first_value
+                && !is_overridden(&self.agreed_values, key, value)
+        };
+        proposal.option_values.iter().filter(is_changed).collect()
     }
 }
 
@@ -150,22 +163,23 @@ impl ClusterView {
         let Some(settings) = self.settings.as_mut().map(Arc::make_mut) else {
             return version_check;
         };
-        let is_decided = settings.is_final || settings.agreed_values.contains_key(key);
-        if is_decided && settings.get_value(key) == value {
-            return Ok(());
+        let mut next_settings = settings.clone();
+        next_settings.set_value(key, value);
+        next_settings.override_options(key);
+        if !settings.is_final {
+            (next_settings.agreed_values.entry(key.into())).or_insert_with(|| value.into());
         }
-        version_check?;
-        settings.version += 1;
-        settings.set_value(key, value);
-        if !is_decided {
-            settings.agreed_values.insert(key.into(), value.into());
+        if next_settings != *settings {
+            version_check?;
+            *settings = next_settings;
+            settings.version += 1;
         }
         Ok(())
     }
 }
 
 impl SettingsProposal {
-    /// Returns the proposed value of `key`, which is empty if there is none.
+    /// Returns the proposed first value of `key`, which is empty if there is none.
     pub fn get_value(&self, key: &str) -> &str {
         let value = match key {
             ClusterSettings::JOB_BUILDS => match self.first_job {
@@ -174,7 +188,11 @@ impl SettingsProposal {
                 // An empty value would let every node run that job.
                 FirstJob::Missing => return "unknown",
             },
-            _ => self.option_values.get(key).or(self.stored_values.get(key)),
+            // Without `--allow-origin` the option is empty, which must not hide a backup's origins.
+            ClusterSettings::ALLOWED_ORIGINS => self.stored_values.get(key),
+            _ => (self.option_values.get(key))
+                .filter(|value| !is_overridden(&self.stored_values, key, value))
+                .or(self.stored_values.get(key)),
         };
         value.map_or("", String::as_str)
     }
@@ -217,7 +235,10 @@ impl ClusterSettings {
 
     /// Sets `key` to the `value` on which the nodes agree.
     pub fn adopt_agreed_value(&mut self, key: &str, value: &str) {
-        self.set_value(key, value);
+        if parse_record_key(key).is_none() {
+            self.set_value(key, value);
+            self.retain_recorded_options(|it_key, it_value| (it_key, it_value) != (key, value));
+        }
         self.agreed_values.insert(key.into(), value.into());
     }
 }

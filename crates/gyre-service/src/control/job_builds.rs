@@ -6,10 +6,45 @@
 //! but runs only the workers of its own binary.
 
 use std::collections::BTreeSet;
+use std::fmt;
 use std::sync::Arc;
 
 use super::{ClusterSettings, ClusterView, Deployments, NodeInfo, NodeState, SettingsProposal};
 use crate::{Epoch, NodeId};
+
+/// A user's declaration that the node's build is equivalent to the active binary. The function
+/// returns whether the node's job has the identity of a view's active job.
+#[derive(Clone)]
+pub struct BuildDeclaration(pub Arc<dyn Fn(&ClusterView) -> bool + Send + Sync>);
+
+impl BuildDeclaration {
+    /// Returns the index of the active binary of `view`.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the node's job differs from that binary's.
+    pub fn find_equivalent_binary(&self, view: &ClusterView) -> Result<usize, &'static str> {
+        if !(self.0)(view) {
+            return Err(
+                "--accept-build needs the name, version, results, parameters and operators of the \
+                 active job; pass --upgrade instead, and deploy this binary",
+            );
+        }
+        Ok(view.get_active_binary_index())
+    }
+}
+
+impl fmt::Debug for BuildDeclaration {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("BuildDeclaration")
+    }
+}
+
+impl PartialEq for BuildDeclaration {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
 
 fn is_build_included(build: Option<&str>, builds: &BTreeSet<&str>) -> bool {
     builds.is_empty() || build.is_some_and(|it| builds.contains(it))
@@ -130,11 +165,15 @@ impl ClusterView {
         })
     }
 
-    /// Adds the build of `proposal` to the binary that it is declared equivalent to, if any.
+    /// Returns the index of the binary that the workers of this view run.
+    pub fn get_active_binary_index(&self) -> usize {
+        (self.deployments).get_binary_index(self.get_current_job_version())
+    }
+
+    /// Adds the build of `proposal` to the active binary, if it is declared equivalent to that.
     pub fn add_equivalent_build(&mut self, proposal: &SettingsProposal) {
-        let Some((index, build)) =
-            (proposal.equivalent_binary).zip(self.find_unknown_build(proposal))
-        else {
+        let index = (proposal.equivalent_binary).filter(|&it| it == self.get_active_binary_index());
+        let Some((index, build)) = index.zip(self.find_unknown_build(proposal)) else {
             return;
         };
         if self.deployments.binaries.is_empty() {

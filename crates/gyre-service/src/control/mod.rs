@@ -6,6 +6,7 @@ mod job_builds;
 mod layout;
 mod memory_usage;
 mod message;
+mod pending_options;
 #[allow(missing_docs, reason = "the other fields are described by their names")]
 mod protocol;
 mod query_routes;
@@ -22,7 +23,7 @@ pub use cluster_settings::{
     ClusterSettings, FirstJob, SettingValues, SettingsProposal, SettingsSource,
 };
 pub use deployment::{Computation, Deployment, DeploymentRole, Deployments, JobVersion};
-pub use job_builds::find_binary;
+pub use job_builds::{BuildDeclaration, find_binary};
 pub use layout::{
     CHECKPOINT_COPY_COUNT, InitialPlacement, REPLICA_COUNT, build_initial_view, spread_instances,
 };

@@ -71,9 +71,11 @@ impl Backup {
     }
 
     fn get_settings(&self) -> ClusterSettings {
-        let mut settings = ClusterSettings::default();
-        settings.values.clone_from(&self.manifest.settings);
-        settings
+        ClusterSettings {
+            values: self.manifest.settings.clone(),
+            is_final: true,
+            ..ClusterSettings::default()
+        }
     }
 
     async fn import_replicas(&self, directory: &DataDirectory, build: Option<&str>) -> Result<()> {

@@ -1,6 +1,7 @@
 //! What a node's files, options and executable propose as the cluster's settings.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
 use gyre_cluster::DataDirectory;
@@ -11,7 +12,7 @@ use gyre_server::{
 };
 use gyre_service::check_same_job;
 use gyre_service::control::{
-    ClusterSettings, ClusterView, FirstJob, SettingValues, SettingsProposal,
+    BuildDeclaration, ClusterSettings, ClusterView, FirstJob, SettingValues, SettingsProposal,
 };
 use gyre_tools::read_text;
 
@@ -25,7 +26,7 @@ const MIN_TOKEN_LENGTH: usize = 32;
 
 /// The job with which a node starts, and what the node last knew of the cluster's.
 pub struct NodeJob<'a> {
-    pub job: &'a ConfiguredJob,
+    pub job: &'a Arc<ConfiguredJob>,
     pub first_job: FirstJob,
     pub build: JobBuild,
     pub stored_view: &'a ClusterView,
@@ -37,27 +38,24 @@ impl NodeJob<'_> {
         (self.build.0.as_deref()).map_or(builds.is_empty(), |build| builds.contains(build))
     }
 
-    /// Returns the index of the active binary, if `options` declare a new build equivalent to it.
-    fn find_equivalent_binary(&self, options: &RuntimeOptions) -> Result<Option<usize>> {
-        let (view, build) = (self.stored_view, self.build.0.as_deref());
-        if build.is_none()
-            || options.accept_build.as_deref() != build
-            || gyre_service::control::find_binary(&view.deployments.binaries, build).is_some()
-        {
+    /// Returns the declaration that `options` make for this build, if any.
+    fn build_declaration(&self, options: &RuntimeOptions) -> Result<Option<BuildDeclaration>> {
+        if self.build.0.is_none() || options.accept_build != self.build.0 {
             return Ok(None);
         }
-        let version = view.get_current_job().filter(|it| it.binary_index > 0);
-        let has_same_identity = match version {
-            Some(version) => (self.job.configure_version(false, &version.job_file))
-                .is_ok_and(|job| job.identity() == version.identity),
-            None => self.first_job == FirstJob::Own,
-        };
-        ensure!(
-            has_same_identity,
-            "--accept-build needs the name, version, results, parameters and operators of the active \
-             job; pass --upgrade instead, and deploy this binary"
-        );
-        Ok(Some(version.map_or(0, |it| it.binary_index)))
+        let (job, first_job) = (Arc::clone(self.job), self.first_job);
+        let declaration = BuildDeclaration(Arc::new(move |view| {
+            match view.get_current_job().filter(|it| it.binary_index > 0) {
+                Some(version) => (job.configure_version(false, &version.job_file))
+                    .is_ok_and(|job| job.identity() == version.identity),
+                None => first_job == FirstJob::Own,
+            }
+        }));
+        // Another job must not take part in the vote on the first job's builds.
+        if self.stored_view.settings.is_none() {
+            (declaration.find_equivalent_binary(self.stored_view)).map_err(anyhow::Error::msg)?;
+        }
+        Ok(Some(declaration))
     }
 }
 
@@ -84,18 +82,23 @@ pub fn build_proposal(
         {
             (directory.config().cluster).check_job_identity(&given_job.identity())?;
         }
+        (given_job.settings().retention.check_max_age()).map_err(anyhow::Error::msg)?;
         option_values.extend(list_job_values(given_job.settings()));
     }
+    let parse_value =
+        |key, text: &str| parse_setting(key, text).map_err(|error| anyhow!("{error}"));
+    // The origins of a backup or of release 0.1.0 are part of the first value only.
+    let key = ClusterSettings::ALLOWED_ORIGINS;
+    let first_origins = [&access.allowed_origins[..], &options.allow_origin].concat();
+    stored_values.insert(key.to_owned(), parse_value(key, &first_origins.join(","))?);
     // Omitting `--allow-origin` withdraws the origins, but archived input stays in its archive.
-    let origins = [&access.allowed_origins[..], &options.allow_origin].concat();
-    let mut texts = vec![(ClusterSettings::ALLOWED_ORIGINS, origins.join(","))];
+    let mut texts = vec![(key, options.allow_origin.join(","))];
     let archive_url = apply_overrides(&options.overrides)?.archive_url;
     if !archive_url.is_empty() {
         texts.push((ClusterSettings::ARCHIVE_URL, archive_url));
     }
     for (key, text) in texts {
-        let value = parse_setting(key, &text).map_err(|error| anyhow!("{error}"))?;
-        option_values.insert(key.to_owned(), value);
+        option_values.insert(key.to_owned(), parse_value(key, &text)?);
     }
     if let Some(path) = admin_token_path {
         let token = read_text(path)?;
@@ -107,12 +110,39 @@ pub fn build_proposal(
         option_values.insert(key, TokenScope::Admin.name().to_owned());
     }
 
-    Ok(SettingsProposal {
+    let mut proposal = SettingsProposal {
         stored_values,
         option_values,
-        equivalent_binary: node_job.find_equivalent_binary(options)?,
+        build_declaration: node_job.build_declaration(options)?,
+        equivalent_binary: None,
         is_upgrade: options.upgrade,
         first_job: node_job.first_job,
         job_build: node_job.build.0,
-    })
+    };
+    if directory
+        .config()
+        .cluster
+        .restored_partition_count
+        .is_some()
+    {
+        keep_restored_settings(&mut proposal);
+    }
+    Ok(proposal)
+}
+
+/// Overrides the values of `--job` that differ from the backup's, unless they prune less. A command
+/// may have replaced them in the original cluster.
+fn keep_restored_settings(proposal: &mut SettingsProposal) {
+    let restored = ClusterSettings {
+        values: proposal.stored_values.clone(),
+        ..ClusterSettings::default()
+    };
+    for key in [ClusterSettings::EPOCH_INTERVAL, ClusterSettings::MAX_AGE] {
+        if let Some(value) = proposal.option_values.get(key).cloned()
+            && value != restored.get_value(key)
+            && !restored.is_retention_extended(key, &value)
+        {
+            proposal.override_option(key, &value);
+        }
+    }
 }

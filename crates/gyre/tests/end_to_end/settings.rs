@@ -111,6 +111,7 @@ fn settings_change_without_a_restart_and_survive_one() {
         ("epochs.interval_ms?value=86400001", "must be between"),
         ("retention.max_age?value=7", "retention.max_age is invalid"),
         ("retention.max_age?value=", "retention.max_age is invalid"),
+        ("retention.max_age?value=0", "gyre settings unset"),
         ("archive_url?value=bucket", "s3://BUCKET"),
         ("allowed_origins?value=a.example", "SCHEME://HOST"),
     ] {
@@ -136,6 +137,64 @@ fn settings_change_without_a_restart_and_survive_one() {
         "retention.max_age": null,
     });
     assert_eq!(reply.expect_json()["settings"], expected_settings);
+}
+
+#[test]
+fn job_file_with_a_max_age_of_zero_is_refused() {
+    let files = [("zero.toml", "retention.max_age = '0s'")];
+    let mut cluster = Cluster::start_with_files(1, &files, "");
+    cluster.stop();
+    let create_command = format!("up --data-dir other --port {}", cluster.ports.first_port);
+    for command in ["node --data-dir data/node-0", &create_command] {
+        let arguments = format!("{command} --job zero.toml");
+        let (status, output) = Process::spawn(cluster.path(), &arguments).wait_for_exit();
+        assert!(!status.success(), "{command}: {output}");
+        assert!(output.contains("max_age must not be 0"), "{output}");
+    }
+}
+
+#[test]
+fn origins_of_a_backup_are_only_the_first_value() {
+    let get_origins = |cluster: &Cluster| {
+        let reply = cluster.get_api(0).get_with_retries("/v1/settings");
+        reply.expect_json()["settings"]["allowed_origins"].take()
+    };
+    let original = Cluster::start_with_files(1, &[], "--allow-origin https://old.example");
+    original.run_client(0, "backup backup");
+    let options = format!("--restore {}", original.path().join("backup").display());
+    let mut restored = Cluster::start_with_files(1, &[], &options);
+    assert_eq!(get_origins(&restored), "https://old.example");
+
+    restored.run_client(0, "settings unset allowed_origins");
+    restored.stop();
+    restored.up_arguments += " --allow-origin https://new.example";
+    restored.restart();
+    wait_until("the option", || !get_origins(&restored).is_null());
+    assert_eq!(get_origins(&restored), "https://new.example");
+}
+
+#[test]
+fn restore_keeps_the_settings_that_were_unset() {
+    let files = [(
+        "job.toml",
+        "epochs.interval_ms = 50\nretention.max_age = '1h'",
+    )];
+    let original = Cluster::start_with_files(1, &files, "--job job.toml");
+    original.run_client(0, "settings unset retention.max_age");
+    original.run_client(0, "settings unset epochs.interval_ms");
+    original.run_client(0, "backup backup");
+    let get_settings = |api: Api| api.get_with_retries("/v1/settings").expect_json();
+    let directory = original.path().display();
+    let command = format!("restore {directory}/backup");
+    for options in [&format!("--job {directory}/job.toml"), ""] {
+        let restored = Deployment::start_with_command(1, &command, options);
+        let expected_settings = get_settings(original.get_api(0));
+        assert_eq!(
+            get_settings(restored.get_api(0)),
+            expected_settings,
+            "{options}"
+        );
+    }
 }
 
 /// Returns the stored cluster of release 0.1.0, whose files have no checksums, and its archive.

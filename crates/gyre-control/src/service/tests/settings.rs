@@ -25,6 +25,10 @@ fn restart_node(cluster: &mut Cluster, node: u32, stored_value: &str, option_val
         option_values: create_values(option_value),
         ..SettingsProposal::default()
     };
+    restart_with_proposal(cluster, node, proposal);
+}
+
+fn restart_with_proposal(cluster: &mut Cluster, node: u32, proposal: SettingsProposal) {
     cluster.proposals.insert(NodeId(node), Arc::new(proposal));
     cluster.cut_power(NodeId(node));
     cluster.start_node(NodeId(node));
@@ -40,10 +44,15 @@ pub(super) fn start_network(node_count: u32, value: &str) -> Cluster {
 
 #[track_caller]
 fn assert_value(cluster: &mut Cluster, expected_value: &str) {
+    assert_setting(cluster, KEY, expected_value);
+}
+
+#[track_caller]
+fn assert_setting(cluster: &mut Cluster, key: &str, expected_value: &str) {
     cluster.run_for(SETTLING_TIME);
     for &node in cluster.processes.keys() {
         let settings = cluster.get_view(node).settings.as_ref().unwrap();
-        assert_eq!(settings.get_value(KEY), expected_value, "node {node}");
+        assert_eq!(settings.get_value(key), expected_value, "node {node}");
     }
 }
 
@@ -108,16 +117,99 @@ fn unchanged_files_and_options_revert_nothing_even_on_all_nodes() {
 }
 
 #[test]
-fn option_takes_effect_once_every_live_node_has_it() {
-    let mut cluster = start_network(5, "");
-    cluster.cut_power(NodeId(4));
-    for node in 0..4 {
+fn option_takes_effect_once_every_member_has_it() {
+    for is_last_node_removed in [false, true] {
+        let mut cluster = start_network(5, "");
+        for node in 0..4 {
+            restart_node(&mut cluster, node, "", Some("1s"));
+            assert_value(&mut cluster, "");
+        }
+        cluster.cut_power(NodeId(4));
         assert_value(&mut cluster, "");
-        restart_node(&mut cluster, node, "", Some("1s"));
+        match is_last_node_removed {
+            true => remove_node(&mut cluster, 4),
+            false => restart_node(&mut cluster, 4, "", Some("1s")),
+        }
+        assert_value(&mut cluster, "1s");
+        restart_node(&mut cluster, 3, "", Some(""));
+        assert_value(&mut cluster, "1s");
     }
-    assert_value(&mut cluster, "1s");
-    restart_node(&mut cluster, 4, "", Some(""));
-    assert_value(&mut cluster, "1s");
+}
+
+fn remove_node(cluster: &mut Cluster, node: u32) {
+    cluster.cut_power(NodeId(node));
+    cluster.run_for(SETTLING_TIME);
+    let request = ControlRequest::Administer(AdminCommand::Remove(NodeId(node)));
+    cluster.call(NodeId(1), request).unwrap();
+}
+
+#[test]
+fn token_option_takes_effect_beside_a_lost_member() {
+    let key = "token.ab";
+    let proposal = SettingsProposal {
+        option_values: [(key.to_owned(), "admin".to_owned())].into(),
+        ..SettingsProposal::default()
+    };
+    let mut cluster = start_network(4, "");
+    cluster.cut_power(NodeId(3));
+    for node in 0..3 {
+        assert_setting(&mut cluster, key, "");
+        restart_with_proposal(&mut cluster, node, proposal.clone());
+    }
+    assert_setting(&mut cluster, key, "admin");
+}
+
+#[test]
+fn first_settings_need_a_majority_of_the_members() {
+    let mut cluster = Cluster::start(5);
+    for node in [NodeId(4), NodeId(3)] {
+        cluster.cut_power(node);
+        cluster.run_until(|cluster| !cluster.get_view(NodeId(0)).is_live(node));
+    }
+    for (node, value) in (0..).zip(["1s", "1s", "", "", ""]) {
+        restart_node(&mut cluster, node, value, None);
+        cluster.run_for(SETTLING_TIME);
+    }
+    assert_value(&mut cluster, "");
+}
+
+#[test]
+fn command_overrides_the_options_that_are_pending() {
+    // The options prune more than the command, less than it, or more than a command that changes nothing.
+    for command_value in ["30days", "10m", ""] {
+        for is_voter_down in [false, true] {
+            let mut cluster = start_network(4, "");
+            (1..4).for_each(|node| restart_node(&mut cluster, node, "", Some("1h")));
+            assert_value(&mut cluster, "");
+            if is_voter_down {
+                cluster.cut_power(NodeId(3));
+                assert_value(&mut cluster, "");
+            }
+            let version = get_version(&cluster);
+            assert!(change_value(&mut cluster, command_value, version));
+            (1..4).for_each(|node| restart_node(&mut cluster, node, "", Some("1h")));
+            assert_value(&mut cluster, command_value);
+            remove_node(&mut cluster, 0);
+            assert_value(&mut cluster, command_value);
+        }
+    }
+}
+
+#[test]
+fn overridden_option_counts_again_once_every_member_has_run_without_it() {
+    let mut cluster = start_network(4, "");
+    restart_node(&mut cluster, 3, "", Some("1h"));
+    assert_value(&mut cluster, "");
+    cluster.cut_power(NodeId(3));
+    let version = get_version(&cluster);
+    assert!(change_value(&mut cluster, "7days", version));
+    assert_value(&mut cluster, "7days");
+    for (option_value, expected_value) in
+        [(Some("1h"), "7days"), (None, "7days"), (Some("1h"), "1h")]
+    {
+        (0..4).for_each(|node| restart_node(&mut cluster, node, "", option_value));
+        assert_value(&mut cluster, expected_value);
+    }
 }
 
 #[test]
