@@ -15,7 +15,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
@@ -144,6 +144,7 @@ impl DataDirectory {
         if Self::is_initialized(path) {
             return Err(DirectoryError::AlreadyInitialized(path.to_owned()));
         }
+        restrict_to_owner(path);
         if let Some(credentials) = credentials {
             write_credentials(path, credentials)?;
         }
@@ -165,6 +166,7 @@ impl DataDirectory {
             return Err(DirectoryError::NotInitialized(path.to_owned()));
         }
         let lock = lock_directory(path)?;
+        restrict_to_owner(path);
         let ConfigFile {
             node,
             cluster,
@@ -346,6 +348,19 @@ fn attach_path(path: &Path) -> impl FnOnce(io::Error) -> DirectoryError {
     }
 }
 
+/// Denies other users access to `directory`, and thereby to its files, whatever their modes.
+///
+/// A mounted volume may belong to another user, so a failure does not stop the node.
+fn restrict_to_owner(directory: &Path) {
+    let result = fs::metadata(directory).and_then(|metadata| match metadata.mode() {
+        mode if mode & 0o077 == 0 => Ok(()),
+        mode => fs::set_permissions(directory, fs::Permissions::from_mode(mode & !0o077)),
+    });
+    if let Err(error) = result {
+        tracing::warn!(%error, ?directory, "cannot deny other users access to the data directory");
+    }
+}
+
 fn lock_directory(directory: &Path) -> Result<File, DirectoryError> {
     let path = directory.join("lock");
     let file = File::create(&path).map_err(attach_path(&path))?;
@@ -406,6 +421,24 @@ mod tests {
             directory.credentials().unwrap().private_key,
             credentials.private_key
         );
+    }
+
+    #[test]
+    fn other_users_can_read_neither_a_new_nor_an_existing_directory() {
+        use gyre_storage::FileSystem;
+
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("node-0");
+        let get_mode = |path: &Path| path.metadata().unwrap().mode() & 0o777;
+        DataDirectory::create(&path, &create_config(), "", None).unwrap();
+        assert_eq!(get_mode(&path), 0o700);
+        let file_system = OsFileSystem::new(&path).unwrap();
+        file_system.create_file(Path::new("segment")).unwrap();
+        assert_eq!(get_mode(&path.join("segment")), 0o600);
+
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o755)).unwrap();
+        DataDirectory::open(&path).unwrap();
+        assert_eq!(get_mode(&path), 0o700);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
@@ -103,6 +103,7 @@ impl OsFile {
             .write(true)
             .create(create)
             .truncate(create)
+            .mode(0o600)
             .open(path)?;
         let path = path.to_owned();
         Ok(Box::new(Self { file, path }))
