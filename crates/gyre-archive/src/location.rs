@@ -37,11 +37,15 @@ impl Location {
     /// Like [`Self::open`], but creates a missing directory, which only its owner can read.
     pub fn create(text: &str) -> Result<Self, ArchiveError> {
         if !is_url(text) {
+            let path = std::path::absolute(text)?;
+            let new_count = path.ancestors().take_while(|path| !path.exists()).count();
             std::fs::DirBuilder::new()
                 .recursive(true)
                 .mode(0o700)
                 .create(text)?;
-            std::fs::File::open(std::path::Path::new(text).join(".."))?.sync_all()?;
+            for parent in path.ancestors().skip(1).take(new_count.max(1)) {
+                std::fs::File::open(parent)?.sync_all()?;
+            }
         }
         Self::open(text)
     }
