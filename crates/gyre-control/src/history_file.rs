@@ -15,6 +15,9 @@ const FORMAT: FileFormat = FileFormat {
 };
 const FILE_NAME: &str = "history-id";
 
+/// The name of an empty file that marks the data as that of a second cluster.
+pub(crate) const DIVERGED_MARKER: &str = "diverged";
+
 /// The name of an empty file that marks the data as that of a sole member whose cluster has since grown.
 /// The next process must move the data away before it starts the services.
 pub const OUTDATED_MARKER: &str = "outdated";
@@ -45,4 +48,10 @@ pub(crate) fn load_history_id(file_system: &dyn FileSystem) -> io::Result<Option
 pub(crate) fn store_history_id(file_system: &dyn FileSystem, history_id: u64) -> io::Result<()> {
     let bytes = history_id.to_le_bytes();
     write_atomic_file(file_system, Path::new(FILE_NAME), FORMAT, &bytes)
+}
+
+/// Durably creates the empty file `name`.
+pub(crate) fn create_marker(file_system: &dyn FileSystem, name: &str) -> io::Result<()> {
+    file_system.create_file(Path::new(name))?.sync()?;
+    file_system.sync_directory(Path::new(""))
 }

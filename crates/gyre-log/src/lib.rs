@@ -33,6 +33,7 @@
 //!     incarnation: 1,
 //!     file_system: Arc::new(gyre_storage::SimulatedFileSystem::new(0)),
 //!     directory: "log".into(),
+//!     owner: Default::default(),
 //!     initial_placements: vec![placement.clone()],
 //!     heartbeat_interval: Duration::from_millis(200),
 //!     election_timeout: Duration::from_millis(800),
@@ -64,7 +65,7 @@ pub use group::{
 };
 #[cfg(feature = "fuzzing")]
 pub use storage::fuzzing;
-pub use storage::{DiskActivity, Membership};
+pub use storage::{DiskActivity, LogOwner, Membership};
 
 /// The number of an input epoch.
 pub type Epoch = u64;

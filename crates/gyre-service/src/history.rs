@@ -6,15 +6,17 @@
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use crate::control::{ClusterView, ControlMessage, ControlPeerMessage};
-use crate::{Message, NodeId};
+use gyre_log::LogOwner;
+
+use crate::control::{ClusterView, ControlMessage, ControlPeerMessage, NodeState, Update};
+use crate::{ClusterConfig, Message, NodeId};
 
 /// What the services and the network thread of a node know about its history.
 #[derive(Debug)]
 pub struct NodeHistory {
-    pub(crate) id: Arc<OnceLock<u64>>,
+    id: Arc<OnceLock<u64>>,
     /// Whether the last known view has another member.
-    pub has_peers: bool,
+    has_peers: bool,
     /// Only the Control service hears from the nodes with this id or a higher one.
     node_id_limit: AtomicU32,
 }
@@ -34,7 +36,8 @@ impl NodeHistory {
     pub fn new(node: NodeId, history_id: Option<u64>, view: &ClusterView) -> Self {
         let history = Self {
             id: Arc::new(history_id.map_or_else(OnceLock::new, OnceLock::from)),
-            has_peers: view.nodes.keys().any(|&member| member != node),
+            has_peers: (view.nodes.iter())
+                .any(|(&member, info)| member != node && info.state != NodeState::Removed),
             ..Self::default()
         };
         history.record_view(node, view);
@@ -50,6 +53,17 @@ impl NodeHistory {
     /// Sets the history id to `history_id` unless the node has one, and returns the resulting id.
     pub fn adopt_id(&self, history_id: u64) -> u64 {
         *self.id.get_or_init(|| history_id)
+    }
+
+    /// Returns the owner of the Raft logs of `node` in `cluster`.
+    pub fn build_log_owner(&self, node: NodeId, cluster: &ClusterConfig) -> LogOwner {
+        LogOwner {
+            cluster_id: cluster.cluster_id.0,
+            node: node.0,
+            history_id: Arc::clone(&self.id),
+            requires_file_owners: cluster.requires_file_owners,
+            has_peers: self.has_peers,
+        }
     }
 
     /// Records the latest `view` of `node`.
@@ -79,8 +93,11 @@ impl NodeHistory {
         match message {
             // These name their history, so that the Control service can decide which node stops.
             ControlPeerMessage::Ping { .. } | ControlPeerMessage::Pong { .. } => true,
-            // An empty metadata replica gets its history id from the group's log.
-            ControlPeerMessage::Raft(_) => is_compatible || own_id.is_none(),
+            // A node with an empty disk gets its history id from the metadata log or from a path to its leader.
+            ControlPeerMessage::Raft(_)
+            | ControlPeerMessage::Update(Update { root: Some(_), .. }) => {
+                is_compatible || own_id.is_none()
+            }
             _ => is_compatible,
         }
     }

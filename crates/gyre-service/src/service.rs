@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use gyre_archive::{Archive, DirectoryMarker};
+use gyre_log::LogOwner;
 use gyre_storage::FileSystem;
 
 use crate::metrics::Registry;
@@ -124,6 +125,13 @@ pub struct ServiceContext {
     pub process_id: u32,
     /// The node's counters and gauges.
     pub metrics: Arc<Registry>,
+}
+
+impl ServiceContext {
+    /// Returns the owner of the node's Raft logs.
+    pub fn build_log_owner(&self) -> LogOwner {
+        self.history.build_log_owner(self.node_id, &self.cluster)
+    }
 }
 
 /// An error after which the node must stop, such as a failed fsync.

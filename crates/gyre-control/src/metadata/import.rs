@@ -14,7 +14,7 @@ use gyre_service::control::{
     ClusterView, Deployment, EncodedSummary, InitialPlacement, InputSnapshot, JobVersion,
     build_initial_view, find_binary,
 };
-use gyre_service::{ClusterConfig, Epoch, NodeId, input};
+use gyre_service::{ClusterConfig, Epoch, NodeHistory, NodeId, input};
 use gyre_storage::{FileSystem, OsFileSystem};
 use serde::{Deserialize, Serialize};
 
@@ -114,7 +114,6 @@ impl RetainedHistory {
 pub struct NodeImporter {
     node: NodeId,
     view: Arc<ClusterView>,
-    history_id: u64,
     partitions: GroupImporter,
     metadata: GroupImporter,
 }
@@ -143,13 +142,18 @@ impl NodeImporter {
         history: &RetainedHistory,
     ) -> io::Result<Self> {
         let file_system: Arc<dyn FileSystem> = Arc::new(OsFileSystem::new(data_directory)?);
+        let owner = NodeHistory::default().build_log_owner(node, cluster);
         let create_importer = |name: &str| {
-            GroupImporter::create(Arc::clone(&file_system), name.as_ref(), rand::random())
+            GroupImporter::create(
+                Arc::clone(&file_system),
+                name.as_ref(),
+                &owner,
+                rand::random(),
+            )
         };
         Ok(Self {
             node,
             view: Arc::new(history.build_view(cluster)),
-            history_id: cluster.cluster_id.0,
             partitions: create_importer(input::DIRECTORY)?,
             metadata: create_importer(DIRECTORY)?,
         })
@@ -179,7 +183,6 @@ impl NodeImporter {
             log: self.metadata.start_group(GROUP, false),
             state: MetadataState {
                 view: Some(Arc::clone(&self.view)),
-                history_id: self.history_id,
                 ..MetadataState::default()
             },
         })

@@ -32,6 +32,8 @@ pub(super) struct MetadataReplica {
     node: NodeId,
     groups: Groups<MetadataState>,
     stable_election_timeout: Duration,
+    /// Whether the disk held a log of which this node was the only voter.
+    was_sole_voter: bool,
     /// The view's version and the preferred leader that the group was last given.
     placement_source: Option<(u64, NodeId)>,
     /// The members whose removal an operator is waiting for, and when each declaration expires.
@@ -51,6 +53,7 @@ impl MetadataReplica {
             incarnation: context.incarnation,
             file_system: context.file_system.clone(),
             directory: DIRECTORY.into(),
+            owner: context.build_log_owner(),
             initial_placements: vec![build_placement(
                 initial_view,
                 initial_view.metadata_replicas[0],
@@ -59,9 +62,12 @@ impl MetadataReplica {
             election_timeout: context.settings.failure_timeout,
             random_seed: context.random_seed,
         };
+        let groups = Groups::open(config, context.clock.now().since_origin())?;
+        let voters = groups.get_status(GROUP).map(|it| it.membership.voters);
         Ok(Self {
             node: context.node_id,
-            groups: Groups::open(config, context.clock.now().since_origin())?,
+            was_sole_voter: !groups.is_blank(GROUP) && voters == Some(vec![context.node_id.0]),
+            groups,
             stable_election_timeout: context.settings.get_stable_election_timeout(),
             placement_source: None,
             loss_declarations: BTreeMap::new(),
@@ -117,9 +123,19 @@ impl MetadataReplica {
         self.groups.set_presumed_replicas(nodes);
     }
 
-    /// Returns whether there is a local replica, and it has never held an entry.
+    /// Returns whether there is a local replica, and no leader has written to its log.
     pub fn is_blank(&self) -> bool {
-        (self.groups.get_status(GROUP)).is_some_and(|status| status.last_index <= 1)
+        self.groups.is_blank(GROUP)
+    }
+
+    /// Returns the history id that the local replica has applied.
+    pub fn get_history_id(&self) -> Option<u64> {
+        Some(self.groups.get_state(GROUP)?.history_id).filter(|&id| id != 0)
+    }
+
+    /// Returns whether the disk held a log of which this node was the only voter.
+    pub fn has_recovered_as_sole_voter(&self) -> bool {
+        self.was_sole_voter
     }
 
     /// Returns whether the local replica has started as the only voter.

@@ -173,7 +173,7 @@ impl SummaryTail {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct MetadataState {
     pub view: Option<Arc<ClusterView>>,
-    /// Meaningful once there is a `view`.
+    /// 0 until a [`MetadataCommand::Initialize`], which follows the summaries of an imported log.
     pub history_id: u64,
     pub summaries: SummaryTail,
 }
@@ -206,11 +206,8 @@ impl StateMachine for MetadataState {
     fn apply(&mut self, _index: u64, command: &Bytes) -> io::Result<MetadataChange> {
         Ok(match MetadataCommand::decode(command)? {
             MetadataCommand::Initialize { view, history_id } => {
-                self.history_id = history_id;
-                assert!(
-                    self.view.replace(view).is_none(),
-                    "the view must be initialized only once"
-                );
+                assert_eq!(self.history_id, 0, "history_id must be set only once");
+                (self.view, self.history_id) = (Some(view), history_id);
                 MetadataChange::Initialized
             }
             MetadataCommand::ChangeView(delta) => {

@@ -3,15 +3,18 @@
 //! With empty disks they cannot tell a restart from the first start, and a sole replica cannot tell
 //! that its disk is from before other nodes joined. Nor do they know those nodes' addresses. So the
 //! members keep contacting them, and they wait for that before they form the metadata group. The
-//! log partitions form only after a view is confirmed. See `journal/cluster-formation.md`.
+//! log partitions form only after a view is confirmed.
+//!
+//! Silence alone proves nothing, so a node that is not activated also needs a report of an empty disk
+//! from every other initial member, and never starts alone. See `journal/cluster-formation.md`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gyre_service::control::{ControlPeerMessage, send_to_peer};
-use gyre_service::{Fatal, Instant, NodeId, Outbox, Settings};
+use gyre_service::{Instant, NodeId, Outbox, Settings};
 
 use super::ControlService;
-use super::history_guard::HistoryGuard;
 
 /// The time between two rounds of pings. It is no setting, because all nodes must agree on it.
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
@@ -30,6 +33,8 @@ pub(super) struct FormationGuard {
     min_next_node_id: u32,
     /// The last peer that had a history, or was missing from this node's view.
     existing_member: Option<NodeId>,
+    /// The peers that have sent a ping or a pong, each with whether it shows that the cluster has run.
+    peers: BTreeMap<NodeId, bool>,
     /// The rounds that have started. Unlike the time, it does not advance during a pause.
     round_count: u64,
     next_round_at: Instant,
@@ -40,9 +45,26 @@ impl FormationGuard {
         Self {
             min_next_node_id: settings.min_next_node_id,
             existing_member: None,
+            peers: BTreeMap::new(),
             round_count: 0,
             next_round_at: Instant::ZERO,
         }
+    }
+
+    /// Records whether `peer` shows that the cluster `has_run`. A wipe of its disk reverses that.
+    pub fn record_peer(&mut self, peer: NodeId, has_run: bool) {
+        self.peers.insert(peer, has_run);
+        if has_run {
+            self.existing_member = Some(peer);
+        } else {
+            self.existing_member.take_if(|member| *member == peer);
+        }
+    }
+
+    /// Records that `peer` is missing from this node's view.
+    pub fn record_unknown_member(&mut self, peer: NodeId) {
+        self.min_next_node_id = self.min_next_node_id.max(peer.0.saturating_add(1));
+        self.record_peer(peer, true);
     }
 }
 
@@ -51,79 +73,36 @@ impl ControlService {
     pub(super) fn may_form_group(&self) -> bool {
         let has_waited = self.formation_guard.round_count > FORMATION_DELAY_IN_ROUNDS
             || (self.context.settings.is_new_cluster && self.replica.is_blank());
-        has_waited && !self.is_behind_cluster()
+        has_waited && !self.is_behind_cluster() && !self.needs_activation()
     }
 
     /// Returns whether the cluster is known to have members or a log that this node's files lack.
     fn is_behind_cluster(&self) -> bool {
         let guard = &self.formation_guard;
-        let has_run = guard.existing_member.is_some() || self.context.settings.is_existing_cluster;
+        let has_run = guard.peers.values().any(|&has_run| has_run)
+            || self.context.settings.is_existing_cluster
+            || self.context.history.get_id().is_some();
         self.feed.view().next_node_id < guard.min_next_node_id
             || (has_run && self.replica.is_blank())
     }
 
-    /// Records what `message` from `peer` reveals about the cluster. Returns whether to handle it.
-    ///
-    /// # Errors
-    ///
-    /// Fails if this node's files are not of the cluster's history.
-    pub(super) fn check_peer_history(
-        &mut self,
-        now: Instant,
-        peer: NodeId,
-        message: &ControlPeerMessage,
-    ) -> Result<bool, Fatal> {
-        let view = self.feed.view();
-        if peer.0 >= view.next_node_id {
-            // A sole voter has committed every join of its own history.
-            if self.replica.is_sole_voter() {
-                return self.stop_second_cluster(peer);
-            }
-            let guard = &mut self.formation_guard;
-            guard.min_next_node_id = guard.min_next_node_id.max(peer.0.saturating_add(1));
-            guard.existing_member = Some(peer);
-        }
-        let (history_id, has_leader) = match *message {
-            ControlPeerMessage::Ping {
-                history_id: Some(history_id),
-                stale_view_version,
-            } => (history_id, stale_view_version.is_none()),
-            ControlPeerMessage::Pong {
-                history_id: Some(history_id),
-                root,
-                ..
-            } => (history_id, root.is_some()),
-            _ => return Ok(true),
-        };
-        self.formation_guard.existing_member = Some(peer);
-        if !self.history_guard.is_foreign(history_id) {
-            return Ok(true);
-        }
-        // A second cluster needs all of the initial replicas, so the first has none of them.
-        let node = self.context.node_id;
-        let initial_replicas = &self.initial_view.metadata_replicas;
-        if initial_replicas.contains(&node)
-            && !initial_replicas.contains(&peer)
-            && (has_leader || view.nodes.len() == 1)
-        {
-            return self.stop_second_cluster(peer);
-        }
-        if has_leader && view.metadata_replicas.contains(&peer) && self.get_root(now).is_none() {
-            self.history_guard
-                .check_history(&self.context, history_id)?;
-        }
-        // The pong tells the peer about this history.
-        Ok(matches!(message, ControlPeerMessage::Ping { .. }))
+    /// Returns whether neither an operator nor other members have confirmed that the disk is current.
+    fn needs_activation(&self) -> bool {
+        !self.context.settings.is_activated
+            && (self.feed.view().metadata_replicas == [self.context.node_id]
+                || !self.list_unconfirmed_members().is_empty())
     }
 
-    fn stop_second_cluster(&self, peer: NodeId) -> Result<bool, Fatal> {
-        HistoryGuard::mark_diverged(&self.context)?;
-        Err(Fatal::new(format_args!(
-            "node {} formed a second cluster from an empty or old disk while node {peer} of the \
-             first could not reach it; the first cluster lacks the input that it acknowledged \
-             since; move its data directory away and start it again",
-            self.context.node_id
-        )))
+    /// Returns the initial members that have yet to report an empty disk before this node may found
+    /// the cluster.
+    fn list_unconfirmed_members(&self) -> Vec<NodeId> {
+        if self.context.settings.is_activated || !self.replica.is_blank() {
+            return Vec::new();
+        }
+        (self.initial_view.nodes.keys().copied())
+            .filter(|&node| node != self.context.node_id)
+            .filter(|node| self.formation_guard.peers.get(node) != Some(&false))
+            .collect()
     }
 
     /// Sends `ping` to the nodes that could form a second cluster, or to a member with a newer view.
@@ -141,7 +120,8 @@ impl ControlService {
             guard.round_count % WARNING_INTERVAL_IN_ROUNDS == FORMATION_DELAY_IN_ROUNDS;
         guard.next_round_at = now + ROUND_INTERVAL;
         guard.round_count += 1;
-        let existing_member = guard.existing_member;
+        let existing_member = (guard.existing_member)
+            .or_else(|| (guard.peers.iter()).find_map(|(&node, &has_run)| has_run.then_some(node)));
         let mut targets = self.list_replaced_initial_members(now);
         if self.is_behind_cluster() && !self.publisher.is_confirmed() {
             targets.extend(existing_member);
@@ -152,6 +132,17 @@ impl ControlService {
                      other members, or create a new cluster with `gyre init`"
                 );
             }
+        } else if !self.publisher.is_confirmed() && self.needs_activation() {
+            let unconfirmed_members = self.list_unconfirmed_members();
+            if is_warning_due {
+                tracing::warn!(
+                    awaited_node = unconfirmed_members.first().map(|node| node.0),
+                    "waiting for the other members, because this node's bundle has been used or \
+                     copied, or its data directory is a copy; if the cluster is new or has no other \
+                     member, stop the node and run its command once with --activate"
+                );
+            }
+            targets.extend(unconfirmed_members);
         }
         for node in targets {
             send_to_peer(outbox, node, ping.clone());

@@ -202,11 +202,15 @@ impl ControlService {
     fn start_leadership(&mut self, now: Instant, term: u64) -> Option<Leadership> {
         let state = self.replica.get_settled_state()?;
         let (history_id, proposed_summaries) = (state.history_id, state.summaries.clone());
-        let Some(proposed_view_version) = state.view.as_ref().map(|view| view.version) else {
+        let Some(proposed_view_version) =
+            (state.view.as_ref().map(|view| view.version)).filter(|_| history_id != 0)
+        else {
+            // An imported log has a view, but every import of it starts a history of its own.
+            let view = Arc::clone(state.view.as_ref().unwrap_or(&self.initial_view));
             self.replica
                 .propose(&MetadataCommand::Initialize {
-                    view: Arc::clone(&self.initial_view),
-                    history_id: self.context.random_seed,
+                    view,
+                    history_id: self.context.random_seed.max(1),
                 })
                 .ok()?;
             return None;

@@ -175,7 +175,7 @@ impl ControlService {
     fn build_ping(&self, stale_view_version: Option<u64>) -> ControlPeerMessage {
         ControlPeerMessage::Ping {
             stale_view_version,
-            history_id: self.history_guard.history_id(),
+            history_id: self.context.history.get_id(),
         }
     }
 
@@ -417,6 +417,7 @@ impl Service for ControlService {
     }
 
     fn poll(&mut self, now: Instant, outbox: &mut Outbox) -> Result<Option<Instant>, Fatal> {
+        self.history_guard.check_not_diverged(&self.context)?;
         let pause = now - self.deadline;
         if pause >= self.get_tick_interval() {
             self.monitor.discount_pause(now, pause);
@@ -432,6 +433,10 @@ impl Service for ControlService {
         }
         self.report_state(now);
         let replica_deadline = self.poll_metadata_group(now, outbox)?;
+        if let Some(history_id) = self.replica.get_history_id() {
+            (self.history_guard).check_history(&self.context, history_id)?;
+        }
+        (self.context.history).record_view(self.context.node_id, self.feed.view());
         let next_epoch = self.feed.position().next_epoch;
         self.offers.discard_announced(now, next_epoch);
         self.seal_times.discard_announced(next_epoch);

@@ -14,13 +14,13 @@ impl ControlService {
         &mut self,
         now: Instant,
         peer: NodeId,
-        message: ControlPeerMessage,
+        mut message: ControlPeerMessage,
         outbox: &mut Outbox,
     ) -> Result<(), Fatal> {
         if !self.monitor.is_connected(peer) {
             self.monitor.record_connect(now, peer);
         }
-        if !self.check_peer_history(now, peer, &message)? {
+        if !self.check_peer_history(now, peer, &mut message)? {
             return Ok(());
         }
         match message {
@@ -32,7 +32,7 @@ impl ControlService {
                 let pong = ControlPeerMessage::Pong {
                     root: self.get_root(now),
                     view: is_needed.then(|| Arc::clone(view)),
-                    history_id: self.history_guard.history_id(),
+                    history_id: self.context.history.get_id(),
                 };
                 send_to_peer(outbox, peer, pong);
             }
@@ -44,11 +44,7 @@ impl ControlService {
                     self.feed.record_view(&view);
                 }
             }
-            ControlPeerMessage::NewLeader(root) => {
-                if self.history_guard.history_id() == Some(root.history_id) {
-                    self.uplink.record_root(now, peer, Some(root));
-                }
-            }
+            ControlPeerMessage::NewLeader(root) => self.uplink.record_root(now, peer, Some(root)),
             ControlPeerMessage::Heartbeat { position, reports } => {
                 self.children.record_heartbeat(now, peer, position);
                 for report in reports {

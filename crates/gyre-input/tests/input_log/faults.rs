@@ -358,7 +358,11 @@ fn corrupt_segment_does_not_cost_the_recent_entries() {
 
 #[test]
 fn corrupt_only_copy_stops_the_node() {
-    for (name, offset) in [("log/wal-0", 2), ("log/wal-0", 40), ("log/wal-0", 300)] {
+    for (name, offset) in [
+        ("log/wal-0", 2),
+        ("log/wal-0", 40),
+        ("log/wal-0", 4096 + 20),
+    ] {
         let mut cluster = start_cluster(1);
         cluster.run_for(2000);
         cluster.stop_node(0, true);

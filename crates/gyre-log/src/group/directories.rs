@@ -7,7 +7,7 @@ use std::sync::Arc;
 use gyre_storage::FileSystem;
 
 use crate::GroupId;
-use crate::storage::{Entry, EntryId, LogImage, ReplicaLog};
+use crate::storage::{Entry, EntryId, LogImage, LogOwner, ReplicaLog, SegmentOwner};
 
 /// Names each replica's directory `group-<group>-<number>`. A replica that starts over gets a new
 /// number, and the old directory stays until the new replica has caught up: if the other copies
@@ -15,18 +15,24 @@ use crate::storage::{Entry, EntryId, LogImage, ReplicaLog};
 pub(super) struct Directories {
     file_system: Arc<dyn FileSystem>,
     parent: PathBuf,
+    owner: LogOwner,
     /// The directories that exist or have been assigned, with their groups.
     names: Vec<(GroupId, String)>,
     next_number: u64,
 }
 
 impl Directories {
-    pub fn open(file_system: Arc<dyn FileSystem>, parent: PathBuf) -> io::Result<Self> {
+    pub fn open(
+        file_system: Arc<dyn FileSystem>,
+        parent: PathBuf,
+        owner: LogOwner,
+    ) -> io::Result<Self> {
         file_system.create_directory(&parent)?;
         let existing_names = file_system.list_directory(&parent)?;
         let mut directories = Self {
             file_system,
             parent,
+            owner,
             names: Vec::new(),
             next_number: 0,
         };
@@ -49,6 +55,17 @@ impl Directories {
         }
     }
 
+    pub fn owner(&self) -> &LogOwner {
+        &self.owner
+    }
+
+    fn build_segment_owner(&self, group: GroupId) -> SegmentOwner {
+        SegmentOwner {
+            log: self.owner.clone(),
+            group_path: self.parent.join(format!("group-{group}")),
+        }
+    }
+
     pub fn has_directory(&self, group: GroupId) -> bool {
         self.names.iter().any(|(owner, _)| *owner == group)
     }
@@ -57,12 +74,29 @@ impl Directories {
     pub fn create_log(&mut self, group: GroupId, base: EntryId) -> ReplicaLog {
         let name = format!("group-{group}-{}", self.next_number);
         self.register_name(name.clone());
-        ReplicaLog::new(Arc::clone(&self.file_system), &self.parent, name, base)
+        ReplicaLog::new(
+            Arc::clone(&self.file_system),
+            &self.parent,
+            self.build_segment_owner(group),
+            name,
+            base,
+        )
     }
 
-    pub fn recover_log(&mut self, image: LogImage, entries: Vec<Entry>) -> io::Result<ReplicaLog> {
+    pub fn recover_log(
+        &mut self,
+        group: GroupId,
+        image: LogImage,
+        entries: Vec<Entry>,
+    ) -> io::Result<ReplicaLog> {
         self.register_name(image.directory_name.clone());
-        ReplicaLog::recover(Arc::clone(&self.file_system), &self.parent, image, entries)
+        ReplicaLog::recover(
+            Arc::clone(&self.file_system),
+            &self.parent,
+            self.build_segment_owner(group),
+            image,
+            entries,
+        )
     }
 
     /// Returns the first directory for which `predicate(group, name)` holds.

@@ -128,9 +128,17 @@ impl<S: StateMachine> Groups<S> {
             Some(file_system) => Witness::open(file_system, &config.directory)?,
             None => Witness::default(),
         };
-        let directories = Directories::open(config.file_system.clone(), config.directory.clone())?;
-        let (wal, contents) =
-            Wal::open(&*config.file_system, &config.directory, config.random_seed)?;
+        let directories = Directories::open(
+            config.file_system.clone(),
+            config.directory.clone(),
+            config.owner.clone(),
+        )?;
+        let (wal, contents) = Wal::open(
+            &*config.file_system,
+            &config.directory,
+            &config.owner,
+            config.random_seed,
+        )?;
         let tick_interval = config.heartbeat_interval / HEARTBEAT_TICKS as u32;
         let election_ticks = config.election_timeout.div_duration_f64(tick_interval) as usize;
         let election_ticks = election_ticks.max(2 * HEARTBEAT_TICKS);

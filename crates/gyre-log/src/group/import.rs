@@ -9,7 +9,9 @@ use bytes::Bytes;
 use gyre_storage::FileSystem;
 
 use super::directories::Directories;
-use crate::storage::{Entry, EntryId, HardState, Membership, ReplicaLog, Snapshot, Wal, WalRecord};
+use crate::storage::{
+    Entry, EntryId, HardState, LogOwner, Membership, ReplicaLog, Snapshot, Wal, WalRecord,
+};
 use crate::{GroupId, NodeId};
 
 /// Creates the directory that [`Groups::open`](super::Groups::open) then recovers.
@@ -45,12 +47,17 @@ impl GroupImporter {
     pub fn create(
         file_system: Arc<dyn FileSystem>,
         directory: &Path,
+        owner: &LogOwner,
         random_seed: u64,
     ) -> io::Result<Self> {
         file_system.remove_directory(directory)?;
         Ok(Self {
-            directories: Directories::open(Arc::clone(&file_system), directory.to_owned())?,
-            wal: Wal::open(&*file_system, directory, random_seed)?.0,
+            directories: Directories::open(
+                Arc::clone(&file_system),
+                directory.to_owned(),
+                owner.clone(),
+            )?,
+            wal: Wal::open(&*file_system, directory, owner, random_seed)?.0,
             records: Vec::new(),
         })
     }

@@ -32,7 +32,7 @@ pub use message::GroupMessage;
 pub use reconfiguration::Placement;
 
 use crate::storage::Membership;
-use crate::{GroupId, NodeId};
+use crate::{GroupId, LogOwner, NodeId};
 
 /// The ticks per heartbeat interval. Every timer of a group counts ticks, and a stalled process
 /// does not make up for the ticks it missed, so it does not blame its peers for the silence.
@@ -76,6 +76,8 @@ pub struct GroupsConfig {
     pub file_system: Arc<dyn FileSystem>,
     /// A directory that nothing else uses. It is created if necessary.
     pub directory: PathBuf,
+    /// Whom the files in `directory` must belong to.
+    pub owner: LogOwner,
     /// The first voters and leader of every group, by [`GroupId`]. It must be the same on all nodes
     /// and in every run.
     pub initial_placements: Vec<Placement>,

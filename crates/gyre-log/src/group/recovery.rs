@@ -16,9 +16,10 @@ impl<S: StateMachine> Groups<S> {
         create_wal_error: impl Fn() -> Option<io::Error>,
     ) -> io::Result<()> {
         for (group, recovered) in replay_records(records)? {
-            let membership = recovered.snapshot.membership.clone();
-            if let Some(error) = create_wal_error() {
-                tolerate_damage(group, &membership, error)?;
+            if let Some(error) = create_wal_error()
+                && self.discard_sole_voter(group, &recovered.snapshot.membership, error)?
+            {
+                continue;
             }
             let replica = Replica::recover(group, recovered, &mut self.shared)?;
             self.replicas.insert(group, replica);
@@ -38,13 +39,35 @@ impl<S: StateMachine> Groups<S> {
                 let checkpoint_error = (self.shared.directories.has_directory(group))
                     .then(|| corruption_error(&config.directory, "it has no valid checkpoint"));
                 let replica = Replica::create_initial(group, placement, &mut self.shared);
-                if let Some(error) = create_wal_error().or(checkpoint_error) {
-                    tolerate_damage(group, replica.membership(), error)?;
+                if let Some(error) = create_wal_error().or(checkpoint_error)
+                    && self.discard_sole_voter(group, replica.membership(), error)?
+                {
+                    continue;
                 }
                 self.replicas.insert(group, replica);
             }
         }
         Ok(())
+    }
+
+    /// Handles the `error` of a write-ahead log whose valid part gives `group` the `membership`, and
+    /// returns whether it has replaced the replica with an empty one.
+    ///
+    /// A sole voter must not continue from an earlier state. Its group may have grown since, however, and
+    /// an empty replica starts only if it has.
+    fn discard_sole_voter(
+        &mut self,
+        group: GroupId,
+        membership: &Membership,
+        error: io::Error,
+    ) -> io::Result<bool> {
+        if membership.voters.len() != 1 || !self.shared.directories.owner().has_peers {
+            return tolerate_damage(group, membership, error).map(|()| false);
+        }
+        tracing::warn!(group, %error, "waiting for another node to supply a damaged replica");
+        let replica = Replica::create_empty(group, self.shared.node, &mut self.shared);
+        self.replicas.insert(group, replica);
+        Ok(true)
     }
 }
 

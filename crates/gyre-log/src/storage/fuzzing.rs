@@ -7,7 +7,7 @@ use gyre_storage::{FileSystem, SimulatedFileSystem};
 
 use super::segment::{SegmentReader, encode_segment_header};
 use super::wal::format::encode_first_frame;
-use super::{Wal, replay_records};
+use super::{LogOwner, SegmentOwner, Wal, replay_records};
 use crate::partition::{ArchivePage, LogPosition, RecordRange};
 
 fn create_disk(name: &str, bytes: &[u8]) -> SimulatedFileSystem {
@@ -19,9 +19,12 @@ fn create_disk(name: &str, bytes: &[u8]) -> SimulatedFileSystem {
 
 /// Replays a write-ahead log whose file is `data`, and one whose checkpoint holds `data`.
 pub fn replay_wal(data: &[u8]) {
-    let frame = encode_first_frame(1, |buffer| buffer.extend_from_slice(data));
+    let (owner, directory) = (LogOwner::default(), Path::new(""));
+    let frame = encode_first_frame(1, &owner.build_wal_owner(directory), |buffer| {
+        buffer.extend_from_slice(data)
+    });
     for bytes in [data, &frame] {
-        if let Ok((_, contents)) = Wal::open(&create_disk("wal-0", bytes), Path::new(""), 0) {
+        if let Ok((_, contents)) = Wal::open(&create_disk("wal-0", bytes), directory, &owner, 0) {
             _ = contents.records.map(replay_records);
         }
     }
@@ -30,14 +33,15 @@ pub fn replay_wal(data: &[u8]) {
 /// Reads a segment whose blocks are `data`, and one whose descriptor and body are parts of `data`.
 pub fn read_segment(data: &[u8]) {
     let mut header = Vec::new();
-    encode_segment_header(&mut header);
+    encode_segment_header(&mut header, &SegmentOwner::default());
     let mut framed = header.clone();
     let (descriptor, body) = data.split_at(data.len().min(13));
     append_frame(&mut framed, descriptor);
     append_frame(&mut framed, body);
     for bytes in [[&header, data].concat(), framed] {
         let disk = create_disk("segment", &bytes);
-        let mut reader = SegmentReader::open(&disk, "segment".into()).unwrap();
+        let mut reader =
+            SegmentReader::open(&disk, "segment".into(), &SegmentOwner::default()).unwrap();
         for index in [1, 0, 300, u64::MAX] {
             _ = reader.read_block(index, u64::MAX);
         }

@@ -6,6 +6,7 @@
 
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod owner;
 mod recovery;
 mod repair;
 mod replica_log;
@@ -20,6 +21,8 @@ use bytes::Bytes;
 use gyre_storage::{File, FileSystem};
 use serde::{Deserialize, Serialize};
 
+pub use owner::LogOwner;
+pub(crate) use owner::SegmentOwner;
 pub(crate) use recovery::{RecoveredReplica, replay_records};
 pub(crate) use replica_log::{LogImage, ReplicaLog};
 pub use wal::DiskActivity;

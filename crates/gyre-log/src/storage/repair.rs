@@ -7,8 +7,8 @@ use std::io;
 
 use gyre_storage::File;
 
-use super::Entry;
-use super::segment::{Block, encode_segment_header, find_block_length};
+use super::segment::{Block, find_block_length, prepare_rewrite};
+use super::{Entry, SegmentOwner};
 
 pub(super) struct SegmentRepair {
     /// The index that names the segment.
@@ -22,9 +22,13 @@ pub(super) struct SegmentRepair {
 
 impl SegmentRepair {
     /// Starts rewriting `file` with the entries from `first_index` on.
-    pub fn start(segment_index: u64, file: Box<dyn File>, first_index: u64) -> io::Result<Self> {
-        let mut header = Vec::new();
-        encode_segment_header(&mut header);
+    pub fn start(
+        segment_index: u64,
+        file: Box<dyn File>,
+        first_index: u64,
+        owner: &SegmentOwner,
+    ) -> io::Result<Self> {
+        let header = prepare_rewrite(&*file, owner)?;
         file.write_all_at(&header, 0)?;
         Ok(Self {
             segment_index,

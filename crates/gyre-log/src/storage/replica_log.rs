@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::segment::{BLOCK_BYTES, BLOCK_ENTRIES, Block, find_block_length};
 use super::segment_store::{SegmentManifest, SegmentStore};
-use super::{Entry, EntryId, HardState, Snapshot, WalRecord};
+use super::{Entry, EntryId, HardState, SegmentOwner, Snapshot, WalRecord};
 use crate::GroupId;
 
 /// What a checkpoint records about a log, apart from its unflushed entries.
@@ -47,11 +47,12 @@ impl ReplicaLog {
     pub fn new(
         file_system: Arc<dyn FileSystem>,
         parent: &Path,
+        owner: SegmentOwner,
         directory_name: String,
         base: EntryId,
     ) -> Self {
         Self {
-            store: SegmentStore::new(file_system, parent.join(&directory_name), base.index),
+            store: SegmentStore::new(file_system, parent.join(&directory_name), owner, base.index),
             directory_name,
             base,
             term_starts: Vec::new(),
@@ -67,10 +68,11 @@ impl ReplicaLog {
     pub fn recover(
         file_system: Arc<dyn FileSystem>,
         parent: &Path,
+        owner: SegmentOwner,
         image: LogImage,
         entries: Vec<Entry>,
     ) -> io::Result<Self> {
-        let mut log = Self::new(file_system, parent, image.directory_name, image.base);
+        let mut log = Self::new(file_system, parent, owner, image.directory_name, image.base);
         log.term_starts = image.term_starts;
         let damage = log.store.recover(image.store, log.first_index())?;
         log.read_error.set(damage);
@@ -322,7 +324,13 @@ mod tests {
     fn last_segment_of_a_checkpoint_is_deleted_only_after_the_next_checkpoint() {
         let disk: Arc<dyn FileSystem> = Arc::new(SimulatedFileSystem::new(0));
         let parent = Path::new("");
-        let mut log = ReplicaLog::new(disk.clone(), parent, "group".into(), EntryId::INITIAL);
+        let mut log = ReplicaLog::new(
+            disk.clone(),
+            parent,
+            SegmentOwner::default(),
+            "group".into(),
+            EntryId::INITIAL,
+        );
         let append_segment = |log: &mut ReplicaLog| {
             let entry = Entry {
                 term: 1,

@@ -1,6 +1,7 @@
 //! The format of segment files.
 //!
-//! A segment is a header frame and then blocks. A block is a fixed-size descriptor frame and a
+//! A segment is a header frame, which names its owner from version 3 on, and then blocks.
+//! A block is a fixed-size descriptor frame and a
 //! body frame with consecutive entries. A reader finds a block by following the descriptors, so a
 //! segment needs no index and is self-contained.
 
@@ -11,12 +12,12 @@ use gyre_storage::frame::{HEADER_LENGTH, append_frame, append_frame_with, read_f
 use gyre_storage::{File, FileFormat, FileSystem, corruption_error};
 use serde::{Deserialize, Serialize};
 
-use super::Entry;
+use super::{Entry, SegmentOwner};
 use crate::codec::{decode, encode, encode_into};
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYRE_SEG",
-    version: 2,
+    version: 3,
 };
 
 /// A block ends at the entry that reaches one of these limits. Smaller blocks cost more syncs;
@@ -93,9 +94,39 @@ pub(super) fn find_block_length<'a>(entries: impl IntoIterator<Item = &'a Entry>
     })
 }
 
-/// Appends the frame with which a segment starts to `buffer`.
-pub(super) fn encode_segment_header(buffer: &mut Vec<u8>) {
-    append_frame_with(buffer, |buffer| FORMAT.append_header(buffer));
+/// Appends the frame with which a segment of `owner` starts to `buffer`.
+pub(super) fn encode_segment_header(buffer: &mut Vec<u8>, owner: &SegmentOwner) {
+    append_frame_with(buffer, |buffer| {
+        FORMAT.append_header(buffer);
+        buffer.extend(owner.encode_label());
+    });
+}
+
+/// Returns the header with which to rewrite `file`, and empties the file if it names another `owner`.
+///
+/// A segment without an owner keeps its shorter header, so that its blocks stay at their offsets.
+pub(super) fn prepare_rewrite(file: &dyn File, owner: &SegmentOwner) -> io::Result<Vec<u8>> {
+    let (path, mut buffer) = (Path::new(""), Vec::new());
+    if let Ok(header) = read_frame(file, path, 0, file.get_length()?) {
+        if check_header(path, &header, owner).is_ok() {
+            append_frame(&mut buffer, &header);
+            return Ok(buffer);
+        }
+        file.set_length(0)?;
+        file.sync()?;
+    }
+    encode_segment_header(&mut buffer, owner);
+    Ok(buffer)
+}
+
+fn check_header(path: &Path, header: &[u8], owner: &SegmentOwner) -> io::Result<()> {
+    if owner.matches_label(FORMAT.strip_compatible_header(1, path, header)?) {
+        return Ok(());
+    }
+    Err(corruption_error(
+        path,
+        "it belongs to another cluster, history or group",
+    ))
 }
 
 pub(super) fn build_segment_path(directory: &Path, first_index: u64) -> PathBuf {
@@ -116,10 +147,14 @@ pub(super) struct SegmentReader {
 }
 
 impl SegmentReader {
-    pub fn open(file_system: &dyn FileSystem, path: PathBuf) -> io::Result<Self> {
+    pub fn open(
+        file_system: &dyn FileSystem,
+        path: PathBuf,
+        owner: &SegmentOwner,
+    ) -> io::Result<Self> {
         let file = file_system.open_file(&path)?;
         let header = read_frame(&*file, &path, 0, file.get_length()?)?;
-        FORMAT.strip_compatible_header(1, &path, &header)?;
+        check_header(&path, &header, owner)?;
         Ok(Self {
             path,
             file,

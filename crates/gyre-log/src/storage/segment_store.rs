@@ -14,7 +14,7 @@ use super::repair::SegmentRepair;
 use super::segment::{
     Block, SegmentReader, build_segment_path, encode_segment_header, parse_segment_name,
 };
-use super::{Entry, open_or_create_file};
+use super::{Entry, SegmentOwner, open_or_create_file};
 
 /// Pruning deletes whole segments, so a short history has short ones: the length at which a segment
 /// is closed grows by this step with each segment that the store has, up to the maximum.
@@ -52,6 +52,7 @@ struct LastSegment {
 pub(super) struct SegmentStore {
     file_system: Arc<dyn FileSystem>,
     directory: PathBuf,
+    owner: SegmentOwner,
     manifest: SegmentManifest,
     /// The first index of each segment, ascending.
     segments: Vec<u64>,
@@ -63,10 +64,16 @@ pub(super) struct SegmentStore {
 
 impl SegmentStore {
     /// Returns a store without entries. Its directory is created with the first block.
-    pub fn new(file_system: Arc<dyn FileSystem>, directory: PathBuf, last_index: u64) -> Self {
+    pub fn new(
+        file_system: Arc<dyn FileSystem>,
+        directory: PathBuf,
+        owner: SegmentOwner,
+        last_index: u64,
+    ) -> Self {
         Self {
             file_system,
             directory,
+            owner,
             manifest: SegmentManifest::new(last_index),
             segments: Vec::new(),
             reader: RefCell::default(),
@@ -149,7 +156,7 @@ impl SegmentStore {
         });
         let mut buffer = Vec::new();
         if open_segment.is_none() {
-            encode_segment_header(&mut buffer);
+            encode_segment_header(&mut buffer, &self.owner);
         }
         let path = build_segment_path(&self.directory, segment.first_index);
         let file = match self.file_system.open_file(&path) {
@@ -202,7 +209,7 @@ impl SegmentStore {
         let mut slot = self.reader.borrow_mut();
         let reader = match slot.take() {
             Some(reader) if reader.path() == path => reader,
-            _ => SegmentReader::open(&*self.file_system, path)?,
+            _ => SegmentReader::open(&*self.file_system, path, &self.owner)?,
         };
         slot.insert(reader).read_block(index, end_offset)
     }
@@ -231,6 +238,7 @@ impl SegmentStore {
             segment_index,
             file,
             first_index.max(segment_index),
+            &self.owner,
         )?);
         Ok(())
     }

@@ -40,6 +40,7 @@ impl Nodes {
                 incarnation: 1,
                 file_system: Arc::new(SimulatedFileSystem::new(node.into())),
                 directory: "log".into(),
+                owner: Default::default(),
                 initial_placements: placements.clone(),
                 heartbeat_interval: 4 * TICK,
                 election_timeout: 16 * TICK,

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use gyre_log::LogOwner;
 use gyre_storage::{FileSystem, is_corruption};
 
 use crate::network::{BLOCK_BYTES, GROUP, Network};
@@ -69,5 +70,45 @@ fn sole_replica_never_rolls_back_when_a_checkpoint_is_corrupt() {
                 }
             }
         }
+    }
+}
+
+#[test]
+fn segment_of_another_history_is_repaired() {
+    let [mut network, other] = [1, 2].map(|history_id| {
+        let owner = LogOwner::default();
+        owner.history_id.set(history_id).unwrap();
+        let mut network = Network::start_with_owner(&[0, 1, 2], owner);
+        network.commit_commands(1, BLOCK_BYTES);
+        network.wait_until(|network| !network.list_segments(1).is_empty());
+        network
+    });
+    let path = network.list_segments(1).remove(0);
+    let [expected, foreign] = [&network, &other].map(|it| it.get_disk(1).read_file(&path).unwrap());
+    assert!(expected != foreign, "a segment must name its history");
+    let file = network.get_disk(1).open_file(&path).unwrap();
+    file.write_all_at(&foreign, 0).unwrap();
+    network.wait_until(|network| network.get_disk(1).read_file(&path).unwrap() == expected);
+}
+
+#[test]
+fn first_member_without_a_write_ahead_log_starts_only_if_its_group_has_grown() {
+    for has_grown in [true, false] {
+        let mut network = Network::start(&[0]);
+        network.commit_commands(2, BLOCK_BYTES);
+        if has_grown {
+            network.set_placement(&[0, 1, 2]);
+            network.wait_until_converged();
+        }
+        let expected_hash = network.nodes[&0].get_state(GROUP).unwrap().0;
+        for path in ["log/wal-0", "log/wal-1"] {
+            network.get_disk(0).corrupt_file(Path::new(path), 0);
+        }
+        network.owner.has_peers = true;
+        network.restart_node(0).unwrap();
+        network.run_ticks(100);
+        let hash = network.nodes[&0].get_state(GROUP).unwrap().0;
+        assert_eq!(hash == expected_hash, has_grown);
+        assert_eq!(network.get_status(0).is_rejoining, !has_grown);
     }
 }

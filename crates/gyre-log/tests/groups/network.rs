@@ -52,6 +52,8 @@ pub struct Network {
     pub packets: Vec<Packet>,
     /// The node whose messages are dropped.
     pub isolated_node: Option<NodeId>,
+    /// The owner that nodes start with.
+    pub owner: gyre_log::LogOwner,
     initial_placement: Placement,
     placement: Placement,
     /// The state after each index that any node has applied.
@@ -69,6 +71,11 @@ fn build_placement(replicas: &[NodeId]) -> Placement {
 impl Network {
     /// Starts a group of `replicas`, and waits until the first of them leads it.
     pub fn start(replicas: &[NodeId]) -> Self {
+        Self::start_with_owner(replicas, Default::default())
+    }
+
+    /// Like [`Self::start`], with files that belong to `owner`.
+    pub fn start_with_owner(replicas: &[NodeId], owner: gyre_log::LogOwner) -> Self {
         let mut network = Self {
             now: Duration::ZERO,
             disks: (0..MEMBER_COUNT.into())
@@ -78,6 +85,7 @@ impl Network {
             nodes: BTreeMap::new(),
             packets: Vec::new(),
             isolated_node: None,
+            owner,
             initial_placement: build_placement(replicas),
             placement: build_placement(replicas),
             applied_hashes: BTreeMap::new(),
@@ -105,6 +113,7 @@ impl Network {
             incarnation: self.next_unique_value,
             file_system: Arc::new(self.get_disk(node).clone()),
             directory: "log".into(),
+            owner: self.owner.clone(),
             initial_placements: vec![self.initial_placement.clone()],
             heartbeat_interval: 4 * TICK,
             election_timeout: 16 * TICK,

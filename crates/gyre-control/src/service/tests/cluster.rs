@@ -1,6 +1,7 @@
 //! Runs Control services alone, in virtual time, on a network with fixed delays.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,9 +17,9 @@ use gyre_service::{
     Address, ClusterConfig, Delivery, Envelope, Epoch, Fatal, Instant, Message, NodeId, Notice,
     Outbox, Output, Reply, RequestId, ServiceContext, ServiceId, Settings,
 };
-use gyre_storage::SimulatedFileSystem;
+use gyre_storage::{FileSystem, SimulatedFileSystem};
 
-use crate::{ControlService, save_view};
+use crate::{ControlService, OUTDATED_MARKER, load_history, save_view};
 
 /// The true time at which a cluster starts, in milliseconds since the Unix epoch.
 pub const START_TIME: u64 = 1_800_000_000_000;
@@ -50,6 +51,10 @@ pub struct Cluster {
     pub proposals: BTreeMap<NodeId, Arc<SettingsProposal>>,
     /// The setting of this name for the nodes that start from now on.
     pub is_existing_cluster: bool,
+    /// Likewise.
+    pub is_activated: bool,
+    /// The history id that each node's packets carry.
+    history_ids: BTreeMap<NodeId, Option<u64>>,
     clock_errors: BTreeMap<NodeId, i64>,
     /// Nodes that may stop with an error, each with that error once it has.
     pub expected_failures: BTreeMap<NodeId, Option<String>>,
@@ -90,6 +95,8 @@ impl Cluster {
             refuses_connections: false,
             proposals: BTreeMap::new(),
             is_existing_cluster: false,
+            is_activated: true,
+            history_ids: BTreeMap::new(),
             expected_failures: BTreeMap::new(),
             clock_errors: BTreeMap::new(),
             config: Arc::new(build_cluster(node_count, 0, node_count as usize)),
@@ -109,7 +116,15 @@ impl Cluster {
             .disks
             .entry(node)
             .or_insert_with(|| SimulatedFileSystem::new(node.0.into()));
+        if disk.open_file(Path::new(OUTDATED_MARKER)).is_ok() {
+            disk.remove_directory(Path::new(crate::METADATA_DIRECTORY))
+                .unwrap();
+            _ = disk.remove_file(Path::new("view"));
+            disk.remove_file(Path::new(OUTDATED_MARKER)).unwrap();
+            disk.sync_directory(Path::new("")).unwrap();
+        }
         let settings = Arc::new(Settings {
+            is_activated: self.is_activated,
             proposal: self.proposals.get(&node).cloned(),
             is_existing_cluster: self.is_existing_cluster,
             ..Settings::default()
@@ -121,6 +136,7 @@ impl Cluster {
             incarnation: self.next_id,
             random_seed: self.next_id << 32,
             clock: clock.clone(),
+            history: Arc::new(load_history(disk, node, &self.config).unwrap()),
             ..create_context(node, &self.config, &settings, disk)
         };
         let process = Process {
@@ -325,7 +341,11 @@ impl Cluster {
         let mut inputs = BTreeMap::<NodeId, Vec<_>>::new();
         let mut disconnects = Vec::new();
         for (from, to, message) in self.network.take_arrived_messages(self.now) {
-            if self.processes.contains_key(&to.node) {
+            if let Some(process) = self.processes.get(&to.node) {
+                let history = &process.host.service.context.history;
+                if !history.accepts_message(from.node, self.history_ids[&from.node], &message) {
+                    continue;
+                }
                 inputs
                     .entry(to.node)
                     .or_default()
@@ -356,6 +376,13 @@ impl Cluster {
     }
 
     fn stop_failed_node(&mut self, node: NodeId, error: &Fatal) {
+        if self.disks[&node]
+            .open_file(Path::new(OUTDATED_MARKER))
+            .is_ok()
+        {
+            assert!(error.needs_restart(), "{error}");
+            return self.start_node(node);
+        }
         let previous = self.expected_failures.insert(node, Some(error.to_string()));
         assert_eq!(previous, Some(None), "node {node} has stopped: {error}");
         self.cut_power(node);
@@ -386,6 +413,8 @@ impl Cluster {
             }
         }
 
+        let history_id = process.host.service.context.history.get_id();
+        self.history_ids.insert(node, history_id);
         let mut receivers = BTreeSet::new();
         let mut tickets = Vec::new();
         for output in outbox.drain() {

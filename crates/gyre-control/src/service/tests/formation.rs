@@ -219,3 +219,83 @@ fn lost_one_of_two_nodes_can_be_removed_or_replaced() {
         assert_single_history(&mut cluster);
     }
 }
+
+#[test]
+fn sole_initial_member_without_activation_waits_for_its_cluster() {
+    for is_disk_empty in [true, false] {
+        let mut cluster = grow_and_stop_initial_member(3, is_disk_empty);
+        cluster.is_activated = false;
+        cluster.isolate_node(INITIAL_MEMBER);
+        cluster.start_node(INITIAL_MEMBER);
+        cluster.run_for(OUTAGE);
+        assert!(cluster.call(INITIAL_MEMBER, LATEST).is_err());
+        cluster.network.blocked_links.clear();
+        assert_single_history(&mut cluster);
+    }
+}
+
+#[test]
+fn fork_of_a_sole_member_is_discarded_after_its_restart() {
+    let mut cluster = grow_and_stop_initial_member(3, false);
+    cluster.isolate_node(INITIAL_MEMBER);
+    cluster.start_node(INITIAL_MEMBER);
+    cluster.run_for(OUTAGE);
+    cluster.offer_summary(INITIAL_MEMBER, build_summary(1, 2));
+    cluster.run_until_announced(1);
+    cluster.cut_power(INITIAL_MEMBER);
+    cluster.network.blocked_links.clear();
+    cluster.start_node(INITIAL_MEMBER);
+    assert_single_history(&mut cluster);
+    assert_eq!(cluster.processes.len(), 3);
+}
+
+fn wipe_initial_replicas(cluster: &mut Cluster) {
+    for node in INITIAL_REPLICAS {
+        cluster.cut_power(node);
+        cluster.disks.remove(&node);
+    }
+    cluster.run_for(OUTAGE);
+    for node in INITIAL_REPLICAS {
+        cluster.start_node(node);
+    }
+}
+
+#[test]
+fn nodes_without_activation_found_a_cluster_only_if_every_disk_is_empty() {
+    let mut cluster = Cluster::start(4);
+    cluster.is_activated = false;
+    cluster.cut_power(NodeId(3));
+    wipe_initial_replicas(&mut cluster);
+    cluster.run_for(OUTAGE);
+    cluster.start_node(NodeId(3));
+    cluster.run_for(OUTAGE);
+    assert_eq!(cluster.find_leader(), None);
+
+    cluster.cut_power(NodeId(3));
+    cluster.disks.remove(&NodeId(3));
+    cluster.start_node(NodeId(3));
+    cluster.run_until(|cluster| cluster.find_leader().is_some());
+}
+
+#[test]
+fn disk_of_a_former_history_stops_only_its_own_node() {
+    let mut cluster = Cluster::start(3);
+    for _ in 0..3 {
+        restart_cluster(&mut cluster);
+        cluster.run_for(OUTAGE);
+    }
+    let former_disk = cluster.disks[&INITIAL_MEMBER].clone();
+    wipe_initial_replicas(&mut cluster);
+    cluster.run_for(OUTAGE);
+    complete_epochs(&mut cluster, 0..2, 1);
+
+    cluster.cut_power(INITIAL_MEMBER);
+    cluster.disks.insert(INITIAL_MEMBER, former_disk);
+    restart_cluster(&mut cluster);
+    cluster.start_node(INITIAL_MEMBER);
+    assert_nodes_stop(&mut cluster, &[INITIAL_MEMBER], "has history_id");
+    cluster.disks.remove(&INITIAL_MEMBER);
+    cluster.start_node(INITIAL_MEMBER);
+    cluster.run_for(OUTAGE);
+    cluster.run_until_announced(1);
+}

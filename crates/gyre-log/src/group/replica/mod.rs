@@ -125,7 +125,7 @@ impl<S: StateMachine> Replica<S> {
             hard_state,
             entries,
         } = recovered;
-        let log = shared.directories.recover_log(log, entries)?;
+        let log = shared.directories.recover_log(group, log, entries)?;
         let membership = snapshot.membership;
         let mut replica = Self::new(group, log, hard_state, membership, applied_index, shared);
         replica.state = S::decode_state(&snapshot.state)?;

@@ -19,7 +19,12 @@ const FETCH_BYTES: u64 = 1 << 20;
 impl<S: StateMachine> Replica<S> {
     /// Starts a repair if a read has failed, and asks the members in turn for what it needs.
     pub(super) fn tick_repair(&mut self, shared: &mut Shared<S::Output>) -> io::Result<()> {
-        if let Some((index, error)) = self.log().take_read_error()
+        // A replica that is catching up may have a membership from before its group grew.
+        let may_have_grown = self.membership.voters.len() == 1
+            && self.is_rejoining()
+            && shared.directories.owner().has_peers;
+        if !may_have_grown
+            && let Some((index, error)) = self.log().take_read_error()
             && self.log().get_needed_index().is_none()
         {
             tolerate_damage(self.group, &self.membership, error)?;

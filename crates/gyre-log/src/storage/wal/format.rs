@@ -4,14 +4,44 @@
 //! counter in the high half and a pseudorandom number in the low half, so that bytes of an old
 //! batch cannot pose as a frame. Each id follows from the previous one, so the older file identifies
 //! the frames of the newer one even if that has lost its checkpoint.
+//!
+//! From version 4 on, the first frame names the log's owner, and every frame starts in a sector of its
+//! own. A power loss can destroy the sector that is being written, and that holds no synced frame.
+
+use std::io;
+use std::path::Path;
 
 use gyre_storage::FileFormat;
 use gyre_storage::frame::{self, HEADER_LENGTH};
 
-pub(super) const FORMAT: FileFormat = FileFormat {
+use crate::codec::{decode_prefix, encode_into};
+use crate::storage::owner::WalOwner;
+
+/// The largest unit that a device is assumed to rewrite for a shorter write.
+pub(super) const SECTOR_BYTES: usize = 4096;
+
+const FORMAT: FileFormat = FileFormat {
     magic: *b"GYRE_WAL",
-    version: 3,
+    version: 4,
 };
+
+/// The last version without an owner and without aligned frames.
+const UNALIGNED_FORMAT: FileFormat = FileFormat {
+    version: 3,
+    ..FORMAT
+};
+
+/// Returns the owner and the records in the first `payload` of the file at `path`.
+pub(super) fn split_header<'a>(
+    path: &Path,
+    payload: &'a [u8],
+) -> io::Result<(Option<WalOwner>, &'a [u8])> {
+    if let Ok(records) = UNALIGNED_FORMAT.strip_compatible_header(2, path, payload) {
+        return Ok((None, records));
+    }
+    let (owner, records) = decode_prefix(FORMAT.strip_header(path, payload)?)?;
+    Ok((Some(owner), records))
+}
 
 /// The valid prefix of one file.
 pub(super) struct FileScan<'a> {
@@ -53,12 +83,18 @@ pub(super) fn compute_next_generation(generation: u64) -> u64 {
 
 pub(super) fn scan_file(mut remaining: &[u8]) -> FileScan<'_> {
     let generation = split_generation_frame(remaining).map_or(0, |(generation, ..)| generation);
-    let mut payloads = Vec::new();
+    let (mut payloads, mut alignment) = (Vec::new(), None);
     while let Some((frame_generation, payload, rest)) = split_generation_frame(remaining)
         && frame_generation == generation
     {
         payloads.push(payload);
-        remaining = rest;
+        let alignment =
+            *alignment.get_or_insert_with(|| match split_header(Path::new(""), payload) {
+                Ok((None, _)) => 1,
+                _ => SECTOR_BYTES,
+            });
+        let length = (remaining.len() - rest.len()).next_multiple_of(alignment);
+        remaining = remaining.get(length..).unwrap_or_default();
     }
     FileScan {
         generation,
@@ -70,11 +106,13 @@ pub(super) fn scan_file(mut remaining: &[u8]) -> FileScan<'_> {
 /// Returns the frame that starts `generation`, with the records that `write_records` appends.
 pub(in crate::storage) fn encode_first_frame(
     generation: u64,
+    owner: &WalOwner,
     write_records: impl FnOnce(&mut Vec<u8>),
 ) -> Vec<u8> {
     let mut frame = Vec::new();
     append_generation_frame(&mut frame, generation, |buffer| {
         FORMAT.append_header(buffer);
+        encode_into(buffer, owner);
         write_records(buffer);
     });
     frame

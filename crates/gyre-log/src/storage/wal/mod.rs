@@ -5,6 +5,8 @@
 //! overwrites the older file, because syncing allocated blocks needs no file system journal commit.
 
 pub(super) mod format;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -13,9 +15,10 @@ use std::time::Duration;
 use gyre_storage::{File, FileSystem};
 
 use self::format::{
-    FORMAT, append_generation_frame, compute_next_generation, encode_first_frame, scan_file,
+    SECTOR_BYTES, append_generation_frame, compute_next_generation, encode_first_frame, scan_file,
+    split_header,
 };
-use super::{WalRecord, open_or_create_file};
+use super::{LogOwner, WalRecord, open_or_create_file};
 use crate::codec::{decode_prefix, encode_into};
 
 const FILE_NAMES: [&str; 2] = ["wal-0", "wal-1"];
@@ -39,6 +42,10 @@ pub struct DiskActivity {
 
 pub(crate) struct Wal {
     files: [Box<dyn File>; 2],
+    directory: PathBuf,
+    owner: LogOwner,
+    /// The history id that the last checkpoint of this process names.
+    checkpoint_history_id: Option<u64>,
     active_file: usize,
     generation: u64,
     random_seed: u64,
@@ -65,6 +72,7 @@ impl Wal {
     pub fn open(
         file_system: &dyn FileSystem,
         directory: &Path,
+        owner: &LogOwner,
         random_seed: u64,
     ) -> io::Result<(Self, WalContents)> {
         let paths = FILE_NAMES.map(|name| directory.join(name));
@@ -77,6 +85,11 @@ impl Wal {
             file_system.read_file(&paths[1])?,
         ];
         let scans = [scan_file(&contents[0]), scan_file(&contents[1])];
+        for (scan, path) in scans.iter().zip(&paths) {
+            if let Some(payload) = scan.payloads.first() {
+                owner.check_wal_owner(path, split_header(path, payload)?.0)?;
+            }
+        }
         let active_file = usize::from(scans[1].generation > scans[0].generation);
         let generation = scans[active_file].generation;
         let later_generations = scans
@@ -87,7 +100,7 @@ impl Wal {
         let mut records = Vec::new();
         for (frame_index, &payload) in scans[active_file].payloads.iter().enumerate() {
             let mut remaining = match frame_index {
-                0 => FORMAT.strip_compatible_header(2, &paths[active_file], payload)?,
+                0 => split_header(&paths[active_file], payload)?.1,
                 _ => payload,
             };
             while !remaining.is_empty() {
@@ -100,6 +113,9 @@ impl Wal {
         files[active_file].sync()?;
         let wal = Self {
             files,
+            directory: directory.to_owned(),
+            owner: owner.clone(),
+            checkpoint_history_id: None,
             active_file,
             // An id is never reused while frames with it remain.
             generation: later_generations
@@ -147,9 +163,10 @@ impl Wal {
         self.sync_active_file()
     }
 
-    /// Returns whether this process has written a checkpoint.
+    /// Returns whether this process has written a checkpoint that names the current owner.
     pub fn has_rotated(&self) -> bool {
         self.checkpoint_length > 0
+            && self.checkpoint_history_id.as_ref() == self.owner.history_id.get()
     }
 
     pub fn is_rotation_due(&self, now: Duration) -> bool {
@@ -178,7 +195,8 @@ impl Wal {
             0 => (self.random_seed ^ self.random_seed >> 32) & u64::from(u32::MAX),
             generation => generation,
         });
-        let frame = encode_first_frame(generation, |buffer| {
+        let owner = self.owner.build_wal_owner(&self.directory);
+        let frame = encode_first_frame(generation, &owner, |buffer| {
             checkpoint.for_each(|record| encode_into(buffer, &record));
         });
 
@@ -193,8 +211,9 @@ impl Wal {
         self.generation = generation;
         self.started_at = now;
         self.length = 0;
-        self.checkpoint_length = frame.len() as u64;
         self.finish_write(frame.len());
+        self.checkpoint_length = self.length;
+        self.checkpoint_history_id = owner.history_id;
         self.sync_active_file()
     }
 
@@ -209,7 +228,7 @@ impl Wal {
     }
 
     fn finish_write(&mut self, frame_length: usize) {
-        self.length += frame_length as u64;
+        self.length += frame_length.next_multiple_of(SECTOR_BYTES) as u64;
         self.activity.written_bytes += frame_length as u64;
         for buffer in [&mut self.staged, &mut self.frame_buffer] {
             buffer.clear();
