@@ -195,6 +195,7 @@ impl World {
                 ..self.scenario.settings.clone()
             }),
             file_system: Arc::new(machine.disk.clone()),
+            volatile_file_system: None,
             clock: clock.clone(),
             archive: self.archive.clone(),
             directory_marker: None,
