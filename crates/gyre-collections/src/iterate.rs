@@ -34,6 +34,8 @@ use crate::{Collection, Data, Diff, Nested, Root, Time};
 /// ```
 pub struct Loop<L = Root> {
     scope: Scope,
+    /// The last iteration, if their number is limited. No record reaches a later one.
+    last_counter: Option<u32>,
     has_egress: Cell<bool>,
     outer: PhantomData<L>,
 }
@@ -49,6 +51,7 @@ impl<L: Time> Loop<L> {
         Variable {
             collection: Collection::from_parts(updates, Partitioning::Unknown, Self::MASK),
             feedback,
+            last_counter: self.last_counter,
         }
     }
 
@@ -69,11 +72,16 @@ impl<L: Time> Loop<L> {
 pub struct Variable<T, L = Root> {
     collection: Collection<T, Nested<L>>,
     feedback: Feedback<(T, Diff)>,
+    last_counter: Option<u32>,
 }
 
 impl<T: Data, L: Time> Variable<T, L> {
     /// Makes `next` at each iteration the variable's content at the following one.
     pub fn set(self, next: &Collection<T, Nested<L>>) {
+        let next = match self.last_counter {
+            Some(last_counter) => next.drop_updates_from(last_counter),
+            None => next.clone(),
+        };
         if next.unconsolidated_loops & Loop::<L>::MASK == 0 {
             self.feedback.connect(&next.updates);
         } else {
@@ -109,7 +117,7 @@ impl<T: Data, L: Time> Collection<T, L> {
         name: &str,
         body: impl FnOnce(&Loop<L>, &Collection<T, Nested<L>>) -> Collection<T, Nested<L>>,
     ) -> Self {
-        self.build_loop(name, body, |changes| changes)
+        self.build_loop(name, body, None)
     }
 
     /// Like [`Self::iterate`], but applies `body` at most `iteration_count` times.
@@ -130,18 +138,7 @@ impl<T: Data, L: Time> Collection<T, L> {
         let Some(last_counter) = iteration_count.checked_sub(1) else {
             return self.clone();
         };
-        self.build_loop(name, body, |changes| {
-            let mut builder = changes.updates.scope().new_operator("limit");
-            let input = builder.new_input(&changes.updates);
-            let (output, updates) = builder.new_output();
-            builder.build_stateless(move |context: &mut Context| {
-                let updates = input.take(context);
-                if context.iteration().counter() < last_counter {
-                    output.send_all(updates);
-                }
-            });
-            changes.with_updates(updates, changes.partitioning)
-        })
+        self.build_loop(name, body, Some(last_counter))
     }
 
     /// Creates a [`Loop`] inside this collection's scope. Status reports identify it by `name`.
@@ -152,6 +149,7 @@ impl<T: Data, L: Time> Collection<T, L> {
     pub fn new_loop(&self, name: &str) -> Loop<L> {
         Loop {
             scope: self.updates.scope().new_loop(name),
+            last_counter: None,
             has_egress: Cell::new(false),
             outer: PhantomData,
         }
@@ -180,6 +178,7 @@ impl<T: Data, L: Time> Collection<T, L> {
         let input = builder.new_input(&self.enter(scope).updates);
         let (output, updates) = builder.new_output();
         let mut delayed = DelayQueue::new();
+        let last_counter = scope.last_counter.unwrap_or(u32::MAX);
         builder.run_serially();
         builder.build(move |context: &mut Context| {
             let now: Nested<L> = get_time(context);
@@ -187,6 +186,7 @@ impl<T: Data, L: Time> Collection<T, L> {
             for update in input.take(context) {
                 match select_iteration(&update.0) {
                     0 => output.send(update),
+                    counter if counter > last_counter => {}
                     counter => delayed.get_mut(now.with_counter(counter)).push(update),
                 }
             }
@@ -195,23 +195,40 @@ impl<T: Data, L: Time> Collection<T, L> {
         self.with_updates(updates, self.partitioning)
     }
 
-    /// Builds a loop whose variable is the difference from this collection, after `limit`.
+    /// Builds a loop whose variable is the difference from this collection.
     fn build_loop(
         &self,
         name: &str,
         body: impl FnOnce(&Loop<L>, &Collection<T, Nested<L>>) -> Collection<T, Nested<L>>,
-        limit: impl FnOnce(Collection<T, Nested<L>>) -> Collection<T, Nested<L>>,
+        last_counter: Option<u32>,
     ) -> Self {
-        let scope = self.new_loop(name);
+        let scope = Loop {
+            last_counter,
+            ..self.new_loop(name)
+        };
         let initial = self.enter(&scope);
         let changes = scope.new_variable();
         let result = body(&scope, &initial.concat(&changes));
-        changes.set(&limit(result.concat(&initial.negate())));
+        changes.set(&result.concat(&initial.negate()));
         result.leave(&scope)
     }
 }
 
 impl<T: Data, L: Time> Collection<T, Nested<L>> {
+    /// Passes only the updates of the iterations before `end_counter`.
+    fn drop_updates_from(&self, end_counter: u32) -> Self {
+        let mut builder = self.updates.scope().new_operator("limit");
+        let input = builder.new_input(&self.updates);
+        let (output, updates) = builder.new_output();
+        builder.build_stateless(move |context: &mut Context| {
+            let updates = input.take(context);
+            if context.iteration().counter() < end_counter {
+                output.send_all(updates);
+            }
+        });
+        self.with_updates(updates, self.partitioning)
+    }
+
     /// Returns the content at the fixed point of `scope`, the collection's own loop.
     ///
     /// Each iteration's updates leave at once, so a consumer can show provisional results.

@@ -114,3 +114,25 @@ fn entering_a_loop_after_leaving_it_panics() {
     };
     evaluate_program(program, []);
 }
+
+#[test]
+fn record_that_enters_after_the_last_application_is_absent() {
+    let program = |numbers: Collection<u32>| {
+        numbers.iterate_times("late", 2, |scope, _| numbers.enter_at(scope, |&it| it))
+    };
+    let updates = vec![(0, 1), (1, 1), (2, 1), (50, 1)];
+    assert_eq!(evaluate_program(program, [updates]), [[0, 1]]);
+}
+
+#[test]
+fn further_variable_stops_with_the_last_application() {
+    let program = |numbers: Collection<u32>| {
+        numbers.iterate_times("count", 3, |scope, _| {
+            let successors = scope.new_variable();
+            let reached = numbers.enter(scope).concat(&successors);
+            successors.set(&reached.map(|it| it + 1).filter(|&it| it < 10));
+            reached
+        })
+    };
+    assert_eq!(evaluate_program(program, [vec![(0, 1)]]), [[0, 1, 2]]);
+}
