@@ -3,13 +3,34 @@
 use std::io;
 use std::sync::Arc;
 
-use gyre_dataflow::{CheckpointReader, RecordVisitor, StateDelta, TableId, Worker};
+use gyre_dataflow::{
+    CheckpointReader, Iteration, RecordVisitor, StateDelta, TableDelta, TableId, Worker,
+};
 use gyre_service::checkpoint::{LocalRequest, RunInfo, StoreBody, StoreMessage};
 use gyre_service::{Address, Fatal, NodeId, Outbox, ServiceContext};
 use gyre_storage::File;
 
 use super::directory::RunDirectory;
 use super::run::{RunError, RunReader, TableMerger, list_tables};
+
+/// Returns the table of the instance's own record. No operator has its name.
+fn get_instance_table() -> TableId {
+    TableId {
+        operator: "\0instance".to_owned(),
+        iteration: Iteration::ROOT,
+        table: 0,
+    }
+}
+
+/// Makes `delta` set or delete the record that [`StoreClient::read_instance_record`] returns.
+pub fn set_instance_record(delta: &mut StateDelta, record: Option<&[u8]>) {
+    let mut table = TableDelta::new(get_instance_table());
+    match record {
+        Some(record) => table.put(&[], record),
+        None => table.delete(&[]),
+    }
+    delta.tables.push(table);
+}
 
 /// Sends the requests of one session.
 #[derive(Clone, Copy, Debug)]
@@ -101,20 +122,51 @@ impl StoreClient {
         let Some(last_run) = runs.last() else {
             return Ok(true);
         };
+        let restore = |runs: &mut MergedRuns| worker.restore(last_run.id.checkpoint.epoch, runs);
+        Ok(self.read_runs(context, runs, restore, outbox)?.is_some())
+    }
+
+    /// Returns the [record](set_instance_record) of `runs` that belongs to no operator, which is empty
+    /// if there is none. It returns `None` or fails where [`Self::restore_worker`] would not succeed.
+    pub fn read_instance_record(
+        &self,
+        context: &ServiceContext,
+        runs: &[RunInfo],
+        outbox: &mut Outbox,
+    ) -> Result<Option<Vec<u8>>, Fatal> {
+        let read_record = |runs: &mut MergedRuns| {
+            let mut record = Vec::new();
+            runs.read_table(&get_instance_table(), &mut |_, value| {
+                record = value.to_vec();
+                Ok(())
+            })?;
+            Ok(record)
+        };
+        self.read_runs(context, runs, read_record, outbox)
+    }
+
+    /// Returns the result of `read`, or tells the store of a corrupt run and returns `None`.
+    fn read_runs<T>(
+        &self,
+        context: &ServiceContext,
+        runs: &[RunInfo],
+        read: impl FnOnce(&mut MergedRuns) -> io::Result<T>,
+        outbox: &mut Outbox,
+    ) -> Result<Option<T>, Fatal> {
         let directory = RunDirectory::for_worker(context, self.generation, self.worker);
         let result = directory.open_runs(runs).and_then(|runs| {
-            let result = worker.restore(last_run.id.checkpoint.epoch, &mut MergedRuns { runs });
+            let result = read(&mut MergedRuns { runs });
             result.map_err(|error| error.downcast().unwrap_or_else(RunError::Io))
         });
         match result {
-            Ok(()) => Ok(true),
+            Ok(value) => Ok(Some(value)),
             Err(RunError::Corrupt { run, source }) => {
                 tracing::warn!(
                     "the restore of worker {} starts again: {source}",
                     self.worker
                 );
                 self.send_request(LocalRequest::Discard { run }, outbox);
-                Ok(false)
+                Ok(None)
             }
             Err(RunError::Io(error)) => Err(Fatal::new(format_args!(
                 "cannot restore worker {}: {error}",
@@ -143,7 +195,9 @@ pub(super) struct MergedRuns {
 
 impl CheckpointReader for MergedRuns {
     fn list_tables(&self) -> Vec<TableId> {
-        list_tables(&self.runs)
+        let (mut tables, instance_table) = (list_tables(&self.runs), get_instance_table());
+        tables.retain(|table| *table != instance_table);
+        tables
     }
 
     fn read_table(&mut self, table: &TableId, visitor: &mut RecordVisitor<'_>) -> io::Result<()> {

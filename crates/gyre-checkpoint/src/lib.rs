@@ -28,7 +28,7 @@ pub mod testing;
 mod tests;
 mod worker_store;
 
-pub use client::StoreClient;
+pub use client::{StoreClient, set_instance_record};
 #[cfg(feature = "fuzzing")]
 pub use run::fuzzing::read_run;
 pub use service::StoreService;

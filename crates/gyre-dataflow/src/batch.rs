@@ -44,6 +44,33 @@ impl Batch {
     pub const LINK_HOP: usize = u8::MAX as usize;
 }
 
+/// What precedes the frontier in the batches of a round. Without a proposal, its encoding is that of
+/// `is_checkpoint`.
+#[derive(Clone, Copy, Serialize, serde::Deserialize)]
+#[serde(into = "u32", try_from = "u32")]
+pub(crate) struct RoundHeader {
+    pub(crate) is_checkpoint: bool,
+    /// See [`Worker::propose_segment`](crate::Worker::propose_segment).
+    pub(crate) segment_proposal: u16,
+}
+
+impl From<RoundHeader> for u32 {
+    fn from(header: RoundHeader) -> Self {
+        Self::from(header.segment_proposal) << 1 | Self::from(header.is_checkpoint)
+    }
+}
+
+impl TryFrom<u32> for RoundHeader {
+    type Error = std::num::TryFromIntError;
+
+    fn try_from(bits: u32) -> Result<Self, Self::Error> {
+        Ok(Self {
+            is_checkpoint: bits & 1 == 1,
+            segment_proposal: (bits >> 1).try_into()?,
+        })
+    }
+}
+
 /// Builds the payloads of one hop at a time, in buffers that it reuses.
 #[derive(Default)]
 pub(crate) struct HopWriter {
@@ -159,17 +186,17 @@ impl<'a> Payload<'a> {
         decode_next(&mut &*self.progress)
     }
 
-    /// Passes each element of the frontier to `visit`, and returns the checkpoint flag.
+    /// Passes each element of the frontier to `visit`, and returns the round's header.
     pub(crate) fn read_progress(
         &self,
         mut visit: impl FnMut(Pointstamp) -> Result<(), DecodeError>,
-    ) -> Result<bool, DecodeError> {
+    ) -> Result<RoundHeader, DecodeError> {
         let mut bytes = self.progress;
-        let (checkpoint, pointstamp_count): (bool, usize) = decode_next(&mut bytes)?;
+        let (header, pointstamp_count): (RoundHeader, usize) = decode_next(&mut bytes)?;
         for _ in 0..pointstamp_count {
             visit(decode_next(&mut bytes)?)?;
         }
-        decode(bytes).map(|()| checkpoint)
+        decode(bytes).map(|()| header)
     }
 
     /// Removes and returns the next section, if there is one.

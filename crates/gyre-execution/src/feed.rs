@@ -1,11 +1,11 @@
 //! An instance's subscription to its partitions of the input log.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Range, RangeInclusive};
 
 use gyre_dataflow::{Epoch, EpochInput, InputBatch};
 use gyre_service::control::InputSnapshot;
-use gyre_service::input::{InputDelivery, LogMessage};
+use gyre_service::input::{InputDelivery, LogError, LogMessage};
 use gyre_service::{Address, Outbox, ServiceContext};
 
 /// Takes sealed epochs from the local Log service, as many as can be in flight.
@@ -22,6 +22,12 @@ pub struct InputFeed {
     through_epoch: Epoch,
     /// The limit of `through_epoch`.
     pub last_epoch: Epoch,
+    /// The last epoch that the Log service delivers whatever its size.
+    required_epoch: Epoch,
+    /// The payload bytes that have arrived of each epoch from `required_epoch` on.
+    byte_counts: BTreeMap<Epoch, usize>,
+    /// The error of the last read, if it has failed.
+    pub error: Option<LogError>,
 }
 
 impl InputFeed {
@@ -58,6 +64,9 @@ impl InputFeed {
             max_epochs_in_flight,
             through_epoch,
             last_epoch,
+            required_epoch: from_epoch,
+            byte_counts: BTreeMap::new(),
+            error: None,
         }
     }
 
@@ -66,6 +75,8 @@ impl InputFeed {
         if delivery.subscription_id != self.subscription_id {
             return None;
         }
+        self.error = None;
+        *self.byte_counts.entry(delivery.epoch).or_default() += delivery.count_payload_bytes();
         let mut input = EpochInput {
             epoch: delivery.epoch,
             batches: Vec::new(),
@@ -98,21 +109,23 @@ impl InputFeed {
         Some(input)
     }
 
-    /// Allows the epochs that can be in flight together with `oldest_epoch`.
+    /// Asks for `required_epoch`, and allows the epochs that can be in flight together with it.
     ///
-    /// Credit is granted for twice as many at a time, so that few epochs wake the Log service.
-    pub fn grant_credit(&mut self, oldest_epoch: Epoch, outbox: &mut Outbox) {
-        if self.through_epoch
-            < self
-                .last_epoch
-                .min(oldest_epoch + self.max_epochs_in_flight)
-        {
-            self.through_epoch = self
-                .last_epoch
-                .min(oldest_epoch + 2 * self.max_epochs_in_flight);
+    /// Credit is granted once half of its epochs or bytes are used, so that few epochs wake the Log
+    /// service.
+    pub fn grant_credit(&mut self, required_epoch: Epoch, outbox: &mut Outbox) {
+        let get_limit =
+            |factor| (self.last_epoch).min(required_epoch + factor * self.max_epochs_in_flight);
+        let needs_bytes = required_epoch > self.required_epoch
+            && self.byte_counts.values().sum::<usize>() >= LogMessage::READ_AHEAD_BYTES / 2;
+        if needs_bytes || self.through_epoch < get_limit(1) {
+            self.through_epoch = self.through_epoch.max(get_limit(2));
+            self.required_epoch = self.required_epoch.max(required_epoch);
+            self.byte_counts = self.byte_counts.split_off(&self.required_epoch);
             outbox.send(
                 self.log,
                 LogMessage::Credit {
+                    required_epoch: self.required_epoch,
                     through_epoch: self.through_epoch,
                 },
             );

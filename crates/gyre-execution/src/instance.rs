@@ -5,12 +5,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use gyre_checkpoint::StoreClient;
 use gyre_dataflow::prefetch::prefetch;
-use gyre_dataflow::{
-    Batch, Epoch, EpochInput, QueryClass, Worker, WorkerError, WorkerEvent, WorkerStatistics,
-};
+use gyre_dataflow::{Batch, Epoch, QueryClass, Worker, WorkerError, WorkerEvent, WorkerStatistics};
 use gyre_service::control::{ClusterView, WorkerReport, WorkerWait};
 use gyre_service::execution::{ExchangeMessage, RoundPosition, WorkerReply};
-use gyre_service::input::InputDelivery;
+use gyre_service::input::{InputDelivery, LogError};
 use gyre_service::memory::MemoryLimit;
 use gyre_service::{Address, Fatal, Instant, Notice, Outbox, ServiceContext, WorkerId};
 
@@ -25,6 +23,7 @@ use super::progress::ProgressMonitor;
 use super::publisher::{BatchPublisher, InstanceId};
 use super::queries::QueryTarget;
 use super::replay_check::{ExpectedDigests, ReceivedDigests};
+use super::resume_point::ResumePointWriter;
 use super::retention::BatchRetention;
 use super::spill::SpillFiles;
 use super::subscriber::Subscriber;
@@ -62,6 +61,8 @@ pub struct Instance {
     feed: Option<InputFeed>,
     /// Rewrites the input of `feed` for a resumed job.
     pub coalescer: Option<Coalescer>,
+    /// Marks the checkpoints of a resumed job.
+    pub resume_point_writer: Option<ResumePointWriter>,
     publisher: BatchPublisher,
     subscriber: Subscriber,
     received_digests: ReceivedDigests,
@@ -155,6 +156,7 @@ impl Instance {
                 )
             }),
             coalescer: None,
+            resume_point_writer: None,
             publisher: BatchPublisher::new(
                 (index, context.node_id),
                 view.generation,
@@ -239,16 +241,22 @@ impl Instance {
             .and_then(|feed| feed.accept_delivery(delivery))
         {
             match &mut self.coalescer {
-                Some(coalescer) => (coalescer.rewrite_input(input).into_iter())
-                    .for_each(|input| self.worker.push_input(input)),
+                Some(coalescer) => coalescer.segmenter.push_input(input),
                 None => self.worker.push_input(input),
             }
         }
     }
 
-    /// Passes the next epoch of a rebuild to the dataflow.
-    pub fn push_input(&mut self, input: EpochInput) {
-        self.worker.push_input(input);
+    /// Records why the Log service cannot deliver the next epoch.
+    pub fn handle_input_error(&mut self, error: LogError) {
+        if let Some(feed) = &mut self.feed {
+            feed.error = Some(error);
+        }
+    }
+
+    /// Returns the dataflow, to which a rebuild passes its input.
+    pub fn get_worker_mut(&mut self) -> &mut Worker {
+        &mut self.worker
     }
 
     /// Records that the oldest unsaved checkpoint is durable on this node.
@@ -415,9 +423,9 @@ impl Instance {
         if self.unsaved_checkpoint_count < MAX_UNSAVED_CHECKPOINTS
             && let Some(feed) = &mut self.feed
         {
-            let segment_end =
-                (self.coalescer.as_ref()).map(|it| it.get_segment_end(position.epoch));
-            feed.grant_credit(segment_end.unwrap_or(position.epoch), outbox);
+            let required_epoch =
+                (self.coalescer.as_ref()).map(|it| it.segmenter.get_required_epoch(&self.worker));
+            feed.grant_credit(required_epoch.unwrap_or(position.epoch), outbox);
         }
         let get_position = |sender| self.progress.get_position_for(sender, &self.worker);
         self.subscriber
@@ -486,6 +494,9 @@ impl Instance {
             let explanation = WorkerWait::UNSAVED_CHECKPOINTS_EXPLANATION;
             wait.explanation.get_or_insert(explanation.into());
         }
+        if let Some(error) = self.feed.as_ref().and_then(|feed| feed.error.as_ref()) {
+            (wait.explanation).get_or_insert(format!("it cannot read its input: {error}"));
+        }
         WorkerReport {
             worker: self.index,
             generation,
@@ -506,7 +517,7 @@ impl Instance {
     fn run_dataflow(&mut self, start_time: Instant) -> Result<RunOutcome, WorkerError> {
         let max_run_time = self.flush_scheduler.max_run_time;
         let mut step_count = 0;
-        while self.worker.advance_epochs()? {
+        while self.advance_epochs()? {
             step_count += 1;
             if step_count == MAX_STEP_COUNT
                 || self.worker.take_urgent_flag()
@@ -522,6 +533,13 @@ impl Instance {
             self.worker.has_idle_work()
         };
         Ok(RunOutcome::Waiting { has_idle_work })
+    }
+
+    fn advance_epochs(&mut self) -> Result<bool, WorkerError> {
+        if let Some(coalescer) = &mut self.coalescer {
+            coalescer.forward_inputs(&mut self.worker);
+        }
+        self.worker.advance_epochs()
     }
 
     fn handle_event(&mut self, event: WorkerEvent, outbox: &mut Outbox) {
@@ -545,7 +563,10 @@ impl Instance {
                 self.metrics.retired_epochs.add(1);
             }
             WorkerEvent::Checkpoint(_) if self.is_rebuild => {}
-            WorkerEvent::Checkpoint(delta) => {
+            WorkerEvent::Checkpoint(mut delta) => {
+                if let Some(writer) = &mut self.resume_point_writer {
+                    writer.update_delta(&mut delta);
+                }
                 self.unsaved_checkpoint_count += 1;
                 self.store.save_delta(delta, outbox);
             }

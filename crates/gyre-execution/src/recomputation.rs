@@ -18,6 +18,7 @@ use gyre_service::{Address, NodeId, Outbox, RequestId, WorkerId};
 
 use super::coalescer::Coalescer;
 use super::failure::JobFailure;
+use super::resume_point::ResumePoint;
 use super::summaries::{SUMMARIES_PER_REQUEST, StoredSummaries, find_resumed_epoch};
 
 /// The stored summaries that one instance has fetched, and the input that waits for them.
@@ -113,26 +114,33 @@ impl Recomputation {
         matches!(summary_count, Some(Ok(1..))) && !self.unsettled_outputs.is_empty()
     }
 
-    /// Returns the job that is exact from `epoch` on, and what rewrites its input until then.
-    ///
-    /// # Panics
-    ///
-    /// Panics unless [`Self::fetch_resumed_summary`] has returned `true` for `view`.
+    /// Returns the point at which `view` has a starting worker resume, once its summary is fetched.
+    pub fn find_resume_point(&self, view: &ClusterView) -> Option<ResumePoint> {
+        let first_exact_epoch = view.get_resume_epoch()?;
+        let resumed_epoch = find_resumed_epoch(&*self.job, view, first_exact_epoch);
+        Some(ResumePoint {
+            first_exact_epoch,
+            resumed_epoch,
+            stored_output: self.summaries.outputs.get(&resumed_epoch)?.clone(),
+        })
+    }
+
+    /// Returns the job that resumes at `point`, and what rewrites its input until it is exact.
     pub fn resume_job(
         &mut self,
-        epoch: Epoch,
-        view: &ClusterView,
+        point: &ResumePoint,
     ) -> Result<(Arc<dyn Job>, Option<Coalescer>), JobFailure> {
+        let epoch = point.first_exact_epoch;
         self.first_exact_epoch = Some(epoch);
-        let resumed_epoch = find_resumed_epoch(&*self.job, view, epoch);
-        let stored_output = &self.summaries.outputs[&resumed_epoch];
-        let job =
-            (self.job.resume_from_snapshot(resumed_epoch, stored_output)).map_err(|error| {
-                JobFailure::from_divergence(
-                    epoch,
-                    format!("cannot start from the input snapshot: {error}"),
-                )
-            })?;
+        let job = (self
+            .job
+            .resume_from_snapshot(point.resumed_epoch, &point.stored_output))
+        .map_err(|error| {
+            JobFailure::from_divergence(
+                epoch,
+                format!("cannot start from the input snapshot: {error}"),
+            )
+        })?;
         let rule = self.job.get_snapshot_rule();
         self.job = Arc::clone(&job);
         Ok((job, rule.and_then(|it| Coalescer::new(&it, epoch))))
@@ -140,10 +148,8 @@ impl Recomputation {
 
     /// Queues a sealed epoch for [`Self::pop_input`].
     pub fn push_input(&mut self, mut delivery: InputDelivery) {
-        // A restored instance runs the ordinary job, so the first checkpoint must be exact.
-        if let Some(epoch) = self.first_exact_epoch.filter(|&it| delivery.epoch <= it) {
-            delivery.checkpoint = delivery.epoch == epoch;
-        }
+        // A candidate's pass ends with this checkpoint, which is the first of the ordinary job.
+        delivery.checkpoint |= self.first_exact_epoch == Some(delivery.epoch);
         self.deliveries.push_back(delivery);
     }
 

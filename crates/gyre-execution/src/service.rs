@@ -23,6 +23,7 @@ use super::instance::Instance;
 use super::metrics::WorkerMetrics;
 use super::queries::{Query, QueryQueue};
 use super::recomputation::Recomputation;
+use super::resume_point::{ResumePoint, ResumePointWriter};
 
 /// The time between reports to the Control service, and between retries.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -233,13 +234,19 @@ impl WorkerService {
             return Ok(None);
         }
         let start_time = self.context.clock.now();
-        let (job, coalescer) = match self.view.get_resume_epoch() {
+        let resume_epoch = self.view.get_resume_epoch();
+        if resume_epoch.is_some() && epoch != self.view.checkpoint_epoch() {
             // The store has a newer view than this service.
-            Some(_) if epoch != self.view.checkpoint_epoch() => return Ok(None),
-            Some(_) if !self.recomputation.fetch_resumed_summary(&self.view, outbox) => {
-                return Ok(None);
-            }
-            Some(resume_epoch) => match self.recomputation.resume_job(resume_epoch, &self.view) {
+            return Ok(None);
+        }
+        let Some(record) = (self.store).read_instance_record(&self.context, runs, outbox)? else {
+            return Ok(None);
+        };
+        let resume_point = (ResumePoint::decode_record(&record).map_err(Fatal::new)?)
+            .or_else(|| self.recomputation.find_resume_point(&self.view));
+        let (job, coalescer) = match &resume_point {
+            None if resume_epoch.is_some() => return Ok(None),
+            Some(point) => match self.recomputation.resume_job(point) {
                 Ok(resumed) => resumed,
                 Err(failure) => {
                     self.record_failure(start_time, failure, outbox)?;
@@ -285,6 +292,8 @@ impl WorkerService {
         }
         let mut instance = Instance::start(context, *store, worker, byte_count, view, outbox)?;
         instance.coalescer = coalescer;
+        instance.resume_point_writer =
+            resume_point.map(|point| ResumePointWriter::new(point, !record.is_empty()));
         instance.limit_epochs(end_epoch);
         instance.adopt_view(view)?;
         Ok(Some(Box::new(instance)))
@@ -396,6 +405,9 @@ impl Service for WorkerService {
                 if session == self.store.session() {
                     self.comparison_gate.record_answer(epoch);
                 }
+            }
+            (WorkerMessage::InputFailed(error), Some(instance), _) => {
+                instance.handle_input_error(error);
             }
             (WorkerMessage::Store(event), ..) => self.handle_store_event(event, outbox)?,
             (

@@ -1,9 +1,11 @@
 //! Feeds a partition's sealed epochs to a local worker.
 
+use std::collections::VecDeque;
+
 use gyre_log::partition::{RecordPage, RecordRange, SavedRecord};
-use gyre_service::Epoch;
 use gyre_service::control::InputSnapshot;
-use gyre_service::input::{InputDelivery, LogError, SavedBatch, SnapshotPartDecoder};
+use gyre_service::input::{InputDelivery, LogError, LogMessage, SavedBatch, SnapshotPartDecoder};
+use gyre_service::{Epoch, Instant};
 
 pub(super) fn count_payload_bytes(page: &RecordPage) -> usize {
     let get_length = |record: &SavedRecord| match record {
@@ -23,6 +25,12 @@ pub(super) struct PartitionFeed {
     partition: Option<usize>,
     next_epoch: Epoch,
     through_epoch: Epoch,
+    /// The last epoch that is read whatever `byte_counts` add up to.
+    required_epoch: Epoch,
+    /// The payload bytes of each delivered epoch from `required_epoch` on.
+    byte_counts: VecDeque<(Epoch, usize)>,
+    /// No read starts before this time.
+    pub retry_time: Instant,
     cursor: Option<u64>,
     /// The batches of `next_epoch` that have been read so far.
     batches: Vec<SavedBatch>,
@@ -45,6 +53,9 @@ impl PartitionFeed {
             partition,
             next_epoch: from_epoch,
             through_epoch,
+            required_epoch: from_epoch,
+            byte_counts: VecDeque::new(),
+            retry_time: Instant::ZERO,
             cursor: None,
             batches: Vec::new(),
             read_id: None,
@@ -52,13 +63,21 @@ impl PartitionFeed {
         }
     }
 
-    pub fn extend_credit(&mut self, through_epoch: Epoch) {
+    pub fn extend_credit(&mut self, required_epoch: Epoch, through_epoch: Epoch) {
         self.through_epoch = self.through_epoch.max(through_epoch);
+        self.required_epoch = self.required_epoch.max(required_epoch);
+        self.byte_counts.retain(|it| it.0 >= required_epoch);
+    }
+
+    fn has_credit(&self) -> bool {
+        let byte_counts = self.byte_counts.iter().map(|it| it.1);
+        self.next_epoch <= self.through_epoch
+            && byte_counts.sum::<usize>() < LogMessage::READ_AHEAD_BYTES
     }
 
     /// Returns the range to read under `read_id`, unless a read is outstanding or credit is used up.
     pub fn start_read(&mut self, read_id: u64) -> Option<RecordRange> {
-        if self.read_id.is_some() || self.next_epoch > self.through_epoch {
+        if self.read_id.is_some() || !self.has_credit() {
             return None;
         }
         self.read_id = Some(read_id);
@@ -119,12 +138,61 @@ impl PartitionFeed {
     fn finish_epoch(&mut self, checkpoint: bool) -> InputDelivery {
         let epoch = self.next_epoch;
         self.next_epoch += 1;
-        InputDelivery {
+        let delivery = InputDelivery {
             subscription_id: self.subscription_id,
             partition: self.partition,
             epoch,
             checkpoint,
             batches: std::mem::take(&mut self.batches),
+        };
+        if epoch >= self.required_epoch {
+            (self.byte_counts).push_back((epoch, delivery.count_payload_bytes()));
         }
+        delivery
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gyre_log::partition::Seal;
+
+    use super::*;
+
+    /// Answers each read of `feed` with one epoch of `byte_count` bytes, and returns their number.
+    fn count_reads(feed: &mut PartitionFeed, byte_count: usize) -> usize {
+        let answer_read = || {
+            let epoch = feed.start_read(0)?.from_epoch;
+            let batch = SavedBatch {
+                epoch,
+                offset: epoch,
+                event_count: 1,
+                payload: vec![0; byte_count].into(),
+            };
+            let seal = Seal {
+                epoch,
+                sealed_at: 0,
+                checkpoint: false,
+            };
+            let page = RecordPage {
+                records: vec![SavedRecord::Batch(batch), SavedRecord::Seal(seal)],
+                ..RecordPage::default()
+            };
+            feed.finish_read(0);
+            Some(feed.consume_page(page).unwrap())
+        };
+        std::iter::from_fn(answer_read).count()
+    }
+
+    #[test]
+    fn large_epochs_are_read_only_as_the_worker_requires_them() {
+        let max_bytes = LogMessage::READ_AHEAD_BYTES;
+        let mut feed = PartitionFeed::new(0, Some(0), 0, 31, None);
+        assert_eq!(count_reads(&mut feed, 2 * max_bytes), 1);
+        feed.extend_credit(1, 31);
+        assert_eq!(count_reads(&mut feed, max_bytes / 4), 4);
+        feed.extend_credit(3, 31);
+        assert_eq!(count_reads(&mut feed, max_bytes / 4), 2);
+        feed.extend_credit(7, 31);
+        assert_eq!(count_reads(&mut feed, 100), 25);
     }
 }

@@ -22,6 +22,8 @@ mod handle;
 mod operator;
 mod readers;
 mod rebuilds;
+#[cfg(test)]
+mod recomputations;
 mod scale_test;
 mod scenario;
 mod schedule;

@@ -6,6 +6,7 @@ mod error;
 mod inbox;
 mod link;
 mod round;
+mod segment;
 mod status;
 mod task;
 
@@ -18,6 +19,7 @@ use epoch::{EpochState, Phase, Task};
 pub use error::{WorkerError, catch_panic};
 use inbox::Inbox;
 use link::LinkInbox;
+use segment::SegmentAgreement;
 pub use status::{EpochProgress, FrontierElement, Waiting, WorkerStatistics};
 
 use crate::batch::HopWriter;
@@ -91,6 +93,10 @@ pub struct Worker {
     announced_epochs: SortedMap<Epoch, bool>,
     /// The first epoch that may not start.
     end_epoch: Epoch,
+    /// See [`Self::stay_dormant_until`].
+    first_active_epoch: Epoch,
+    segment: Option<SegmentAgreement>,
+    part_bytes: usize,
     inbox: Inbox,
     /// By epoch and sender.
     link_inboxes: SortedMap<(Epoch, usize), LinkInbox>,
@@ -144,6 +150,7 @@ impl Worker {
         let group = config.layout.find_group(config.index);
         let dataflow = Dataflow::new(config.index, config.layout.clone(), config.seed);
         let query_handler = job.build(&dataflow);
+        let part_bytes = dataflow.root().part_bytes();
         let graph = dataflow.into_graph();
         let vertices: Vec<Vertex> = (graph.vertices.into_iter())
             .map(|vertex| {
@@ -186,6 +193,9 @@ impl Worker {
                 .collect(),
             announced_epochs: SortedMap::default(),
             end_epoch: Epoch::MAX,
+            first_active_epoch: 0,
+            segment: None,
+            part_bytes,
             link_inboxes: SortedMap::default(),
             has_urgent_batches: false,
             hop_writer: HopWriter::default(),
@@ -385,7 +395,8 @@ impl Worker {
             return false;
         };
         for (location, vertex) in self.vertices.iter().enumerate() {
-            if vertex.runs_every_epoch || vertex.forced_epoch == Some(epoch) {
+            let is_active = epoch >= self.first_active_epoch || location == self.input.0;
+            if is_active && (vertex.runs_every_epoch || vertex.forced_epoch == Some(epoch)) {
                 let pointstamp = Pointstamp {
                     iteration: Iteration::zero(vertex.scope.depth),
                     location,
@@ -463,8 +474,10 @@ impl Worker {
         let link_batches = (self.link_inboxes.drain(..(epoch + 1, 0)))
             .map(|((_, sender), inbox)| (sender, inbox.batches));
         self.inbox.retire_epoch(epoch, link_batches);
-        for vertex in &mut self.vertices {
-            vertex.operator.retire_epoch(epoch);
+        if epoch >= self.first_active_epoch {
+            for vertex in &mut self.vertices {
+                vertex.operator.retire_epoch(epoch);
+            }
         }
         let payload = self.outputs.borrow_mut().remove(&epoch).unwrap_or_default();
         if self.config.index == 0 {

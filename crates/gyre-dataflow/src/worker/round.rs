@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 
 use super::inbox::Arrival;
 use super::{Phase, Worker, WorkerError, WorkerEvent};
-use crate::batch::{Payload, Section};
+use crate::batch::{Payload, RoundHeader, Section};
 use crate::graph::Vertex;
 use crate::progress::Pointstamp;
 use crate::{Batch, BatchDigest, DecodeError, Epoch};
@@ -130,8 +130,12 @@ impl Worker {
     fn begin_hop(&mut self, index: usize, hop: usize) {
         let state = &self.epochs[index];
         let line_length = self.group.grid.dimensions()[hop];
+        let header = RoundHeader {
+            is_checkpoint: state.is_checkpoint,
+            segment_proposal: self.get_segment_proposal(state.epoch),
+        };
         self.hop_writer
-            .begin_payloads(line_length, &(state.is_checkpoint, &state.next_frontier));
+            .begin_payloads(line_length, &(header, &state.next_frontier));
     }
 
     /// Sends the payloads that [`Self::begin_hop`] started.
@@ -239,12 +243,16 @@ impl Worker {
             return Ok(());
         }
         if std::mem::replace(previous_progress, payload.progress) != payload.progress {
-            state.is_checkpoint |= payload.read_progress(|pointstamp| {
+            let header = payload.read_progress(|pointstamp| {
                 validate_pointstamp(&self.vertices, pointstamp)?;
                 self.reachability
                     .insert_into(&mut state.next_frontier, pointstamp);
                 Ok(())
             })?;
+            state.is_checkpoint |= header.is_checkpoint;
+            if let Some(segment) = &mut self.segment {
+                segment.merge_proposal(state.epoch, header.segment_proposal);
+            }
         }
         self.inbox
             .get_batches(state.epoch)
@@ -295,6 +303,9 @@ impl Worker {
         let state = &mut self.epochs[index];
         if !std::mem::replace(&mut state.is_checkpoint_known, true) && state.is_checkpoint {
             self.stages.open_checkpoint(state.epoch);
+        }
+        if let Some(segment) = &mut self.segment {
+            segment.finish_round(state.epoch);
         }
         state.start_next_round(&self.reachability);
         Ok(())

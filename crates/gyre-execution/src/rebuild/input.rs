@@ -1,23 +1,17 @@
 //! Turns the epochs of the log into those of a rebuild's dataflow.
 //!
 //! The epochs before the job's window are only compacted, so the dataflow takes them in **steps** of
-//! many at a time. The steps have the epoch numbers just before the window.
+//! many at a time. A step is a part of a segment, and has the number of its last epoch.
 
-use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
 
-use gyre_dataflow::{Epoch, EpochInput, InputBatch};
+use gyre_dataflow::{Epoch, EpochInput, Worker};
 use gyre_service::control::InputSnapshot;
 use gyre_service::input::InputDelivery;
 use gyre_service::{Outbox, ServiceContext};
 
 use crate::feed::InputFeed;
-
-/// The number of epochs of the log in one step.
-const STEP_EPOCH_COUNT: Epoch = 64;
-
-/// The steps that are read ahead of the one being compacted.
-const PREFETCHED_STEP_COUNT: Epoch = 2;
+use crate::segments::{MAX_SEGMENT_EPOCHS, SegmentPart, Segmenter};
 
 /// A rebuild takes and discards a checkpoint this often, because operators remember their changes
 /// until the next one.
@@ -31,32 +25,13 @@ pub(super) struct RebuildSchedule {
     pub compacted_epoch: Option<Epoch>,
 }
 
-impl RebuildSchedule {
-    /// Returns the dataflow's epoch that includes `log_epoch`.
-    pub fn get_dataflow_epoch(self, log_epoch: Epoch) -> Epoch {
-        match self.window_start.checked_sub(log_epoch + 1) {
-            Some(distance) => self.window_start - 1 - distance / STEP_EPOCH_COUNT,
-            None => log_epoch,
-        }
-    }
-
-    /// Returns the last epoch of the log that the dataflow's `epoch` includes, if there is one.
-    pub fn get_last_log_epoch(self, epoch: Epoch) -> Option<Epoch> {
-        match self.window_start.checked_sub(epoch + 1) {
-            Some(step_count) => (self.window_start - 1).checked_sub(step_count * STEP_EPOCH_COUNT),
-            None => Some(epoch),
-        }
-    }
-}
-
 /// One worker's input.
 pub(super) struct RebuildInput {
     schedule: RebuildSchedule,
     /// `None` if the worker has no partition. Its neighbors set its pace then.
     feed: Option<InputFeed>,
-    /// The dataflow's epochs that have been read completely, and the batches of the next.
-    inputs: VecDeque<Vec<InputBatch>>,
-    batches: Vec<InputBatch>,
+    /// The epochs that have been read completely.
+    segmenter: Segmenter,
     /// The dataflow's next epoch.
     pub next_epoch: Epoch,
     pub byte_count: u64,
@@ -74,7 +49,7 @@ impl RebuildInput {
     ) -> Self {
         Self {
             schedule,
-            next_epoch: schedule.get_dataflow_epoch(*log_epochs.start()),
+            next_epoch: *log_epochs.start(),
             feed: (!partitions.is_empty()).then(|| {
                 InputFeed::subscribe(
                     context,
@@ -85,8 +60,7 @@ impl RebuildInput {
                     outbox,
                 )
             }),
-            inputs: VecDeque::new(),
-            batches: Vec::new(),
+            segmenter: Segmenter::new(schedule.window_start),
             byte_count: 0,
         }
     }
@@ -94,71 +68,66 @@ impl RebuildInput {
     pub fn handle_delivery(&mut self, delivery: InputDelivery) {
         let byte_counts = delivery.batches.iter().map(|it| it.payload.len() as u64);
         self.byte_count += byte_counts.sum::<u64>();
-        let Some(input) = (self.feed.as_mut()).and_then(|feed| feed.accept_delivery(delivery))
+        let Some(mut input) = (self.feed.as_mut()).and_then(|feed| feed.accept_delivery(delivery))
         else {
             return;
         };
-        for mut batch in input.batches {
-            if Some(input.epoch) <= self.schedule.compacted_epoch {
+        if Some(input.epoch) <= self.schedule.compacted_epoch {
+            for batch in &mut input.batches {
                 batch.offset = input.epoch;
             }
-            self.batches.push(batch);
         }
-        let get_epoch = |log_epoch| self.schedule.get_dataflow_epoch(log_epoch);
-        if get_epoch(input.epoch) != get_epoch(input.epoch + 1) {
-            self.inputs.push_back(std::mem::take(&mut self.batches));
+        self.segmenter.push_input(input);
+    }
+
+    /// Passes the next step to `worker`, if it has been read and the previous one is retired.
+    pub fn forward_step(&mut self, worker: &mut Worker) {
+        if self.feed.is_none() {
+            let end_epoch = self.next_epoch + MAX_SEGMENT_EPOCHS as Epoch;
+            for epoch in self.segmenter.get_next_epoch(worker)..end_epoch {
+                self.segmenter.push_input(EpochInput {
+                    epoch,
+                    batches: Vec::new(),
+                    checkpoint: false,
+                });
+            }
+        }
+        while worker.is_idle()
+            && let Some(part) = self.segmenter.pop_part(worker, MAX_SEGMENT_EPOCHS)
+        {
+            let inputs = match part {
+                SegmentPart::Head(input) => vec![input],
+                SegmentPart::Tail(inputs) => inputs,
+            };
+            if let Some(&EpochInput { epoch, .. }) = inputs.last() {
+                worker.skip_dormant_epochs(epoch);
+                worker.push_input(EpochInput {
+                    epoch,
+                    batches: inputs.into_iter().flat_map(|it| it.batches).collect(),
+                    checkpoint: false,
+                });
+                self.next_epoch = epoch + 1;
+            }
         }
     }
 
-    /// Returns the input of `next_epoch` if it has been read. `may_checkpoint` is false for the last.
+    /// Returns the input of `next_epoch` if it follows the steps and has been read. `may_checkpoint`
+    /// is false for the last.
     pub fn pop_input(&mut self, may_checkpoint: bool) -> Option<EpochInput> {
-        let batches = match self.feed {
-            Some(_) => self.inputs.pop_front()?,
-            None => Vec::new(),
-        };
+        let input = self.segmenter.pop_later_input()?;
         self.next_epoch += 1;
         Some(EpochInput {
-            epoch: self.next_epoch - 1,
-            batches,
             checkpoint: may_checkpoint
                 && self.next_epoch.is_multiple_of(CHECKPOINT_INTERVAL_EPOCHS),
+            ..input
         })
     }
 
-    /// Reads somewhat beyond the dataflow's `oldest_epoch`, but not beyond `last_epoch`.
-    pub fn grant_credit(&mut self, oldest_epoch: Epoch, last_epoch: Epoch, outbox: &mut Outbox) {
+    /// Reads somewhat beyond what `worker` needs, but not beyond `last_epoch`.
+    pub fn grant_credit(&mut self, worker: &Worker, last_epoch: Epoch, outbox: &mut Outbox) {
         if let Some(feed) = &mut self.feed {
             feed.last_epoch = last_epoch;
-            let log_epoch = self
-                .schedule
-                .get_last_log_epoch(oldest_epoch + PREFETCHED_STEP_COUNT);
-            feed.grant_credit(log_epoch.unwrap_or(0), outbox);
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn steps_are_consecutive_and_end_just_before_the_window() {
-        for window_start in [0, 1, 63, 64, 65, 200] {
-            let schedule = RebuildSchedule {
-                window_start,
-                compacted_epoch: None,
-            };
-            assert_eq!(schedule.get_dataflow_epoch(window_start), window_start);
-            for log_epoch in 0..300 {
-                let [epoch, next_epoch] =
-                    [log_epoch, log_epoch + 1].map(|it| schedule.get_dataflow_epoch(it));
-                let is_last = schedule.get_last_log_epoch(epoch) == Some(log_epoch);
-                assert_eq!(
-                    next_epoch,
-                    epoch + Epoch::from(is_last),
-                    "log_epoch {log_epoch}"
-                );
-            }
+            feed.grant_credit(self.segmenter.get_required_epoch(worker), outbox);
         }
     }
 }

@@ -326,6 +326,7 @@ impl RebuildWorker {
         };
         let mut worker = Worker::new(config, &*job);
         worker.skip_to_epoch(input.next_epoch);
+        worker.stay_dormant_until(schedule.window_start.saturating_sub(1));
         self.stored_outputs = worker.get_stored_outputs();
         let store = StoreClient::new(
             context.node_id,
@@ -366,6 +367,7 @@ impl RebuildWorker {
         let retired_epoch = instance.get_retired_epoch();
         let max_epoch =
             count_epochs(retired_epoch) + self.context.settings.max_epochs_in_flight as Epoch;
+        input.forward_step(instance.get_worker_mut());
         while let epoch = input.next_epoch
             && epoch <= last_epoch.min(max_epoch)
             && (!is_verifying || epoch < first_epoch || self.fetch_summary(epoch, outbox))
@@ -376,9 +378,9 @@ impl RebuildWorker {
             {
                 self.stored_outputs.insert_output(epoch, output.clone());
             }
-            instance.push_input(epoch_input);
+            instance.get_worker_mut().push_input(epoch_input);
         }
-        input.grant_credit(count_epochs(retired_epoch), last_epoch, outbox);
+        input.grant_credit(instance.get_worker_mut(), last_epoch, outbox);
         if is_report_due {
             instance.renew_stalled_subscriptions(now);
             instance.check_convergence();
@@ -430,8 +432,7 @@ impl RebuildWorker {
         };
         outcome.unwrap_or(RebuildReport::Running {
             is_computing: count_epochs(report.retired_epoch) >= self.schedule.window_start,
-            replayed_epoch: (report.retired_epoch)
-                .and_then(|it| self.schedule.get_last_log_epoch(it)),
+            replayed_epoch: report.retired_epoch,
             replayed_bytes: input.byte_count,
         })
     }

@@ -416,7 +416,7 @@ impl Cluster {
                     },
                 );
             }
-            LogMessage::Credit { through_epoch } => {
+            LogMessage::Credit { through_epoch, .. } => {
                 self.inputs.get_mut(&from).unwrap().through_epoch = through_epoch
             }
             _ => drop(self.inputs.remove(&from)),

@@ -20,6 +20,8 @@ struct PendingRead<Owner> {
     owner: Owner,
     from_epoch: Epoch,
     task: Option<Task<RecordPage>>,
+    /// Whether the store has answered that an object does not exist. No other failure implies pruning.
+    is_missing: bool,
     /// The result at `deadline`.
     failure: LogError,
     deadline: Instant,
@@ -72,6 +74,7 @@ impl<Owner> ArchiveReader<Owner> {
             owner,
             from_epoch: range.from_epoch,
             task,
+            is_missing: false,
             failure: LogError::Refused(format_failure(reason)),
             deadline: now + delay,
         });
@@ -92,6 +95,7 @@ impl<Owner> ArchiveReader<Owner> {
                 }
                 Some(Err(error)) => self.reads.push(PendingRead {
                     task: None,
+                    is_missing: matches!(error, ArchiveError::Missing(_)),
                     failure: match error {
                         ArchiveError::Missing(_) | ArchiveError::Corrupt(_) => {
                             LogError::Lost(format_failure(error))
@@ -102,7 +106,7 @@ impl<Owner> ArchiveReader<Owner> {
                     ..read
                 }),
                 // The leader may prune an object before this node's view says so.
-                None if now >= read.deadline && epoch < first_epoch => {
+                None if now >= read.deadline && read.is_missing && epoch < first_epoch => {
                     results.push((read.owner, Err(LogError::Pruned { epoch })));
                 }
                 None if now >= read.deadline => {

@@ -1,5 +1,7 @@
 //! The subscriptions of the node's workers to their input.
 
+use std::time::Duration;
+
 use gyre_log::partition::{PartitionRequest, PartitionResponse};
 use gyre_service::control::ClusterView;
 use gyre_service::execution::WorkerMessage;
@@ -9,6 +11,9 @@ use gyre_service::{Address, Instant, Outbox, ServiceId};
 use super::{LogService, Owner};
 use crate::feed::{PartitionFeed, count_payload_bytes};
 use crate::router::PartitionResult;
+
+/// The time after which the read of a pruned epoch is repeated.
+const PRUNED_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct FeedKey {
@@ -31,12 +36,16 @@ impl FeedKey {
 impl LogService {
     /// Starts, extends or ends the subscription of `worker`, as `message` says.
     pub(super) fn update_feeds(&mut self, worker: ServiceId, message: LogMessage) {
-        if let LogMessage::Credit { through_epoch } = message {
+        if let LogMessage::Credit {
+            required_epoch,
+            through_epoch,
+        } = message
+        {
             let feeds = self
                 .feeds
                 .iter_mut()
                 .filter(|(key, _)| key.worker == worker);
-            return feeds.for_each(|(_, feed)| feed.extend_credit(through_epoch));
+            return feeds.for_each(|(_, feed)| feed.extend_credit(required_epoch, through_epoch));
         }
         self.feeds.retain(|key, _| key.worker != worker);
         if let LogMessage::Subscribe {
@@ -64,7 +73,7 @@ impl LogService {
     pub(super) fn start_feed_reads(&mut self, now: Instant) {
         let may_background_read = self.rebuild_limiter.get_deadline(now).is_none();
         for (&key, feed) in &mut self.feeds {
-            if key.is_background(&self.view) && !may_background_read {
+            if now < feed.retry_time || key.is_background(&self.view) && !may_background_read {
                 continue;
             }
             let read_id = self.next_read_id;
@@ -109,7 +118,14 @@ impl LogService {
         });
         let address = Address::new(self.context.node_id, key.worker);
         if let Err(error) = &deliveries
-            && key.is_rebuild()
+            && (key.is_rebuild()
+                || matches!(
+                    error,
+                    LogError::Pruned { .. }
+                        | LogError::Lost(_)
+                        | LogError::Refused(_)
+                        | LogError::Invalid(_)
+                ))
         {
             outbox.send(address, WorkerMessage::InputFailed(error.clone()));
         }
@@ -120,9 +136,9 @@ impl LogService {
                 }
             }
             Err(error @ LogError::Pruned { .. }) => {
-                // The worker is behind the committed checkpoint, and restores again.
-                tracing::warn!(?key, %error, "ending a worker's subscription");
-                self.feeds.remove(&key);
+                // Only the worker knows whether it is behind the committed checkpoint and will restore.
+                tracing::warn!(?key, %error, "cannot read a worker's input");
+                feed.retry_time = now + PRUNED_RETRY_INTERVAL;
             }
             Err(error @ LogError::Invalid(_)) => {
                 tracing::error!(?key, %error, "cannot read a worker's input");

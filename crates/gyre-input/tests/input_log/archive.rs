@@ -91,3 +91,22 @@ fn pruning_deletes_archived_epochs() {
     }
     assert_epochs_readable(&mut cluster, 20, 40);
 }
+
+#[test]
+fn unreachable_archive_does_not_make_an_epoch_count_as_pruned() {
+    let mut cluster = start_archived_cluster();
+    // The workers recompute their state from epochs that the snapshot covers.
+    cluster.view.committed_checkpoint = Some(CommittedCheckpoint {
+        epoch: 0,
+        holders: Vec::new(),
+    });
+    cluster.view.input_snapshot = Some(InputSnapshot {
+        next_epoch: 20,
+        ..InputSnapshot::default()
+    });
+    cluster.publish_view();
+    cluster.archive = None;
+    cluster.start_node(1);
+    let result = read_batches(&mut cluster, create_read(1, 40));
+    assert!(matches!(result, Err(LogError::Refused(_))), "{result:?}");
+}

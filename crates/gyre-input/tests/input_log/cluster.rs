@@ -430,11 +430,15 @@ impl Cluster {
                 {
                     assert_eq!(delivery.epoch, subscriber.next_epoch);
                     subscriber.next_epoch += 1;
-                    let through_epoch = subscriber.next_epoch + CREDIT_EPOCHS;
+                    let credit = LogMessage::Credit {
+                        required_epoch: subscriber.next_epoch,
+                        through_epoch: subscriber.next_epoch + CREDIT_EPOCHS,
+                    };
                     self.history.record_delivery(worker, delivery);
-                    self.send_from_worker(node, worker, LogMessage::Credit { through_epoch });
+                    self.send_from_worker(node, worker, credit);
                 }
             }
+            (Message::Worker(WorkerMessage::InputFailed(_)), ServiceId::Worker(_)) => {}
             (message, service) => panic!("unexpected {message:?} to {service}"),
         }
     }

@@ -24,7 +24,7 @@ pub enum WorkerMessage {
     },
     /// Sealed epochs of the worker's log partition.
     Input(InputDelivery),
-    /// A read of the input has failed. Only the worker of a rebuild gets this message.
+    /// A read of the input has failed. Only the worker of a rebuild is told of a timeout.
     InputFailed(crate::input::LogError),
     /// A message from an instance of a grid neighbor.
     Exchange(ExchangeMessage),

@@ -44,8 +44,11 @@ pub enum LogMessage {
         /// of that epoch.
         snapshot: Option<InputSnapshot>,
     },
-    /// Raises the `through_epoch` of the sender's subscription.
+    /// Raises the limits of the sender's subscription.
     Credit {
+        /// The first epoch that counts toward [`LogMessage::READ_AHEAD_BYTES`]. It is delivered
+        /// whatever its size, and starts as `from_epoch`.
+        required_epoch: Epoch,
         /// The last epoch to deliver.
         through_epoch: Epoch,
     },
@@ -53,6 +56,12 @@ pub enum LogMessage {
     Unsubscribe,
     /// A message from another node's Log service.
     Peer(LogPeerMessage),
+}
+
+impl LogMessage {
+    /// A subscription reads no further epoch of a partition once it has delivered this many payload
+    /// bytes from its `required_epoch` on.
+    pub const READ_AHEAD_BYTES: usize = 4 << 20;
 }
 
 /// A client request. Any node accepts all of them.
@@ -165,4 +174,11 @@ pub struct InputDelivery {
     pub checkpoint: bool,
     /// The epoch's batches, in order of offset.
     pub batches: Vec<SavedBatch>,
+}
+
+impl InputDelivery {
+    /// Returns the length of all payloads.
+    pub fn count_payload_bytes(&self) -> usize {
+        self.batches.iter().map(|it| it.payload.len()).sum()
+    }
 }
