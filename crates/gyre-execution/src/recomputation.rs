@@ -241,6 +241,7 @@ fn get_first_offered_epoch(view: &ClusterView) -> Epoch {
     match (view.get_role(), phase) {
         (DeploymentRole::Candidate, _) => Epoch::MAX,
         (DeploymentRole::Active, Some(&RolloutPhase::Active { first_epoch })) => first_epoch,
-        _ => 0,
+        // A later request has replaced the rollout.
+        _ => view.get_job_epochs().start,
     }
 }
