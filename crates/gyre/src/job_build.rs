@@ -13,9 +13,10 @@ use gyre_service::control::FirstJob;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::job_file::configure_stored_job;
+use crate::shared_libraries::list_own_libraries;
 
-/// The hash of this executable, or `None` if it has only the built-in job. That job is versioned by
-/// its format constants, so that Gyre itself can be upgraded.
+/// The hash of this executable and its libraries, or `None` if it has only the built-in job. That job
+/// is versioned by its format constants, so that Gyre itself can be upgraded.
 #[derive(Clone, PartialEq, Eq)]
 pub struct JobBuild(pub Option<String>);
 
@@ -34,17 +35,19 @@ impl JobBuild {
     }
 }
 
-fn hash_executable() -> io::Result<String> {
+fn hash_executable() -> Result<String> {
     // On Linux, this is the running executable even if a deployment has since replaced its file.
     let path = match cfg!(target_os = "linux") {
         true => "/proc/self/exe".into(),
         false => std::env::current_exe()?,
     };
     let mut hasher = Xxh3::new();
-    io::copy(
-        &mut BufReader::with_capacity(1 << 18, File::open(path)?),
-        &mut hasher,
-    )?;
+    for path in std::iter::once(path).chain(list_own_libraries()?) {
+        io::copy(
+            &mut BufReader::with_capacity(1 << 18, File::open(path)?),
+            &mut hasher,
+        )?;
+    }
     Ok(format!("{:016x}", hasher.digest()))
 }
 

@@ -73,6 +73,7 @@ mod options;
 mod process;
 mod prune;
 mod settings;
+mod shared_libraries;
 mod social;
 mod tuning;
 mod up;

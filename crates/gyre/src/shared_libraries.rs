@@ -1,0 +1,121 @@
+//! Finds the shared libraries that belong to the build of a job.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use elf::ElfStream;
+use elf::abi::{DT_NEEDED, DT_SONAME};
+use elf::endian::AnyEndian;
+
+/// The libraries of the language runtimes, which differ between hosts and with system updates.
+const RUNTIME_PREFIXES: [&str; 11] = [
+    "ld-",
+    "libc.",
+    "libdl.",
+    "libgcc_s.",
+    "libm.",
+    "libpthread.",
+    "libresolv.",
+    "librt.",
+    "libstdc++.",
+    "libutil.",
+    "libz.",
+];
+
+/// Returns the loaded libraries that this process's executable links to, in order of name.
+pub fn list_own_libraries() -> Result<Vec<PathBuf>> {
+    if !cfg!(target_os = "linux") {
+        return Ok(Vec::new());
+    }
+    let mappings = std::fs::read("/proc/self/maps")?;
+    list_linked_libraries(
+        "/proc/self/exe".as_ref(),
+        &String::from_utf8_lossy(&mappings),
+    )
+}
+
+/// Returns the files in `mappings` that `executable` needs directly or indirectly, apart from the
+/// runtimes. A preloaded library is none of them.
+fn list_linked_libraries(executable: &Path, mappings: &str) -> Result<Vec<PathBuf>> {
+    let code_mappings = mappings.lines().filter(|line| line.contains(" r-xp "));
+    let loaded_paths: BTreeSet<&Path> =
+        (code_mappings.filter_map(|line| Some(line[line.find('/')?..].as_ref()))).collect();
+    let mut libraries = BTreeMap::new();
+    let mut pending_names = read_dynamic_names(executable, DT_NEEDED)?;
+    while let Some(name) = pending_names.pop() {
+        if libraries.contains_key(&name) || RUNTIME_PREFIXES.iter().any(|it| name.starts_with(it)) {
+            continue;
+        }
+        let has_name = |path: &&Path| {
+            path.file_name() == Path::new(&name).file_name()
+                || path
+                    .with_file_name(&name)
+                    .canonicalize()
+                    .is_ok_and(|it| it == *path)
+                || read_dynamic_names(path, DT_SONAME).is_ok_and(|it| it.contains(&name))
+        };
+        let path = (loaded_paths.iter().copied().find(has_name)).with_context(|| {
+            format!("the file of the library {name} is missing or was replaced; start again")
+        })?;
+        pending_names.extend(read_dynamic_names(path, DT_NEEDED)?);
+        libraries.insert(name, path.to_owned());
+    }
+    Ok(libraries.into_values().collect())
+}
+
+/// Returns the strings of the entries with `tag` in the dynamic section of the ELF file at `path`.
+fn read_dynamic_names(path: &Path, tag: i64) -> Result<Vec<String>> {
+    let mut file = ElfStream::<AnyEndian, _>::open_stream(File::open(path)?)?;
+    let entries = file.dynamic()?.into_iter().flatten();
+    let offsets = Vec::from_iter(entries.filter(|it| it.d_tag == tag).map(|it| it.d_val()));
+    let Some((_, strings)) = file.dynamic_symbol_table()? else {
+        return Ok(Vec::new());
+    };
+    (offsets.into_iter())
+        .map(|offset| Ok(strings.get(offset.try_into()?)?.to_owned()))
+        .collect()
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn indirect_libraries_count_and_preloaded_ones_do_not() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::write(directory.path().join("value.c"), "int value;").unwrap();
+        let link_library = |name: &str, options: &[&str]| {
+            let mut command = gyre_testing::create_command("cc");
+            command.args(["-shared", "-Wl,--no-as-needed", "value.c", "-o", name]);
+            assert!(
+                command
+                    .args(options)
+                    .current_dir(&directory)
+                    .status()
+                    .unwrap()
+                    .success()
+            );
+            directory.path().join(name)
+        };
+        let paths = [
+            link_library("libinner.so.1.2", &["-Wl,-soname,libinner.so.1"]),
+            link_library("libouter.so", &["libinner.so.1.2"]),
+            link_library("libpreloaded.so", &[]),
+        ];
+        let executable = link_library("job", &["libouter.so", "-lm"]);
+        let format_mapping = |path: &PathBuf| format!("0-1 r-xp 0 00:00 1  {}\n", path.display());
+        let mappings = String::from_iter(paths.iter().map(format_mapping));
+        assert_eq!(
+            list_linked_libraries(&executable, &mappings).unwrap(),
+            paths[..2]
+        );
+        assert!(list_linked_libraries(&executable, "").is_err());
+    }
+
+    #[test]
+    fn gyre_links_only_to_runtimes() {
+        assert_eq!(list_own_libraries().unwrap(), [] as [PathBuf; 0]);
+    }
+}
