@@ -72,6 +72,7 @@ pub struct ConfiguredJob {
     identity: Vec<(String, String)>,
     results: Vec<ResultReader>,
     snapshot_rule: Option<SnapshotRule>,
+    declared_window_epochs: Option<Epoch>,
     base: Option<Arc<dyn BaseJob>>,
 }
 
@@ -150,6 +151,7 @@ impl Application {
         };
         let job = ConfiguredJob {
             snapshot_rule,
+            declared_window_epochs: builder.window_epochs,
             base,
             application: self.clone(),
             settings,
@@ -194,6 +196,11 @@ impl ConfiguredJob {
     /// Returns how a snapshot can replace old input, unless the job needs it from epoch 0.
     pub fn snapshot_rule(&self) -> Option<&SnapshotRule> {
         self.snapshot_rule.as_ref()
+    }
+
+    /// Returns the window with which the application has enabled snapshots, without its base job's.
+    pub fn get_declared_window_epochs(&self) -> Option<Epoch> {
+        self.declared_window_epochs
     }
 
     /// Returns the named results, in the order they were published.
@@ -290,8 +297,13 @@ impl Job for ConfiguredJob {
     }
 
     fn is_from_same_input(&self, stored_output: &[u8], output: &[u8]) -> bool {
-        (self.base.as_ref())
-            .is_none_or(|base| base.as_job().is_from_same_input(stored_output, output))
+        match &self.base {
+            Some(base) => base.as_job().is_from_same_input(stored_output, output),
+            None => {
+                let counts = [stored_output, output].map(results::decode_event_count);
+                matches!(counts, [Ok(expected), Ok(actual)] if expected == actual)
+            }
+        }
     }
 
     fn is_output_expected(&self, stored_output: &[u8], output: &[u8]) -> bool {

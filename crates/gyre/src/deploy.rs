@@ -60,6 +60,9 @@ pub struct DeployCommand {
     /// Do not ask before earlier epochs come to depend on the former binary
     #[arg(long, requires = "upgrade")]
     yes: bool,
+    /// Declare that the new job needs no pruned event that the former job's snapshot has dropped
+    #[arg(long, requires = "upgrade")]
+    accept_snapshot: bool,
     /// Abort the deployment that is in progress
     #[arg(long, conflicts_with_all = ["workers_per_node", "groups", "copies", "ungroup", "job", "upgrade"])]
     cancel: bool,
@@ -110,6 +113,7 @@ impl DeployCommand {
             job,
             job_build,
             is_confirmed: self.yes,
+            is_snapshot_sufficient: self.accept_snapshot,
         };
         run_deployment(&client, last_number.unwrap_or(0) + 1, deployment).await
     }

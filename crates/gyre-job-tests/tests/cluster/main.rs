@@ -5,6 +5,8 @@ mod deploy;
 mod failures;
 mod history;
 mod identity;
+mod pruned_input;
+mod rank_units;
 mod results;
 mod snapshots;
 mod stored_clusters;

@@ -22,8 +22,8 @@ pub use self::conversion::Conversion;
 pub(crate) use self::handler::ResultHandler;
 pub(crate) use self::operator::PublishedResult;
 pub use self::reader::{PageRequest, ResultReader};
-pub(crate) use self::summary::build_summary;
 pub use self::summary::decode_totals;
+pub(crate) use self::summary::{build_summary, decode_event_count};
 
 /// Sends each record to the worker that owns its key. A record that a collection has already
 /// partitioned by that key stays on its worker.

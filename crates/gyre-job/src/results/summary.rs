@@ -89,20 +89,26 @@ pub(crate) fn build_summary(
     dataflow.output(&payloads);
 }
 
+fn decode_job_totals(output: &[u8]) -> Result<JobTotals, DecodeError> {
+    let encoding = output.split_last_chunk().and_then(|(body, length)| {
+        let start = (body.len()).checked_sub(u32::from_le_bytes(*length) as usize)?;
+        body.get(start..)
+    });
+    codec::decode(encoding.ok_or_else(|| DecodeError::new("the summary has no result totals"))?)
+}
+
+/// Decodes the event count from an `output` of any version of a job with named results.
+pub(crate) fn decode_event_count(output: &[u8]) -> Result<u64, DecodeError> {
+    Ok(decode_job_totals(output)?.event_count)
+}
+
 /// Decodes the event count and the summaries of the results with `names` from an epoch's `output`.
 ///
 /// # Errors
 ///
 /// Fails unless `output` is from a job with as many named results.
 pub fn decode_totals(output: &[u8], names: &[&str]) -> Result<ResultTotals, DecodeError> {
-    let encoding = output.split_last_chunk().and_then(|(body, length)| {
-        body.get(
-            body.len()
-                .checked_sub(u32::from_le_bytes(*length) as usize)?..,
-        )
-    });
-    let encoding = encoding.ok_or_else(|| DecodeError::new("the summary has no result totals"))?;
-    let totals: JobTotals = codec::decode(encoding)?;
+    let totals = decode_job_totals(output)?;
     if totals.results.len() != names.len() {
         let count = totals.results.len();
         return Err(DecodeError::new(format!(

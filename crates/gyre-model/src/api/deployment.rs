@@ -47,6 +47,9 @@ pub struct NewDeployment {
     /// Whether earlier epochs may come to depend on a binary that is no longer active.
     #[serde(default)]
     pub is_confirmed: bool,
+    /// Declares that the job of `job_build` needs no event that the snapshot of the pruned input lacks.
+    #[serde(default)]
+    pub is_snapshot_sufficient: bool,
 }
 
 /// The reply to `GET /v1/deployments`.

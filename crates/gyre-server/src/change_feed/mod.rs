@@ -117,14 +117,15 @@ impl ChangeFeed {
         policy: ReplayPolicy,
     ) -> Result<Lines, ApiError> {
         let (epoch, is_social) = (summary.epoch, self.is_social());
-        let previous_summary = match self.context.history.find_previous_epoch(epoch).await? {
+        let previous_epoch = self.context.history.find_previous_epoch(epoch).await?;
+        let previous_summary = match previous_epoch {
             Some(previous_epoch) => Some(self.context.epochs.get_summary(previous_epoch).await?),
             None => None,
         };
         let source = self
             .context
             .history
-            .select_sequential_source(epoch, policy)
+            .select_change_source(previous_epoch, epoch, policy)
             .await?;
         let results = self.context.jobs.list_results(epoch)?;
         let is_initial = previous_summary.is_none();

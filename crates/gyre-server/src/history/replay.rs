@@ -45,7 +45,7 @@ impl HistoryAccess {
         Ok(epoch.checked_sub(1).filter(has_same_job))
     }
 
-    /// Returns what has the results and the changes of the complete `epoch`: the workers if it is
+    /// Returns what has the results of the complete `epoch`: the workers if it is
     /// recent, and otherwise a replay, which will also serve the following epochs.
     ///
     /// # Errors
@@ -60,6 +60,34 @@ impl HistoryAccess {
         let first_epoch = (self.find_previous_epoch(epoch).await?)
             .filter(|&it| epochs.check_retained(it).is_ok())
             .unwrap_or(epoch);
+        self.select_range_source(first_epoch, epoch, policy).await
+    }
+
+    /// Like [`Self::select_sequential_source`], for the changes from `previous_epoch` to `epoch`.
+    ///
+    /// # Errors
+    ///
+    /// Also fails with 410 if `previous_epoch` is pruned.
+    pub async fn select_change_source(
+        &self,
+        previous_epoch: Option<Epoch>,
+        epoch: Epoch,
+        policy: ReplayPolicy,
+    ) -> Result<Workers, ApiError> {
+        let first_epoch = previous_epoch.unwrap_or(epoch);
+        let workers = self.select_range_source(first_epoch, epoch, policy).await?;
+        // Workers that started after a prune have not computed the pruned epochs exactly.
+        self.epochs.check_retained(first_epoch)?;
+        Ok(workers)
+    }
+
+    /// Returns workers that answer all epochs from `first_epoch` through `epoch`.
+    async fn select_range_source(
+        &self,
+        first_epoch: Epoch,
+        epoch: Epoch,
+        policy: ReplayPolicy,
+    ) -> Result<Workers, ApiError> {
         let last_epoch = self.node.watch_complete().borrow().unwrap_or(0);
         if last_epoch.saturating_sub(epoch) <= RECENT_EPOCH_COUNT
             && let Some(workers) = self.node.find_workers(epoch).await?

@@ -12,7 +12,7 @@ use gyre_model::api::{
     BUILT_IN_BUILD, DeploymentLayout, DeploymentPhase, DeploymentProgress, Deployments, ErrorCode,
     NewDeployment, RegionShape,
 };
-use gyre_model::{Epoch, EventFormat, JobSettings};
+use gyre_model::{Epoch, EventFormat};
 use gyre_service::control::{
     AdminCommand, ClusterStatus, ClusterView, DeploymentRequest, NewJob, NodeState, RolloutPhase,
 };
@@ -20,6 +20,7 @@ use gyre_service::control::{
 use gyre_service::check_same_job;
 
 use super::Server;
+use super::deployment_history::{check_automatic_units, check_whole_input};
 use crate::extract::Path;
 use crate::job_catalog::{JobDescription, JobRequest};
 use crate::settings::{wait_for_condition, wait_for_view};
@@ -163,13 +164,26 @@ pub(super) async fn start_deployment(
     body: Body,
 ) -> Result<Json<Deployments>, ApiError> {
     scope.require(TokenScope::Admin, "deploying")?;
-    let deployment = server.body_budget.read_json(body).await?;
-    let view = wait_for_view(&server.node, server.node.get_status().await?.view_version).await?;
-    let request = build_request(&server, &view, number, deployment).await?;
+    let deployment: NewDeployment = server.body_budget.read_json(body).await?;
+    let needs_whole_input = !deployment.is_snapshot_sufficient
+        && !matches!(server.jobs.get_event_format(), EventFormat::Social);
+    let status = server.node.get_status().await?;
+    let view = wait_for_view(&server.node, status.view_version).await?;
+    let complete_epoch = status.complete_epoch.unwrap_or(0);
+    let request = build_request(&server, &view, complete_epoch, number, deployment).await?;
     let view = server
         .node
         .administer(AdminCommand::Deploy(request))
         .await?;
+    // The first snapshot may have been committed since the request was checked.
+    if let Err(error) = check_whole_input(&view)
+        && needs_whole_input
+        && view.is_upgrade_pending()
+    {
+        let command = AdminCommand::CancelDeployment(number);
+        server.node.administer(command).await?;
+        return Err(error);
+    }
     Ok(describe_deployments(&server, &view, None))
 }
 
@@ -196,6 +210,7 @@ pub(super) async fn cancel_deployment(
 async fn build_request(
     server: &Server,
     view: &ClusterView,
+    complete_epoch: Epoch,
     number: u64,
     deployment: NewDeployment,
 ) -> Result<DeploymentRequest, ApiError> {
@@ -245,24 +260,19 @@ async fn build_request(
         job_file: job_file.clone(),
         layout: layout.clone(),
     };
-    let JobDescription {
-        identity,
-        window_epochs,
-        can_coalesce,
-        limit_error,
-    } = jobs.call_any_node(&node_view, nodes, request).await?;
+    let job: JobDescription = jobs.call_any_node(&node_view, nodes, request).await?;
     let is_new_job =
-        is_upgrade || check_same_job(jobs.get_identity(view, version), &identity).is_err();
-    let is_pinned = |settings: &JobSettings| settings.rank.units_per_seed.is_some();
-    if window_epochs < Epoch::MAX && is_pinned(&current_settings) && !is_pinned(&settings) {
-        return Err(ApiError::invalid_request(
-            "rank.units_per_seed must stay pinned, because its automatic value depends on \
-             every earlier epoch; give it a value",
-        ));
-    } else if let Some(error) = limit_error.filter(|_| is_new_job) {
+        is_upgrade || check_same_job(jobs.get_identity(view, version), &job.identity).is_err();
+    if is_new_job && is_social && settings.rank.units_per_seed.is_none() {
+        check_automatic_units(jobs, view, &job, complete_epoch)?;
+    }
+    if is_upgrade && !is_social && !deployment.is_snapshot_sufficient {
+        check_whole_input(view)?;
+    }
+    if let Some(error) = job.limit_error.filter(|_| is_new_job) {
         return Err(ApiError::invalid_request(error));
     } else if is_upgrade && !deployment.is_confirmed {
-        check_lost_epochs(view, build.as_deref(), is_social)?;
+        check_lost_epochs(view, build.as_deref())?;
     }
     Ok(DeploymentRequest {
         number,
@@ -271,11 +281,11 @@ async fn build_request(
         node_count,
         job: is_new_job.then_some(NewJob {
             job_file,
-            identity,
+            identity: job.identity,
             build,
         }),
-        window_epochs,
-        can_coalesce,
+        window_epochs: job.window_epochs,
+        can_coalesce: job.can_coalesce,
     })
 }
 
@@ -286,11 +296,7 @@ fn list_active_builds(view: &ClusterView) -> Vec<String> {
 }
 
 /// Fails if `build` could not rebuild some retained epoch.
-fn check_lost_epochs(
-    view: &ClusterView,
-    build: Option<&str>,
-    is_social: bool,
-) -> Result<(), ApiError> {
+fn check_lost_epochs(view: &ClusterView, build: Option<&str>) -> Result<(), ApiError> {
     let versions = &view.deployments.job_versions[..view.get_current_job_version()];
     let mut ranges: Vec<Range<Epoch>> = Vec::new();
     let mut start = view.get_first_stored_epoch();
@@ -311,16 +317,10 @@ fn check_lost_epochs(
         Epoch::MAX => format!("from {} up to the takeover", range.start),
         end => format!("{} to {}", range.start, end - 1),
     };
-    let mut message = format!(
+    let message = format!(
         "the epochs {} need another binary. They keep their summaries, but once no node runs that \
          binary, their other queries get job_version_unavailable",
         Vec::from_iter(ranges.iter().map(describe_range)).join(" and ")
     );
-    if let Some(snapshot) = view.input_snapshot.filter(|_| !is_social) {
-        message += &format!(
-            ". Of the input before epoch {}, the new job gets only what the snapshot has kept",
-            snapshot.next_epoch
-        );
-    }
     Err(ApiError::new(ErrorCode::ConfirmationRequired, message))
 }

@@ -2,6 +2,7 @@
 
 mod backup;
 mod changes;
+mod deployment_history;
 mod deployments;
 mod input;
 mod membership;

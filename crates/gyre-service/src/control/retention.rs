@@ -207,6 +207,17 @@ impl ClusterView {
         Ok(())
     }
 
+    /// Returns the index of the binary whose job the workers run.
+    pub fn get_current_binary_index(&self) -> usize {
+        (self.deployments).get_binary_index(self.get_current_job_version())
+    }
+
+    /// Returns whether a deployment of another binary is in progress.
+    pub fn is_upgrade_pending(&self) -> bool {
+        (self.deployments.job_versions.last())
+            .is_some_and(|it| it.binary_index != self.get_current_binary_index())
+    }
+
     /// Replaces the snapshot, unless the current one covers at least as many epochs.
     pub fn commit_snapshot(&mut self, snapshot: InputSnapshot) -> Result<(), ControlError> {
         let (next_epoch, first_stored_epoch) = (snapshot.next_epoch, self.get_first_stored_epoch());

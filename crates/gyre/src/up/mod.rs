@@ -76,6 +76,9 @@ pub struct UpCommand {
     /// With --upgrade, do not ask before earlier epochs come to depend on the former binary
     #[arg(long, requires = "upgrade")]
     yes: bool,
+    /// With --upgrade, declare that the new job needs no pruned event that the former job's snapshot has dropped
+    #[arg(long, requires = "upgrade")]
+    accept_snapshot: bool,
     #[command(flatten)]
     groups: crate::group_options::GroupOptions,
     #[command(flatten)]
@@ -230,6 +233,7 @@ impl UpCommand {
             options: &self.runtime,
             build,
             is_confirmed: self.yes,
+            is_snapshot_sufficient: self.accept_snapshot,
         });
         if let Some(upgrade) = upgrade.as_ref().filter(|_| !running_indexes.is_empty()) {
             upgrade

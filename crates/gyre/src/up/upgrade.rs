@@ -28,6 +28,7 @@ pub struct Upgrade<'a> {
     pub options: &'a RuntimeOptions,
     pub build: JobBuild,
     pub is_confirmed: bool,
+    pub is_snapshot_sufficient: bool,
 }
 
 impl Upgrade<'_> {
@@ -157,6 +158,7 @@ impl Upgrade<'_> {
             job: (job_path.map(|path| read_job_settings(Some(path)))).transpose()?,
             job_build: Some(self.build.name().to_owned()),
             is_confirmed: self.is_confirmed,
+            is_snapshot_sufficient: self.is_snapshot_sufficient,
         };
         run_deployment(self.client, last_number + 1, deployment).await
     }

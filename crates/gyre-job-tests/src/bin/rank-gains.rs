@@ -1,0 +1,19 @@
+//! The social job with each account's gain of rank in the last 20 epochs.
+
+use gyre::Application;
+use gyre::collections::Collection;
+
+const WINDOW_EPOCHS: u64 = 20;
+
+fn main() -> std::process::ExitCode {
+    gyre::run(Application::extend_social("gains", |social, job| {
+        if job.get_parameter("has_snapshots", true) {
+            social.enable_snapshots(job, WINDOW_EPOCHS);
+        }
+        let ranks = social.select_accounts(|account| Some(account.rank_units as i64));
+        job.publish(
+            "gains",
+            &Collection::from(ranks).window(WINDOW_EPOCHS).sum(),
+        );
+    }))
+}

@@ -1,0 +1,70 @@
+//! The `units_per_seed` of workers that start from a snapshot.
+
+use gyre_testing::{Cluster, EXPIRY_EPOCH_COUNT, run_program};
+use serde_json::{Value, json};
+
+const RANK_GAINS: &str = env!("CARGO_BIN_EXE_rank-gains");
+const JOB: &str = "epochs.interval_ms = 0\nrank.iterations = 3\ntrending.window_epochs = 20\n";
+
+fn add_seed(source: u64) -> Value {
+    json!({"type": "add_seed", "source": source})
+}
+
+/// Asserts that an epoch that changes `units_per_seed` has the same gains after its rebuild.
+fn assert_rescale_is_rebuilt(is_window_pruned: bool) {
+    let cluster = Cluster::start_program(RANK_GAINS, 1, JOB);
+    let api = cluster.get_api(0);
+    api.send_epoch([add_seed(1)]);
+    api.complete_epochs(40);
+    let epoch = api.send_epoch([3, 4, 5].map(add_seed));
+    api.wait_for_summary(epoch);
+    let path = format!("/v1/epochs/{epoch}/results/gains/1");
+    let expected_reply = api.get_with_retries(&path).expect_json();
+    assert_eq!(expected_reply["values"], json!([-3 << 20]));
+    api.complete_epochs(EXPIRY_EPOCH_COUNT);
+    if is_window_pruned {
+        let path = format!("/v1/prune?before_epoch={epoch}");
+        api.send_with_retries("POST".parse().unwrap(), &path)
+            .expect_json();
+    }
+    let reply = api.get_after_rebuild(&path);
+    assert_ne!(reply.status, 500, "the rebuild has failed");
+    assert_eq!(reply.expect_json(), expected_reply);
+}
+
+#[test]
+fn window_of_ranks_is_rebuilt_across_a_rescale() {
+    assert_rescale_is_rebuilt(false);
+}
+
+/// An open bug: the `units_per_seed` before the window is pruned with its summary.
+#[test]
+#[should_panic(expected = "the rebuild has failed")]
+fn pruned_window_of_ranks_is_rebuilt_across_a_rescale() {
+    assert_rescale_is_rebuilt(true);
+}
+
+#[test]
+fn job_with_snapshots_never_adopts_the_units_of_a_version_that_pinned_them() {
+    let unpinned_job = format!("{JOB}parameters.has_snapshots = false\n");
+    let pinned_job = format!("{unpinned_job}rank.units_per_seed = 5000000");
+    let cluster = Cluster::start_program(RANK_GAINS, 1, &pinned_job);
+    let api = cluster.get_api(0);
+    api.wait_for_summary(api.send_epoch([add_seed(1)]));
+    std::fs::write(cluster.path().join("new.toml"), unpinned_job).unwrap();
+    cluster.run_client(0, "deploy --job new.toml");
+    let arguments = format!(
+        "deploy --upgrade built-in --yes --job new.toml --url {}",
+        api.url
+    );
+    std::fs::write(cluster.path().join("new.toml"), JOB).unwrap();
+    let upgrade_job = || run_program(RANK_GAINS.as_ref(), cluster.path(), &arguments);
+    let error = upgrade_job().unwrap_err();
+    assert!(error.contains("deploy once epoch 2 is complete"), "{error}");
+
+    api.complete_epoch();
+    upgrade_job().unwrap();
+    let epoch = api.send_epoch([json!({"type": "follow", "source": 1, "target": 2})]);
+    assert_eq!(api.wait_for_summary(epoch)["units_per_seed"], 1 << 22);
+    cluster.run_client(0, &format!("verify --epoch {epoch}"));
+}

@@ -1,0 +1,61 @@
+//! Refuses a new version of the job that could not equal a run over all input.
+
+use gyre_model::Epoch;
+use gyre_service::control::ClusterView;
+
+use crate::ApiError;
+use crate::job_catalog::{JobCatalog, JobDescription};
+
+/// Fails unless the stored summaries have the automatic `units_per_seed` that `job`, a social job
+/// that does not pin it, would adopt when it is deployed after `complete_epoch`.
+pub(super) fn check_automatic_units(
+    jobs: &JobCatalog,
+    view: &ClusterView,
+    job: &JobDescription,
+    complete_epoch: Epoch,
+) -> Result<(), ApiError> {
+    if job.window_epochs == Epoch::MAX {
+        return Ok(());
+    }
+    let resumed_epoch = match job.can_coalesce {
+        true => complete_epoch,
+        false => view.find_epoch_before_window(complete_epoch, job.window_epochs),
+    };
+    let current_version = view.get_current_job_version();
+    for version in (view.find_job_version(resumed_epoch)..=current_version).rev() {
+        if jobs
+            .get_settings(view, version)?
+            .rank
+            .units_per_seed
+            .is_none()
+        {
+            continue;
+        }
+        let mut message = "rank.units_per_seed must stay pinned, because its automatic value \
+                           depends on every earlier epoch; give it a value"
+            .to_owned();
+        if version < current_version {
+            let first_epoch = view.deployments.job_versions[version].first_epoch;
+            let epoch = first_epoch.saturating_add(if job.can_coalesce {
+                0
+            } else {
+                job.window_epochs
+            });
+            message += &format!(", or deploy once epoch {epoch} is complete");
+        }
+        return Err(ApiError::invalid_request(message));
+    }
+    Ok(())
+}
+
+/// Fails if a former binary of a job with its own events has decided which pruned events remain.
+pub(super) fn check_whole_input(view: &ClusterView) -> Result<(), ApiError> {
+    view.input_snapshot.map_or(Ok(()), |snapshot| {
+        Err(ApiError::invalid_request(format!(
+            "the input before epoch {} is pruned, and only the events that the snapshot has kept \
+             remain. If the new job needs no others, pass --accept-snapshot \
+             (is_snapshot_sufficient in the API); otherwise load its input into a new cluster",
+            snapshot.next_epoch
+        )))
+    })
+}
