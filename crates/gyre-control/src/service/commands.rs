@@ -21,8 +21,8 @@ type CommandOutcome = Result<Option<NodeId>, ControlError>;
 
 struct TicketState {
     expires_at: Instant,
-    /// The command, until the ticket is redeemed.
-    command: Option<AdminCommand>,
+    command: AdminCommand,
+    is_redeemed: bool,
     outcome: Option<CommandOutcome>,
 }
 
@@ -31,7 +31,7 @@ pub(super) struct CommandTable {
     term: u64,
     tickets: BTreeMap<u64, TicketState>,
     /// The commands whose tickets are redeemed, and that have yet to run.
-    queue: VecDeque<(u64, AdminCommand)>,
+    queue: VecDeque<u64>,
     /// The command whose view is being committed, and the node that it concerns.
     proposal: Option<(u64, Option<NodeId>)>,
 }
@@ -57,7 +57,8 @@ impl CommandTable {
         self.tickets.retain(|_, state| now < state.expires_at);
         let state = TicketState {
             expires_at: now + lifetime,
-            command: Some(command),
+            command,
+            is_redeemed: false,
             outcome: None,
         };
         self.tickets.insert(number, state);
@@ -81,8 +82,8 @@ impl CommandTable {
                 ticket.term
             ))));
         };
-        if let Some(command) = state.command.take() {
-            self.queue.push_back((ticket.number, command));
+        if !std::mem::replace(&mut state.is_redeemed, true) {
+            self.queue.push_back(ticket.number);
         }
         state.outcome.clone()
     }
@@ -93,14 +94,24 @@ impl CommandTable {
 
     /// Removes the oldest queued command whose ticket is valid, and returns it with its number.
     pub fn pop_command(&mut self, now: Instant) -> Option<(u64, AdminCommand)> {
-        std::iter::from_fn(|| self.queue.pop_front())
-            .find(|(number, _)| (self.tickets.get(number)).is_some_and(|it| now < it.expires_at))
+        std::iter::from_fn(|| self.queue.pop_front()).find_map(|number| {
+            let state = self.tickets.get(&number)?;
+            let is_valid = now < state.expires_at && state.outcome.is_none();
+            is_valid.then(|| (number, state.command.clone()))
+        })
     }
 
+    /// Records the `outcome` of command `number`. Equal commands that have not run share it, because
+    /// they may be attempts that the same client has abandoned on other nodes.
     pub fn record_outcome(&mut self, number: u64, outcome: CommandOutcome) {
-        if let Some(state) = self.tickets.get_mut(&number) {
-            state.outcome = Some(outcome);
+        let Some(mut state) = self.tickets.remove(&number) else {
+            return;
+        };
+        for other in (self.tickets.values_mut()).filter(|it| it.command == state.command) {
+            other.outcome.get_or_insert_with(|| outcome.clone());
         }
+        state.outcome = Some(outcome);
+        self.tickets.insert(number, state);
     }
 
     /// Records that the view being proposed is that of command `number`, which concerns `node`.
@@ -130,6 +141,22 @@ mod tests {
             assert_eq!(table.redeem_ticket(ticket), None);
             assert_eq!(table.pop_command(Instant::ZERO + delay).is_some(), is_valid);
         }
+    }
+
+    #[test]
+    fn abandoned_attempt_does_not_run_after_its_retry() {
+        let (mut table, now) = (CommandTable::new(1), Instant::ZERO);
+        let [attempt, retry] =
+            [1, 2].map(|number| table.issue_ticket(now, number, AdminCommand::Unpin(0), LIFETIME));
+        let other = table.issue_ticket(now, 3, AdminCommand::Pin(0), LIFETIME);
+        assert_eq!(table.redeem_ticket(retry), None);
+        let (number, _) = table.pop_command(now).unwrap();
+        table.record_outcome(number, Ok(None));
+
+        assert_eq!(table.redeem_ticket(other), None);
+        assert_eq!(table.redeem_ticket(attempt), Some(Ok(None)));
+        assert_eq!(table.pop_command(now), Some((3, AdminCommand::Pin(0))));
+        assert_eq!(table.pop_command(now), None);
     }
 
     #[test]
