@@ -51,8 +51,9 @@ pub trait Job: Send + Sync + 'static {
     /// whose output is stored. From the first exact epoch on, the variant's outputs and checkpoints
     /// must be valid for this job.
     ///
-    /// With [`SnapshotRule::filters`], `epoch` is the first exact epoch. Lasting events may arrive as
-    /// late as `epoch`, and the variant may also start from an earlier checkpoint.
+    /// With [`SnapshotRule::filters`], `epoch` is the first exact epoch. Lasting events may arrive in
+    /// any epoch up to it, and the variant may also start from an earlier checkpoint of this job. With
+    /// or without them, it may be restored from its own checkpoints.
     ///
     /// # Errors
     ///
