@@ -116,6 +116,11 @@ impl BoundedLoop {
         (self.repetition.first..self.repetition.end).step_by(self.repetition.stride as usize)
     }
 
+    /// Returns the number of groups that take turns. Group `i % group_count` runs iteration `i`.
+    pub fn get_group_count(&self) -> u32 {
+        self.repetition.stride
+    }
+
     /// Brings the records of `stream` into the loop, at iteration 0. On every group, its
     /// consumers run only after its producers have finished the epoch.
     pub fn enter<T: Clone + 'static>(&self, stream: &Stream<T>) -> Stream<T> {

@@ -34,7 +34,7 @@ pub(super) struct KeyPath {
     pub key: String,
 }
 
-#[derive(Deserialize, IntoParams)]
+#[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct ResultPageParameters {
     /// The `next_after` of the previous page.
@@ -135,5 +135,15 @@ pub(super) async fn get_provisional_values(
     budget: ReplyBudget,
 ) -> Result<Json<ProvisionalValues>, ApiError> {
     let _permit = budget.reserve_rows(DEFAULT_LIMIT).await?;
-    Ok(Json(results.get_provisional_values(&path).await?))
+    let mut estimate = results.get_provisional_values(&path).await?;
+    // A restored worker replays complete epochs.
+    if let Some(latest) = results.context.node.get_latest(false).await?
+        && (estimate.epoch < latest.epoch
+            || estimate.epoch == latest.epoch && estimate.iteration.is_some())
+    {
+        let page = ResultPageParameters::default();
+        estimate.values = results.get_values(&latest, &path, &page).await?.values;
+        (estimate.epoch, estimate.iteration) = (latest.epoch, None);
+    }
+    Ok(Json(estimate))
 }

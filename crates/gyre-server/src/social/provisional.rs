@@ -5,7 +5,8 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use gyre_cluster::NodeHandle;
-use gyre_model::api::{ProvisionalAccountReply, ProvisionalReply};
+use gyre_model::Epoch;
+use gyre_model::api::{Provisional, ProvisionalAccountReply, ProvisionalReply};
 use gyre_social::Reader;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
@@ -56,6 +57,14 @@ impl ProvisionalFeed {
     }
 }
 
+/// Removes the estimates through `complete_epoch`, which a restored worker has while it replays.
+pub(super) fn remove_complete_epochs<T>(
+    estimates: &mut Vec<Provisional<T>>,
+    complete_epoch: Option<Epoch>,
+) {
+    estimates.retain(|estimate| Some(estimate.epoch) > complete_epoch);
+}
+
 async fn read_estimates(node: &NodeHandle) -> Result<ProvisionalReply, ApiError> {
     Ok(Reader::new(node.get_workers().await?)
         .get_provisional()
@@ -70,7 +79,10 @@ async fn read_estimates(node: &NodeHandle) -> Result<ProvisionalReply, ApiError>
 pub(super) async fn get_provisional(
     State(social): State<Arc<SocialApi>>,
 ) -> Result<Json<ProvisionalReply>, ApiError> {
-    Ok(Json(read_estimates(&social.context.node).await?))
+    let mut reply = read_estimates(&social.context.node).await?;
+    let latest = social.context.node.get_latest(false).await?;
+    remove_complete_epochs(&mut reply.results, latest.map(|summary| summary.epoch));
+    Ok(Json(reply))
 }
 
 /// Get the estimates for one account.
@@ -83,5 +95,8 @@ pub(super) async fn get_provisional_account(
     Path(AccountPath { id }): Path<AccountPath>,
 ) -> Result<Json<ProvisionalAccountReply>, ApiError> {
     let reader = Reader::new(social.context.node.get_workers().await?);
-    Ok(Json(reader.get_provisional_account(id).await?))
+    let mut reply = reader.get_provisional_account(id).await?;
+    let latest = social.context.node.get_latest(false).await?;
+    remove_complete_epochs(&mut reply.results, latest.map(|summary| summary.epoch));
+    Ok(Json(reply))
 }

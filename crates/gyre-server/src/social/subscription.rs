@@ -12,6 +12,7 @@ use gyre_model::text_format::parse_account_id;
 use gyre_model::{AccountId, Epoch};
 use gyre_service::control::EncodedSummary;
 
+use super::provisional::remove_complete_epochs;
 use super::{SocialApi, decode_summary};
 use crate::history::ReplayPolicy;
 use crate::job::sample_rows;
@@ -100,6 +101,7 @@ impl SocialSubscription {
     pub fn stream_provisional(&self, budget: ReplyBudget) -> BoxStream<'static, (Epoch, String)> {
         let mut samples = self.social.provisional_feed.subscribe();
         let (node, account_ids) = (self.social.context.node.clone(), self.accounts.clone());
+        let complete_epoch = node.watch_complete();
         samples.mark_changed();
         async_stream::stream! {
             let mut previous_sample = ProvisionalReply::default();
@@ -117,7 +119,10 @@ impl SocialSubscription {
                     let lookups = account_ids.iter().map(|&account| reader.get_provisional_account(account));
                     try_join_all(lookups).await
                 });
-                let accounts = accounts.await.and_then(Result::ok).unwrap_or_default();
+                let mut accounts = accounts.await.and_then(Result::ok).unwrap_or_default();
+                for account in &mut accounts {
+                    remove_complete_epochs(&mut account.results, *complete_epoch.borrow());
+                }
                 for estimate in estimates {
                     let event = ProvisionalEvent { estimate, accounts: accounts.clone() };
                     yield (event.estimate.epoch, serde_json::to_string(&event).expect("an event is serializable"));

@@ -102,7 +102,14 @@ pub fn build(
         placement,
         settings,
     );
-    let (results, summaries) = sum::build(dataflow, &graph.graph, &plans, &reports, top_k);
+    let (results, summaries) = sum::build(
+        dataflow,
+        &graph.graph,
+        &plans,
+        &reports,
+        top_k,
+        rank_loop.get_group_count(),
+    );
     RankOutput {
         results,
         units_per_seed: plans.map(|plan| plan.live.units.current),

@@ -6,15 +6,16 @@
 use std::sync::Arc;
 
 use gyre_dataflow::Epoch;
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
 use super::changes::{Change, ChangeList};
+use super::results::FinishedRanks;
 use super::top::TopCandidates;
 use super::{RankResults, RankSummary, RankedAccount};
 use crate::graph::Graph;
 
-/// The number of slots in the filter that spares most changes a lookup among the candidates.
+/// The number of slots in the filter that spares most changes a lookup among the sampled accounts.
 const FILTER_LENGTH: usize = 1 << 14;
 
 /// A value as of one worker's last finished iteration of an epoch in flight.
@@ -48,41 +49,77 @@ impl<T> Estimates<T> {
     }
 }
 
-/// The changes of one epoch that matter for its top ranks.
-///
-/// Each change is read once, however often a subscriber asks. Otherwise the queries would cost most
-/// exactly when epochs are large and many are in flight.
+/// The total of one epoch's changes, and the accounts that they may take to the top.
 #[derive(Debug, Default)]
 pub(super) struct ChangeSample {
     read_list_count: usize,
     total_difference: i64,
-    /// By local index, for the candidates and for accounts with a large gain in some iteration.
-    differences: HashMap<u32, i64>,
+    /// The local indexes of the accounts with a large gain in some iteration.
+    gaining_indexes: HashSet<u32>,
 }
 
 impl ChangeSample {
     fn read_new_changes(&mut self, lists: &[Arc<ChangeList>], candidates: &TopCandidates) {
         let min_gain = (candidates.threshold_units() / 64) as i64;
         let new_lists = &lists[std::mem::replace(&mut self.read_list_count, lists.len())..];
-        if new_lists.is_empty() {
-            return;
+        for Change { index, difference } in new_lists.iter().flat_map(|list| list.iter()) {
+            if difference > min_gain {
+                self.gaining_indexes.insert(index);
+            }
+            self.total_difference = self.total_difference.wrapping_add(difference);
         }
-        let mut may_be_candidate = [false; FILTER_LENGTH];
-        for index in candidates.iterate_indexes() {
-            may_be_candidate[index as usize % FILTER_LENGTH] = true;
+    }
+}
+
+/// The ranks of the accounts that may be at the top in some epoch in flight.
+///
+/// Only the choice of accounts is a sample. Each gets all changes of all epochs, since a gain
+/// without the loss that follows it would put an account at the top that has no such rank.
+struct SampledRanks {
+    /// By local index. A sum is negative while a loss has been reported before its gain.
+    rank_units: HashMap<u32, i64>,
+    may_contain: [bool; FILTER_LENGTH],
+}
+
+impl SampledRanks {
+    fn new(indexes: impl Iterator<Item = u32>, finished: &FinishedRanks) -> Self {
+        let rank_units =
+            HashMap::from_iter(indexes.map(|index| (index, finished.get(index) as i64)));
+        let mut may_contain = [false; FILTER_LENGTH];
+        for &index in rank_units.keys() {
+            may_contain[index as usize % FILTER_LENGTH] = true;
         }
-        let read_change = |total: i64, Change { index, difference }| {
-            if difference > min_gain
-                || may_be_candidate[index as usize % FILTER_LENGTH]
-                    && candidates.get(index).is_some()
+        Self {
+            rank_units,
+            may_contain,
+        }
+    }
+
+    fn apply_changes(&mut self, lists: &[Arc<ChangeList>]) {
+        let changes = lists.iter().flat_map(|list| list.iter());
+        changes.for_each(|Change { index, difference }| {
+            if self.may_contain[index as usize % FILTER_LENGTH]
+                && let Some(sum) = self.rank_units.get_mut(&index)
             {
-                let sum = self.differences.entry(index).or_default();
                 *sum = sum.wrapping_add(difference);
             }
-            total.wrapping_add(difference)
-        };
-        let changes = new_lists.iter().flat_map(|list| list.iter());
-        self.total_difference = changes.fold(self.total_difference, read_change);
+        });
+    }
+
+    /// Returns the first accounts that reach the threshold of `candidates`. Below it, an account
+    /// outside the sample could precede them.
+    fn list_top_accounts(&self, candidates: &TopCandidates, graph: &Graph) -> Vec<RankedAccount> {
+        let mut top = TopCandidates::new(candidates.top_k());
+        for (&index, &rank_units) in &self.rank_units {
+            if rank_units >= candidates.threshold_units().max(top.threshold_units()) as i64 {
+                let ranked = RankedAccount {
+                    rank_units: rank_units as u64,
+                    account: graph.account_id(index),
+                };
+                top.update(index, 0, ranked);
+            }
+        }
+        top.list_top_candidates()
     }
 }
 
@@ -101,17 +138,17 @@ impl RankResults {
         let pending = self
             .pending_epochs
             .range(..self.find_promoting_epoch())
-            .map(|(&epoch, pending)| {
+            .filter_map(|(&epoch, pending)| {
                 value = (pending.changes.iter().flat_map(|list| list.iter()))
                     .filter(|change| Some(change.index) == index)
                     .fold(value, |sum, change| {
                         sum.wrapping_add_signed(change.difference)
                     });
-                Estimate {
+                Some(Estimate {
                     epoch,
-                    iteration: pending.iteration,
+                    iteration: pending.get_reported_iteration()?,
                     value,
-                }
+                })
             });
         Estimates {
             finished,
@@ -128,43 +165,38 @@ impl RankResults {
             pending_epochs,
             ..
         } = self;
-        let summarize = |total_rank_units, candidates: &TopCandidates| RankSummary {
+        let candidates = &finished.top_candidates;
+        for (_, pending) in pending_epochs.range_mut(..end_epoch) {
+            (pending.sample).read_new_changes(&pending.changes, candidates);
+        }
+        let pending_epochs = pending_epochs.range(..end_epoch);
+        let indexes = (pending_epochs.clone())
+            .flat_map(|(_, pending)| pending.sample.gaining_indexes.iter().copied())
+            .chain(candidates.iterate_indexes())
+            // A report can precede its epoch on a worker that is catching up.
+            .filter(|&index| (index as usize) < graph.index_count());
+        let (mut ranks, mut total) = (
+            SampledRanks::new(indexes, finished),
+            finished.total_rank_units,
+        );
+        let summarize = |total_rank_units, top_ranks| RankSummary {
             total_rank_units,
             digest: 0,
             top_k: candidates.top_k(),
-            top_ranks: candidates.list_top_candidates(),
+            top_ranks,
         };
-        let (mut total, mut candidates) =
-            (finished.total_rank_units, finished.top_candidates.clone());
-        let pending = pending_epochs
-            .range_mut(..end_epoch)
-            .map(|(&epoch, pending)| {
-                pending
-                    .sample
-                    .read_new_changes(&pending.changes, &finished.top_candidates);
-                total = total.wrapping_add_signed(pending.sample.total_difference);
-                // A report can precede its epoch on a worker that is catching up.
-                let is_known = |entry: &(&u32, &i64)| (*entry.0 as usize) < graph.index_count();
-                for (&index, &difference) in pending.sample.differences.iter().filter(is_known) {
-                    let previous_units = candidates
-                        .get(index)
-                        .map_or_else(|| finished.get(index), |it| it.rank_units);
-                    let rank_units = previous_units.saturating_add_signed(difference);
-                    let ranked = RankedAccount {
-                        rank_units,
-                        account: graph.account_id(index),
-                    };
-                    candidates.update(index, previous_units, ranked);
-                }
-                Estimate {
-                    epoch,
-                    iteration: pending.iteration,
-                    value: summarize(total, &candidates),
-                }
-            });
+        let pending = pending_epochs.filter_map(|(&epoch, pending)| {
+            total = total.wrapping_add_signed(pending.sample.total_difference);
+            ranks.apply_changes(&pending.changes);
+            Some(Estimate {
+                epoch,
+                iteration: pending.get_reported_iteration()?,
+                value: summarize(total, ranks.list_top_accounts(candidates, graph)),
+            })
+        });
         Estimates {
             pending: pending.collect(),
-            finished: summarize(finished.total_rank_units, &finished.top_candidates),
+            finished: summarize(finished.total_rank_units, candidates.list_top_candidates()),
         }
     }
 }

@@ -52,8 +52,8 @@ impl RankSummary {
 /// An epoch that has entered the loop and not left it.
 #[derive(Debug, Default)]
 pub(super) struct PendingEpoch {
-    /// The last finished iteration.
-    pub iteration: u32,
+    /// By rank group, the last iteration that it has reported. A base worker has one peer per group.
+    reported_iterations: Vec<Option<u32>>,
     /// The changes to the masses so far.
     pub changes: Vec<Arc<ChangeList>>,
     change_count: usize,
@@ -62,8 +62,19 @@ pub(super) struct PendingEpoch {
 }
 
 impl PendingEpoch {
-    fn add_report(&mut self, report: &MassReport) {
-        self.iteration = self.iteration.max(report.iteration);
+    /// Returns the last iteration through which `changes` lacks none, since groups report independently.
+    pub fn get_reported_iteration(&self) -> Option<u32> {
+        let group_count = self.reported_iterations.len() as u32;
+        let missing_iterations = ((0..).zip(&self.reported_iterations))
+            .map(|(group_index, last)| last.map_or(group_index, |last| last + group_count));
+        let last_iteration = (*self.reported_iterations.iter().max()?)?;
+        Some(last_iteration.min(missing_iterations.min()?.checked_sub(1)?))
+    }
+
+    fn add_report(&mut self, report: &MassReport, group_count: u32) {
+        self.reported_iterations.resize(group_count as usize, None);
+        let last = &mut self.reported_iterations[(report.iteration % group_count) as usize];
+        *last = Some(report.iteration).max(*last);
         let changes = report.changes.to_list();
         self.change_count += changes.len();
         self.changes.push(changes);
@@ -148,10 +159,12 @@ pub struct RankResults {
     pub(super) history: EpochMap<PackedChanges>,
     pub(super) shadows: ShadowRanks,
     snapshot: RankSnapshot,
+    /// The number of groups that run the loop.
+    group_count: u32,
 }
 
 impl RankResults {
-    pub(super) fn new(top_k: usize) -> Self {
+    pub(super) fn new(top_k: usize, group_count: u32) -> Self {
         Self {
             finished: FinishedRanks {
                 accounts: Vec::new(),
@@ -163,6 +176,7 @@ impl RankResults {
             history: EpochMap::default(),
             shadows: ShadowRanks::default(),
             snapshot: RankSnapshot::default(),
+            group_count,
         }
     }
 
@@ -192,7 +206,7 @@ impl RankResults {
                 .or_default(),
             None => self.pending_epochs.entry(epoch).or_default(),
         };
-        pending.add_report(report);
+        pending.add_report(report, self.group_count);
     }
 
     /// Applies the changes of `epoch`, whose last iteration has finished.

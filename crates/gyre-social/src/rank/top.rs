@@ -82,12 +82,6 @@ impl TopCandidates {
         }
     }
 
-    /// Returns the candidate at `index`, if there is one.
-    #[inline]
-    pub fn get(&self, index: u32) -> Option<RankedAccount> {
-        self.candidates.get(&index).copied()
-    }
-
     /// Iterates over the indexes of the candidates.
     pub fn iterate_indexes(&self) -> impl Iterator<Item = u32> {
         self.candidates.keys().copied()

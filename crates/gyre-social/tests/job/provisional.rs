@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::executor::block_on;
 use gyre_dataflow::{Grid, WorkerLayout};
-use gyre_model::JobSettings;
 use gyre_model::api::{ProvisionalAccountValue, ProvisionalResult};
+use gyre_model::{Event, JobSettings};
 
 use crate::fixture::{Fixture, add_seed, follow};
 
@@ -100,5 +100,30 @@ fn progress_names_only_operators_of_the_job() {
                 assert!(names.iter().all(|it| it.starts_with("rank.")), "{names:?}");
             }
         }
+    }
+}
+
+#[test]
+fn estimates_hold_only_the_seed_of_their_epoch() {
+    let base = WorkerLayout::from(Grid::new(&[1]));
+    let layouts = [2, 8].map(|group_count| base.clone().with_region("rank", group_count, 1));
+    for (schedule_seed, layout) in (0..9).zip([base].into_iter().chain(layouts).cycle()) {
+        let mut fixture = Fixture::with_layout(&JobSettings::default(), layout, schedule_seed);
+        fixture.push_epoch(&[add_seed(0)]);
+        for source in 0..8 {
+            fixture.push_epoch(&[Event::RemoveSeed { source }, add_seed(source + 1)]);
+        }
+        let mut estimated_epochs = BTreeSet::new();
+        while fixture.cluster.run_actions(1) {
+            let reply = block_on(fixture.reader().get_provisional()).unwrap();
+            for result in reply.results {
+                if let ProvisionalResult::Rank { top_ranks } = result.value {
+                    let accounts = Vec::from_iter(top_ranks.iter().map(|row| row.account));
+                    assert_eq!(accounts, [result.epoch], "iteration {}", result.iteration);
+                    estimated_epochs.insert(result.epoch);
+                }
+            }
+        }
+        assert!(estimated_epochs.len() > 1, "schedule_seed {schedule_seed}");
     }
 }
