@@ -7,7 +7,7 @@ use std::time::Duration;
 use gyre_cluster::NodeHandle;
 use gyre_model::Epoch;
 use gyre_model::api::ErrorCode;
-use gyre_service::control::{EncodedSummary, limit_summaries};
+use gyre_service::control::{ControlError, EncodedSummary, limit_summaries};
 use jiff::Timestamp;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -141,6 +141,42 @@ impl EpochTracker {
         // The node searches only the summaries that it has received.
         self.get_summary(latest.epoch).await?;
         Ok(self.node.get_summary_at(time).await?)
+    }
+
+    /// Returns the first epoch sealed at or after `time`, which may be the successor of `latest`, or
+    /// a 410 error if pruning has made it unknown.
+    pub(crate) async fn find_first_sealed_since(
+        &self,
+        latest: &EncodedSummary,
+        time: Timestamp,
+    ) -> Result<Epoch, ApiError> {
+        let Ok(previous_time) = u64::try_from((time.as_nanosecond() - 1).div_euclid(1_000_000))
+        else {
+            return Ok(0);
+        };
+        if latest.sealed_at <= previous_time {
+            return Ok(latest.epoch + 1);
+        }
+        match self.node.get_summary_at(previous_time).await {
+            Ok(summary) => Ok(summary.map_or(0, |summary| summary.epoch + 1)),
+            Err(error @ ControlError::Pruned { epoch, .. }) => {
+                // The times of the epochs before the first stored one are unknown.
+                let is_stored = (self.node.get_view())
+                    .is_some_and(|view| epoch >= view.get_first_stored_epoch());
+                match is_stored || self.get_summary(epoch + 1).await?.sealed_at == previous_time + 1
+                {
+                    true => Ok(epoch + 1),
+                    false => Err(error.into()),
+                }
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Returns the default start of a range through `to_epoch`. It never follows `to_epoch`, because
+    /// an empty range would hide that the epoch is pruned.
+    pub(crate) fn get_default_start(&self, to_epoch: Option<Epoch>) -> Epoch {
+        self.get_oldest_epoch().min(to_epoch.unwrap_or(Epoch::MAX))
     }
 
     /// Returns the summary of the last complete epoch sealed by `time`, or a 404 error.

@@ -122,7 +122,7 @@ pub(crate) async fn resolve_epochs(
     from_epoch: Option<Epoch>,
     to_epoch: Option<Epoch>,
 ) -> Result<RangeInclusive<Epoch>, ApiError> {
-    let from_epoch = from_epoch.unwrap_or_else(|| epochs.get_oldest_epoch());
+    let from_epoch = from_epoch.unwrap_or_else(|| epochs.get_default_start(to_epoch));
     epochs.check_retained(from_epoch)?;
     let announced_epoch = epochs.get_last_announced().map(|summary| summary.epoch);
     let to_epoch = match to_epoch {

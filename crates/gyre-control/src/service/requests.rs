@@ -298,21 +298,15 @@ impl ControlService {
                 summaries.map(|summaries| Ok(ControlReply::Summaries(summaries)))
             }
             ControlRequest::GetSummaryAt { time } => {
-                match self.feed.find_summary_at(time).filter(|_| is_feed_current) {
-                    Some(summary) if summary.epoch >= oldest_epoch => {
-                        Some(Ok(ControlReply::Summaries(vec![summary.clone()])))
-                    }
-                    _ => self
-                        .replica
-                        .find_summary_at(time, oldest_epoch..pending.next_epoch)
-                        .map(|summary| match summary {
-                            None if oldest_epoch > 0 => Err(ControlError::Pruned {
-                                epoch: oldest_epoch - 1,
-                                oldest_epoch,
-                            }),
-                            summary => Ok(ControlReply::Summaries(Vec::from_iter(summary))),
-                        }),
-                }
+                let view = self.feed.view();
+                let first_epoch = view.get_first_stored_epoch();
+                let summary = match self.feed.find_summary_at(time).filter(|_| is_feed_current) {
+                    Some(summary) if summary.epoch >= first_epoch => Some(summary.clone()),
+                    _ => (self.replica).find_summary_at(time, first_epoch..pending.next_epoch)?,
+                };
+                let epoch = (summary.as_ref().map(|it| it.epoch)).or(first_epoch.checked_sub(1));
+                let retention = epoch.map_or(Ok(()), |epoch| view.check_retained(epoch));
+                Some(retention.map(|()| ControlReply::Summaries(Vec::from_iter(summary))))
             }
             ControlRequest::GetSettings => self.try_describe_settings(now).map(Ok),
             ControlRequest::GetRebuildReport(generation) if is_confirmed_leader => {

@@ -96,15 +96,14 @@ pub(super) async fn find_summaries(
         latest: server.epochs.get_latest(allow_stale).await?,
         server: &server,
     };
-    let oldest_epoch = server.epochs.get_oldest_epoch();
-    let from = search
-        .resolve_bound("from", from.as_deref())
-        .await?
-        .unwrap_or(oldest_epoch);
     let to = search
-        .resolve_bound("to", Some(to.as_deref().unwrap_or("latest")))
+        .resolve_upper_bound(to.as_deref().unwrap_or("latest"))
         .await?;
     let to = to.map(|to| to.min(search.latest.epoch));
+    let from = match from {
+        Some(text) => search.resolve_lower_bound(&text).await?,
+        None => server.epochs.get_default_start(to),
+    };
 
     let step = step.unwrap_or(1);
     let clamp = |epoch: Option<Epoch>| epoch.filter(|&epoch| Some(epoch) <= to);
@@ -144,20 +143,32 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
-    /// Returns the epoch that `text` names, or `None` for a time before the oldest epoch.
-    async fn resolve_bound(
-        &self,
-        name: &str,
-        text: Option<&str>,
-    ) -> Result<Option<Epoch>, ApiError> {
-        let Some(text) = text else { return Ok(None) };
-        if text == "latest" {
-            return Ok(Some(self.latest.epoch));
+    fn parse_epoch(&self, text: &str) -> Option<Epoch> {
+        match text {
+            "latest" => Some(self.latest.epoch),
+            _ => text.parse().ok(),
         }
-        if let Ok(epoch) = text.parse() {
+    }
+
+    /// Returns the epoch that `text` names. For a time, that is the first one sealed at or after it.
+    async fn resolve_lower_bound(&self, text: &str) -> Result<Epoch, ApiError> {
+        if let Some(epoch) = self.parse_epoch(text) {
+            return Ok(epoch);
+        }
+        let time = parse_time("from", text)?;
+        (self
+            .server
+            .epochs
+            .find_first_sealed_since(&self.latest, time))
+        .await
+    }
+
+    /// Returns the epoch that `text` names. For a time, that is the last one sealed by then, if any.
+    async fn resolve_upper_bound(&self, text: &str) -> Result<Option<Epoch>, ApiError> {
+        if let Some(epoch) = self.parse_epoch(text) {
             return Ok(Some(epoch));
         }
-        let time = parse_time(name, text)?;
+        let time = parse_time("to", text)?;
         let summary = self
             .server
             .epochs

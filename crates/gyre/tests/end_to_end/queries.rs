@@ -1,5 +1,7 @@
 //! Results and the routes that read them.
 
+mod epoch_selection;
+
 use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
