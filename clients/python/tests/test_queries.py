@@ -101,6 +101,21 @@ def test_interrupted_downloads_are_complete(client: gyre.Client, proxy: FaultPro
         assert list(proxied_client.iter_events(to_epoch=3)) == list(client.iter_events())
 
 
+def test_truncated_edges_that_end_regularly_are_repeated(proxy: FaultProxy) -> None:
+    with gyre.Client(proxy.url) as client:
+        snapshot = client.get_snapshot()
+        proxy.faults.append((200, b"1 2\n"))
+        assert len(snapshot.export_edges()) == snapshot.summary.edge_count > 1
+
+
+def test_truncated_events_that_end_regularly_are_resumed(proxy: FaultProxy) -> None:
+    with gyre.Client(proxy.url) as client:
+        expected_events = list(client.iter_events(from_epoch=0, to_epoch=3))
+        events = client.iter_events(from_epoch=0, to_epoch=3)
+        proxy.faults.append((200, b""))
+        assert list(events) == expected_events != []
+
+
 def test_query_waits_for_mocked_rebuild(proxy: FaultProxy) -> None:
     with gyre.Client(proxy.url, retry_timeout=0) as client:
         snapshot = client.get_snapshot(1)

@@ -212,11 +212,6 @@ impl Client {
         .await
     }
 
-    /// Moves on to the next node.
-    pub(crate) fn fail_over(&self) {
-        self.node_index.fetch_add(1, Relaxed);
-    }
-
     /// Returns the index of the node that sent `response`.
     pub(crate) fn find_node_index(&self, response: &Response) -> usize {
         let is_sender =

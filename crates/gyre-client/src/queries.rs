@@ -1,9 +1,11 @@
 //! Typed requests for the read and sealing endpoints.
 
+mod download;
+
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
-use futures::TryStreamExt;
 use gyre_model::api::{
     AccountList, AccountRow, AccountsRequest, Complete, ErrorCode, JobSummary, LogEpochs,
     ProvisionalAccountReply, ProvisionalReply, SealReply, SeedList, Status,
@@ -15,9 +17,13 @@ use serde::de::DeserializeOwned;
 use tokio::io::AsyncBufRead;
 use tokio_util::io::StreamReader;
 
+use self::download::ExportEnd;
 use crate::client::OverloadPolicy;
 use crate::http::read_json;
 use crate::{Client, ClientError};
+
+/// An export cannot resume on another node, so it outlasts a pause of this length.
+const EXPORT_PROBE_DELAY: Duration = Duration::from_secs(5);
 
 /// The epoch that a query refers to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -211,7 +217,7 @@ impl Client {
             .await
     }
 
-    /// Starts an export. Reading fails if the node does not finish the reply.
+    /// Starts an export. Reading fails if the node hangs or the reply is truncated.
     pub async fn export(
         &self,
         epoch: EpochSelector,
@@ -222,24 +228,32 @@ impl Client {
         } else {
             ""
         };
-        let open = |epoch| self.open_reader(format!("/v1/epochs/{epoch}/export{query}"));
+        let open = async |epoch: EpochSelector| {
+            let path = format!("/v1/epochs/{epoch}/export{query}");
+            self.open_stream(&path).await
+        };
         // Retries after a 429 keep asking for `latest`, because an aging epoch would need a rebuild.
-        match open(epoch).await {
+        let response = match open(epoch).await {
             // A large export waits for a rebuild, during which `latest` changes.
             Err(ClientError::Api { status: 307, .. }) => {
                 open(self.get_summary(epoch).await?.epoch.into()).await
             }
             result => result,
-        }
-    }
-
-    pub(crate) async fn open_reader(
-        &self,
-        path: String,
-    ) -> Result<impl AsyncBufRead + Send + Unpin + use<>, ClientError> {
-        let response = self.open_stream(&path).await?;
-        Ok(StreamReader::new(
-            response.bytes_stream().map_err(std::io::Error::other),
-        ))
+        }?;
+        let end = match format {
+            ExportFormat::Results => ExportEnd::EndLine,
+            ExportFormat::Edges => {
+                let epoch: Epoch = (response.headers().get("gyre-epoch"))
+                    .and_then(|value| value.to_str().ok()?.parse().ok())
+                    .ok_or_else(|| {
+                        ClientError::InvalidReply(
+                            "the export lacks the header Gyre-Epoch".to_owned(),
+                        )
+                    })?;
+                ExportEnd::LineCount(self.get_summary(epoch.into()).await?.content.edge_count)
+            }
+        };
+        let chunks = self.stream_body(response, EXPORT_PROBE_DELAY);
+        Ok(StreamReader::new(end.verify_chunks(chunks)))
     }
 }

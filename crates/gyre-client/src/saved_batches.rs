@@ -7,11 +7,12 @@ use std::time::Duration;
 use gyre_model::Epoch;
 use gyre_model::api::SavedBatchHeader;
 use tokio::io::{AsyncRead, AsyncReadExt};
-use tokio::time::timeout;
+use tokio_util::io::StreamReader;
 
 use crate::{Client, ClientError};
 
-const READ_TIMEOUT: Duration = Duration::from_secs(60);
+/// A retry repeats the current epoch, which can be large, so a reply outlasts a pause of this length.
+const PROBE_DELAY: Duration = Duration::from_secs(1);
 /// The number of consecutive replies that may break before they yield a new batch.
 const MAX_FAILURE_COUNT: u32 = 5;
 
@@ -20,6 +21,8 @@ pub struct SavedBatches {
     client: Client,
     epochs: RangeInclusive<Epoch>,
     reader: Option<Box<dyn AsyncRead + Send + Unpin>>,
+    /// The node that `reader` reads from.
+    node_index: usize,
     /// The epoch, partition and offset of the last returned batch.
     position: Option<(Epoch, u32, u64)>,
 }
@@ -31,6 +34,7 @@ impl Client {
             client: self.clone(),
             epochs,
             reader: None,
+            node_index: 0,
             position: None,
         }
     }
@@ -55,13 +59,14 @@ impl SavedBatches {
                     let path = format!(
                         "/v1/events?format=batches&from_epoch={from_epoch}&to_epoch={to_epoch}"
                     );
-                    Box::new(self.client.open_reader(path).await?)
+                    let response = self.client.open_stream(&path).await?;
+                    self.node_index = self.client.find_node_index(&response);
+                    Box::new(StreamReader::new(
+                        self.client.stream_body(response, PROBE_DELAY),
+                    ))
                 }
             };
-            match timeout(READ_TIMEOUT, read_frame(&mut reader))
-                .await
-                .unwrap_or_else(|error| Err(error.into()))
-            {
+            match read_frame(&mut reader).await {
                 Ok((header, _)) if header.byte_count == 0 => return Ok(None),
                 Ok((header, payload)) => {
                     self.reader = Some(reader);
@@ -81,7 +86,7 @@ impl SavedBatches {
                 }
                 Err(_) => {
                     failure_count += 1;
-                    self.client.fail_over();
+                    self.client.leave_node(self.node_index);
                 }
             }
         }

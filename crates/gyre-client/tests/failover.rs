@@ -1,18 +1,22 @@
 //! Checks retries and failover against scripted nodes.
 
 use std::collections::VecDeque;
+use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
 use axum::http::{Request, Response};
+use axum::routing::get;
 use futures::{StreamExt, stream};
 use gyre_client::{
-    Client, ClientConfig, ClientError, EventBatch, SubscriptionEvent, SubscriptionOptions,
+    Client, ClientConfig, ClientError, EventBatch, ExportFormat, SubscriptionEvent,
+    SubscriptionOptions,
 };
 use gyre_model::api::{ErrorCode, SavedBatchHeader};
 use gyre_model::{Event, Summary};
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 
 const NEW_PRODUCER: &str = r#"{"next_sequence":0,"cursor":null}"#;
@@ -328,4 +332,69 @@ fn invalid_configurations_are_rejected() {
             Err(ClientError::InvalidConfig(_))
         ));
     }
+}
+
+/// Starts two nodes whose export of an epoch with two edges is `text`. If `is_hung`, the first node
+/// then neither ends the reply nor answers probes.
+async fn read_export(
+    format: ExportFormat,
+    text: &'static str,
+    is_hung: bool,
+) -> io::Result<String> {
+    let mut urls = Vec::new();
+    for is_hung in [is_hung, false] {
+        let wait_if_hung = move || async move {
+            if is_hung {
+                std::future::pending::<()>().await;
+            }
+        };
+        let send_export = move || async move {
+            let chunks = stream::iter([text]).chain(stream::once(wait_if_hung()).map(|()| ""));
+            (
+                [("gyre-epoch", "7")],
+                Body::from_stream(chunks.map(io::Result::Ok)),
+            )
+        };
+        let mut summary = Summary::new(7, Default::default());
+        summary.content.edge_count = 2;
+        let router = Router::new()
+            .route("/healthz", get(wait_if_hung))
+            .route(
+                "/v1/epochs/7",
+                get(serde_json::to_string(&summary).unwrap()),
+            )
+            .route("/v1/epochs/7/export", get(send_export));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        urls.push(listener.local_addr().unwrap().to_string());
+        tokio::spawn(axum::serve(listener, router).into_future());
+    }
+    let client = Client::new(ClientConfig::new(urls)).unwrap();
+    let (mut reader, mut text) = (
+        client.export(7.into(), format).await.unwrap(),
+        String::new(),
+    );
+    reader.read_to_string(&mut text).await.map(|_| text)
+}
+
+#[tokio::test]
+async fn truncated_export_fails_even_if_its_body_ends_regularly() {
+    for (format, text) in [
+        (ExportFormat::Edges, "1 2\n3 45\n"),
+        (ExportFormat::Results, "{}\n{\"end\":true}\n"),
+    ] {
+        assert_eq!(read_export(format, text, false).await.unwrap(), text);
+        for length in 0..text.len() {
+            let error = read_export(format, &text[..length], false)
+                .await
+                .unwrap_err();
+            assert_eq!(error.kind(), io::ErrorKind::UnexpectedEof);
+        }
+    }
+}
+
+#[tokio::test]
+async fn export_from_a_hung_node_fails() {
+    let export = read_export(ExportFormat::Edges, "1 2\n", true);
+    let result = tokio::time::timeout(Duration::from_secs(50), export).await;
+    assert!(result.unwrap().unwrap_err().to_string().contains("hangs"));
 }

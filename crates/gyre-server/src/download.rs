@@ -8,7 +8,7 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use gyre_model::api::ErrorCode;
+use gyre_model::api::{ErrorCode, ExportLine};
 use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
@@ -64,6 +64,12 @@ pub(crate) async fn stream_chunks(
         Body::from_stream(chunks),
     )
         .into_response())
+}
+
+/// Appends the line `{"end":true}` to `chunks` if `has_end_line`.
+pub(crate) fn append_end_line(chunks: Chunks, has_end_line: bool) -> Chunks {
+    let end_line = has_end_line.then(|| Ok(format_json_lines([ExportLine::End { end: true }])));
+    chunks.chain(stream::iter(end_line)).boxed()
 }
 
 pub(crate) fn format_json_lines(rows: impl IntoIterator<Item = impl Serialize>) -> Vec<u8> {

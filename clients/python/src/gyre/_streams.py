@@ -93,13 +93,16 @@ def download_changes(transport: Transport, epoch: int, selection: Parameters) ->
     return transport.download(f"epochs/{epoch}/changes", _read_changes, selection)
 
 
-def _read_changes(response: httpx.Response) -> list[Change]:
-    changes: list[Change] = []
+def _iter_until_end_line(response: httpx.Response, subject: str) -> Generator[bytes, None, None]:
     for line in iter_lines(response):
         if line == b'{"end":true}':
-            return changes
-        changes.append(_change_decoder.decode(line))
-    raise TransientError("the changes lack their last line")
+            return
+        yield line
+    raise TransientError(f"the {subject} lack their last line")
+
+
+def _read_changes(response: httpx.Response) -> list[Change]:
+    return [_change_decoder.decode(line) for line in _iter_until_end_line(response, "changes")]
 
 
 def stream_events(
@@ -107,12 +110,12 @@ def stream_events(
 ) -> Generator[SavedEvent, None, None]:
     """Yields the saved events that `parameters` select, which must include `to_epoch`."""
     attempts = Attempts(transport)
-    parameters = dict(parameters)
+    parameters = {**parameters, "end_line": "true"}
     # A retry starts at the last event's epoch and skips the events already yielded from it.
     yielded_count = 0
     while True:
         with attempts.catch_failure(), attempts.open("events", parameters) as response:
-            for line in islice(iter_lines(response), yielded_count, None):
+            for line in islice(_iter_until_end_line(response, "events"), yielded_count, None):
                 position = decode_json(line, _Position)
                 if position.epoch != parameters["from_epoch"]:
                     parameters["from_epoch"], yielded_count = position.epoch, 0

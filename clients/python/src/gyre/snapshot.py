@@ -97,7 +97,11 @@ class Snapshot:
         """Returns `source` and `target`, in no defined order."""
         from gyre._export import read_edges
 
-        return self._transport.download(f"{self._path}/export", read_edges, {"format": "edges"})
+        return self._transport.download(
+            f"{self._path}/export",
+            lambda response: read_edges(response, self.summary.edge_count),
+            {"format": "edges"},
+        )
 
     def _get_account_path(self, account: int) -> str:
         return f"{self._path}/accounts/{validate_id('account', account)}"

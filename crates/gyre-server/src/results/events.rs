@@ -11,7 +11,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::JobApi;
-use crate::download::{reserve_download, stream_chunks};
+use crate::download::{append_end_line, reserve_download, stream_chunks};
 use crate::extract::Query;
 use crate::log_scan::{LogScan, resolve_epochs};
 use crate::{ApiError, ReplyBudget};
@@ -25,6 +25,9 @@ pub(super) struct EpochRange {
     from_epoch: Option<Epoch>,
     /// The last epoch, inclusive. The default is the latest complete one. Unsealed epochs are omitted.
     to_epoch: Option<Epoch>,
+    /// End JSON Lines with `{"end":true}`, which shows that no proxy has hidden a truncation.
+    #[serde(default)]
+    end_line: bool,
 }
 
 /// Read the saved events, in the order in which they apply.
@@ -59,5 +62,11 @@ pub(super) async fn read_events(
         }
         yield chunk;
     };
-    stream_chunks(JSON_LINES_CONTENT_TYPE, chunks.boxed(), permit, budget).await
+    stream_chunks(
+        JSON_LINES_CONTENT_TYPE,
+        append_end_line(chunks.boxed(), range.end_line),
+        permit,
+        budget,
+    )
+    .await
 }

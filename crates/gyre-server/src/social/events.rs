@@ -14,7 +14,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::account_events::search_log;
 use super::{SocialApi, decode_batch};
-use crate::download::{format_json_lines, reserve_download, stream_chunks};
+use crate::download::{append_end_line, format_json_lines, reserve_download, stream_chunks};
 use crate::extract::Query;
 use crate::log_scan::{LogScan, resolve_epochs};
 use crate::{ApiError, ReplyBudget};
@@ -44,6 +44,9 @@ pub(super) struct EventParameters {
     #[serde(default)]
     #[param(inline)]
     format: EventFormat,
+    /// End JSON Lines with `{"end":true}`, which shows that no proxy has hidden a truncation.
+    #[serde(default)]
+    end_line: bool,
 }
 
 /// Read the saved events, in the order in which they apply.
@@ -64,6 +67,7 @@ pub(super) async fn read_events(
         to_epoch,
         account,
         format,
+        end_line,
     } = parameters;
     if account.is_some() && matches!(format, EventFormat::Batches) {
         return Err(ApiError::invalid_request(
@@ -84,7 +88,7 @@ pub(super) async fn read_events(
         let permit = reserve_download(&social.context.download_limit, 0)?;
         return stream_chunks(
             JSON_LINES_CONTENT_TYPE,
-            chunks.try_flatten().boxed(),
+            append_end_line(chunks.try_flatten().boxed(), end_line),
             permit,
             budget,
         )
@@ -104,7 +108,7 @@ pub(super) async fn read_events(
             });
             stream_chunks(
                 JSON_LINES_CONTENT_TYPE,
-                chunks.try_flatten().boxed(),
+                append_end_line(chunks.try_flatten().boxed(), end_line),
                 permit,
                 budget,
             )

@@ -1,15 +1,19 @@
 //! `gyre export`.
 
+use std::fmt;
+use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use gyre_client::{EpochSelector, ExportFormat};
+use anyhow::{Context, Result};
+use gyre_client::{Client, EpochSelector, ExportFormat};
+use tempfile::NamedTempFile;
 use tokio::io::AsyncBufReadExt;
 
 use crate::connection::ConnectionArgs;
 
-const END_LINE: &[u8] = b"{\"end\":true}\n";
+/// How often an export to a file starts before its truncation is an error.
+const MAX_ATTEMPT_COUNT: u32 = 3;
 
 /// The arguments of `gyre export`.
 #[derive(clap::Args)]
@@ -41,56 +45,84 @@ enum Format {
     Edges,
 }
 
+/// A download that failed after it had begun.
+#[derive(Debug)]
+struct TruncationError(io::Error);
+
+impl fmt::Display for TruncationError {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "the export is truncated: {}", self.0)
+    }
+}
+
+impl std::error::Error for TruncationError {}
+
 impl ExportArgs {
     pub(super) async fn run(self) -> Result<()> {
+        let client = self.connection.connect()?;
         let Some(path) = &self.output else {
-            return self.write_export(&mut io::stdout()).await;
+            return self.write_export(&client, &mut io::stdout()).await;
         };
         let describe_failure = || format!("cannot write {}", path.display());
         if path.exists() && !path.is_file() {
-            return self
-                .write_export(&mut std::fs::File::create(path).with_context(describe_failure)?)
-                .await;
+            let mut file = File::create(path).with_context(describe_failure)?;
+            return self.write_export(&client, &mut file).await;
         }
-        let mut file = tempfile::Builder::new()
-            .make_in(path.parent().unwrap_or(Path::new(".")), |path| {
-                std::fs::File::create_new(path)
-            })
-            .with_context(describe_failure)?;
-        self.write_export(&mut file).await?;
-        file.persist(path).with_context(describe_failure).map(drop)
+        let path = resolve_links(path).with_context(describe_failure)?;
+        let directory = path.parent().with_context(describe_failure)?;
+        let mut attempt_count = 0;
+        loop {
+            attempt_count += 1;
+            let mut file = tempfile::Builder::new()
+                .make_in(directory, |path| File::create_new(path))
+                .with_context(describe_failure)?;
+            match self.write_export(&client, &mut file).await {
+                Ok(()) => {
+                    return persist_durably(file, directory, &path).with_context(describe_failure);
+                }
+                Err(error)
+                    if error.is::<TruncationError>() && attempt_count < MAX_ATTEMPT_COUNT =>
+                {
+                    _ = writeln!(io::stderr(), "{error}; starting it again");
+                }
+                Err(error) => return Err(error),
+            }
+        }
     }
 
-    async fn write_export(&self, output: &mut impl Write) -> Result<()> {
-        let has_results = self.json || self.format == Format::Results;
-        let format = if has_results {
+    async fn write_export(&self, client: &Client, output: &mut impl Write) -> Result<()> {
+        let format = if self.json || self.format == Format::Results {
             ExportFormat::Results
         } else {
             ExportFormat::Edges
         };
-        let mut reader = self
-            .connection
-            .connect()?
-            .export(self.epoch, format)
-            .await?;
-        let mut tail = Vec::new();
+        let mut reader = client.export(self.epoch, format).await?;
         loop {
-            let chunk = reader
-                .fill_buf()
-                .await
-                .map_err(|error| anyhow!("the export is truncated: {error}"))?;
+            let chunk = reader.fill_buf().await.map_err(TruncationError)?;
             if chunk.is_empty() {
-                ensure!(
-                    !has_results || tail == END_LINE,
-                    "the export is truncated: its last line is missing"
-                );
                 return Ok(output.flush()?);
             }
             output.write_all(chunk)?;
-            tail.extend_from_slice(chunk);
-            tail.drain(..tail.len().saturating_sub(END_LINE.len()));
             let byte_count = chunk.len();
             reader.consume(byte_count);
         }
     }
+}
+
+/// Returns the absolute path that opening `path` would write, even if no such file exists.
+fn resolve_links(path: &Path) -> io::Result<PathBuf> {
+    match path.canonicalize() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => match path.read_link() {
+            Ok(target) => resolve_links(&path.with_file_name(target)),
+            Err(_) => std::path::absolute(path),
+        },
+        result => result,
+    }
+}
+
+/// Renames `file` to `path` in `directory`, so that a power loss cannot leave a part of it there.
+fn persist_durably(file: NamedTempFile, directory: &Path, path: &Path) -> io::Result<()> {
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    File::open(directory)?.sync_all()
 }

@@ -105,3 +105,22 @@ fn rebuild_that_waits_for_its_rate_limit_is_exact() {
         expected
     );
 }
+
+#[test]
+fn export_writes_the_target_of_a_symbolic_link() {
+    let cluster = Cluster::start_worked_example();
+    let directory = cluster.path().join("exports");
+    std::fs::create_dir(&directory).unwrap();
+    std::fs::write(directory.join("existing"), "stale").unwrap();
+    for target in ["existing", "missing"] {
+        let link = directory.join(format!("{target}.link"));
+        std::os::unix::fs::symlink(target, &link).unwrap();
+        cluster.run_client(
+            0,
+            &format!("export --format edges --output {}", link.display()),
+        );
+        assert!(link.is_symlink());
+        let edges = std::fs::read_to_string(directory.join(target)).unwrap();
+        assert_eq!(edges.lines().count(), 5);
+    }
+}
