@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use gyre_service::NodeId;
-use gyre_service::control::{AdminCommand, ControlError, ControlRequest, ControlResult};
+use gyre_service::control::{
+    AdminCommand, ControlError, ControlReply, ControlRequest, ControlResult, SettingsSource,
+};
 use gyre_storage::SimulatedFileSystem;
 
 use super::cluster::Cluster;
@@ -60,13 +62,28 @@ fn failed_removal_does_not_let_a_replica_expel_the_member_later() {
 
 #[test]
 fn removal_survives_a_power_loss_right_after_its_reply() {
-    let mut cluster = Cluster::start(3);
-    cluster.cut_power(NodeId(2));
-    cluster.run_for(OUTAGE);
-    remove_node(&mut cluster, 0, 2).unwrap();
-    for node in [0, 1].map(NodeId) {
-        cluster.cut_power(node);
-        cluster.start_node(node);
+    // The controller's next step saves the commit index, so try each phase of its timer.
+    for delay_millis in (0..200).step_by(15) {
+        let mut cluster = Cluster::start(3);
+        cluster.cut_power(NodeId(2));
+        cluster.run_for(OUTAGE + Duration::from_millis(delay_millis));
+        remove_node(&mut cluster, 0, 2).unwrap();
+        for node in [0, 1].map(NodeId) {
+            cluster.cut_power(node);
+            cluster.start_node(node);
+        }
+        cluster.run_until(|cluster| cluster.find_leader().is_some());
     }
-    cluster.run_until(|cluster| cluster.find_leader().is_some());
+}
+
+#[test]
+fn restarted_survivor_of_two_members_can_check_the_token_of_a_removal() {
+    for (node_count, expected_source) in [(2, SettingsSource::Peer), (3, SettingsSource::Disk)] {
+        let mut cluster = Cluster::start(node_count);
+        (0..node_count).for_each(|node| cluster.cut_power(NodeId(node)));
+        cluster.start_node(NodeId(0));
+        cluster.run_for(OUTAGE);
+        let reply = cluster.call(NodeId(0), ControlRequest::GetSettings);
+        assert_eq!(reply, Ok(ControlReply::Settings(None, expected_source)));
+    }
 }
