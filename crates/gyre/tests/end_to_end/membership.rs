@@ -1,5 +1,7 @@
 //! Joining, draining and removing nodes under load.
 
+use std::process::Command;
+
 use serde_json::json;
 
 use crate::support::{Cluster, Load, run_gyre, send_signal};
@@ -56,6 +58,37 @@ fn rolling_restart_keeps_results_exact() {
 #[test]
 fn drain_ends_on_three_nodes() {
     run_rolling_restart(3);
+}
+
+#[test]
+fn node_resumes_beside_a_down_member_unless_its_disk_is_old() {
+    let mut cluster = Cluster::start("");
+    let apis = cluster.list_apis(3);
+    let load = Load::start(apis.clone());
+    apis[0].wait_until_healthy(3);
+    for index in [2, 1] {
+        cluster.kill_node(index);
+        cluster.up.wait_for_output(&format!("node-{index} ended"));
+    }
+    let [directory, image] = ["data/node-1", "image"].map(|name| cluster.path().join(name));
+    let copy_status = Command::new("cp")
+        .arg("-a")
+        .args([&directory, &image])
+        .status();
+    assert!(copy_status.unwrap().success());
+    let node = cluster.spawn_node(1, "");
+    load.wait_for_progress(&apis[1]);
+    load.stop_and_verify(&apis[..2]);
+
+    drop(node);
+    std::fs::remove_dir_all(&directory).unwrap();
+    std::fs::rename(image, directory).unwrap();
+    let mut node = cluster.spawn_node(1, "");
+    node.wait_for_output("a restarted replica needs every other member");
+    let error = run_gyre(cluster.path(), &format!("remove 2 --url {}", apis[1].url)).unwrap_err();
+    assert!(error.contains("may hold the only copy"), "{error}");
+    cluster.run_client(0, "remove 2 --accept-data-loss");
+    apis[1].wait_until_ready();
 }
 
 #[test]
