@@ -10,6 +10,10 @@ use super::ControlService;
 use crate::controller::create_data_loss_error;
 
 impl ControlService {
+    pub(super) fn get_settings_version(&self) -> Option<u64> {
+        Some(self.feed.view().settings.as_ref()?.version)
+    }
+
     /// Declares lost the member that `command` removes, if any, until `deadline` at the latest.
     ///
     /// # Errors
@@ -19,6 +23,7 @@ impl ControlService {
         &self,
         now: Instant,
         command: &AdminCommand,
+        settings_version: Option<u64>,
         deadline: Instant,
         outbox: &mut Outbox,
     ) -> Result<(), ControlError> {
@@ -30,6 +35,7 @@ impl ControlService {
             let message = ControlPeerMessage::DeclareLost {
                 node,
                 accepts_data_loss: matches!(command, AdminCommand::ForceRemove(_)),
+                settings_version,
             };
             for &replica in &self.feed.view().metadata_replicas {
                 send_to_peer(outbox, replica, message.clone());

@@ -113,7 +113,13 @@ impl ControlService {
             ControlPeerMessage::DeclareLost {
                 node,
                 accepts_data_loss,
-            } => self.handle_loss_declaration(now, peer, node, accepts_data_loss, outbox),
+                settings_version,
+            } => {
+                // Newer settings may have revoked the token. The client's retry is checked against them.
+                if settings_version >= self.get_settings_version() {
+                    self.handle_loss_declaration(now, peer, node, accepts_data_loss, outbox);
+                }
+            }
             ControlPeerMessage::RefuseLoss(node) => self.last_loss_refusal = Some((node, now)),
             ControlPeerMessage::ReadClock(request) => {
                 let reply = answer_clock_request(now, &self.context, request);

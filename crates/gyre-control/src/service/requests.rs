@@ -81,6 +81,8 @@ struct PendingRequest {
     /// The answer must cover the epochs before this one.
     next_epoch: Epoch,
     received_at: Instant,
+    /// The version of this node's settings at `received_at`.
+    settings_version: Option<u64>,
     forwarded_at: Option<Instant>,
     read_state: ReadState,
     /// When a removal that has no leader to go to is next sent to the replicas themselves.
@@ -179,6 +181,7 @@ impl ControlService {
             request,
             next_epoch,
             received_at: now,
+            settings_version: self.get_settings_version(),
             forwarded_at: None,
             read_state: ReadState::NotStarted,
             next_override_at: now,
@@ -335,7 +338,7 @@ impl ControlService {
                     pending.next_override_at = now + self.context.settings.failure_timeout / 2;
                     let deadline = pending.received_at + self.get_request_timeout();
                     return self
-                        .declare_loss(now, command, deadline, outbox)
+                        .declare_loss(now, command, pending.settings_version, deadline, outbox)
                         .err()
                         .map(Err);
                 }

@@ -83,6 +83,8 @@ pub enum ControlPeerMessage {
         node: NodeId,
         /// Whether the operator accepts the loss of the entries that only `node` holds.
         accepts_data_loss: bool,
+        /// The version of the settings against which the operator's token was checked.
+        settings_version: Option<u64>,
     },
     /// Answers a [`ControlPeerMessage::DeclareLost`]: the sender may lack entries that this node holds.
     RefuseLoss(NodeId),

@@ -256,3 +256,29 @@ fn node_without_a_quorum_learns_newer_settings_from_a_peer() {
         assert_eq!((settings.get_value(KEY), source), expected);
     }
 }
+
+#[test]
+fn removal_that_outdated_settings_admitted_ends_no_wait() {
+    let mut cluster = start_network(4, "1s");
+    let gateway = NodeId(3);
+    assert!(
+        !cluster
+            .get_view(gateway)
+            .metadata_replicas
+            .contains(&gateway)
+    );
+    cluster.isolate_node(gateway);
+    let version = get_version(&cluster);
+    assert!(change_value(&mut cluster, "7days", version));
+    cluster.run_for(SETTLING_TIME);
+    (1..3).for_each(|node| cluster.cut_power(NodeId(node)));
+    cluster.start_node(NodeId(1));
+    cluster.run_for(SETTLING_TIME);
+
+    let removal = ControlRequest::Administer(AdminCommand::ForceRemove(NodeId(2)));
+    cluster.send_request(gateway, removal.clone());
+    cluster.network.blocked_links.clear();
+    cluster.run_for(SETTLING_TIME);
+    assert_eq!(cluster.find_leader(), None);
+    cluster.call(gateway, removal).unwrap();
+}
