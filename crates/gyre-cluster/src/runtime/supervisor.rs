@@ -75,9 +75,11 @@ impl Supervisor {
             };
             if let Err(error) = result {
                 tracing::error!(%service, %error, "stopping the node");
-                supervisor
-                    .router
-                    .stop_node(Fatal::new(format!("{service}: {error}")));
+                let message = format!("{service}: {error}");
+                supervisor.router.stop_node(match error.needs_restart() {
+                    true => Fatal::with_restart(message),
+                    false => Fatal::new(message),
+                });
             }
         };
         let builder = std::thread::Builder::new().name(service.to_string());
