@@ -47,6 +47,13 @@ pub fn open_generation(context: &ServiceContext, generation: u64) -> io::Result<
     list_workers(context, &path)
 }
 
+/// Returns whether all runs behind `checkpoints` name this cluster and history as their owner.
+fn has_only_own_runs(context: &ServiceContext, checkpoints: &StoredCheckpoints) -> bool {
+    let directory = RunDirectory::for_worker(context, checkpoints.generation, checkpoints.worker);
+    (directory.recover_runs())
+        .is_ok_and(|runs| runs.iter().all(|run| directory.open_run(run.id).is_ok()))
+}
+
 struct FormerGeneration {
     path: PathBuf,
     /// The epoch of its newest checkpoint.
@@ -83,7 +90,7 @@ impl FormerGenerations {
                 checkpoints.extend(catalog.build_report(worker, generation, None));
             }
             let last_epoch = checkpoints.iter().flat_map(|it| &it.epochs).max().copied();
-            checkpoints.retain(|_| is_readable);
+            checkpoints.retain(|it| is_readable && has_only_own_runs(context, it));
             generations.push(FormerGeneration {
                 path,
                 last_epoch,
@@ -104,5 +111,38 @@ impl FormerGenerations {
             context.file_system.remove_directory(&generation.path)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use gyre_service::NodeId;
+    use gyre_service::testing::{build_cluster, create_context};
+    use gyre_storage::SimulatedFileSystem;
+
+    use super::*;
+    use crate::testing::{build_delta, save_delta};
+
+    #[test]
+    fn checkpoint_of_another_history_is_not_reported() {
+        let (disk, cluster) = (
+            SimulatedFileSystem::new(0),
+            Arc::new(build_cluster(1, 0, 1)),
+        );
+        let contexts = [1, 2].map(|history_id| {
+            let context = create_context(NodeId(0), &cluster, &Arc::default(), &disk);
+            context.history.adopt_id(history_id);
+            context
+        });
+        let directory = RunDirectory::for_worker(&contexts[0], 0, 0);
+        let mut runs = directory.recover_runs().unwrap();
+        save_delta(&directory, &mut runs, &build_delta(0, []), 1024);
+        let checkpoint_counts = contexts.map(|context| {
+            let generations = FormerGenerations::open(&context, &[1]).unwrap();
+            generations.iterate_checkpoints().count()
+        });
+        assert_eq!(checkpoint_counts, [1, 0]);
     }
 }
