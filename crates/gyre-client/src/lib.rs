@@ -25,6 +25,7 @@ mod error;
 mod http;
 mod liveness;
 mod producer;
+mod producer_deletion;
 mod queries;
 mod results;
 mod saved_batches;

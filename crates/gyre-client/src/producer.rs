@@ -14,7 +14,7 @@ use crate::client::OverloadPolicy;
 use crate::http::{encode_path, read_json};
 use crate::{Client, ClientError};
 
-const PRODUCERS_PATH: &str = "/v1/producers";
+pub(crate) const PRODUCERS_PATH: &str = "/v1/producers";
 
 /// Events that are saved atomically, in one epoch.
 #[derive(Clone, Debug)]
@@ -139,26 +139,6 @@ impl Client {
             next_after = page.next_after;
         }
         Ok(producers)
-    }
-
-    /// Deletes the sequence, cursor and receipts of the producer `name`. Its events stay saved.
-    ///
-    /// # Errors
-    ///
-    /// As for [`Self::request`].
-    pub async fn delete_producer(&self, name: &str) -> Result<(), ClientError> {
-        let path = encode_path(PRODUCERS_PATH, &[name], []);
-        self.request(Method::DELETE, &path).await
-    }
-
-    /// Deletes every producer whose name starts with `prefix`, which must not be empty.
-    ///
-    /// # Errors
-    ///
-    /// As for [`Self::request`].
-    pub async fn delete_producers(&self, prefix: &str) -> Result<(), ClientError> {
-        let path = encode_path(PRODUCERS_PATH, &[], [("prefix", prefix.to_owned())]);
-        self.request(Method::DELETE, &path).await
     }
 
     /// Returns the first 10,000 lines of `batch`, which must hold JSON Lines, that prevent saving it.

@@ -195,6 +195,7 @@ impl Cluster {
         self.next_sequence += 1;
         self.expected_sum += payload.iter().copied().map(u64::from).sum::<u64>();
         let request = AppendRequest {
+            fence: None,
             is_removal: false,
             producer: Some(ProducerSequence {
                 name: "test".to_owned(),

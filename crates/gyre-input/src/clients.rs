@@ -98,6 +98,9 @@ impl Clients {
             LogRequest::CountSealedEpochs => Some(LogResponse::SealedEpochCount(Epoch::MAX)),
             LogRequest::GetOpenEpoch => Some(LogResponse::OpenEpoch(0)),
             LogRequest::ListProducers(_) => Some(LogResponse::Producers(BTreeMap::new())),
+            LogRequest::GetDeletionFences { .. } => {
+                Some(LogResponse::DeletionFences(BTreeMap::new()))
+            }
             LogRequest::DeleteProducers { .. } => Some(LogResponse::Deleted),
             _ => None,
         };
@@ -152,17 +155,25 @@ impl Clients {
                     PartitionRequest::RegisterProducer(name),
                 )
             }
-            LogRequest::DeleteProducer { name } => {
+            LogRequest::GetDeletionFences { name: Some(name) } => {
+                (find_partition(&name), PartitionRequest::GetDeletionFence)
+            }
+            LogRequest::GetDeletionFences { name: None } => {
+                let request = PartitionRequest::GetDeletionFence;
+                return Ok(repeat_request(partition_count, &request));
+            }
+            LogRequest::DeleteProducer { name, fence } => {
                 validate_producer_name(&name)?;
                 (
                     find_partition(&name),
-                    PartitionRequest::DeleteProducer(name),
+                    PartitionRequest::DeleteProducer(name, fence),
                 )
             }
-            LogRequest::DeleteProducers { prefix } => {
+            LogRequest::DeleteProducers { prefix, fences } => {
                 validate_producer_name(&prefix)?;
-                let request = PartitionRequest::DeleteProducers(prefix);
-                return Ok(repeat_request(partition_count, &request));
+                let create_request =
+                    |fence| PartitionRequest::DeleteProducers(prefix.clone(), fence);
+                return Ok(fences.into_iter().map(create_request).enumerate().collect());
             }
             LogRequest::ListProducers(range) => {
                 let request = PartitionRequest::ListProducers(range);
@@ -234,8 +245,8 @@ impl Clients {
                 })))
             }
             Ok(PartitionResponse::Deleted) => Action::Reply(Ok(LogResponse::Deleted)),
-            Ok(PartitionResponse::Producers(_)) => {
-                unreachable!("a listing has a combined_response")
+            Ok(PartitionResponse::Producers(_) | PartitionResponse::DeletionFence(..)) => {
+                unreachable!("the request has a combined_response")
             }
             Ok(PartitionResponse::OpenEpoch(epoch)) => {
                 if let Some(SealPhase::FindOpenEpoch { open_epoch, .. }) = &mut client.seal_phase {
@@ -272,6 +283,10 @@ impl PendingClient {
                     page.pop_last();
                 }
             }
+            (
+                Some(LogResponse::DeletionFences(fences)),
+                PartitionResponse::DeletionFence(partition, fence),
+            ) => drop(fences.insert(partition, fence)),
             (Some(LogResponse::Deleted), PartitionResponse::Deleted) => {}
             (combined, response) => unreachable!("cannot add {response:?} to {combined:?}"),
         }

@@ -59,7 +59,7 @@ struct PendingRequest<Owner> {
     owner: Owner,
     request: PartitionRequest,
     deadline: Instant,
-    was_sent: bool,
+    send_count: u32,
 }
 
 impl<Owner> PartitionRouter<Owner> {
@@ -98,7 +98,7 @@ impl<Owner> PartitionRouter<Owner> {
             owner,
             request,
             deadline,
-            was_sent: false,
+            send_count: 0,
         };
         queue.requests.insert(number, pending);
         self.send_requests(partition, number, peers);
@@ -120,7 +120,7 @@ impl<Owner> PartitionRouter<Owner> {
         };
         let first_pending_number = queue.requests.keys().next().copied().unwrap_or(0);
         for (&number, pending) in queue.requests.range_mut(first_number..) {
-            pending.was_sent = true;
+            pending.send_count += 1;
             let body = PeerBody::Request {
                 attempt: Attempt {
                     partition,
@@ -188,6 +188,18 @@ impl<Owner> PartitionRouter<Owner> {
                 if queue.requests.is_empty() {
                     self.queues.remove(&partition);
                 }
+                // An earlier attempt may itself be the deletion that made the fence stale.
+                let result = match result {
+                    Err(LogError::StaleFence)
+                        if pending.send_count > 1
+                            && !matches!(pending.request, PartitionRequest::Append(_)) =>
+                    {
+                        Err(LogError::OutcomeUnknown(format!(
+                            "log partition {partition} did not confirm the deletion; it may have taken effect"
+                        )))
+                    }
+                    result => result,
+                };
                 Some((pending.owner, result))
             }
             Outcome::NotLeader if is_current => {
@@ -261,11 +273,7 @@ impl<Owner> PartitionRouter<Owner> {
         let mut results = Vec::new();
         self.queues.retain(|partition, queue| {
             for (_, pending) in queue.requests.extract_if(.., |_, pending| now >= pending.deadline) {
-                let has_effect = matches!(
-                    pending.request,
-                    PartitionRequest::Append(_) | PartitionRequest::SealThrough(_)
-                );
-                let error = if pending.was_sent && has_effect {
+                let error = if pending.send_count > 0 && pending.request.has_effect() {
                     LogError::OutcomeUnknown(format!(
                         "log partition {partition} did not confirm the request in time; it may still take effect"
                     ))

@@ -120,7 +120,7 @@ impl From<LogError> for ApiError {
             | LogError::EpochNotOpen { .. }
             | LogError::EpochSealed { .. } => ErrorCode::Conflict,
             LogError::Pruned { .. } => ErrorCode::EpochPruned,
-            LogError::Refused(_) => ErrorCode::Refused,
+            LogError::Refused(_) | LogError::StaleFence => ErrorCode::Refused,
             LogError::OutcomeUnknown(_) => ErrorCode::OutcomeUnknown,
             LogError::Lost(_) => ErrorCode::Internal,
             LogError::Overloaded { retry_after, .. } => {

@@ -171,6 +171,7 @@ fn prepare_batch(
         .input
         .add_batch(batch.payload.clone(), predecessor);
     let request = AppendRequest {
+        fence: None,
         producer,
         is_initial: false,
         is_removal: false,

@@ -11,8 +11,8 @@ use gyre_service::control::{
     ControlRequest, ControlResult, EncodedSummary, MemoryUsage, RebuildReport,
 };
 use gyre_service::input::{
-    AppendRequest, LogError, LogMessage, LogReply, LogRequest, LogResponse, ProducerRange,
-    ProducerStatus, ReadPage, ReadRequest, Receipt,
+    AppendRequest, DeletionFence, LogError, LogMessage, LogReply, LogRequest, LogResponse,
+    ProducerRange, ProducerStatus, ReadPage, ReadRequest, Receipt,
 };
 use gyre_service::memory::MemoryLimit;
 use gyre_service::metrics::Registry;
@@ -145,15 +145,35 @@ impl NodeHandle {
         }
     }
 
-    /// Deletes the producer `name`, if it exists.
-    pub async fn delete_producer(&self, name: String) -> Result<(), LogError> {
-        let request = LogRequest::DeleteProducer { name };
+    /// Returns the fence of the partition of the producer `name`, or else of each partition.
+    pub async fn get_deletion_fences(
+        &self,
+        name: Option<String>,
+    ) -> Result<Vec<DeletionFence>, LogError> {
+        let request = LogRequest::GetDeletionFences { name };
+        match self.request_log(request).await? {
+            LogResponse::DeletionFences(fences) => Ok(fences.into_values().collect()),
+            response => unreachable!("a fence lookup was answered with {response:?}"),
+        }
+    }
+
+    /// Deletes the producer `name`, if it exists and `fence` is not stale.
+    pub async fn delete_producer(
+        &self,
+        name: String,
+        fence: DeletionFence,
+    ) -> Result<(), LogError> {
+        let request = LogRequest::DeleteProducer { name, fence };
         self.request_log(request).await.map(drop)
     }
 
-    /// Deletes the producers whose names start with `prefix`.
-    pub async fn delete_producers(&self, prefix: String) -> Result<(), LogError> {
-        let request = LogRequest::DeleteProducers { prefix };
+    /// Deletes the producers whose names start with `prefix`. Each partition has one of `fences`.
+    pub async fn delete_producers(
+        &self,
+        prefix: String,
+        fences: Vec<DeletionFence>,
+    ) -> Result<(), LogError> {
+        let request = LogRequest::DeleteProducers { prefix, fences };
         self.request_log(request).await.map(drop)
     }
 

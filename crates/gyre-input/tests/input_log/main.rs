@@ -4,6 +4,7 @@
 mod archive;
 mod cluster;
 mod contract;
+mod deletions;
 mod faults;
 mod history;
 mod memory_budget;

@@ -58,8 +58,8 @@ fn full_partition_keeps_every_permanent_producer_until_one_is_deleted() {
     append_batch(&mut cluster, "other-1", 0).unwrap();
     register_producers(&mut cluster, TEMPORARY_PRODUCER_PREFIX, 0..1);
 
-    let name = "other-1".to_owned();
-    (cluster.call(0, LogRequest::DeleteProducer { name })).unwrap();
+    let deletion = cluster.prepare_deletion(0, "other-1");
+    cluster.call(0, deletion).unwrap();
     (0..3).for_each(|node| cluster.start_node(node));
     append_batch(&mut cluster, "new", 0).unwrap();
     assert!(append_batch(&mut cluster, "newer", 0).is_err());
@@ -100,7 +100,7 @@ fn listing_and_deletion_by_prefix_cover_all_partitions() {
     let mut expected_names = Vec::from_iter((0..4000).map(|index| format!("b{index}")));
     expected_names.sort();
     assert!(list_names(&mut cluster, "b") == expected_names);
-    let prefix = "b".to_owned();
-    (cluster.call(2, LogRequest::DeleteProducers { prefix })).unwrap();
+    let (prefix, fences) = ("b".to_owned(), cluster.read_fences(2));
+    (cluster.call(2, LogRequest::DeleteProducers { prefix, fences })).unwrap();
     assert_eq!(list_names(&mut cluster, ""), ["a0", "c0"]);
 }

@@ -1,5 +1,6 @@
 //! The decisions and the pending requests of a partition's leader.
 
+mod deletions;
 mod early_batches;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -7,6 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+pub use self::deletions::DeletionFence;
+use self::deletions::{Deletions, Selection};
 use self::early_batches::EarlyBatches;
 pub use self::early_batches::SealClaim;
 use super::admission::{Load, PartitionEnvironment, PartitionsConfig, admit_batch};
@@ -39,7 +42,6 @@ pub(super) struct LeaderContext<Ticket> {
 /// An answer that is valid only once a quorum has confirmed the leadership.
 enum LeaderQuery {
     State,
-    OpenEpoch,
     Producer(String),
     Producers(ProducerRange),
     /// A read that reaches beyond the sealed epochs.
@@ -64,6 +66,7 @@ pub(super) struct Leader<Ticket> {
     /// Each with its deadline.
     blocked_reads: Vec<(Ticket, RecordRange, Duration)>,
     early_batches: EarlyBatches<Ticket>,
+    deletions: Deletions,
 }
 
 impl<Ticket> Leader<Ticket> {
@@ -80,6 +83,7 @@ impl<Ticket> Leader<Ticket> {
             queries: BTreeMap::new(),
             blocked_reads: Vec::new(),
             early_batches: EarlyBatches::default(),
+            deletions: Deletions::new(term),
         }
     }
 
@@ -165,7 +169,8 @@ impl<Ticket> Leader<Ticket> {
             }
             PartitionRequest::CaptureState => self.start_query(ticket, LeaderQuery::State, context),
             PartitionRequest::GetOpenEpoch => {
-                self.start_query(ticket, LeaderQuery::OpenEpoch, context)
+                let response = PartitionResponse::OpenEpoch(self.open_epoch());
+                self.answer_after_confirmation(ticket, Ok(response), context);
             }
             PartitionRequest::GetProducer(name) => {
                 self.start_query(ticket, LeaderQuery::Producer(name), context);
@@ -176,13 +181,16 @@ impl<Ticket> Leader<Ticket> {
             PartitionRequest::RegisterProducer(name) => {
                 self.register_producer(ticket, name, context);
             }
-            PartitionRequest::DeleteProducer(name) => {
-                let epoch = self.open_epoch();
-                self.commit_deletion(ticket, Header::ProducerDeleted { epoch, name }, context);
+            PartitionRequest::GetDeletionFence => {
+                let fence =
+                    PartitionResponse::DeletionFence(self.partition, self.deletions.fence());
+                self.answer_after_confirmation(ticket, Ok(fence), context);
             }
-            PartitionRequest::DeleteProducers(prefix) => {
-                let epoch = self.open_epoch();
-                self.commit_deletion(ticket, Header::ProducersDeleted { epoch, prefix }, context);
+            PartitionRequest::DeleteProducer(name, fence) => {
+                self.commit_deletion(ticket, Selection::Name(name), fence, context);
+            }
+            PartitionRequest::DeleteProducers(prefix, fence) => {
+                self.commit_deletion(ticket, Selection::Prefix(prefix), fence, context);
             }
             // A deposed leader would end the read before the epochs that its successor has sealed.
             PartitionRequest::Read(range)
@@ -219,9 +227,19 @@ impl<Ticket> Leader<Ticket> {
     fn commit_deletion(
         &mut self,
         ticket: Ticket,
-        header: Header,
+        selection: Selection,
+        fence: DeletionFence,
         context: &mut LeaderContext<Ticket>,
     ) {
+        if let Err(error) = self.deletions.check_fence(fence, &selection) {
+            return self.answer_after_confirmation(ticket, Err(error), context);
+        }
+        self.deletions.record_deletion(selection.clone());
+        let epoch = self.open_epoch();
+        let header = match selection {
+            Selection::Name(name) => Header::ProducerDeleted { epoch, name },
+            Selection::Prefix(prefix) => Header::ProducersDeleted { epoch, prefix },
+        };
         self.propose(header, &Bytes::new(), context);
         self.answer_after_commit(ticket, Ok(PartitionResponse::Deleted), context);
     }
@@ -267,6 +285,10 @@ impl<Ticket> Leader<Ticket> {
         let state = &self.projected_state;
         if let Some(position) = state.find_batch(&source)? {
             return Ok(position.into_receipt(self.partition));
+        }
+        if let (Some(producer), Some(fence)) = (&request.producer, request.fence) {
+            let selection = Selection::Name(producer.name.clone());
+            self.deletions.check_fence(fence, &selection)?;
         }
         let open_epoch = state.open_epoch();
         if let Some(epoch) = request.seal_epoch.filter(|&epoch| epoch < open_epoch) {
@@ -428,7 +450,6 @@ impl<Ticket> Leader<Ticket> {
                 index: (context.groups.get_status(self.partition)).map_or(0, |it| it.applied_index),
                 state: state.encode_state().into(),
             }),
-            LeaderQuery::OpenEpoch => PartitionResponse::OpenEpoch(state.open_epoch()),
             LeaderQuery::Producer(name) => {
                 PartitionResponse::Producer(state.producers().get_status(&name).unwrap_or_default())
             }

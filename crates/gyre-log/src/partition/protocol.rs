@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AppendRequest, CapturedState, LogError, ObjectId, ProducerRange, ProducerStatus, Receipt,
-    SavedBatch,
+    AppendRequest, CapturedState, DeletionFence, LogError, ObjectId, ProducerRange, ProducerStatus,
+    Receipt, SavedBatch,
 };
 use crate::{Epoch, NodeId};
 
@@ -34,14 +34,36 @@ pub enum PartitionRequest {
     RegisterProducer(String),
     /// Returns [`PartitionResponse::Producers`].
     ListProducers(ProducerRange),
+    /// Returns [`PartitionResponse::DeletionFence`].
+    GetDeletionFence,
     /// Deletes the named producer, and returns [`PartitionResponse::Deleted`].
-    DeleteProducer(String),
+    DeleteProducer(String, DeletionFence),
     /// Deletes the producers whose names have this prefix, and returns [`PartitionResponse::Deleted`].
-    DeleteProducers(String),
+    DeleteProducers(String, DeletionFence),
     /// Returns [`PartitionResponse::Records`] or [`PartitionResponse::Archived`].
     Read(RecordRange),
     /// Returns [`PartitionResponse::State`].
     CaptureState,
+}
+
+impl PartitionRequest {
+    /// Returns whether the request can change the log.
+    pub fn has_effect(&self) -> bool {
+        match self {
+            Self::Append(_)
+            | Self::SealThrough(_)
+            | Self::RegisterProducer(_)
+            | Self::DeleteProducer(..)
+            | Self::DeleteProducers(..) => true,
+            Self::ClaimSeal { .. }
+            | Self::GetOpenEpoch
+            | Self::GetProducer(_)
+            | Self::ListProducers(_)
+            | Self::GetDeletionFence
+            | Self::Read(_)
+            | Self::CaptureState => false,
+        }
+    }
 }
 
 /// Identifies a request across its retries, which deduplicates anonymous batches.
@@ -135,6 +157,8 @@ pub enum PartitionResponse {
     Producer(ProducerStatus),
     /// One page of producers, by name.
     Producers(BTreeMap<String, ProducerStatus>),
+    /// The partition and its current fence.
+    DeletionFence(usize, DeletionFence),
     /// The deletion is committed.
     Deleted,
     /// Saved records.

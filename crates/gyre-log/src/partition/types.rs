@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::DeletionFence;
 use crate::Epoch;
 
 /// The longest producer name, in bytes.
@@ -24,6 +25,8 @@ pub const MAX_PAYLOAD_LENGTH: usize = 24 << 20;
 pub struct AppendRequest {
     /// The batch's position in its producer's stream, or `None` for an anonymous batch.
     pub producer: Option<ProducerSequence>,
+    /// Rejects the batch if its producer may have been deleted since this fence was read.
+    pub fence: Option<DeletionFence>,
     /// Whether the batch belongs to epoch 0.
     pub is_initial: bool,
     /// The epoch that the batch ends. The batch waits until that epoch is open in its partition,
@@ -160,6 +163,11 @@ pub enum LogError {
         /// The partition's permanent producers.
         producer_count: usize,
     },
+    /// The producer may have been deleted since the request's fence was read.
+    #[error(
+        "the producer was deleted or its partition changed its leader during the request; retry"
+    )]
+    StaleFence,
     /// An initial batch arrived after epoch 0 was sealed.
     #[error("epoch 0 is already sealed; send the batch as stream input instead")]
     InitialLoadFinished,

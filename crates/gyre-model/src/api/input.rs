@@ -62,6 +62,13 @@ pub struct ProducerList {
     pub next_after: Option<String>,
 }
 
+/// The reply to `GET /v1/producer-fence`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FenceReply {
+    /// The opaque `fence` parameter of a deletion. Every deletion changes it.
+    pub fence: String,
+}
+
 /// The reply to `GET /v1/log`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct LogEpochs {

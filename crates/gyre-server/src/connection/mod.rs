@@ -1,5 +1,6 @@
 //! Accepting connections, with TLS and with limits on their number, memory and idle time.
 
+mod client_socket;
 mod read_limit;
 mod reply_budget;
 mod table;
@@ -25,6 +26,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+pub(crate) use self::client_socket::ClientSocket;
 pub(crate) use self::read_limit::{ReadLimit, limit_reads};
 pub(crate) use self::reply_budget::BYTES_PER_ROW;
 pub use self::reply_budget::ReplyBudget;
@@ -156,14 +158,16 @@ impl HttpServer {
             socket.set_tcp_user_timeout(Some(WRITE_TIMEOUT))?;
             socket.set_tcp_notsent_lowat(MAX_KERNEL_UNSENT_BYTES)?;
         }
+        let client_socket = ClientSocket::new(stream);
         let (reader, writer) = stream.split();
         let socket = tokio::io::join(reader, MonitoredWriter { writer, connection });
         let result = match &self.tls {
             Some(tls) => {
                 let session = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
-                self.serve_requests(session, connection).await
+                self.serve_requests(session, client_socket, connection)
+                    .await
             }
-            None => self.serve_requests(socket, connection).await,
+            None => self.serve_requests(socket, client_socket, connection).await,
         };
         // Closing a socket with unread input resets it, and a client that is still sending a refused
         // body would lose the reply that says why.
@@ -179,11 +183,13 @@ impl HttpServer {
     async fn serve_requests(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
+        client_socket: ClientSocket,
         connection: &Arc<Connection>,
     ) -> hyper::Result<()> {
         let service = service_fn(|mut request: hyper::Request<Incoming>| {
             let (budget, connection) = (self.budget.clone(), Arc::clone(connection));
             request.extensions_mut().insert(budget.clone());
+            request.extensions_mut().insert(client_socket);
             let active_request = connection.begin_request();
             let track_frame = move |frame: Frame<_>| {
                 _ = &active_request;

@@ -16,6 +16,8 @@ use utoipa::IntoParams;
 use gyre_model::BATCH_CONTENT_TYPE;
 
 use super::Server;
+use super::producer_fences::append_batch;
+use crate::connection::ClientSocket;
 use crate::extract::Query;
 use crate::job_catalog::JobRequest;
 use crate::{ApiError, EncodedBatch, TokenScope};
@@ -81,6 +83,7 @@ impl AppendParameters {
 pub(super) async fn append_events(
     State(server): State<Arc<Server>>,
     Extension(scope): Extension<TokenScope>,
+    Extension(socket): Extension<ClientSocket>,
     Query(parameters): Query<AppendParameters>,
     headers: HeaderMap,
     body: Body,
@@ -115,17 +118,16 @@ pub(super) async fn append_events(
         }
         _ => None,
     };
-    let receipt = server
-        .node
-        .append(AppendRequest {
-            producer,
-            is_initial,
-            is_removal,
-            seal_epoch,
-            event_count,
-            payload,
-        })
-        .await?;
+    let request = AppendRequest {
+        producer,
+        fence: None,
+        is_initial,
+        is_removal,
+        seal_epoch,
+        event_count,
+        payload,
+    };
+    let receipt = append_batch(&server, socket, request).await?;
     drop(body.reservation);
 
     Ok(Json(Receipt {

@@ -7,6 +7,7 @@ mod deployments;
 mod input;
 mod membership;
 mod monitoring;
+mod producer_fences;
 mod producers;
 mod retention;
 mod settings;
@@ -146,6 +147,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
                 producers::create_temporary_producer,
                 producers::delete_producers
             ))
+            .routes(routes!(producer_fences::get_producer_fence))
             .routes(routes!(input::get_log_epochs))
             .routes(routes!(input::seal_epoch))
             .routes(routes!(retention::list_pins))

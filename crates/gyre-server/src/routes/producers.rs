@@ -13,6 +13,8 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::Server;
+use super::producer_fences::read_fences;
+use crate::connection::ClientSocket;
 use crate::extract::{Path, Query};
 use crate::{ApiError, ReplyBudget, TokenScope};
 
@@ -127,21 +129,31 @@ pub(super) async fn list_producers(
     }))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct DeleteByNameParameters {
+    /// The reply of `GET /v1/producer-fence?name=`, which makes a retry safe.
+    fence: Option<String>,
+}
+
 /// Delete a producer's sequence, cursor and receipts.
 ///
 /// Its events stay saved, and its name starts again at sequence 0. It needs the admin token.
 #[utoipa::path(
     delete, path = "/v1/producers/{name}", tag = "input",
-    params(("name" = String, Path, description = "The producer's name, percent-encoded.")),
+    params(("name" = String, Path, description = "The producer's name, percent-encoded."), DeleteByNameParameters),
     responses((status = 204, description = "The producer does not exist.")),
 )]
 pub(super) async fn delete_producer(
     State(server): State<Arc<Server>>,
     Extension(scope): Extension<TokenScope>,
+    Extension(socket): Extension<ClientSocket>,
     Path(name): Path<String>,
+    Query(DeleteByNameParameters { fence }): Query<DeleteByNameParameters>,
 ) -> Result<StatusCode, ApiError> {
     scope.require(TokenScope::Admin, "deleting a producer")?;
-    server.node.delete_producer(name).await?;
+    let fences = read_fences(&server, socket, Some(name.clone()), fence.as_deref()).await?;
+    server.node.delete_producer(name, fences[0]).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -150,6 +162,8 @@ pub(super) async fn delete_producer(
 pub(super) struct DeleteParameters {
     /// The start of the names to delete. It must not be empty.
     prefix: String,
+    /// The reply of `GET /v1/producer-fence`, which makes a retry safe.
+    fence: Option<String>,
 }
 
 /// Delete every producer whose name starts with a prefix.
@@ -162,12 +176,14 @@ pub(super) struct DeleteParameters {
 pub(super) async fn delete_producers(
     State(server): State<Arc<Server>>,
     Extension(scope): Extension<TokenScope>,
-    Query(DeleteParameters { prefix }): Query<DeleteParameters>,
+    Extension(socket): Extension<ClientSocket>,
+    Query(DeleteParameters { prefix, fence }): Query<DeleteParameters>,
 ) -> Result<StatusCode, ApiError> {
     scope.require(TokenScope::Admin, "deleting producers")?;
     if prefix.is_empty() {
         return Err(ApiError::invalid_request("prefix must not be empty"));
     }
-    server.node.delete_producers(prefix).await?;
+    let fences = read_fences(&server, socket, None, fence.as_deref()).await?;
+    server.node.delete_producers(prefix, fences).await?;
     Ok(StatusCode::NO_CONTENT)
 }

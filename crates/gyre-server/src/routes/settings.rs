@@ -58,9 +58,23 @@ pub(super) async fn set_setting(
     Query(query): Query<ValueQuery>,
 ) -> Result<Json<SettingList>, ApiError> {
     let change = |_: &_| Ok((key.clone(), parse_setting(&key, &query.value)?));
-    Ok(describe_settings(
-        &*commit_change(&server, scope, change).await?,
-    ))
+    let settings = commit_change(&server, scope, change).await?;
+    if key == ClusterSettings::EPOCH_INTERVAL && settings.get_epoch_interval().is_zero() {
+        finish_timed_seals(&server).await.map_err(|error| {
+            let message = format!("{key} is 0, but one more epoch may be sealed: {error}; retry");
+            ApiError::new(ErrorCode::OutcomeUnknown, message)
+        })?;
+    }
+    Ok(describe_settings(&settings))
+}
+
+/// Waits until the stopped timer's last seal is on every partition. The first request also tells the
+/// timer's node that its settings are outdated.
+async fn finish_timed_seals(server: &Server) -> Result<(), gyre_service::input::LogError> {
+    if let Some(epoch) = server.node.get_open_epoch().await?.checked_sub(1) {
+        server.node.seal(Some(epoch)).await?;
+    }
+    Ok(())
 }
 
 /// Restore the default of a setting on all nodes.

@@ -50,6 +50,7 @@ impl SocialApi {
                 return;
             }
             let request = AppendRequest {
+                fence: None,
                 producer: None,
                 is_initial: false,
                 is_removal: false,

@@ -8,7 +8,8 @@ use gyre_log::partition::{CapturedState, RecordPage};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AppendRequest, LogError, LogPeerMessage, ProducerRange, ProducerStatus, Receipt, SavedBatch,
+    AppendRequest, DeletionFence, LogError, LogPeerMessage, ProducerRange, ProducerStatus, Receipt,
+    SavedBatch,
 };
 use crate::control::InputSnapshot;
 use crate::{Epoch, RequestId};
@@ -86,15 +87,24 @@ pub enum LogRequest {
     },
     /// Returns [`LogResponse::Producers`].
     ListProducers(ProducerRange),
+    /// Returns [`LogResponse::DeletionFences`].
+    GetDeletionFences {
+        /// Selects the partition of this producer. `None` selects all.
+        name: Option<String>,
+    },
     /// Returns [`LogResponse::Deleted`].
     DeleteProducer {
         /// The producer's name.
         name: String,
+        /// The fence of its partition.
+        fence: DeletionFence,
     },
     /// Deletes producers in every partition. Returns [`LogResponse::Deleted`].
     DeleteProducers {
         /// The start of their names.
         prefix: String,
+        /// The fence of each partition.
+        fences: Vec<DeletionFence>,
     },
     /// Returns [`LogResponse::OpenEpoch`].
     GetOpenEpoch,
@@ -147,6 +157,8 @@ pub enum LogResponse {
     Producer(ProducerStatus),
     /// One page of the producers of all partitions, by name.
     Producers(BTreeMap<String, ProducerStatus>),
+    /// The current fences, by partition.
+    DeletionFences(BTreeMap<usize, DeletionFence>),
     /// The producers do not exist.
     Deleted,
     /// The highest open epoch. No acknowledged batch has a later one.

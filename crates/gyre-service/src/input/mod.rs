@@ -9,9 +9,10 @@ mod snapshot_part;
 
 pub use assignment::PartitionAssignment;
 pub use gyre_log::partition::{
-    AppendRequest, LogError, MAX_CURSOR_LENGTH, MAX_PAYLOAD_LENGTH, MAX_PRODUCER_NAME_LENGTH,
-    MAX_PRODUCER_TABLE_BYTES, PRODUCER_PAGE_LENGTH, ProducerRange, ProducerSequence,
-    ProducerStatus, Receipt, SNAPSHOT_PART_PREFIX, SavedBatch, TEMPORARY_PRODUCER_PREFIX,
+    AppendRequest, DeletionFence, LogError, MAX_CURSOR_LENGTH, MAX_PAYLOAD_LENGTH,
+    MAX_PRODUCER_NAME_LENGTH, MAX_PRODUCER_TABLE_BYTES, PRODUCER_PAGE_LENGTH, ProducerRange,
+    ProducerSequence, ProducerStatus, Receipt, SNAPSHOT_PART_PREFIX, SavedBatch,
+    TEMPORARY_PRODUCER_PREFIX,
 };
 pub use message::{
     InputDelivery, LogMessage, LogReply, LogRequest, LogResponse, REQUEST_TIMEOUT, ReadPage,

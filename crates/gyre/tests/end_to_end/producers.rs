@@ -1,5 +1,8 @@
 //! The limit on permanent producers, and `gyre producers`.
 
+use std::io::Write;
+use std::net::TcpStream;
+
 use futures::{StreamExt, stream};
 use gyre_client::{Client, ClientConfig};
 use serde_json::{Value, json};
@@ -43,4 +46,73 @@ fn full_partition_refuses_a_named_load_before_it_saves_anything() {
     cluster.run_client(0, "producers delete --prefix other-");
     run_gyre(cluster.path(), &named_load).unwrap();
     assert_eq!(api.complete_epoch()["event_count"], 200_000);
+}
+
+const FIRST_BATCH_PATH: &str = "/v1/events?producer=source&sequence=0";
+
+/// Sends a request to node 0 without its last byte, which holds it back as a slow network would.
+fn start_delayed_request(cluster: &Cluster, request_line: &str) -> TcpStream {
+    let mut stream = TcpStream::connect(cluster.ports.get_address(0)).unwrap();
+    let header = format!("{request_line} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r");
+    stream.write_all(header.as_bytes()).unwrap();
+    stream
+}
+
+fn finish_delayed_request(mut stream: TcpStream) -> String {
+    stream.write_all(b"\n").unwrap();
+    std::io::read_to_string(stream).unwrap()
+}
+
+fn get_next_sequence(api: &Api) -> Value {
+    api.get_with_retries("/v1/producers/source").expect_json()["next_sequence"].take()
+}
+
+#[test]
+fn late_copy_of_a_deletion_spares_the_recreated_producer() {
+    let cluster = Cluster::start(MANUAL_SEAL_JOB);
+    let api = cluster.get_api(1);
+    for (query, path) in [("?name=source", "/source?"), ("", "?prefix=s&")] {
+        let reply = api.get(&format!("/v1/producer-fence{query}")).expect_json();
+        let fence = reply["fence"].as_str().unwrap();
+        let request_line = format!("DELETE /v1/producers{path}fence={fence}");
+        let late_copy = start_delayed_request(&cluster, &request_line);
+        cluster.run_client(1, "producers delete source");
+        api.post(FIRST_BATCH_PATH, "").expect_json();
+        let reply = finish_delayed_request(late_copy);
+        assert!(reply.starts_with("HTTP/1.1 409"), "{reply}");
+        assert_eq!(get_next_sequence(&api), 1);
+    }
+}
+
+#[test]
+fn abandoned_first_batch_creates_no_producer() {
+    let cluster = Cluster::start(MANUAL_SEAL_JOB);
+    let pid = cluster.get_pid(0);
+    pause_process(pid);
+    let mut stream = TcpStream::connect(cluster.ports.get_address(0)).unwrap();
+    let header = "Host: localhost\r\nContent-Length: 1";
+    write!(
+        stream,
+        "POST {FIRST_BATCH_PATH} HTTP/1.1\r\n{header}\r\n\r\n\n"
+    )
+    .unwrap();
+    drop(stream);
+    send_signal(pid, libc::SIGCONT);
+    let api = cluster.get_api(0);
+    api.wait_until_healthy(3);
+    api.complete_epoch();
+    assert_eq!(get_next_sequence(&api), 0);
+}
+
+/// A known issue: while its connection is open, the late copy equals the first batch of a new sender.
+#[test]
+#[should_panic(expected = "the late copy was saved")]
+fn late_copy_of_a_first_batch_is_not_saved_after_the_deletion() {
+    let cluster = Cluster::start(MANUAL_SEAL_JOB);
+    let api = cluster.get_api(1);
+    let late_copy = start_delayed_request(&cluster, &format!("POST {FIRST_BATCH_PATH}"));
+    api.post(FIRST_BATCH_PATH, "").expect_json();
+    cluster.run_client(1, "producers delete source");
+    finish_delayed_request(late_copy);
+    assert_eq!(get_next_sequence(&api), 0, "the late copy was saved");
 }
