@@ -48,6 +48,7 @@ pub(super) struct Reporter {
     memory: Option<MemoryUsage>,
     reference_time: Option<Duration>,
     has_significant_change: bool,
+    has_urgent_change: bool,
 }
 
 impl Reporter {
@@ -68,12 +69,19 @@ impl Reporter {
             memory: None,
             reference_time: None,
             has_significant_change: false,
+            has_urgent_change: false,
         }
     }
 
     /// Returns whether something has changed since the last report on which the controller may act.
     pub fn has_significant_change(&self) -> bool {
         self.has_significant_change
+    }
+
+    /// Returns whether a candidate has compared the last complete epoch since the last report.
+    /// Completions may be paused until the controller learns of that.
+    pub fn has_urgent_change(&self) -> bool {
+        self.has_urgent_change
     }
 
     pub fn record_worker(
@@ -130,6 +138,8 @@ impl Reporter {
             || previous.wait.is_some() != wait.is_some()
             || stored_epochs
                 .any(|epoch| previous.retired_epoch < epoch && epoch <= report.retired_epoch);
+        self.has_urgent_change |= report.first_uncompared_epoch != previous.first_uncompared_epoch
+            && report.first_uncompared_epoch > complete_epoch;
         instance.report = InstanceReport {
             worker: report.worker,
             generation: report.generation,
@@ -143,6 +153,7 @@ impl Reporter {
             refusal_reason: report.refusal_reason.clone(),
             base_bytes_per_event: report.base_bytes_per_event,
             retired_epoch: report.retired_epoch,
+            first_uncompared_epoch: report.first_uncompared_epoch,
             restored_byte_count: report.restored_byte_count,
             load,
             wait,
@@ -199,7 +210,7 @@ impl Reporter {
         let workers = view.list_worker_services(self.node);
         self.instances.retain(|id, _| workers.contains(id));
         (self.rebuilds).retain(|&it, _| view.find_rebuild_attempt(it).is_some());
-        self.has_significant_change = false;
+        (self.has_significant_change, self.has_urgent_change) = (false, false);
         self.next_sequence += 1;
         self.describe_node(view, complete_epoch, unreachable_nodes)
     }

@@ -1,9 +1,10 @@
 //! Summaries that worker 0 has produced and the metadata group has not yet committed.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::control::{MAX_SUMMARIES_PER_REPLY, SummaryOffer, limit_summaries};
+use gyre_service::control::{ClusterView, MAX_SUMMARIES_PER_REPLY, SummaryOffer, limit_summaries};
 use gyre_service::{Epoch, Fatal, Instant};
 
 use super::feed::MetadataFeed;
@@ -40,13 +41,17 @@ impl Offers {
         summary: SummaryOffer,
     ) -> Result<(), Fatal> {
         let epoch = summary.epoch;
-        let known_version = feed.view().find_job_version(epoch);
+        let get_order = |offer: &SummaryOffer| compare_with_active(offer.generation, feed.view());
         let offer = self.get_summary(epoch);
-        // The workers of a replaced job version may not have learned of the takeover yet.
-        if summary.job_version < known_version.max(offer.map_or(0, |it| it.job_version)) {
+        // Replaced workers may not have learned of their successors yet.
+        if get_order(&summary)
+            < offer
+                .map_or(Ordering::Equal, get_order)
+                .max(Ordering::Equal)
+        {
             return Ok(());
         }
-        let offer = offer.filter(|it| it.job_version == summary.job_version);
+        let offer = offer.filter(|it| it.generation == summary.generation);
         let announced_payload = feed.get_summary(epoch).map(|earlier| &earlier.payload);
         match announced_payload.or(offer.map(|earlier| &earlier.payload)) {
             Some(payload) if *payload != summary.payload => {
@@ -103,5 +108,17 @@ impl Offers {
             self.first_unsent_epoch = last.epoch + 1;
         }
         unsent
+    }
+}
+
+/// Returns whether `generation`, whose workers have been active, precedes or follows that of `view`.
+fn compare_with_active(generation: u64, view: &ClusterView) -> Ordering {
+    let candidate = view.get_pending_rollout().and_then(|it| it.other.as_ref());
+    if generation == view.generation {
+        Ordering::Equal
+    } else if generation > view.version || candidate.is_some_and(|it| it.generation == generation) {
+        Ordering::Greater
+    } else {
+        Ordering::Less
     }
 }

@@ -24,6 +24,18 @@ pub(super) struct SettingsVote {
     next_warning_at: Option<Instant>,
 }
 
+/// Has the state recomputed and compared with every summary, because release 0.1.0 did not record
+/// which build wrote it. No worker runs before the builds are decided.
+fn discard_checkpoint_of_unknown_build(view: &mut ClusterView) {
+    if view.committed_checkpoint.take().is_some() {
+        tracing::info!("the checkpoint is of an unknown build of the job; recomputing the state");
+        (view.generation, view.replay_epoch) = (view.version + 1, None);
+        Arc::make_mut(&mut view.deployments)
+            .former_generations
+            .clear();
+    }
+}
+
 impl SettingsVote {
     pub fn record_proposal(
         &mut self,
@@ -104,6 +116,9 @@ impl SettingsVote {
         };
         for proposal in proposals.into_iter().filter(|_| are_builds_decided) {
             next_view.add_equivalent_build(proposal);
+        }
+        if view.list_job_builds(0).is_empty() && !next_view.list_job_builds(0).is_empty() {
+            discard_checkpoint_of_unknown_build(&mut next_view);
         }
         if next_view.settings != view.settings {
             Arc::make_mut(next_view.settings.as_mut()?).version += 1;

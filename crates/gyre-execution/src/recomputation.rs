@@ -222,10 +222,9 @@ impl Recomputation {
                 }
                 break;
             } else if view.get_role() == DeploymentRole::Active {
-                let job_version = view.get_current_job_version();
                 let offer = SummaryOffer {
                     epoch,
-                    job_version,
+                    generation: view.generation,
                     payload,
                 };
                 outbox.send(self.control, ControlMessage::OfferSummary(offer));

@@ -100,11 +100,20 @@ impl StoredCluster {
     }
 
     /// Like [`Self::spawn`], but calls [`wait_until_restored`] and asserts the stored replies.
+    /// The checkpoints of the first release must be replaced, because it recorded no build.
     pub fn start(self, program: &str, options: &str) -> Cluster {
         let stored_directories = list_checkpoint_directories(self.path());
+        let is_first_release = self.is_first_release();
         let cluster = self.spawn(program, options).wait_until_ready(MEMBER_COUNT);
         let apis = cluster.list_apis(MEMBER_COUNT);
-        wait_until_restored(cluster.path(), &stored_directories, &apis);
+        if is_first_release {
+            wait_until("a recomputation of every worker", || {
+                !stored_directories.iter().any(|path| path.exists())
+            });
+            apis[0].wait_until_healthy(MEMBER_COUNT);
+        } else {
+            wait_until_restored(cluster.path(), &stored_directories, &apis);
+        }
         cluster.assert_stored_replies();
         cluster
     }

@@ -104,7 +104,7 @@ fn update_committed_holders(draft: &mut Draft) {
 /// Commits the newest epoch from which every worker can recover.
 ///
 /// The commit lets senders discard their batches up to that epoch, so every worker must have
-/// passed it. Worker 0 cannot regenerate summaries up to it, so it must be complete.
+/// passed it. Worker 0 cannot regenerate summaries up to it, so it must be complete and compared.
 fn commit_newest_checkpoint(draft: &mut Draft) {
     let view = &draft.view;
     let epochs: BTreeSet<_> = (view.workers[0].instances())
@@ -124,7 +124,9 @@ fn commit_newest_checkpoint(draft: &mut Draft) {
         let (writer, _) = draft
             .iterate_permanent_instances(worker)
             .find(|(node, instance)| {
-                instance.retired_epoch >= Some(epoch) && holders.contains(node)
+                instance.retired_epoch >= Some(epoch)
+                    && instance.first_uncompared_epoch.is_none_or(|it| it > epoch)
+                    && holders.contains(node)
             })?;
         (holders.len() >= CHECKPOINT_COPY_COUNT.min(live_count)
             || may_commit_alone(draft, writer, worker, epoch))

@@ -48,6 +48,7 @@ mod speeds;
 mod stalled_partitions;
 mod status;
 mod stragglers;
+mod summary_pause;
 #[cfg(test)]
 mod tests;
 mod workers;
@@ -174,6 +175,11 @@ impl Controller {
     /// Returns whether the cluster's startup is over.
     pub fn has_started(&self) -> bool {
         self.liveness.has_started()
+    }
+
+    /// Returns whether no summary may be proposed, because a candidate is about to take over.
+    pub fn are_summaries_paused(&self, now: Instant) -> bool {
+        self.rollouts.summary_pause.is_active(now)
     }
 
     /// Decides the next step. The caller commits its view before it plans again.

@@ -217,13 +217,18 @@ impl RebuildPlanner {
             _ => view.input_snapshot,
         };
         let generation = (view.version + 1) | REBUILD_GENERATION_FLAG;
-        let is_outdated = matches!(rebuild.goal, RebuildGoal::VerifySnapshot(snapshot)
-            if snapshot.next_epoch > view.get_first_window_epoch());
+        let verification_error = match rebuild.goal {
+            // It would occupy the queue until the next seal.
+            RebuildGoal::VerifySnapshot(_) if draft.state.complete_epoch < Some(first_epoch) => {
+                Some(format!("epoch {first_epoch} is not complete"))
+            }
+            RebuildGoal::VerifySnapshot(snapshot) => view.check_snapshot_job(&snapshot).err(),
+            _ => None,
+        };
         match place_workers(draft, liveness, &rebuild, job_version) {
             None => return,
-            Some(_) if is_outdated => {
-                let message = "a deployment has extended the job's window beyond the snapshot";
-                rebuild.stage = RebuildStage::Failed(RebuildError::Interrupted(message.to_owned()));
+            Some(_) if let Some(message) = verification_error => {
+                rebuild.stage = RebuildStage::Failed(RebuildError::Interrupted(message));
             }
             Some(hosts) if hosts.is_empty() => {
                 let message = "no node that is up runs that binary of the job".to_owned();

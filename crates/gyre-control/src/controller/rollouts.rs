@@ -14,6 +14,7 @@ use super::copies::COPY_CATCH_UP_TIMEOUT;
 use super::crash_loops::MAX_FAILED_HOST_COUNT;
 use super::draft::Draft;
 use super::liveness::LivenessPlanner;
+use super::summary_pause::SummaryPause;
 use super::workers::WorkerPlanner;
 use super::{Controller, LeaderState};
 
@@ -40,6 +41,7 @@ pub(super) struct RolloutPlanner {
     target_epochs: Option<(Option<Epoch>, Option<Epoch>)>,
     /// The workers that have been [redundant](is_redundant) at some time since that moment.
     redundant_workers: BTreeSet<usize>,
+    pub summary_pause: SummaryPause,
     progress_monitor: Option<ProgressMonitor>,
     short_of_memory_since: BTreeMap<NodeId, Instant>,
     superseded_since: Option<Instant>,
@@ -117,6 +119,7 @@ impl RolloutPlanner {
             checkpoints: CheckpointPlanner::default(),
             target_epochs: None,
             redundant_workers: BTreeSet::new(),
+            summary_pause: SummaryPause::new(),
             progress_monitor: None,
             short_of_memory_since: BTreeMap::new(),
             superseded_since: None,
@@ -143,6 +146,9 @@ impl RolloutPlanner {
             },
             RolloutPhase::Active { .. } => self.plan_retirement(draft),
             RolloutPhase::Snapshotting { .. } | RolloutPhase::Aborted(_) => {}
+        }
+        if draft.view.get_pending_rollout().is_none() {
+            self.summary_pause = SummaryPause::new();
         }
     }
 
@@ -174,6 +180,10 @@ impl RolloutPlanner {
             && self.is_caught_up(&draft, active.view.checkpoint_epoch());
         self.check_progress(&draft)?;
         let has_memory = self.check_memory(&draft, is_caught_up)?;
+        let has_compared = has_compared_proposed_summaries(&draft);
+        if is_caught_up && has_memory && !has_compared {
+            self.summary_pause.request_pause(state.now);
+        }
         let planned_view = draft
             .view
             .project_other()
@@ -182,11 +192,12 @@ impl RolloutPlanner {
         if view.get_stop_epoch().is_some() {
             (active.view.get_rollout_mut()).finish_first_pass(state.complete_epoch);
         }
-        Ok(is_caught_up && has_memory)
+        Ok(is_caught_up && has_memory && has_compared)
     }
 
-    /// Returns whether the candidate keeps up with the input, has compared the complete epochs,
-    /// and would recover from a failure as quickly as the deployment with `active_checkpoint_epoch`.
+    /// Returns whether the candidate keeps up with the input, and would recover from a failure as
+    /// quickly as the deployment with `active_checkpoint_epoch`. It must also have finished the first
+    /// incomplete epoch if that is sealed, because the active job may have failed in it.
     fn is_caught_up(&mut self, draft: &Draft, active_checkpoint_epoch: Option<Epoch>) -> bool {
         let max_lag = get_max_lag(&draft.view, MAX_TAKEOVER_DELAY);
         let instances = list_leading_instances(draft);
@@ -201,8 +212,15 @@ impl RolloutPlanner {
         }
         // In a large cluster, some copy is being replaced at most times.
         (self.redundant_workers).extend((0..instances.len()).filter(|&it| is_redundant(draft, it)));
+        let reports = draft.observations.list_reports(draft.state.now);
+        let open_epoch = reports.filter_map(|it| it.open_epoch).max();
+        let incomplete_epoch = Some(count_epochs(complete_epoch));
+        let target_epoch = match incomplete_epoch < open_epoch {
+            true => incomplete_epoch,
+            false => complete_epoch,
+        };
         self.redundant_workers.len() == instances.len()
-            && (instances.iter()).all(|it| it.retired_epoch >= complete_epoch)
+            && (instances.iter()).all(|it| it.retired_epoch >= target_epoch)
     }
 
     /// Fails if the candidate has run for `catch_up_timeout` without reducing its lag.
@@ -287,6 +305,13 @@ impl Controller {
         });
         epochs.min()?
     }
+}
+
+/// Returns whether the candidate has reproduced every summary that is or will be committed.
+fn has_compared_proposed_summaries(draft: &Draft) -> bool {
+    (draft.view.workers[0].instances())
+        .filter_map(|node| draft.get_instance(node, 0))
+        .any(|it| it.first_uncompared_epoch >= Some(draft.state.next_epoch))
 }
 
 /// Returns whether the candidate of `view` lacks a checkpoint from which it computes every epoch.

@@ -32,8 +32,8 @@ pub(super) struct Leadership {
     proposed_summaries: SummaryTail,
     /// The version of the last view proposed. No other is proposed until it is committed.
     proposed_view_version: u64,
-    /// The job version in that view. Only its summaries are proposed.
-    job_version: usize,
+    /// The active generation in that view. Only its summaries are proposed.
+    generation: u64,
     settings_vote: SettingsVote,
     max_age_checked_at: Instant,
     planned_at: Instant,
@@ -234,7 +234,7 @@ impl ControlService {
             commands: CommandTable::new(term),
             proposed_summaries,
             proposed_view_version,
-            job_version: self.feed.view().get_current_job_version(),
+            generation: self.feed.view().generation,
             settings_vote: SettingsVote::default(),
             max_age_checked_at: now,
             planned_at: now,
@@ -255,7 +255,8 @@ impl ControlService {
         while let Some(summary) = self
             .offers
             .get_summary(leadership.proposed_summaries.next_epoch())
-            && summary.job_version == leadership.job_version
+            && summary.generation == leadership.generation
+            && !leadership.controller.are_summaries_paused(now)
             && let instant = self.seal_times.find_instant(summary.epoch).unwrap_or(now)
             && let Some(seal_time) = self.get_cluster_time(instant, now)
         {
@@ -293,7 +294,7 @@ impl ControlService {
             self.replica
                 .propose(&MetadataCommand::ChangeView(Arc::new(delta)))?;
             leadership.proposed_view_version += 1;
-            leadership.job_version = next_view.get_current_job_version();
+            leadership.generation = next_view.generation;
         }
         Ok(())
     }

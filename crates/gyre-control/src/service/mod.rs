@@ -265,7 +265,10 @@ impl ControlService {
         let suspects = self.monitor.list_unreachable_nodes(now);
         let is_heartbeat_due = self.is_heartbeat_due(now);
         let is_due = now >= self.next_report_at || self.reporter.has_significant_change();
-        if (is_due && is_heartbeat_due) || suspects != self.reported_suspects {
+        if (is_due && is_heartbeat_due)
+            || self.reporter.has_urgent_change()
+            || suspects != self.reported_suspects
+        {
             self.reported_suspects.clone_from(&suspects);
             // Half a heartbeat early, so that rounding never postpones a report by a whole one.
             let settings = &self.context.settings;

@@ -39,6 +39,7 @@ impl PartWriter {
         context: &ServiceContext,
         worker: WorkerId,
         next_epoch: Epoch,
+        binary_index: usize,
         sharing_count: usize,
     ) -> Self {
         Self {
@@ -50,6 +51,7 @@ impl PartWriter {
                     context.cluster.cluster_id,
                     worker.generation,
                     next_epoch,
+                    binary_index,
                 ),
                 ..InputSnapshot::default()
             },

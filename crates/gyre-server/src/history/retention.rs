@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use gyre_cluster::NodeHandle;
 use gyre_dataflow::codec::encode;
-use gyre_model::Epoch;
 use gyre_model::api::{ErrorCode, PruneProgress, SnapshotState};
+use gyre_model::{Epoch, EventFormat};
 use gyre_service::NodeId;
 use gyre_service::control::{
     AdminCommand, ClusterView, InputSnapshot, RebuildGoal, RebuildReport, RebuildStage,
@@ -140,12 +140,16 @@ impl HistoryAccess {
             uncommitted_snapshot: None,
         };
         let (mut outcome, mut attempt_time) = ((SnapshotState::Running, None), Instant::now());
+        let mut binary_index = 0;
         loop {
             sleep(ATTEMPT_INTERVAL).await;
             let Ok(view) = self.get_pruner_view() else {
                 continue;
             };
             let first_stored_epoch = view.get_first_stored_epoch();
+            if binary_index != view.get_current_binary_index() {
+                (binary_index, attempt_time) = (view.get_current_binary_index(), Instant::now());
+            }
             if Instant::now() >= attempt_time {
                 let result = snapshotter.update_snapshot(&view).await;
                 outcome = result.unwrap_or_else(|error| {
@@ -205,6 +209,21 @@ impl Snapshotter<'_> {
         if next_epoch <= first_epoch {
             return Ok((SnapshotState::Idle, None));
         }
+        if view.is_upgrade_pending() {
+            return explain(
+                SnapshotState::Running,
+                "another binary of the job is being deployed",
+            );
+        }
+        // All extensions of the social job keep the same events.
+        if !matches!(history.jobs.get_event_format(), EventFormat::Social)
+            && let Some(epoch) = find_former_binary_epoch(view)
+        {
+            let reason = format!(
+                "epoch {epoch} is retained, and its former binary may need events that the active one drops"
+            );
+            return explain(SnapshotState::Idle, &reason);
+        }
         // The workers may be reading the current snapshot.
         if view.committed_checkpoint.is_none() {
             let nodes = history.node.get_status().await?.nodes;
@@ -221,6 +240,7 @@ impl Snapshotter<'_> {
         }
         let is_newer = |snapshot: &InputSnapshot| {
             (first_epoch + 1..=next_epoch).contains(&snapshot.next_epoch)
+                && view.is_snapshot_of_current_binary(snapshot)
         };
         self.adopt_rebuilds(view, first_epoch + 1..=next_epoch);
         let snapshot = match self.uncommitted_snapshot.filter(is_newer) {
@@ -243,15 +263,14 @@ impl Snapshotter<'_> {
             }
         };
         let complete_epoch = *history.node.watch_complete().borrow();
-        if !view.has_seal_timer() && complete_epoch < Some(snapshot.last_part_epoch) {
+        let required_epoch = snapshot.last_part_epoch.max(view.get_first_binary_epoch());
+        if !view.has_seal_timer() && complete_epoch < Some(required_epoch) {
             return explain(
                 SnapshotState::Waiting,
                 "its snapshot takes effect after the next seal",
             );
         }
-        (history.epochs)
-            .wait_until_announced(snapshot.last_part_epoch)
-            .await;
+        (history.epochs).wait_until_announced(required_epoch).await;
         history
             .run_rebuild(RebuildGoal::VerifySnapshot(snapshot))
             .await?;
@@ -316,6 +335,24 @@ impl Snapshotter<'_> {
         }
         Ok(self.expired_bytes >= required_bytes)
     }
+}
+
+/// Returns a retained epoch of a former binary that is pinned, or whose binary some member runs.
+fn find_former_binary_epoch(view: &ClusterView) -> Option<Epoch> {
+    let first_epochs = view
+        .deployments
+        .job_versions
+        .iter()
+        .map(|it| it.first_epoch);
+    let available_epochs = (first_epochs.chain([view.oldest_epoch])).filter(|&epoch| {
+        epoch >= view.oldest_epoch && view.is_job_available(view.find_job_version(epoch))
+    });
+    (view.pins.iter().copied().chain(available_epochs)).find(|&epoch| {
+        let binary_index = view
+            .deployments
+            .get_binary_index(view.find_job_version(epoch));
+        binary_index != view.get_current_binary_index()
+    })
 }
 
 /// Returns the bytes of events in one page of the log, and the cursor of the next page.

@@ -45,6 +45,17 @@ pub(super) fn check_automatic_units(
         }
         return Err(ApiError::invalid_request(message));
     }
+    let (window_epochs, first_stored_epoch) =
+        (job.declared_window_epochs, view.get_first_stored_epoch());
+    let has_snapshot = complete_epoch >= job.window_epochs;
+    let epoch = first_stored_epoch.saturating_add(window_epochs);
+    if has_snapshot && window_epochs > 1 && complete_epoch < epoch {
+        return Err(ApiError::invalid_request(format!(
+            "the ranks in the job's window of {window_epochs} epochs depend on the units_per_seed \
+             of pruned epochs; pin rank.units_per_seed, or stop pruning and deploy once epoch \
+             {epoch} is complete"
+        )));
+    }
     Ok(())
 }
 

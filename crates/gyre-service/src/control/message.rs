@@ -72,8 +72,8 @@ pub enum ControlMessage {
 pub struct SummaryOffer {
     /// The epoch.
     pub epoch: Epoch,
-    /// The version of the job that has computed it.
-    pub job_version: usize,
+    /// The generation of the workers that have computed it.
+    pub generation: u64,
     /// The job's output for the epoch.
     pub payload: Bytes,
 }

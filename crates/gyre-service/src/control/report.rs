@@ -37,6 +37,8 @@ pub struct WorkerReport {
     pub base_bytes_per_event: u64,
     /// The last epoch that the instance has retired or restored.
     pub retired_epoch: Option<Epoch>,
+    /// On worker 0, the first epoch whose output awaits its stored summary. A candidate always has one.
+    pub first_uncompared_epoch: Option<Epoch>,
     /// Bytes of checkpoint that the instance has loaded.
     pub restored_byte_count: u64,
     /// Wall-clock time spent running the dataflow.
@@ -279,6 +281,8 @@ pub struct InstanceReport {
     pub refusal_reason: Option<String>,
     pub base_bytes_per_event: u64,
     pub retired_epoch: Option<Epoch>,
+    /// See [`WorkerReport::first_uncompared_epoch`].
+    pub first_uncompared_epoch: Option<Epoch>,
     pub restored_byte_count: u64,
     pub load: WorkerLoad,
     pub wait: Option<WorkerWait>,

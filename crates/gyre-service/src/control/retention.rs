@@ -11,6 +11,9 @@ use crate::{ClusterId, Epoch};
 /// The most epochs that can be pinned at once.
 pub const MAX_PIN_COUNT: usize = 16;
 
+/// The bits of [`InputSnapshot::id`] that name the binary that has written the snapshot.
+const BINARY_INDEX_MASK: u64 = 0xffff;
+
 /// The location of a compacted copy of the input before `next_epoch`.
 ///
 /// Its parts are batches in any partitions of the input log; see
@@ -35,9 +38,16 @@ impl InputSnapshot {
     /// Returns the `id` that every worker of the rebuild `generation` gives to its snapshot.
     ///
     /// A restored cluster repeats the generations of the original, whose parts are in its log.
-    pub fn derive_id(cluster_id: ClusterId, generation: u64, next_epoch: Epoch) -> u64 {
+    /// The low bits hold the `binary_index` of the job whose rule selects the events.
+    pub fn derive_id(
+        cluster_id: ClusterId,
+        generation: u64,
+        next_epoch: Epoch,
+        binary_index: usize,
+    ) -> u64 {
         let fields = [cluster_id.0, generation, next_epoch].map(u64::to_le_bytes);
-        xxh3_64(fields.as_flattened())
+        xxh3_64(fields.as_flattened()) & !BINARY_INDEX_MASK
+            | binary_index as u64 & BINARY_INDEX_MASK
     }
 
     /// Combines two disjoint sets of parts of one snapshot.
@@ -212,10 +222,29 @@ impl ClusterView {
         (self.deployments).get_binary_index(self.get_current_job_version())
     }
 
+    /// Returns whether the workers' binary has written `snapshot`. Another one may keep other events.
+    pub fn is_snapshot_of_current_binary(&self, snapshot: &InputSnapshot) -> bool {
+        (snapshot.id ^ self.get_current_binary_index() as u64) & BINARY_INDEX_MASK == 0
+    }
+
     /// Returns whether a deployment of another binary is in progress.
     pub fn is_upgrade_pending(&self) -> bool {
         (self.deployments.job_versions.last())
             .is_some_and(|it| it.binary_index != self.get_current_binary_index())
+    }
+
+    /// Fails with the reason if a deployment since the writing of `snapshot` has made it insufficient.
+    pub fn check_snapshot_job(&self, snapshot: &InputSnapshot) -> Result<(), String> {
+        let message = if snapshot.next_epoch > self.get_first_window_epoch() {
+            "a deployment has extended the job's window beyond the snapshot"
+        } else if !self.is_snapshot_of_current_binary(snapshot) {
+            "a former binary of the job has written the snapshot"
+        } else if self.is_upgrade_pending() {
+            "another binary of the job is being deployed, and may need events that the snapshot lacks"
+        } else {
+            return Ok(());
+        };
+        Err(message.to_owned())
     }
 
     /// Replaces the snapshot, unless the current one covers at least as many epochs.
@@ -227,10 +256,8 @@ impl ClusterView {
             )));
         }
         if next_epoch > self.get_first_log_epoch() {
-            if next_epoch > self.get_first_window_epoch() {
-                let message = "a deployment has extended the job's window beyond the snapshot";
-                return Err(ControlError::Postponed(message.to_owned()));
-            }
+            self.check_snapshot_job(&snapshot)
+                .map_err(ControlError::Postponed)?;
             self.input_snapshot = Some(snapshot);
         }
         Ok(())
@@ -239,13 +266,49 @@ impl ClusterView {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
+    use crate::control::{Deployment, JobVersion};
 
     #[test]
     fn snapshots_of_the_same_generation_differ_in_a_restored_cluster() {
         let [original_id, restored_id] =
-            [1, 2].map(|cluster_id| InputSnapshot::derive_id(ClusterId(cluster_id), 6, 3));
+            [1, 2].map(|cluster_id| InputSnapshot::derive_id(ClusterId(cluster_id), 6, 3, 0));
         assert_ne!(original_id, restored_id);
+    }
+
+    #[test]
+    fn snapshot_is_committed_only_while_its_binary_is_the_newest() {
+        let create_snapshot = |binary_index| InputSnapshot {
+            next_epoch: 5,
+            id: InputSnapshot::derive_id(ClusterId(1), 6, 5, binary_index),
+            ..InputSnapshot::default()
+        };
+        let mut view = ClusterView {
+            oldest_epoch: 10,
+            ..ClusterView::default()
+        };
+        Arc::make_mut(&mut view.deployments)
+            .job_versions
+            .push(JobVersion {
+                first_epoch: Epoch::MAX,
+                job_file: String::new(),
+                identity: Vec::new(),
+                binary_index: 1,
+                window_epochs: 1,
+            });
+        assert!(view.commit_snapshot(create_snapshot(0)).is_err());
+        Arc::make_mut(&mut view.deployments).current = Some(Deployment {
+            layout: gyre_dataflow::Grid::for_worker_count(1).into(),
+            copy_count: 1,
+            job_version: 1,
+            home_nodes: Vec::new(),
+            start: None,
+            first_exact_epoch: 10,
+        });
+        assert!(view.commit_snapshot(create_snapshot(0)).is_err());
+        view.commit_snapshot(create_snapshot(1)).unwrap();
     }
 
     #[test]

@@ -359,6 +359,10 @@ impl ClusterView {
     /// Makes the candidate the active deployment from `first_epoch` on, and retires its predecessor.
     pub fn activate_candidate(&mut self, first_epoch: Epoch) {
         tracing::info!(first_epoch, "the new deployment takes over");
+        if self.is_upgrade_pending() {
+            // The new binary writes and verifies its own snapshots.
+            (self.rebuilds).retain(|_, it| it.goal.get_first_epoch().is_some());
+        }
         *self = self.project_other().expect("a candidate runs");
         self.host_failures = None;
         self.get_rollout_mut().phase = RolloutPhase::Active { first_epoch };

@@ -65,6 +65,8 @@ pub struct Checker {
     /// The worker, subscription and epoch of each delivery that holds a snapshot instead of input.
     snapshot_deliveries: BTreeSet<(Address, u64, Epoch)>,
     worker_reports: BTreeMap<Address, WorkerReport>,
+    /// The job version of each generation that has been active.
+    job_versions: BTreeMap<u64, usize>,
 }
 
 impl Checker {
@@ -88,6 +90,7 @@ impl Checker {
             partial_batches: BTreeMap::new(),
             snapshot_deliveries: BTreeSet::new(),
             worker_reports: BTreeMap::new(),
+            job_versions: BTreeMap::new(),
         }
     }
 
@@ -159,7 +162,8 @@ impl Checker {
                 )
             }),
             (_, _, Message::Control(ControlMessage::OfferSummary(summary)))
-                if summary.job_version == self.find_job_version(summary.epoch) =>
+                if self.job_versions[&summary.generation]
+                    == self.find_job_version(summary.epoch) =>
             {
                 self.results
                     .check_payload(&self.input, summary.epoch, &summary.payload)
@@ -224,6 +228,7 @@ impl Checker {
         now: Duration,
         view: &Arc<ClusterView>,
     ) -> Result<(), Violation> {
+        (self.job_versions).insert(view.generation, view.get_current_job_version());
         let version = view.version;
         match &self.view {
             Some(newest) if newest.version == version && newest != view => {

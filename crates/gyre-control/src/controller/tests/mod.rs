@@ -11,4 +11,5 @@ mod rebuilds;
 mod roles;
 mod slow_disks;
 mod stragglers;
+mod takeovers;
 mod zones;

@@ -77,6 +77,12 @@ pub struct Model {
     pub busy_fractions: BTreeMap<NodeId, f32>,
     /// The fraction of the time that a node's workers wait for a core, if it is not the typical one.
     pub run_queue_fractions: BTreeMap<NodeId, f32>,
+    /// What every instance of a candidate reports, apart from its worker and generation.
+    pub candidate_report: InstanceReport,
+    /// The epochs of the checkpoints on all holders of a candidate.
+    pub candidate_checkpoint_epochs: Vec<Epoch>,
+    /// Whether the active job cannot finish its next epoch.
+    pub has_job_failed: bool,
     /// Whether epoch 0 is held open.
     pub awaits_load: bool,
     /// The checkpoint epochs by node and worker.
@@ -158,6 +164,9 @@ impl Model {
             reference_times: BTreeMap::new(),
             busy_fractions: BTreeMap::new(),
             run_queue_fractions: BTreeMap::new(),
+            candidate_report: InstanceReport::default(),
+            candidate_checkpoint_epochs: Vec::new(),
+            has_job_failed: false,
             awaits_load: false,
             stored: BTreeMap::new(),
             started_instances: Vec::new(),
@@ -262,7 +271,7 @@ impl Model {
         self.elect_leader(self.leader, false);
     }
 
-    fn run_step(&mut self) {
+    pub fn run_step(&mut self) {
         self.now += STEP;
         if !self.is_node_running(self.leader) || !self.view.metadata_replicas.contains(&self.leader)
         {
@@ -295,7 +304,8 @@ impl Model {
                 }
             }
             if self.silent_node != Some(node) {
-                let report = self.build_report(node);
+                let mut report = self.build_report(node);
+                self.describe_candidate(&mut report);
                 self.controller.record_report(self.now, report);
             }
         }
@@ -430,7 +440,10 @@ impl Model {
                 // A former holder deletes a checkpoint once a newer one is committed.
                 || epochs.last().copied() >= view.checkpoint_epoch()
         });
-        let has_advanced = !self.awaits_load && self.can_complete_epoch();
+        let has_advanced = !self.awaits_load
+            && !self.has_job_failed
+            && !self.controller.are_summaries_paused(self.now)
+            && self.can_complete_epoch();
         if has_advanced {
             self.complete_epoch = Some(self.complete_epoch.map_or(0, |epoch| epoch + 1));
         }
@@ -545,6 +558,37 @@ impl Model {
         }
     }
 
+    /// Adds the candidate's instances and checkpoints on the node of `report`.
+    fn describe_candidate(&self, report: &mut NodeReport) {
+        let Some(candidate) = self
+            .view
+            .get_pending_rollout()
+            .and_then(|it| it.other.as_ref())
+        else {
+            return;
+        };
+        let generation = candidate.generation;
+        for (worker, placement) in candidate.workers.iter().enumerate() {
+            if placement.is_hosted_on(report.node) {
+                report.instances.push(InstanceReport {
+                    worker,
+                    generation,
+                    ..self.candidate_report.clone()
+                });
+            }
+            if placement.checkpoint_holders.contains(&report.node) {
+                let epochs = self.candidate_checkpoint_epochs.clone();
+                let stored = StoredCheckpoints {
+                    worker,
+                    generation,
+                    epochs,
+                    byte_count: 1,
+                };
+                report.checkpoints.get_or_insert_default().push(stored);
+            }
+        }
+    }
+
     fn describe_instance(&self, node: NodeId, worker: usize) -> InstanceReport {
         let is_running = self.is_instance_running(node, worker);
         let lagging_epoch = self.lagging_nodes.get(&node).copied();
@@ -575,6 +619,7 @@ impl Model {
             refusal_reason: self.refusal_reasons.get(&worker).cloned(),
             retired_epoch: self.complete_epoch.filter(|_| is_running).or(lagging_epoch),
             base_bytes_per_event: self.base_bytes_per_event,
+            first_uncompared_epoch: None,
             restored_byte_count: 0,
             load: WorkerLoad {
                 busy_fraction: if is_busy {

@@ -237,7 +237,7 @@ impl Cluster {
         self.seal_epoch(summary.epoch, summary.sealed_at);
         let EncodedSummary { epoch, payload, .. } = summary;
         let message = ControlMessage::OfferSummary(SummaryOffer {
-            job_version: 0,
+            generation: 0,
             epoch,
             payload,
         })
