@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use gyre_control::save_view;
 use gyre_service::control::{
-    AdminCommand, ClusterStatus, ControlReply, ControlRequest, ControlResult, Redundancy,
+    AdminCommand, ClusterStatus, ControlError, ControlReply, ControlRequest, ControlResult,
+    Redundancy,
 };
 use gyre_storage::SimulatedFileSystem;
 
@@ -128,13 +129,15 @@ pub async fn replace_node(handle: &WorldHandle, machine: MachineIndex) -> Result
         zone: None,
     };
     let (node_id, view) = wait_until(handle, "a join", async || {
-        Ok(match administer(handle, command.clone()).await {
-            Ok(ControlReply::Applied {
-                node: Some(node_id),
-                view,
-            }) => Some((node_id, view)),
-            _ => None,
-        })
+        Ok(
+            match administer_removal(handle, machine, command.clone()).await {
+                Ok(ControlReply::Applied {
+                    node: Some(node_id),
+                    view,
+                }) => Some((node_id, view)),
+                _ => None,
+            },
+        )
     })
     .await?;
     tracing::info!(time = ?handle.now(), "machine {machine} joins as node {node_id}");
@@ -178,9 +181,26 @@ pub async fn remove_node(handle: &WorldHandle, machine: MachineIndex) -> Result<
     handle.world().removed_nodes.insert(node_id);
     let command = AdminCommand::Remove(node_id);
     wait_until(handle, "a removal", async || {
-        Ok(administer(handle, command.clone()).await.ok().map(drop))
+        let result = administer_removal(handle, machine, command.clone()).await;
+        Ok(result.ok().map(drop))
     })
     .await
+}
+
+/// Sends `command`, which removes the node of `machine`, and confirms the removal if that is required.
+///
+/// Unlike the cluster, the operator knows that no other disk has lost data.
+async fn administer_removal(
+    handle: &WorldHandle,
+    machine: MachineIndex,
+    command: AdminCommand,
+) -> ControlResult {
+    let result = administer(handle, command).await;
+    if let Err(ControlError::ConfirmationRequired(_)) = result {
+        let node_id = handle.world().machines[machine].node_id;
+        administer(handle, AdminCommand::ForceRemove(node_id)).await?;
+    }
+    result
 }
 
 /// Deletes the history before a random complete epoch.
