@@ -30,6 +30,9 @@ pub(crate) use wal::Wal;
 
 use crate::{GroupId, NodeId};
 
+/// The largest unit that a device is assumed to rewrite for a shorter write. A power loss can destroy it.
+const SECTOR_BYTES: usize = 4096;
+
 fn open_or_create_file(file_system: &dyn FileSystem, path: &Path) -> io::Result<Box<dyn File>> {
     match file_system.open_file(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => file_system.create_file(path),
@@ -136,4 +139,6 @@ pub(crate) enum WalRecord {
     },
     /// Deletes a replica.
     Remove { group: GroupId },
+    /// A copy of the partly filled sector at the end of a replica's segments, as of its `Open`.
+    LastSector { group: GroupId, bytes: Bytes },
 }

@@ -58,6 +58,11 @@ pub(crate) fn replay_records(
                 replica.entries.extend(entries);
                 replica.hard_state = hard_state;
             }
+            WalRecord::LastSector { group, bytes } => {
+                if let Some(replica) = replicas.get_mut(&group) {
+                    replica.log.last_sector = bytes;
+                }
+            }
             WalRecord::Remove { group } => {
                 replicas.remove(&group);
             }

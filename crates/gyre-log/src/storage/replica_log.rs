@@ -6,6 +6,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use gyre_storage::FileSystem;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +25,9 @@ pub(crate) struct LogImage {
     /// The first entry of each term after `base`.
     term_starts: Vec<EntryId>,
     pub(super) store: SegmentManifest,
+    /// See [`WalRecord::LastSector`], which stores it.
+    #[serde(skip)]
+    pub(super) last_sector: Bytes,
 }
 
 pub(crate) struct ReplicaLog {
@@ -74,7 +78,9 @@ impl ReplicaLog {
     ) -> io::Result<Self> {
         let mut log = Self::new(file_system, parent, owner, image.directory_name, image.base);
         log.term_starts = image.term_starts;
-        let damage = log.store.recover(image.store, log.first_index())?;
+        let damage = log
+            .store
+            .recover(image.store, &image.last_sector, log.first_index())?;
         log.read_error.set(damage);
         log.complete_checkpoint();
         log.append(log.first_tail_index(), entries);
@@ -87,6 +93,7 @@ impl ReplicaLog {
             base: self.base,
             term_starts: self.term_starts.clone(),
             store: self.store.manifest(),
+            last_sector: self.store.last_sector(),
         }
     }
 
@@ -97,7 +104,7 @@ impl ReplicaLog {
         hard_state: HardState,
         applied_index: u64,
         snapshot: Snapshot,
-    ) -> [WalRecord; 2] {
+    ) -> [WalRecord; 3] {
         [
             WalRecord::Open {
                 group,
@@ -110,6 +117,10 @@ impl ReplicaLog {
                 hard_state,
                 first_index: self.first_tail_index(),
                 entries: self.tail().iter().cloned().collect(),
+            },
+            WalRecord::LastSector {
+                group,
+                bytes: self.store.last_sector(),
             },
         ]
     }
@@ -319,6 +330,53 @@ mod tests {
     use gyre_storage::SimulatedFileSystem;
 
     use super::*;
+    use crate::codec::{decode, encode};
+    use crate::storage::segment::build_segment_path;
+    use crate::storage::{SECTOR_BYTES, replay_records};
+
+    #[test]
+    fn sector_that_an_append_destroys_is_restored_from_the_checkpoint() {
+        let disk: Arc<dyn FileSystem> = Arc::new(SimulatedFileSystem::new(0));
+        let (parent, owner) = (Path::new(""), SegmentOwner::default());
+        let mut log = ReplicaLog::new(
+            disk.clone(),
+            parent,
+            owner.clone(),
+            "group".into(),
+            EntryId::INITIAL,
+        );
+        let entry = Entry {
+            term: 1,
+            is_membership: false,
+            data: vec![1; BLOCK_BYTES].into(),
+        };
+        log.append(2, [entry.clone()]);
+        log.flush_blocks(2).unwrap();
+        for _ in 0..2 {
+            let snapshot = Snapshot {
+                index: 2,
+                membership: Default::default(),
+                state: Bytes::new(),
+            };
+            let records = (log.build_checkpoint(0, HardState::default(), 2, snapshot))
+                .map(|record| decode(&encode(&record)).unwrap());
+            let path = build_segment_path(Path::new("group"), 2);
+            let file = disk.open_file(&path).unwrap();
+            let offset = file.get_length().unwrap() / SECTOR_BYTES as u64 * SECTOR_BYTES as u64;
+            file.write_all_at(&[0xff; SECTOR_BYTES], offset).unwrap();
+
+            let replica = replay_records(records.into()).unwrap().remove(&0).unwrap();
+            log = ReplicaLog::recover(
+                disk.clone(),
+                parent,
+                owner.clone(),
+                replica.log,
+                replica.entries,
+            )
+            .unwrap();
+            assert!(log.read_entries(2, 3, u64::MAX) == Some(vec![entry.clone()]));
+        }
+    }
 
     #[test]
     fn last_segment_of_a_checkpoint_is_deleted_only_after_the_next_checkpoint() {

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use gyre_storage::{File, FileSystem, corruption_error};
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +15,7 @@ use super::repair::SegmentRepair;
 use super::segment::{
     Block, SegmentReader, build_segment_path, encode_segment_header, parse_segment_name,
 };
-use super::{Entry, SegmentOwner, open_or_create_file};
+use super::{Entry, SECTOR_BYTES, SegmentOwner, open_or_create_file};
 
 /// Pruning deletes whole segments, so a short history has short ones: the length at which a segment
 /// is closed grows by this step with each segment that the store has, up to the maximum.
@@ -54,6 +55,8 @@ pub(super) struct SegmentStore {
     directory: PathBuf,
     owner: SegmentOwner,
     manifest: SegmentManifest,
+    /// The synced bytes that the next append rewrites. A power loss during it can destroy them.
+    last_sector: Bytes,
     /// The first index of each segment, ascending.
     segments: Vec<u64>,
     /// The segment and the block that were used last. Reads are mostly sequential.
@@ -75,6 +78,7 @@ impl SegmentStore {
             directory,
             owner,
             manifest: SegmentManifest::new(last_index),
+            last_sector: Bytes::new(),
             segments: Vec::new(),
             reader: RefCell::default(),
             cached_block: RefCell::default(),
@@ -89,6 +93,7 @@ impl SegmentStore {
     pub fn recover(
         &mut self,
         manifest: SegmentManifest,
+        last_sector: &Bytes,
         first_index: u64,
     ) -> io::Result<Option<(u64, io::Error)>> {
         self.manifest = manifest;
@@ -113,6 +118,12 @@ impl SegmentStore {
         let mut missing_index =
             (file.get_length()? < last_segment.length).then_some(manifest.last_index);
         file.set_length(last_segment.length)?;
+        self.load_last_sector();
+        if !last_sector.is_empty() && self.last_sector != last_sector {
+            let offset = last_segment.length.saturating_sub(last_sector.len() as u64);
+            file.write_all_at(last_sector, offset)?;
+            self.last_sector = last_sector.clone();
+        }
         file.sync()?;
         if first_index < self.segments[0] {
             self.open_or_create_segment(first_index)?;
@@ -131,6 +142,24 @@ impl SegmentStore {
         let file = open_or_create_file(&*self.file_system, &path)?;
         self.file_system.sync_directory(&self.directory)?;
         Ok(file)
+    }
+
+    /// Reads the partly filled sector at the end of the last segment. If that fails, so does the next
+    /// read of its block, which starts a repair.
+    fn load_last_sector(&mut self) {
+        let read_sector = |segment: LastSegment| {
+            let path = build_segment_path(&self.directory, segment.first_index);
+            let length = segment.length % SECTOR_BYTES as u64;
+            let file = self.file_system.open_file(&path).ok()?;
+            file.read_range(segment.length - length, length as usize)
+                .ok()
+        };
+        let bytes = self.manifest.last_segment.and_then(read_sector);
+        self.last_sector = bytes.unwrap_or_default().into();
+    }
+
+    pub fn last_sector(&self) -> Bytes {
+        self.last_sector.clone()
     }
 
     pub fn manifest(&self) -> SegmentManifest {
@@ -174,6 +203,7 @@ impl SegmentStore {
         segment.length += buffer.len() as u64;
         segment.block_count += 1;
         self.manifest.last_segment = Some(segment);
+        self.load_last_sector();
         self.manifest.last_index += block.entries.len() as u64;
         let is_small = block.count_data_bytes() <= MAX_CACHED_BLOCK_BYTES;
         *self.cached_block.get_mut() = is_small.then(|| Rc::new(block));
@@ -264,6 +294,7 @@ impl SegmentStore {
             tracing::info!(directory = %self.directory.display(), segment = repair.segment_index, "repaired a segment");
             if let (None, Some(segment)) = (next_segment, &mut self.manifest.last_segment) {
                 (segment.length, segment.block_count) = (repair.length, repair.block_count);
+                self.load_last_sector();
             }
         } else {
             self.repair = Some(repair);

@@ -206,6 +206,11 @@ impl InitCommand {
             "Copy it to each host, and run there:\n  {} node --bundle {output} --data-dir DIR\n",
             get_program_name()
         ))?;
+        if node_count == 1 {
+            print_outcome(
+                "With a copy of the bundle, first run that command once with --activate.\n",
+            )?;
+        }
         print_outcome("Set up a client with:")?;
         print_outcome(format_args!(
             "  export GYRE_URL=$(cat {})",

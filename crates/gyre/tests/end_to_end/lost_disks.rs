@@ -88,6 +88,51 @@ fn sole_initial_member_waits_for_the_joined_nodes_if_all_of_them_are_down() {
     load.stop_and_verify(&apis);
 }
 
+#[test]
+fn restored_sole_member_needs_activation_and_its_fork_never_replaces_the_log() {
+    let (mut deployment, load) = grow_cluster();
+    let apis = deployment.list_apis(4);
+    load.stop_and_verify(&apis);
+    let last_epoch = apis[1].complete_epochs(1);
+    let paths = Vec::from_iter(
+        ((0..=last_epoch).map(|epoch| format!("/v1/epochs/{epoch}")))
+            .chain([format!("/v1/events?to_epoch={last_epoch}")]),
+    );
+    let read_history = |index: usize| {
+        Vec::from_iter((paths.iter()).map(|path| apis[index].get_with_retries(path).expect_text()))
+    };
+    let expected_history = read_history(1);
+
+    (1..4).for_each(|index| deployment.kill_node(index));
+    deployment.wipe_node(0);
+    fs::rename(deployment.get_path("image"), deployment.get_path("node-0")).unwrap();
+    fs::remove_dir_all(deployment.get_path("bundle/growth")).unwrap();
+    deployment.start_node(0);
+    (deployment.processes.get_mut(&0).unwrap()).wait_for_output("once with --activate");
+    deployment.kill_node(0);
+
+    // A block-level image has the same effect as this mistaken activation.
+    gyre_testing::run_gyre(
+        &deployment.get_path(""),
+        "node --data-dir node-0 --activate",
+    )
+    .unwrap();
+    deployment.start_node(0);
+    apis[0].wait_until_ready();
+    apis[0].send_epoch([serde_json::json!({"type": "follow", "source": 7, "target": 8})]);
+    deployment.kill_node(0);
+
+    (1..4).for_each(|index| deployment.start_node(index));
+    // Without its activation, the node waits for the others however slow they are.
+    fs::write(deployment.get_path("node-0/activation"), "").unwrap();
+    deployment.start_node(0);
+    (deployment.processes.get_mut(&0).unwrap()).wait_for_output("moved outdated data away");
+    apis[0].wait_until_healthy(4);
+    for index in 0..4 {
+        assert!(read_history(index) == expected_history, "node {index}");
+    }
+}
+
 /// Replaces the disk of the last of `node_count` nodes as the runbook says.
 fn replace_last_disk(node_count: usize, is_first_drained: bool, expected_redundancy: &str) {
     let mut cluster = Cluster::start_with_files(node_count, &[], "");

@@ -337,7 +337,7 @@ impl<S: StateMachine> Replica<S> {
     }
 
     /// Returns the records that describe the replica as of the last processed `Ready`.
-    pub fn build_checkpoint(&self) -> [WalRecord; 2] {
+    pub fn build_checkpoint(&self) -> [WalRecord; 3] {
         let snapshot = self.capture_snapshot();
         (self.log()).build_checkpoint(self.group, self.hard_state, self.applied_index(), snapshot)
     }

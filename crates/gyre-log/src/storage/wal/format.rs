@@ -15,10 +15,8 @@ use gyre_storage::FileFormat;
 use gyre_storage::frame::{self, HEADER_LENGTH};
 
 use crate::codec::{decode_prefix, encode_into};
+use crate::storage::SECTOR_BYTES;
 use crate::storage::owner::WalOwner;
-
-/// The largest unit that a device is assumed to rewrite for a shorter write.
-pub(super) const SECTOR_BYTES: usize = 4096;
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYRE_WAL",

@@ -15,10 +15,9 @@ use std::time::Duration;
 use gyre_storage::{File, FileSystem};
 
 use self::format::{
-    SECTOR_BYTES, append_generation_frame, compute_next_generation, encode_first_frame, scan_file,
-    split_header,
+    append_generation_frame, compute_next_generation, encode_first_frame, scan_file, split_header,
 };
-use super::{LogOwner, WalRecord, open_or_create_file};
+use super::{LogOwner, SECTOR_BYTES, WalRecord, open_or_create_file};
 use crate::codec::{decode_prefix, encode_into};
 
 const FILE_NAMES: [&str; 2] = ["wal-0", "wal-1"];
