@@ -4,12 +4,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use gyre_testing::{
-    Cluster, EXPIRY_EPOCH_COUNT, MANUAL_SEAL_JOB, Process, run_program, wait_until,
+    Cluster, EXPIRY_EPOCH_COUNT, MANUAL_SEAL_JOB, Process, run_program, wait_for, wait_until,
 };
 use serde_json::json;
 
 use crate::identity::copy_as_other_build;
-use crate::set_value;
+use crate::{MUTUAL_FOLLOWS, set_value};
 
 const CORRECTED_JOB: &str = env!("CARGO_BIN_EXE_corrected-job");
 const BUILT_IN_JOB: &str = env!("CARGO_BIN_EXE_built-in-job");
@@ -64,6 +64,40 @@ fn upgrade_over_pruned_input_is_refused_unless_the_snapshot_is_accepted() {
     let api = cluster.get_api(0);
     let rows = api.get_rows("values", api.send_epoch([set_value("other", None)]));
     assert_eq!(rows, [("key".to_owned(), "#7".to_owned())]);
+}
+
+#[test]
+fn input_stays_while_an_epoch_of_a_running_former_binary_is_retained() {
+    let (cluster, _spare) = start_two_builds();
+    let api = cluster.get_api(0);
+    cluster.run_client(0, "prune --before-epoch 2");
+    upgrade_job(&cluster, "--yes").unwrap();
+    let epoch = api.complete_epoch()["epoch"].as_u64().unwrap();
+    cluster.run_client(0, "prune --before-epoch 3");
+    let progress = wait_for("an idle pruner", || {
+        api.complete_epoch();
+        let progress = api.get_with_retries("/v1/prune").expect_json();
+        (progress["snapshot"] == "idle").then_some(progress)
+    });
+    assert_eq!(progress["first_log_epoch"], 0, "{progress}");
+    delete_input(&cluster, epoch);
+}
+
+#[test]
+fn prune_before_the_first_epoch_of_a_binary_delays_no_rebuild() {
+    let cluster = Cluster::start_program(MUTUAL_FOLLOWS, 1, SOCIAL_JOB);
+    let api = cluster.get_api(0);
+    let epoch = api.send_epoch([json!({"type": "follow", "source": 1, "target": 2})]);
+    api.complete_epochs(EXPIRY_EPOCH_COUNT);
+    cluster.run_client(0, "deploy --upgrade built-in --yes");
+    // The snapshot of epoch 0 has no part that waits for a seal.
+    api.send_with_retries("POST".parse().unwrap(), "/v1/prune?before_epoch=1")
+        .expect_json();
+    wait_until("a snapshot that waits", || {
+        api.get_with_retries("/v1/prune").expect_json()["snapshot"] == "waiting"
+    });
+    let reply = api.get_after_rebuild(&format!("/v1/epochs/{epoch}/accounts/2"));
+    assert_eq!(reply.expect_json()["community"], "1");
 }
 
 #[test]

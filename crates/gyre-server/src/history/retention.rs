@@ -149,6 +149,7 @@ impl HistoryAccess {
             let first_stored_epoch = view.get_first_stored_epoch();
             if binary_index != view.get_current_binary_index() {
                 (binary_index, attempt_time) = (view.get_current_binary_index(), Instant::now());
+                snapshotter.requested_epoch = None;
             }
             if Instant::now() >= attempt_time {
                 let result = snapshotter.update_snapshot(&view).await;
