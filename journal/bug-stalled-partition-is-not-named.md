@@ -11,4 +11,7 @@ disk (`controller/stalled_partitions.rs`).
 The stop after two empty disks is intended, because the third replica may lag. The operator continues from it by stopping one of the two nodes
 and removing it with `--accept-data-loss`. If that replica lacks a complete epoch, the partition reports `input_lost` instead of serving.
 
-**Test.** `status_names_the_replicas_that_keep_a_partition_leaderless`.
+**Elsewhere.** The status without a quorum listed only metadata replicas that are down, so two empty disks left it empty too. It lists all
+replicas in that case.
+
+**Tests.** `status_names_the_replicas_that_keep_a_partition_leaderless` and `status_names_the_metadata_replicas_if_two_have_empty_disks`.

@@ -1,6 +1,7 @@
 //! Describes the cluster's health, with or without a metadata leader.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use gyre_service::control::{
     BlockReason, BlockedOn, CHECKPOINT_COPY_COUNT, ClusterStatus, ClusterView, InitialPlacement,
@@ -18,6 +19,9 @@ use crate::peer_monitor::PeerMonitor;
 
 /// The most entries of `redundancy_issues` and of `blocked_on`.
 const MAX_LIST_LENGTH: usize = 32;
+
+const LEADERLESS_GROUP_EXPLANATION: &str = "no metadata replica is known to be down; \
+    check this one's log for a wait after a start on an old or empty disk";
 
 impl Controller {
     /// Returns the status as the metadata leader sees it.
@@ -258,6 +262,13 @@ pub(crate) fn build_local_status(
                 duration,
             ));
         }
+    }
+    if status.blocked_on.is_empty() {
+        let reason = BlockReason::NoMetadataQuorum;
+        (status.blocked_on).extend(view.metadata_replicas.iter().map(|&node| BlockedOn {
+            explanation: Some(LEADERLESS_GROUP_EXPLANATION.to_owned()),
+            ..describe_block(node, reason, complete_epoch, Duration::ZERO)
+        }));
     }
     status
 }

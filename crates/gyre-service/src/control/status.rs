@@ -170,6 +170,6 @@ pub enum BlockReason {
     SlowMachine,
     /// The worker processes far more records than the others; a move would not help.
     HeavyKey,
-    /// This metadata replica is unreachable, and the group has no leader.
+    /// The metadata group has no leader, and this replica is unreachable or may be waiting to rejoin.
     NoMetadataQuorum,
 }

@@ -87,3 +87,20 @@ fn restarted_survivor_of_two_members_can_check_the_token_of_a_removal() {
         assert_eq!(reply, Ok(ControlReply::Settings(None, expected_source)));
     }
 }
+
+#[test]
+fn status_names_the_metadata_replicas_if_two_have_empty_disks() {
+    let mut cluster = Cluster::start(3);
+    for node in [1, 2].map(NodeId) {
+        cluster.cut_power(node);
+        cluster.disks.insert(node, SimulatedFileSystem::new(0));
+        cluster.start_node(node);
+    }
+    cluster.run_for(OUTAGE);
+    let reply = cluster.call(NodeId(0), ControlRequest::GetStatus);
+    let Ok(ControlReply::Status(status)) = reply else {
+        panic!("expected a status, got {reply:?}");
+    };
+    assert_eq!(status.metadata_leader, None);
+    assert_eq!(status.blocked_on.len(), 3);
+}
