@@ -109,13 +109,14 @@ impl InputFeed {
         Some(input)
     }
 
-    /// Asks for `required_epoch`, and allows the epochs that can be in flight together with it.
+    /// Requires the first of `epochs`, and allows those that can be in flight together with the last.
     ///
     /// Credit is granted once half of its epochs or bytes are used, so that few epochs wake the Log
     /// service.
-    pub fn grant_credit(&mut self, required_epoch: Epoch, outbox: &mut Outbox) {
+    pub fn grant_credit(&mut self, epochs: RangeInclusive<Epoch>, outbox: &mut Outbox) {
+        let (required_epoch, last_epoch) = epochs.into_inner();
         let get_limit =
-            |factor| (self.last_epoch).min(required_epoch + factor * self.max_epochs_in_flight);
+            |factor| (self.last_epoch).min(last_epoch + factor * self.max_epochs_in_flight);
         let needs_bytes = required_epoch > self.required_epoch
             && self.byte_counts.values().sum::<usize>() >= LogMessage::READ_AHEAD_BYTES / 2;
         if needs_bytes || self.through_epoch < get_limit(1) {

@@ -423,9 +423,12 @@ impl Instance {
         if self.unsaved_checkpoint_count < MAX_UNSAVED_CHECKPOINTS
             && let Some(feed) = &mut self.feed
         {
-            let required_epoch =
-                (self.coalescer.as_ref()).map(|it| it.segmenter.get_required_epoch(&self.worker));
-            feed.grant_credit(required_epoch.unwrap_or(position.epoch), outbox);
+            let awaited_epochs =
+                (self.coalescer.as_ref()).map(|it| it.segmenter.get_awaited_epochs(&self.worker));
+            feed.grant_credit(
+                awaited_epochs.unwrap_or(position.epoch..=position.epoch),
+                outbox,
+            );
         }
         let get_position = |sender| self.progress.get_position_for(sender, &self.worker);
         self.subscriber

@@ -1,6 +1,7 @@
 //! Divides the epochs whose results nobody needs into segments, which fit in memory on every worker.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use gyre_dataflow::{Epoch, EpochInput, Worker};
 
@@ -55,12 +56,18 @@ impl Segmenter {
         worker.next_input_epoch() + self.inputs.len() as Epoch
     }
 
-    /// Returns the epoch without whose input `worker` cannot continue.
-    pub fn get_required_epoch(&self, worker: &Worker) -> Epoch {
-        match worker.is_idle() && worker.next_input_epoch() < self.end_epoch {
-            true => self.get_next_epoch(worker),
-            false => worker.oldest_unretired_epoch(),
+    /// Returns the epochs from the one without which `worker` cannot continue, through the last that
+    /// the same segment may have.
+    pub fn get_awaited_epochs(&self, worker: &Worker) -> RangeInclusive<Epoch> {
+        let oldest_epoch = worker.oldest_unretired_epoch();
+        if !worker.is_idle() || oldest_epoch >= self.end_epoch {
+            return oldest_epoch..=oldest_epoch;
         }
+        let next_epoch = self.get_next_epoch(worker);
+        let end_epoch = self
+            .end_epoch
+            .min(oldest_epoch + MAX_SEGMENT_EPOCHS as Epoch);
+        next_epoch..=next_epoch.max(end_epoch - 1)
     }
 
     /// Takes the `input` of the next epoch.

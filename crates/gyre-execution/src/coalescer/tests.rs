@@ -117,7 +117,7 @@ fn run_workers(first_epoch: Epoch, max_read_ahead: Epoch) -> Trace {
         coalescer.forward_inputs(worker);
         let segmenter = &mut coalescer.segmenter;
         let last_epoch =
-            segmenter.get_required_epoch(worker) + random.random_range(0..=max_read_ahead);
+            segmenter.get_awaited_epochs(worker).start() + random.random_range(0..=max_read_ahead);
         for epoch in segmenter.get_next_epoch(worker)..=last_epoch.min(LAST_EPOCH + 1) {
             segmenter.push_input(create_input(index, epoch));
         }

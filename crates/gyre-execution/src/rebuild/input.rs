@@ -127,7 +127,109 @@ impl RebuildInput {
     pub fn grant_credit(&mut self, worker: &Worker, last_epoch: Epoch, outbox: &mut Outbox) {
         if let Some(feed) = &mut self.feed {
             feed.last_epoch = last_epoch;
-            feed.grant_credit(self.segmenter.get_required_epoch(worker), outbox);
+            feed.grant_credit(self.segmenter.get_awaited_epochs(worker), outbox);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, Mutex};
+
+    use gyre_dataflow::{Context, Dataflow, Grid, Job, QueryError, QueryHandler, WorkerConfig};
+    use gyre_service::input::{LogMessage, SavedBatch};
+    use gyre_service::testing::{build_cluster, create_context};
+    use gyre_service::{Message, NodeId, Output};
+    use gyre_storage::SimulatedFileSystem;
+
+    use super::*;
+
+    /// Records the `offset` of each batch, by epoch of the dataflow.
+    #[derive(Clone, Default)]
+    struct RecordingJob(Arc<Mutex<Vec<Vec<Epoch>>>>);
+
+    impl QueryHandler for RecordingJob {
+        fn answer(&mut self, _: Option<Epoch>, _: &[u8]) -> Result<Vec<u8>, QueryError> {
+            Ok(Vec::new())
+        }
+    }
+
+    impl Job for RecordingJob {
+        fn identity(&self) -> Vec<(String, String)> {
+            Vec::new()
+        }
+
+        fn build(&self, dataflow: &Dataflow) -> Box<dyn QueryHandler> {
+            let mut builder = dataflow.root().new_operator("record");
+            let (input, steps) = (builder.new_input(&dataflow.input()), Arc::clone(&self.0));
+            builder.build(move |context: &mut Context| {
+                let offsets = input.take(context).into_iter().map(|batch| batch.offset);
+                steps.lock().unwrap().push(offsets.collect());
+            });
+            Box::new(self.clone())
+        }
+    }
+
+    #[test]
+    fn steps_and_unretired_input_are_bounded_by_bytes() {
+        let (window_start, epoch_bytes, read_ahead_count) = (200, 1 << 19, 8);
+        assert_eq!(
+            epoch_bytes * read_ahead_count as usize,
+            LogMessage::READ_AHEAD_BYTES
+        );
+        let (cluster, disk) = (
+            Arc::new(build_cluster(1, 0, 1)),
+            SimulatedFileSystem::new(0),
+        );
+        let context = create_context(NodeId(0), &cluster, &Arc::default(), &disk);
+        let (job, mut outbox, last_epoch) =
+            (RecordingJob::default(), Outbox::default(), window_start - 1);
+        let schedule = RebuildSchedule {
+            window_start,
+            compacted_epoch: Some(last_epoch),
+        };
+        let mut input =
+            RebuildInput::subscribe(&context, schedule, 0..1, 0..=last_epoch, None, &mut outbox);
+        let config = WorkerConfig {
+            index: 0,
+            layout: Grid::new(&[1]).into(),
+            seed: 0,
+            max_epochs_in_flight: 16,
+        };
+        let mut worker = Worker::new(config, &job);
+        worker.stay_dormant_until(last_epoch);
+
+        let (mut next_epoch, mut end_epoch) = (0, read_ahead_count);
+        for _ in 0..window_start {
+            for epoch in std::mem::replace(&mut next_epoch, end_epoch)..end_epoch {
+                input.handle_delivery(InputDelivery {
+                    subscription_id: context.random_seed,
+                    partition: Some(0),
+                    epoch,
+                    checkpoint: false,
+                    batches: vec![SavedBatch {
+                        epoch,
+                        offset: 0,
+                        event_count: 1,
+                        payload: vec![0; epoch_bytes].into(),
+                    }],
+                });
+            }
+            assert!(next_epoch - worker.oldest_unretired_epoch() <= 2 * read_ahead_count);
+            input.forward_step(&mut worker);
+            input.grant_credit(&worker, last_epoch, &mut outbox);
+            while worker.step().unwrap() {}
+            for output in outbox.drain() {
+                if let Output::Send(envelope) = output
+                    && let Message::Log(LogMessage::Credit { required_epoch, .. }) =
+                        envelope.message
+                {
+                    end_epoch = window_start.min(required_epoch + read_ahead_count);
+                }
+            }
+        }
+        let steps = job.0.lock().unwrap();
+        assert_eq!(steps.concat(), Vec::from_iter(0..window_start));
+        assert_eq!(steps.iter().map(Vec::len).max(), Some(3));
     }
 }

@@ -82,8 +82,7 @@ impl InputSnapshot {
 pub struct SnapshotStart {
     /// The input of their first epoch.
     pub snapshot: InputSnapshot,
-    /// The epoch from which their results are exact, and that of their first checkpoint. The
-    /// workers refuse queries of earlier epochs.
+    /// The epoch from which their results are exact. The workers refuse queries of earlier epochs.
     pub first_exact_epoch: Epoch,
 }
 

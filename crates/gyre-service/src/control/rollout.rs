@@ -8,7 +8,7 @@
 //! Each step is one committed view, so any metadata leader can take the next.
 //!
 //! A candidate that can coalesce epochs catches up in up to two **passes**. In each, it applies the
-//! lasting events through `first_exact_epoch` at once, and checkpoints that epoch. It stops after the
+//! lasting events through `first_exact_epoch` in bulk, and checkpoints that epoch. It stops after the
 //! first, so that the controller can raise that epoch for the second. It then runs every further epoch.
 
 use std::collections::BTreeSet;
