@@ -5,10 +5,14 @@ use std::io::{self, Read};
 use anyhow::{Context, Result, bail, ensure};
 use gyre_model::MAX_BATCH_BYTES;
 
+use super::fields::split_rows;
 use super::source::InputSource;
 
 /// Small enough that a block's events fit in one batch, even as two directions of `1 2`.
 const BLOCK_BYTES: usize = 512 << 10;
+
+/// The most text that is held in order to detect the layout of a table.
+const MAX_FIRST_BLOCK_BYTES: usize = 256 << 20;
 
 /// The length of the prefix that shows whether a file is binary.
 const SIGNATURE_BYTES: usize = 1024;
@@ -27,7 +31,7 @@ pub(super) enum Framing {
     /// After a line, as soon as one has arrived.
     LiveLines,
     /// As `Lines`, but not inside a quoted field. A carriage return also ends a line.
-    Rows,
+    Rows { has_quoted_newlines: bool },
 }
 
 pub(super) struct BlockReader {
@@ -60,10 +64,14 @@ impl BlockReader {
             if self.next_line_number == 1 {
                 self.check_file_type()?;
             }
-            if byte_count == 0 {
-                break self.buffer.len();
-            }
-            if let Some(end) = self.find_block_end() {
+            let end = match self.framing {
+                Framing::Rows {
+                    has_quoted_newlines,
+                } => self.find_row_end(has_quoted_newlines, byte_count < BLOCK_BYTES),
+                _ if byte_count == 0 => Some(self.buffer.len()),
+                _ => memchr::memrchr(b'\n', &self.buffer).map(|index| index + 1),
+            };
+            if let Some(end) = end {
                 break end;
             }
             ensure!(
@@ -116,25 +124,58 @@ impl BlockReader {
         Ok(byte_count)
     }
 
-    fn find_block_end(&self) -> Option<usize> {
+    /// Returns the end of a block of whole rows, unless the buffer is too short to tell.
+    fn find_row_end(&self, has_quoted_newlines: bool, is_at_end: bool) -> Option<usize> {
         let text = &self.buffer;
-        if self.framing != Framing::Rows {
-            return memchr::memrchr(b'\n', text).map(|index| index + 1);
-        }
-        let terminator = if text.contains(&b'\n') { b'\n' } else { b'\r' };
-        let last_end = memchr::memrchr(terminator, text)? + 1;
-        // An odd number of quotes means that the last row continues, or that a quote is literal.
-        // Cutting before the line with the last unmatched quote is right in both cases.
-        let (mut is_quoted, mut row_start) = (false, 0);
-        if memchr::memchr_iter(b'"', &text[..last_end]).count() % 2 == 1 {
-            for index in memchr::memchr2_iter(b'"', terminator, &text[..last_end]) {
-                is_quoted ^= text[index] == b'"';
-                if !is_quoted && text[index] == terminator {
-                    row_start = index + 1;
-                }
+        // The buffer is longer only after a search for a closing quote.
+        if text.len() <= 2 * BLOCK_BYTES {
+            if is_at_end {
+                return Some(text.len());
+            }
+            if memchr::memchr(b'"', text).is_none()
+                && let Some(index) = memchr::memrchr(b'\n', text)
+            {
+                return Some(index + 1);
             }
         }
-        Some(if row_start > 0 { row_start } else { last_end })
+        // A quote that stays open for the longest possible row is literal.
+        let may_continue = !is_at_end && text.len() <= MAX_BATCH_BYTES;
+        let mut end = 0;
+        for row in split_rows(text, has_quoted_newlines) {
+            end = row.offset;
+            if end >= BLOCK_BYTES {
+                return Some(end);
+            }
+            if row.has_open_quote && may_continue {
+                return Some(end).filter(|&end| end >= BLOCK_BYTES / 2);
+            }
+        }
+        if is_at_end {
+            Some(text.len())
+        } else {
+            Some(end).filter(|&end| end > 0)
+        }
+    }
+
+    /// Returns the first block, extended beyond long comments until it has over `row_count` other rows.
+    pub fn read_first_block(&mut self, row_count: usize) -> Result<Block> {
+        let (mut text, mut found_count) = (Vec::new(), 0);
+        while found_count <= row_count
+            && let Some(block) = self.read_block()?
+        {
+            let rows = split_rows(&block.text, true).filter(|row| row.has_content());
+            found_count += rows.take(row_count + 1).count();
+            text.extend(block.text);
+            ensure!(
+                text.len() <= MAX_FIRST_BLOCK_BYTES,
+                "{}: the comments and the first {row_count} rows must have at most {MAX_FIRST_BLOCK_BYTES} bytes",
+                self.name,
+            );
+        }
+        Ok(Block {
+            text,
+            first_line_number: 1,
+        })
     }
 }
 

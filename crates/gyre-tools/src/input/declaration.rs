@@ -1,6 +1,6 @@
 //! What the first lines of a file say about its format.
 
-use super::fields::{RowError, Separator, parse_id, quote_excerpt, split_rows};
+use super::fields::{Row, RowError, Separator, parse_id, quote_excerpt, split_rows};
 
 /// The size line of a Matrix Market file.
 #[derive(Clone, Copy)]
@@ -34,8 +34,21 @@ impl Declaration {
                 "the file is JSON; convert it to CSV, or use `gyre send` if it holds events",
             ));
         }
-        let first_line = String::from_utf8_lossy(first_row.text).to_lowercase();
-        let words = first_line
+        let rows = split_rows(text, false).take_while(|row| !row.has_content());
+        for row in rows {
+            if let Some(declaration) =
+                Self::parse_comment(text, row, row.offset == first_row.offset)?
+            {
+                return Ok(declaration);
+            }
+        }
+        Ok(Self::default())
+    }
+
+    /// Returns the declaration in `row`, which is one of the comments at the start of `text`.
+    fn parse_comment(text: &[u8], row: Row, is_first: bool) -> Result<Option<Self>, RowError> {
+        let line = String::from_utf8_lossy(row.text).to_lowercase();
+        let words = line
             .split(|character: char| character.is_whitespace() || ",;\"".contains(character))
             .filter(|word| !word.is_empty());
         let (is_symmetric, matrix_size) = match Vec::from_iter(words)[..] {
@@ -51,24 +64,27 @@ impl Declaration {
                 Some(parse_matrix_size(text)?),
             ),
             ["%%matrixmarket", ..] => {
-                return Err(first_row
-                    .reject("only Matrix Market files in the coordinate format list edges"));
+                return Err(
+                    row.reject("only Matrix Market files in the coordinate format list edges")
+                );
             }
+            // KONECT's line has two words, and a longer comment is prose.
+            ["%", _, _, _, ..] if !is_first => return Ok(None),
             ["%", "sym", ..] => (true, None),
             ["%", "asym", ..] => (false, None),
             ["%", "bip", ..] => {
-                return Err(first_row.reject(
+                return Err(row.reject(
                     "a bipartite KONECT file numbers both sides from 1, so one id names two \
                      nodes; renumber one side and delete this line",
                 ));
             }
-            _ => return Ok(Self::default()),
+            _ => return Ok(None),
         };
-        Ok(Self {
+        Ok(Some(Self {
             has_fixed_columns: true,
             is_symmetric,
             matrix_size,
-        })
+        }))
     }
 }
 

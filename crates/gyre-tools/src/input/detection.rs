@@ -2,11 +2,14 @@
 
 use super::columns::{Column, Columns, split_headers};
 use super::declaration::Declaration;
-use super::fields::{Row, RowError, Separator, is_numeric, parse_id, split_rows};
+use super::fields::{
+    Row, RowError, Separator, is_formatted_number, is_numeric, parse_id, split_rows,
+    starts_with_id_pair,
+};
 use super::layout::ColumnLayout;
 
 /// The number of title and header rows after which a file is taken to hold no ids.
-const MAX_PREAMBLE_ROWS: usize = 10;
+pub(super) const MAX_PREAMBLE_ROWS: usize = 10;
 
 /// The number of data rows that are examined in a file without a header.
 const SAMPLE_ROW_COUNT: usize = 1000;
@@ -45,6 +48,7 @@ impl<const N: usize> ColumnLayout<N> {
         if rows.is_empty() {
             layout.check_empty_table(&preamble)?;
         } else {
+            layout.detect_empty_fields(&rows);
             layout.choose_columns(&preamble, &rows)?;
         }
         if N > 1 && layout.indexes[0] == layout.indexes[N - 1] {
@@ -146,17 +150,47 @@ impl<const N: usize> ColumnLayout<N> {
             self.indexes[..checked_count].iter().any(is_number)
         };
         let is_valid = |&separator: &Separator| self.parse_fields(separator, row).is_ok();
+        // Another separator would cut these numbers into valid ids.
+        let has_grouped_ids = |&separator: &Separator| {
+            let fields = self.indexes.map(|index| {
+                separator
+                    .split_fields(row.text)
+                    .nth(index)
+                    .unwrap_or_default()
+            });
+            fields.iter().any(|field| is_formatted_number(field))
+                && (fields.iter())
+                    .all(|field| is_formatted_number(field) || parse_id(field).is_some())
+        };
         let mut separators: Vec<_> = row.list_separators().collect();
         if separators.is_empty() || has_header && separators.contains(&self.separator) {
             separators = vec![self.separator];
         }
         let separators = separators.into_iter();
         let find_invalid = || {
-            separators
-                .clone()
-                .find(|separator| has_header || has_number(separator))
+            separators.clone().find(|separator| {
+                has_header || has_number(separator) || starts_with_id_pair(row.text)
+            })
         };
-        separators.clone().find(is_valid).or_else(find_invalid)
+        (separators.clone().find(has_grouped_ids))
+            .or_else(|| separators.clone().find(is_valid))
+            .or_else(find_invalid)
+    }
+
+    /// Selects the tab as the separator if adjacent tabs in the first row enclose an empty field. They
+    /// are alignment unless a row with as many tabs has its ids in those fields.
+    fn detect_empty_fields(&mut self, rows: &[Row]) {
+        let tab = Separator::Byte(b'\t');
+        let field_count = tab.split_fields(rows[0].text).count();
+        let has_all_fields = |&row: &Row| {
+            tab.split_fields(row.text).count() == field_count && self.parse_fields(tab, row).is_ok()
+        };
+        if self.separator == Separator::Whitespace
+            && field_count > 1
+            && rows.iter().any(has_all_fields)
+        {
+            self.separator = tab;
+        }
     }
 
     /// Refuses a file without ids, unless it has nothing but comments and a certain header.
@@ -205,7 +239,7 @@ impl<const N: usize> ColumnLayout<N> {
         if headers.is_empty() {
             self.indexes = self.columns.get_default_indexes();
         }
-        if !self.columns.are_selected() {
+        if self.columns.find_indexes(&[]).is_none() {
             self.expect_shape(headers.len(), &sample[0]);
         }
         if headers.is_empty() {
@@ -231,7 +265,9 @@ impl<const N: usize> ColumnLayout<N> {
         let is_title = named_indexes.is_none() && headers.iter().skip(1).all(String::is_empty);
         let are_indexed = self.columns.find_indexes(&[]).is_some();
         if is_title || are_indexed || header_count == field_count {
-            return Ok(!is_title && header_count == field_count);
+            // A row may omit its last fields, unless the header is the words of a title.
+            let is_row_short = header_count > field_count && separator != Separator::Whitespace;
+            return Ok(!is_title && (header_count == field_count || is_row_short));
         }
         let indexes = named_indexes.unwrap_or(self.indexes);
         let has_id = |index: usize| first_row.get(index).copied().and_then(parse_id).is_some();

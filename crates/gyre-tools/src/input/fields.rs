@@ -86,6 +86,8 @@ pub(super) struct Row<'a> {
     /// The position of the row in its block.
     pub offset: usize,
     pub has_line_break: bool,
+    /// Whether a field starts with a quote that the text does not close, but further text could.
+    pub has_open_quote: bool,
 }
 
 /// An error and the position in its block of the row that caused it.
@@ -144,7 +146,7 @@ pub(super) fn split_rows(text: &[u8], has_quoted_newlines: bool) -> impl Iterato
         let remainder = text
             .get(offset..)
             .filter(|remainder| !remainder.is_empty())?;
-        let (mut end, mut has_quote) = (0, false);
+        let (mut end, mut has_quote, mut has_open_quote) = (0, false, false);
         loop {
             end += memchr::memchr3(b'\n', b'\r', b'"', &remainder[end..])
                 .unwrap_or(remainder.len() - end);
@@ -159,14 +161,16 @@ pub(super) fn split_rows(text: &[u8], has_quoted_newlines: bool) -> impl Iterato
                     .is_none_or(|&byte| is_any_separator(byte) || byte.is_ascii_whitespace())
             };
             has_quote = true;
-            end += (has_quoted_newlines && is_field_start && !matches!(remainder[0], b'#' | b'%'))
-                .then(|| measure_quoted_field(&remainder[end..]).filter(is_field_end))
-                .flatten()
-                .unwrap_or(1);
+            let quoted_length =
+                (has_quoted_newlines && is_field_start && !matches!(remainder[0], b'#' | b'%'))
+                    .then(|| measure_quoted_field(&remainder[end..]));
+            has_open_quote |= quoted_length == Some(None);
+            end += quoted_length.flatten().filter(is_field_end).unwrap_or(1);
         }
         let row = Row {
             text: &remainder[..end],
             offset,
+            has_open_quote,
             has_line_break: has_quote && memchr::memchr2(b'\n', b'\r', &remainder[..end]).is_some(),
         };
         offset += end
@@ -224,6 +228,30 @@ pub(super) fn is_formatted_number(text: &[u8]) -> bool {
         || [",", ".", " ", "'", "\u{a0}", "\u{202f}"]
             .into_iter()
             .any(is_grouped)
+}
+
+/// Returns whether `text` starts with two ids around an unsupported separator, as `1|2` does. A date
+/// has three numbers, or is followed by a word.
+pub(super) fn starts_with_id_pair(text: &[u8]) -> bool {
+    let classify = |byte: &u8| {
+        (
+            byte.is_ascii_digit(),
+            byte.is_ascii_alphabetic() || !byte.is_ascii(),
+        )
+    };
+    let runs = Vec::from_iter(
+        (text.trim_ascii()).chunk_by(|left, right| classify(left) == classify(right)),
+    );
+    match runs[..] {
+        [source, separator, target, ref rest @ ..] => {
+            let is_date = matches!(separator, b"-" | b"/" | b".") && !rest.is_empty();
+            parse_id(source).and(parse_id(target)).is_some()
+                && classify(&separator[0]) == (false, false)
+                && rest.first().is_none_or(|next| next.starts_with(separator))
+                && !is_date
+        }
+        _ => false,
+    }
 }
 
 /// Returns one of `ids` if all that exceed a spreadsheet's precision end in zeros there, too many to

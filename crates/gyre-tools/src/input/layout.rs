@@ -18,7 +18,7 @@ pub(super) struct ColumnLayout<const N: usize> {
     /// The value of `--quoted-newlines`.
     pub quoted_newlines: Option<bool>,
     pub declaration: Declaration,
-    /// Absent if options or the format define the columns.
+    /// Absent if indexes in options or the format define the columns.
     pub shape: Option<Shape>,
     /// The index of Gephi's column `Type`.
     pub type_index: Option<usize>,
@@ -136,6 +136,8 @@ impl<const N: usize> ColumnLayout<N> {
             || surplus_field.is_some_and(|field| !field.is_empty());
         let doubt = if may_be_shifted && self.indexes.iter().any(|&index| index >= N) {
             "so its ids may be in other columns"
+        } else if self.columns.are_selected() {
+            return Ok(());
         } else if surplus_field.and_then(parse_id).is_some()
             || shape.is_unnamed_integer.get(field_count) == Some(&true)
         {
@@ -148,7 +150,12 @@ impl<const N: usize> ColumnLayout<N> {
         };
         let cause =
             format!("the row has {field_count} fields instead of {expected_count}, {doubt}");
-        Err(row.reject(self.columns.describe_ambiguity(cause)))
+        let remedy = if self.columns.are_selected() {
+            ", by index"
+        } else {
+            ""
+        };
+        Err(row.reject(self.columns.describe_ambiguity(cause) + remedy))
     }
 
     /// Returns the separator and the ids. A row that lacks the file's separator may use another.

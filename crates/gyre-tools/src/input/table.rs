@@ -5,6 +5,7 @@ use gyre_model::{AccountId, GraphEvent};
 
 use super::blocks::{Block, BlockReader, Framing};
 use super::columns::{Column, ColumnSelector, Columns};
+use super::detection::MAX_PREAMBLE_ROWS;
 use super::fields::{RowError, find_rounded_id};
 use super::layout::ColumnLayout;
 use super::source::InputSource;
@@ -113,11 +114,15 @@ impl<const N: usize> Table<N> {
         args: &EdgeListArgs,
         append_events: AppendEvents<N>,
     ) -> Result<Self> {
-        let mut blocks = BlockReader::open(file, Framing::Rows)?;
-        let first_block = blocks.next().transpose()?.unwrap_or(Block {
-            text: Vec::new(),
-            first_line_number: 1,
-        });
+        let has_quoted_newlines = args.quoted_newlines != Some(false);
+        let mut blocks = BlockReader::open(
+            file,
+            Framing::Rows {
+                has_quoted_newlines,
+            },
+        )?;
+        // A header and a size line may follow the titles.
+        let first_block = blocks.read_first_block(MAX_PREAMBLE_ROWS + 2)?;
         let layout = ColumnLayout::detect(&first_block.text, columns, args.quoted_newlines)
             .map_err(|error| locate_error(&blocks.name, &first_block, error))?;
         Ok(Self {

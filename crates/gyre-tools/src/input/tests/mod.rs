@@ -1,4 +1,5 @@
 mod ambiguity;
+mod misreadings;
 
 use std::io::Write;
 

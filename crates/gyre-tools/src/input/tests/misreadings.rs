@@ -1,0 +1,101 @@
+//! Files whose first row, quotes or block boundaries suggest a wrong reading.
+
+use super::{EdgeListArgs, read_edges, select_columns};
+
+#[track_caller]
+fn assert_error(text: &str, args: &EdgeListArgs, expected_cause: &str) {
+    let result = read_edges(text, args);
+    assert!(
+        result.as_ref().is_err_and(|it| it.contains(expected_cause)),
+        "the file was not refused with {expected_cause:?}: {result:?}"
+    );
+}
+
+#[test]
+fn grouped_digits_are_not_columns() {
+    for text in [
+        "1,234,567\t2,345,678\n",
+        "1,234,567;2,345,678\n",
+        "a b\n1,234,567 2,345,678\n",
+        "1 234 567;89\n",
+        "1 234 567,2 345 678\n",
+    ] {
+        assert_error(text, &EdgeListArgs::default(), "digit grouping");
+    }
+}
+
+#[test]
+fn ids_with_an_unknown_separator_are_not_a_title() {
+    let args = EdgeListArgs::default();
+    for row in ["1|2", "1|2|friend", "1->2", "1:2"] {
+        assert_error(&format!("{row}\n3,4\n"), &args, ":1: source");
+    }
+    for title in ["2024-01-05", "5/1/2024 10:30", "2024-01 export"] {
+        let edges = read_edges(&format!("{title}\n3,4\n"), &args);
+        assert_eq!(edges, Ok(vec![(3, 4)]), "{title}");
+    }
+}
+
+#[test]
+fn empty_field_of_the_first_row_shifts_no_column() {
+    let args = select_columns("1", "2");
+    assert_error("10\t\t1700\n11\t12\t1701\n", &args, "got \"\"");
+    let aligned_edges = read_edges("1\t\t2\n100000000\t3\n", &args);
+    assert_eq!(aligned_edges, Ok(vec![(1, 2), (100_000_000, 3)]));
+}
+
+#[test]
+fn names_do_not_select_the_columns_of_a_shifted_row() {
+    let text = "name,age,source,target\nAda,20,1,2\nSmith, J,30,5,7\n";
+    assert_error(text, &select_columns("source", "target"), "by index");
+}
+
+#[test]
+fn both_directions_are_read_wherever_the_file_declares_them() {
+    let comments = "# comment\n".repeat(100_000);
+    for text in [
+        "Source,Target,Type,Label\n1,2,Undirected,12\" vinyl\n3,4,Undirected,a\n",
+        "Source,Target,Type,Label\n1,2,Undirected\n3,4,Undirected,a\n",
+        &format!("{comments}Source,Target,Type\n1,2,Undirected\n3,4,Undirected"),
+        "% downloaded today\n% sym unweighted\n1 2\n3 4\n",
+    ] {
+        for args in [EdgeListArgs::default(), select_columns("1", "2")] {
+            let expected_edges = vec![(1, 2), (2, 1), (3, 4), (4, 3)];
+            assert_eq!(read_edges(text, &args), Ok(expected_edges), "{text:.60}");
+        }
+    }
+}
+
+#[test]
+fn no_block_ends_inside_a_quoted_field() {
+    let args = EdgeListArgs {
+        quoted_newlines: Some(true),
+        ..EdgeListArgs::default()
+    };
+    let long_field = "221,5,x\n".repeat(200_000);
+    for text in [
+        "1,2,12\" vinyl\n3,4,\"ship to\n221,5,x\"\n5,6,a\n",
+        "1,2,a\r3,4,\"ship to\n221,5,x\"\r5,6,a\r",
+        &format!("1,2,a\n3,4,\"{long_field}\"\n5,6,a\n"),
+    ] {
+        let is_expected = read_edges(text, &args) == Ok(vec![(1, 2), (3, 4), (5, 6)]);
+        assert!(is_expected, "{text:.60}");
+    }
+    let unclosed_quote = format!("1,2,\"a\n{long_field}");
+    assert_eq!(read_edges(&unclosed_quote, &args).unwrap().len(), 200_001);
+}
+
+/// A known issue: the file equals an edge list with weights.
+#[test]
+#[should_panic(expected = "the file was not refused")]
+fn adjacency_list_of_equal_degrees_is_refused() {
+    assert_error("7 8 9\n5 7 8\n", &EdgeListArgs::default(), "adjacency list");
+}
+
+/// A known issue: rounded ids are valid, and cause only a warning.
+#[test]
+#[should_panic(expected = "the file was not refused")]
+fn ids_that_a_spreadsheet_has_rounded_are_refused() {
+    let text = "1234567890123450000,2234567890123450000\n";
+    assert_error(text, &EdgeListArgs::default(), "spreadsheet");
+}

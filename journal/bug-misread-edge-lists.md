@@ -1,0 +1,28 @@
+# Edge lists were misread with exit status 0
+
+**Found by** two independent model testers of the clients, and one of users' reports.
+
+**Reproductions:** `clients/load-grouped-digits-wrong-edges`, `clients/load-stray-quote-skips-detection`, `reports/rows-with-other-separator-skipped`,
+`clients/load-cr-rows-quoted-lf-refused`.
+
+The tests are in `gyre-tools/src/input/tests/misreadings.rs`. All six failed before.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A line inside a quoted field became an edge, or a valid file was refused | Blocks were cut by the parity of all quotes, a second rule beside that of the row splitter | Blocks end where the row splitter ends a row. An open quote makes the reader look ahead up to 16 MiB. |
+| After a stray quote or long comments, Gephi's `Type` was ignored and no ambiguity was checked | The first block had no data row, and the provisional layout was kept | The first block grows until it has data rows |
+| `1,234,567<TAB>2,345,678` became 1 → 234 | The first separator that gave valid ids won | A separator under which the ids are grouped numbers goes first, so the row is an error |
+| `1|2` was skipped as a title | Any row without a known separator could be a title | A row that starts with two ids is data, unless it is a date |
+| An empty id in the first row of a TSV shifted the columns | Runs of whitespace were tried after the tab had failed | The tab stays if a row with as many tabs has both ids |
+| A shifted row was accepted when columns were selected by name | Any selection turned the shape check off | Only indexes do |
+| One direction was missing after a comment before `% sym`, or with a short first row | Only the first line could declare; a longer header counted as a title | All leading comments are read, and a row may omit its last fields |
+
+**Cost:** a file with quotes is split into rows once more, on the reading thread. Block boundaries differ for some files, so a load that 0.2.0 left unfinished may start over.
+
+## Open
+
+Both have a test that is expected to fail.
+
+- **A headerless adjacency list of equal degrees, or a first column of arbitrary keys,** has the same bytes as an edge list with weights or times, which the contract
+  requires to load without options. No reader can refuse one and accept the other.
+- **Ids that a spreadsheet has rounded** are valid ids, and cause only a warning. Refusing them needs a new option for genuine ids that end in zeros. That has not been tried.
